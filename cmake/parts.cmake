@@ -1,0 +1,30 @@
+# Adds each folder under `parent` that has a CMakeLists.txt.
+function(tarn_add_folders parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list ${lists})
+    get_filename_component(folder ${list} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Builds this folder's sources as the static library tarn_NAME. The other arguments are its
+# dependencies.
+function(tarn_part name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(tarn_${name} STATIC ${sources})
+  target_include_directories(tarn_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+                                                 ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(tarn_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds this folder's sources as the GoogleTest program NAME_test. The other arguments are its
+# dependencies.
+function(tarn_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       PROPERTIES TIMEOUT 300)
+endfunction()

@@ -1,0 +1,35 @@
+#include "base/buffer.hpp"
+
+#include <algorithm>
+#include <new>
+
+namespace tarn {
+
+MutableBuffer::MutableBuffer(std::size_t size, std::size_t alignment)
+    : memory_(static_cast<std::byte*>(operator new (size, std::align_val_t{alignment})),
+              [alignment](std::byte* memory) {
+                operator delete (memory, std::align_val_t{alignment});
+              }),
+      size_(size) {}
+
+Buffer Buffer::copy_of(Bytes bytes) {
+  const MutableBuffer copy(bytes.size());
+  std::copy(bytes.begin(), bytes.end(), copy.data());
+  return copy.freeze();
+}
+
+std::size_t size_of(const Payload& payload) {
+  std::size_t size = 0;
+  for (const Buffer& piece : payload) size += piece.size();
+  return size;
+}
+
+Buffer flatten(const Payload& payload) {
+  if (payload.size() == 1) return payload.front();
+  const MutableBuffer whole(size_of(payload));
+  std::byte* next = whole.data();
+  for (const Buffer& piece : payload) next = std::copy_n(piece.data(), piece.size(), next);
+  return whole.freeze();
+}
+
+}  // namespace tarn

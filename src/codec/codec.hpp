@@ -1,0 +1,38 @@
+// The lossless encoding in which blocks are sent to replicas and stored.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/buffer.hpp"
+#include "base/status.hpp"
+#include "tarn/types.hpp"
+
+namespace tarn::codec {
+
+inline constexpr std::size_t kMaxBlockElements = std::size_t{1} << 21;
+
+// A block is a dense row-major box. Lower ranks have leading extents of 1.
+struct BlockShape {
+  ElementType type = ElementType::float64;
+  std::array<std::uint32_t, kMaxRank> extents{1, 1, 1, 1};
+  TARN_FIELDS(type, extents)
+
+  std::size_t elements() const {
+    return std::size_t{extents[0]} * extents[1] * extents[2] * extents[3];
+  }
+  std::size_t bytes() const { return elements() * size_of(type); }
+  bool operator==(const BlockShape&) const = default;
+};
+
+// Whether the type is a known one, and the block has from 1 to kMaxBlockElements elements.
+bool is_valid(const BlockShape& shape);
+
+// `values` holds shape.bytes(). Any thread may call these.
+Buffer encode(const BlockShape& shape, Bytes values);
+
+// Fills `values`, which holds shape.bytes(). kCorrupt if `encoded` is not a block of that shape.
+Status decode(const BlockShape& shape, Bytes encoded, std::span<std::byte> values);
+
+}  // namespace tarn::codec

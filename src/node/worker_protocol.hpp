@@ -1,0 +1,57 @@
+// How a program gets its workers started, and how a worker learns where it is.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "net/transport.hpp"
+
+namespace tarn::node {
+
+using Digest = std::array<std::uint8_t, 32>;  // SHA-256.
+
+// A worker is started with this variable set to a WorkerSetup, as hexadecimal of its wire form.
+inline constexpr const char* kWorkerVariable = "TARN_WORKER";
+
+struct WorkerSetup {
+  net::Address address;
+  std::uint32_t threads = 1;         // For bodies.
+  std::uint64_t memory_bytes = 0;    // What this worker may use, or 0 for no limit.
+  std::int32_t control_socket = -1;  // Inherited, and connected to the node: one for each lane.
+  std::int32_t bulk_socket = -1;
+  TARN_FIELDS(address, threads, memory_bytes, control_socket, bulk_socket)
+};
+
+// Starts the program's worker, unless it is running. The reply comes once it can be called.
+struct StartWorker {
+  static constexpr net::Method kMethod = 500;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  ProgramId program{};
+  std::string label;  // The program's name, for `tarn status`.
+  std::optional<Digest>
+      digest;         // Of the executable. Without one, the node runs its own tarn-worker.
+  Buffer executable;  // If empty and the node has not cached it, the reply is kNotFound.
+  TARN_FIELDS(program, label, digest, executable)
+  using Reply = Nothing;
+};
+
+// Sent twice a second. A node ends a worker that goes three seconds without one.
+struct KeepWorker {
+  static constexpr net::Method kMethod = 501;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  ProgramId program{};
+  std::string activity;  // The running loop and its decisions, for `tarn status`.
+  TARN_FIELDS(program, activity)
+  using Reply = Nothing;
+};
+
+struct StopWorker {
+  static constexpr net::Method kMethod = 502;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  ProgramId program{};
+  TARN_FIELDS(program)
+  using Reply = Nothing;
+};
+
+}  // namespace tarn::node
