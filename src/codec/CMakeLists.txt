@@ -1,0 +1,1 @@
+tarn_part(codec tarn_base)
