@@ -1,0 +1,162 @@
+// One node's replicas of many Raft groups. docs/internals/replication.md gives the protocol.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "base/ids.hpp"
+#include "base/scheduler.hpp"
+#include "base/status.hpp"
+#include "net/transport.hpp"
+
+namespace tarn::storage {
+class Disk;
+}
+
+namespace tarn::replication {
+
+inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
+
+// The state that a group's log builds. Its members may call any member of Host but drop().
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed entry and returns its result. Must be deterministic and do no I/O. Indices
+  // rise but have gaps, as Raft's own entries are not passed on. After a restart, the entries since
+  // the last snapshot are applied again.
+  virtual Buffer apply(LogIndex index, const Buffer& entry) = 0;
+
+  // The whole state, as of the last entry applied.
+  virtual Payload save() const = 0;
+
+  // Replaces the whole state, at any time, with what save() gave on some replica at `index`. Fails,
+  // changing nothing, if the format is unknown.
+  virtual Status restore(LogIndex index, Buffer snapshot) = 0;
+
+  // True once this replica leads and has applied every entry of earlier leaders. False when it
+  // stops leading. Calls alternate, starting with true. A leader may be deposed without knowing it.
+  virtual void on_leadership(bool leading) = 0;
+};
+
+// Makes the empty state of a group: for those found on disk, those given to bootstrap(), and those
+// that this node is added to later. The host owns the result until drop().
+using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(GroupId)>;
+
+struct Membership {
+  std::vector<NodeId> voters;    // The first leads whenever it is healthy and caught up.
+  std::vector<NodeId> learners;  // They get the log, and count toward no majority.
+  TARN_FIELDS(voters, learners)
+
+  bool operator==(const Membership&) const = default;
+};
+
+// A change that has been made already succeeds, so any may be retried.
+struct MembershipChange {
+  enum class Kind : std::uint8_t {
+    kAddLearner,
+    kPromote,  // Fails with kBusy until the learner has caught up.
+    kRemove,   // A voter or a learner. A leader asked to remove itself hands over: kNotLeader.
+    kPrefer,   // Moves a voter to the front.
+  };
+  Kind kind = Kind::kAddLearner;
+  NodeId node{};
+  TARN_FIELDS(kind, node)
+};
+
+enum class Role : std::uint8_t { kRecovering, kLearner, kFollower, kCandidate, kLeader };
+
+struct ReplicaStatus {
+  GroupId group{};
+  Role role = Role::kRecovering;
+  std::optional<NodeId> leader;
+  std::uint64_t term = 0;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  LogIndex applied_index = 0;
+  Membership members;
+  // While recovering, the voters that have not reported. On a leader, the members that are silent
+  // or still recovering.
+  std::vector<NodeId> waiting_for;
+  TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
+              waiting_for)
+};
+
+struct HostOptions {
+  Duration tick = std::chrono::milliseconds(100);  // Also the time between heartbeats.
+  int election_ticks = 6;                          // Silence for this long starts an election.
+  // A group takes a snapshot once its log is larger than this, and than its last snapshot.
+  std::size_t snapshot_after_bytes = std::size_t{4} << 20;
+  std::size_t snapshot_chunk_bytes = std::size_t{1} << 20;
+  std::size_t append_bytes = std::size_t{256} << 10;  // Entries in one message.
+  std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
+  std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted, in each group.
+  std::size_t segment_bytes = std::size_t{8} << 20;   // Of the shared log.
+};
+
+// All members are called on the scheduler's loop, and no callback runs before its call returns.
+// Queries about a group that is not held here give nothing, false or 0, and operations on one fail
+// with kNotLeader. Callbacks that are pending when the host is destroyed are never called.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Reads the log, rebuilds the groups in it, and starts to serve peers. A damaged log is no fault:
+  // its replicas recover from peers. Fails if the disk can't be read or its format is unknown.
+  virtual void start(Done<> done) = 0;
+
+  // Says that `group` began life on `voters`, which include this node. Call it at every start,
+  // before or after start(), with the same list on each of them. It does nothing if the disk knows
+  // the group, and is safe on an emptied disk. A new group serves once all of `voters` are up.
+  virtual void bootstrap(GroupId group, std::vector<NodeId> voters) = 0;
+
+  // Appends `entry`, and gives what apply() returned here once a majority has synced it.
+  //   kNotLeader, kBusy (backlog full), kLimit (too large), kNoSpace, kIo: it was not appended.
+  //   kUnreachable: leadership was lost, and it may yet be applied.
+  virtual void propose(GroupId group, Buffer entry, Done<Buffer> done) = 0;
+
+  // Succeeds once the state machine holds every entry that was committed before this call, and
+  // gives the applied index. Only a leader can: otherwise, or on losing its majority, kNotLeader.
+  virtual void read_index(GroupId group, Done<LogIndex> done) = 0;
+
+  // Succeeds once `index` is applied here and caught_up(). Fails with kNotLeader after `patience`.
+  virtual void await_applied(GroupId group, LogIndex index, Duration patience, Done<> done) = 0;
+
+  // A hint.
+  virtual std::optional<NodeId> leader_of(GroupId group) const = 0;
+  // False from a restart until the replica has recovered. Until then it must answer nothing.
+  virtual bool caught_up(GroupId group) const = 0;
+  virtual LogIndex applied_index(GroupId group) const = 0;
+  // The newest that this replica knows, which may not be committed yet.
+  virtual Membership members(GroupId group) const = 0;
+  virtual std::vector<ReplicaStatus> status() const = 0;
+  // Not ok while the log can't be written. The node's replicas then acknowledge nothing.
+  virtual Status log_health() const = 0;
+
+  // Asks a leader to hand over to the voter `to`. It succeeds once this replica has stepped down,
+  // and fails with kBusy if `to` can't catch up. Leadership later returns to the first voter.
+  virtual void transfer_leadership(GroupId group, NodeId to, Done<> done) = 0;
+
+  // Succeeds once the change is committed. Fails as propose() does, with kBusy while another change
+  // is under way, and with kInvalid. A new learner's node creates its replica by itself.
+  virtual void change_membership(GroupId group, MembershipChange change, Done<> done) = 0;
+
+  // The operator's word that this node's disk was not restored from a copy. Each recovering replica
+  // with an undamaged log then counts as up to date, so a group resumes once that has been said of
+  // a majority. Returns the groups that it affected.
+  virtual std::vector<GroupId> force_recovery() = 0;
+
+  // Destroys the replica and its state machine. Call it only once the removal is committed.
+  virtual void drop(GroupId group) = 0;
+};
+
+// Serves methods 100 to 199, and keeps its files in the disk's folder "log". `transport` and `disk`
+// outlive the host.
+std::unique_ptr<Host> make_host(NodeId self, net::Transport& transport, storage::Disk& disk,
+                                StateMachineFactory factory, HostOptions options = {});
+
+}  // namespace tarn::replication
