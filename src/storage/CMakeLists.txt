@@ -1,0 +1,1 @@
+tarn_part(storage tarn_base)
