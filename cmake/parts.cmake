@@ -28,3 +28,11 @@ function(tarn_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        PROPERTIES TIMEOUT 300)
 endfunction()
+
+# Builds this folder's sources as the program that `./run bench NAME` runs. The other arguments are
+# its dependencies.
+function(tarn_bench name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(bench-${name} ${sources})
+  target_link_libraries(bench-${name} PRIVATE ${ARGN})
+endfunction()
