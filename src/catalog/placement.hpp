@@ -17,11 +17,16 @@ inline constexpr std::uint32_t kGroupsPerShare = 2;
 // The second replica is the one to take over, and differs between the two groups. A group's
 // replicas are on three machines, and in as many racks as there are, up to three.
 //
-// kInvalid for fewer than three nodes, for exactly two machines, or for an ID that is listed twice.
+// kInvalid if the members are not viable, or an ID is listed twice.
 Result<ClusterMap> first_map(std::vector<Member> members);
+
+// kInvalid for fewer than three nodes, or for exactly two machines.
+Status check_viable(const std::vector<Member>& members);
 
 // True if all members share a machine, whose loss the cluster therefore doesn't survive.
 bool on_one_machine(const ClusterMap& map);
+
+bool has_group(const ClusterMap& map, GroupId group);
 
 // The replicas of a data group or of kCatalogGroup. The group must be in the map.
 const std::vector<NodeId>& replicas_of(const ClusterMap& map, GroupId group);

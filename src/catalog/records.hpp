@@ -21,7 +21,7 @@ struct Member {
 
 struct ClusterMap {
   std::uint64_t version = 0;
-  std::vector<Member> members;
+  std::vector<Member> members;  // In order of ID.
   std::vector<NodeId> catalog;  // The catalog group's replicas.
   // Each data group's replicas, by GroupId. The first is the one that should lead.
   std::vector<std::vector<NodeId>> groups;

@@ -1,0 +1,1 @@
+tarn_part(catalog tarn_base)
