@@ -1,0 +1,2 @@
+pkg_check_modules(hwy REQUIRED IMPORTED_TARGET libhwy)
+tarn_part(exact PkgConfig::hwy)

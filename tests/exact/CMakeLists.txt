@@ -1,0 +1,1 @@
+tarn_test(exact tarn_exact)
