@@ -1,0 +1,1 @@
+tarn_part(blocks tarn_base tarn_codec)

@@ -1,0 +1,56 @@
+// Calls a group's leader, whichever replica that is. Nodes and store::Client share it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "net/transport.hpp"
+
+namespace tarn::blocks {
+
+// A group's replicas, the one that should lead first. Empty if the group is unknown.
+using ReplicasOf = std::function<std::vector<NodeId>(GroupId)>;
+
+// Sends a request again after kNotLeader or kUnreachable, following hints and otherwise trying the
+// replicas in turn, so requests must be safe to repeat. Any other fault is the caller's to handle.
+// It fails with kNoMajority, naming the silent nodes, once it has spent `deadline` without finding
+// a leader; a write may still take effect then. Time spent waiting at a leader doesn't count.
+// Destroying the router drops its calls without completing them.
+class Router {
+ public:
+  Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline);
+
+  // The leader when last heard of. The group must be known.
+  NodeId leader_of(GroupId group) const;
+
+  // `request.to` is ignored.
+  void call(GroupId group, net::Request request, Done<Buffer> done);
+  // The first attempts go through Transport::call_each.
+  void call_each(std::vector<std::pair<GroupId, net::Request>> requests,
+                 std::function<void(std::size_t, Result<Buffer>)> done);
+
+  template <class Message>
+  void call(const Message& message, Done<typename Message::Reply> done) {
+    call(message.group, net::request({}, message), [done = std::move(done)](Result<Buffer> bytes) {
+      done(net::parse<typename Message::Reply>(std::move(bytes)));
+    });
+  }
+
+ private:
+  struct Call;
+
+  void aim(Call& call) const;
+  void attempt(const std::shared_ptr<Call>& call);
+  void on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply);
+  void choose_next(const Call& call, const Status& failure);
+
+  net::Transport& transport_;
+  ReplicasOf replicas_of_;
+  Duration deadline_;
+  std::map<GroupId, NodeId> leaders_;
+  std::shared_ptr<void> alive_ = std::make_shared<Nothing>();
+};
+
+}  // namespace tarn::blocks
