@@ -32,9 +32,10 @@ enum class Lane : std::uint8_t { kControl, kBulk };
 struct Caller {
   enum class Role : std::uint8_t { kClient, kWorker, kNode };
   Role role = Role::kClient;
-  std::string user;  // Empty for nodes, and for the operator's key.
-  Address address;   // Not set for clients.
-  TARN_FIELDS(role, user, address)
+  std::string user;          // Empty for nodes, and for the operator's key.
+  Address address;           // Not set for clients.
+  std::uint64_t client = 0;  // Only for clients: random, and the same on all of one's connections.
+  TARN_FIELDS(role, user, address, client)
 };
 
 struct CallOptions {

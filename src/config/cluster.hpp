@@ -1,0 +1,50 @@
+// cluster.toml: all that a node or a client needs to be told.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/status.hpp"
+
+namespace tarn::config {
+
+struct Node {
+  NodeId id{};
+  std::string host;  // A name or a numeric address. The node listens on this address alone.
+  std::uint16_t port = 0;
+  std::string machine;  // Nodes that fail together. If the file gives none, the host.
+  std::string rack;     // May be empty.
+  TARN_FIELDS(id, host, port, machine, rack)
+
+  bool operator==(const Node&) const = default;
+};
+
+struct Cluster {
+  std::uint64_t id = 0;            // Random, and not 0.
+  std::uint32_t threads = 1;       // Each node's threads for bodies.
+  std::uint64_t memory_bytes = 0;  // For each node, or 0 for no limit.
+  // In the file these are relative to its folder; read_cluster makes them absolute.
+  std::filesystem::path node_key = "node.key";      // Only nodes and the operator can read it.
+  std::filesystem::path client_key = "client.key";  // The key that this file's clients use.
+  std::vector<Node> nodes;                          // In order of id.
+
+  bool operator==(const Cluster&) const = default;
+};
+
+// Fails with kNotFound or kIo, or with kInvalid naming the file, the line and the cause.
+Result<Cluster> read_cluster(const std::filesystem::path& file);
+
+// Replaces the file atomically and durably. Refuses a cluster that read_cluster would refuse.
+Status write_cluster(const std::filesystem::path& file, const Cluster& cluster);
+
+// Gives `cluster` a new id, then writes a new node key, the operator's client key and, last,
+// `file`, whose folder must exist. Fails with kExists if `file` does. Returns it as read back.
+Result<Cluster> create_cluster(const std::filesystem::path& file, Cluster cluster);
+
+// Parses a size such as "512M", "4GiB" or "1000000". Every unit is a power of 1024.
+Result<std::uint64_t> parse_size(std::string_view text);
+
+}  // namespace tarn::config

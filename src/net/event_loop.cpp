@@ -1,0 +1,120 @@
+#include "net/event_loop.hpp"
+
+#include <pthread.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <vector>
+
+namespace tarn::net {
+namespace {
+
+// Asio's pool starts all its threads at once, and a thousand idle nodes can't afford that.
+class LazyPool {
+ public:
+  explicit LazyPool(unsigned max_threads) : max_threads_(max_threads) {}
+
+  void submit(Task task) {
+    {
+      const std::lock_guard lock(mutex_);
+      tasks_.push_back(std::move(task));
+      if (tasks_.size() > idle_ && threads_.size() < max_threads_) {
+        threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+      }
+    }
+    ready_.notify_one();
+  }
+
+ private:
+  void work(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "tarn-offload");
+    while (const Task task = take(stop)) task();
+  }
+
+  Task take(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    ++idle_;
+    ready_.wait(lock, stop, [this] { return !tasks_.empty(); });
+    --idle_;
+    if (stop.stop_requested()) return nullptr;
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    return task;
+  }
+
+  unsigned max_threads_;
+  std::mutex mutex_;
+  std::condition_variable_any ready_;
+  std::deque<Task> tasks_;
+  std::size_t idle_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+std::mt19937_64 seeded_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+struct EventLoop::State {
+  explicit State(unsigned max_offload_threads) : pool(max_offload_threads) {}
+
+  asio::io_context context{1};
+  std::mt19937_64 generator = seeded_generator();
+  LazyPool pool;
+};
+
+EventLoop::EventLoop(unsigned max_offload_threads)
+    : state_(std::make_unique<State>(max_offload_threads)) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::run() {
+  {
+    const auto keep_running = asio::make_work_guard(context());
+    context().run();
+  }
+  context().restart();
+}
+
+void EventLoop::stop() { context().stop(); }
+
+Time EventLoop::now() const { return std::chrono::steady_clock::now(); }
+
+std::uint32_t EventLoop::unix_seconds() const {
+  const auto now = std::chrono::system_clock::now();
+  return static_cast<std::uint32_t>(std::chrono::system_clock::to_time_t(now));
+}
+
+std::uint64_t EventLoop::random() { return state_->generator(); }
+
+void EventLoop::post(Task task) { asio::post(context(), std::move(task)); }
+
+void EventLoop::after(Duration delay, Task task) {
+  auto timer = std::make_unique<asio::steady_timer>(context(), delay);
+  asio::steady_timer& waiting = *timer;
+  waiting.async_wait(
+      [timer = std::move(timer), task = std::move(task)](std::error_code /*error*/) { task(); });
+}
+
+void EventLoop::offload(Task work, Task then) {
+  state_->pool.submit(
+      [&context = context(), work = std::move(work), then = std::move(then)]() mutable {
+        work();
+        // What the work captured may belong to the loop, so it is released there.
+        asio::post(context, [work = std::move(work), then = std::move(then)] { then(); });
+      });
+}
+
+asio::io_context& EventLoop::context() { return state_->context; }
+
+}  // namespace tarn::net

@@ -1,0 +1,43 @@
+// The Scheduler of a real process: one thread that waits on sockets and timers.
+#pragma once
+
+#include <memory>
+
+#include "base/scheduler.hpp"
+
+namespace asio {
+class io_context;
+}  // namespace asio
+
+namespace tarn::net {
+
+class EventLoop final : public Scheduler {
+ public:
+  // Threads for offload() are started one at a time, when all the others are busy.
+  explicit EventLoop(unsigned max_offload_threads = 4);
+  // Waits for offloaded work that has begun. Tasks that have not run are dropped.
+  ~EventLoop() override;
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+
+  // Makes the calling thread the loop, until stop(). It may be called again afterwards.
+  void run();
+  // Any thread may call this. If run() has not begun, it will return at once.
+  void stop();
+
+  Time now() const override;
+  std::uint32_t unix_seconds() const override;
+  std::uint64_t random() override;
+  void post(Task task) override;
+  void after(Duration delay, Task task) override;
+  void offload(Task work, Task then) override;
+
+  // For waiting on signals and other descriptors.
+  asio::io_context& context();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tarn::net

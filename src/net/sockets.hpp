@@ -1,0 +1,76 @@
+// The Transports of real processes: a node's, a client's and a worker's.
+//
+// Make, use and destroy each on its loop's thread, or while the loop is not running; and destroy
+// it before the loop, and not from one of its own callbacks. Destroying one closes its connections
+// and drops the callbacks of unfinished calls. A Responder that outlives it does nothing.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/cluster.hpp"
+#include "config/keys.hpp"
+#include "net/event_loop.hpp"
+#include "net/transport.hpp"
+
+namespace tarn::net {
+
+// A larger request or reply fails its call with kLimit.
+inline constexpr std::size_t kMaxPayloadBytes = std::size_t{1} << 30;
+
+struct ConnectionOptions {
+  std::string version = TARN_VERSION;  // Both ends must have the same.
+  bool encrypt_loopback = false;       // Other traffic is always encrypted.
+};
+
+class ClientTransport : public Transport {
+ public:
+  // Replaces the list of nodes. Calls to a node that left it, or moved, fail with kUnreachable.
+  virtual void set_nodes(std::vector<config::Node> nodes) = 0;
+};
+
+class NodeTransport : public Transport {
+ public:
+  // As for a client.
+  virtual void set_nodes(std::vector<config::Node> nodes) = 0;
+
+  // The port that it listens on, which the system chose if the node's own was given as 0.
+  virtual std::uint16_t port() const = 0;
+
+  // Takes over this end of two stream socket pairs, and forwards to and from the worker at their
+  // other ends. Its requests carry `user`. Only nodes, the operator and `user` may call it.
+  virtual void attach_worker(ProgramId program, std::string user, int control_socket,
+                             int bulk_socket) = 0;
+  // Calls to the worker, pending ones too, now fail with kNoWorker and `reason` as the message.
+  // When a worker's sockets close, its calls wait half a second for this before they fail with a
+  // vaguer reason.
+  virtual void detach_worker(ProgramId program, std::string reason) = 0;
+
+  // `hook` is told when the last connection of a client (Caller::client) to this node has closed.
+  // The client may still be alive, and connect again.
+  virtual void on_client_closed(std::function<void(const Caller&)> hook) = 0;
+
+  // Keys for which `is_revoked` is true are refused, and their present connections are closed.
+  // Call this again whenever its answers change.
+  using Revoked = std::function<bool(const std::string& user, std::uint32_t generation)>;
+  virtual void set_revoked(Revoked is_revoked) = 0;
+};
+
+// Listens at once, or fails with kIo naming the address. Connections are made when first needed.
+Result<std::unique_ptr<NodeTransport>> make_node_transport(EventLoop& loop,
+                                                           const config::Cluster& cluster,
+                                                           NodeId self, const config::NodeKey& key,
+                                                           ConnectionOptions options = {});
+
+std::unique_ptr<ClientTransport> make_client_transport(EventLoop& loop,
+                                                       const config::Cluster& cluster,
+                                                       const config::ClientKey& key,
+                                                       ConnectionOptions options = {});
+
+// Takes over the two inherited sockets. `on_node_lost` runs once, if the node closes either.
+std::unique_ptr<Transport> make_worker_transport(EventLoop& loop, int control_socket,
+                                                 int bulk_socket, Task on_node_lost);
+
+}  // namespace tarn::net
