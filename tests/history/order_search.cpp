@@ -1,0 +1,231 @@
+// A depth-first search that places each operation as late as it can. At every step the operation
+// whose window closes first is *urgent*, and only those that could matter to it are tried before
+// it. Positions that were reached before are not searched again.
+#include "history/order_search.hpp"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <utility>
+
+namespace tarn::history {
+
+namespace {
+
+constexpr std::size_t kMaxDeadEnds = 5'000'000;
+
+using Position = std::size_t;  // In the windows, sorted by `earliest`.
+
+std::uint64_t fingerprint(std::uint64_t kind, std::uint64_t key, std::uint64_t value) {
+  const std::array words{kind, key, value};
+  return XXH3_64bits(words.data(), sizeof words);
+}
+
+bool contradicts(const Access& access, Value held) {
+  return !access.changes() && (access.kind == Access::Kind::kRead) != (held == access.value);
+}
+
+// The cells' values, with a way back.
+class Cells {
+ public:
+  Value at(Cell cell) const {
+    const auto found = values_.find(cell);
+    return found == values_.end() ? 0 : found->second;
+  }
+  std::uint64_t hash() const { return hash_; }
+  std::size_t mark() const { return undo_.size(); }
+
+  // Gives false, and changes nothing, if one of the operation's reads is contradicted.
+  bool apply(const Operation& operation) {
+    const std::size_t start = mark();
+    for (const Access& access : operation.accesses) {
+      const Value held = at(access.cell);
+      if (contradicts(access, held)) {
+        roll_back(start);
+        return false;
+      }
+      if (!access.changes()) continue;
+      undo_.emplace_back(access.cell, held);
+      set(access.cell, access.kind == Access::Kind::kAdd ? held + access.value : access.value);
+    }
+    return true;
+  }
+
+  void roll_back(std::size_t mark) {
+    for (; undo_.size() > mark; undo_.pop_back()) set(undo_.back().first, undo_.back().second);
+  }
+
+ private:
+  void set(Cell cell, Value value) {
+    hash_ ^=
+        fingerprint(0, cell, std::exchange(values_[cell], value)) ^ fingerprint(0, cell, value);
+  }
+
+  absl::flat_hash_map<Cell, Value> values_;
+  std::vector<std::pair<Cell, Value>> undo_;
+  std::uint64_t hash_ = 0;
+};
+
+class Search {
+ public:
+  explicit Search(std::vector<Window> windows) : windows_(std::move(windows)) {
+    std::ranges::stable_sort(windows_, {}, &Window::earliest);
+    for (Position i = 0; i < windows_.size(); ++i) unplaced_.insert(unplaced_.end(), i);
+  }
+
+  SearchResult run() {
+    std::size_t dead_ends = 0;
+    while (open_step()) {
+      while (!take_next_choice()) {
+        steps_.pop_back();
+        if (steps_.empty()) return failure(SearchResult::Verdict::kImpossible);
+        if (++dead_ends > kMaxDeadEnds) return failure(SearchResult::Verdict::kGaveUp);
+        unplace(steps_.back());
+      }
+    }
+    return {};
+  }
+
+ private:
+  struct Step {
+    std::vector<Position> choices;
+    std::size_t tried = 0;
+    std::size_t mark = 0;
+  };
+
+  const std::vector<Access>& accesses(Position i) const { return windows_[i].operation->accesses; }
+
+  // Those that may come next, the urgent one first.
+  std::vector<Position> open_windows() const {
+    std::vector<Position> open;
+    Instant closes = kNever;
+    for (const Position i : unplaced_) {
+      if (windows_[i].earliest > closes) break;
+      closes = std::min(closes, windows_[i].latest);
+      open.push_back(i);
+    }
+    std::ranges::stable_sort(open, {}, [&](Position i) { return windows_[i].latest; });
+    return open;
+  }
+
+  // Gives false once every operation that must take effect has.
+  bool open_step() {
+    const std::vector<Position> open = open_windows();
+    if (open.empty() || windows_[open[0]].latest == kNever) return false;
+    steps_.push_back({choices_among(open), 0, cells_.mark()});
+    return true;
+  }
+
+  std::vector<Position> choices_among(const std::vector<Position>& open) {
+    // Placing a reader that is satisfied now can't rule out any order.
+    for (const Position i : open) {
+      if (std::ranges::none_of(accesses(i), &Access::changes) &&
+          cells_.apply(*windows_[i].operation)) {
+        return {i};
+      }
+    }
+    std::vector<Position> choices = entangled_with_urgent(open);
+    const std::vector<Access> disputed = disputed_by(choices);
+    if (windows_[open[0]].latest > furthest_ || failure_.stuck == nullptr) {
+      furthest_ = windows_[open[0]].latest;
+      failure_ = {SearchResult::Verdict::kImpossible, windows_[open[0]].operation, disputed};
+    }
+    drop_useless(choices, disputed);
+    return choices;
+  }
+
+  // The rest commute with all of these, so they may as well come later.
+  std::vector<Position> entangled_with_urgent(std::vector<Position> open) const {
+    std::vector<Position> entangled;
+    absl::flat_hash_set<Cell> touched;
+    const auto joins = [&](Position i) {
+      const auto is_touched = [&](const Access& access) { return touched.contains(access.cell); };
+      if (!entangled.empty() && std::ranges::none_of(accesses(i), is_touched)) return false;
+      entangled.push_back(i);
+      for (const Access& access : accesses(i)) touched.insert(access.cell);
+      return true;
+    };
+    while (std::erase_if(open, joins) > 0) {
+    }
+    return entangled;
+  }
+
+  // The present value of each cell that one of `readers` saw otherwise.
+  std::vector<Access> disputed_by(const std::vector<Position>& readers) const {
+    std::vector<Access> disputed;
+    for (const Position i : readers) {
+      for (const Access& access : accesses(i)) {
+        const Value held = cells_.at(access.cell);
+        if (contradicts(access, held)) disputed.push_back(read(access.cell, held));
+      }
+    }
+    return disputed;
+  }
+
+  bool is_optional_on_one_cell(Position i) const {
+    const auto in_cell = [&](const Access& access) { return access.cell == accesses(i)[0].cell; };
+    return windows_[i].latest == kNever && std::ranges::all_of(accesses(i), in_cell);
+  }
+
+  // An operation on one cell that need not happen is of use now only if another disputes that cell
+  // or is about to add to it.
+  void drop_useless(std::vector<Position>& choices, const std::vector<Access>& disputed) const {
+    absl::flat_hash_set<Cell> wanted;
+    for (const Access& access : disputed) wanted.insert(access.cell);
+    for (const Position i : choices) {
+      if (is_optional_on_one_cell(i)) continue;
+      for (const Access& access : accesses(i)) {
+        if (access.kind == Access::Kind::kAdd) wanted.insert(access.cell);
+      }
+    }
+    std::erase_if(choices, [&](Position i) {
+      return is_optional_on_one_cell(i) && !wanted.contains(accesses(i)[0].cell);
+    });
+  }
+
+  bool take_next_choice() {
+    Step& step = steps_.back();
+    while (step.tried < step.choices.size()) {
+      const Position i = step.choices[step.tried++];
+      if (!cells_.apply(*windows_[i].operation)) continue;
+      unplaced_.erase(i);
+      placed_hash_ ^= fingerprint(1, i, 0);
+      if (reached_.insert(placed_hash_ ^ cells_.hash()).second) return true;
+      unplace(step);
+    }
+    return false;
+  }
+
+  void unplace(const Step& step) {
+    const Position i = step.choices[step.tried - 1];
+    cells_.roll_back(step.mark);
+    unplaced_.insert(i);
+    placed_hash_ ^= fingerprint(1, i, 0);
+  }
+
+  SearchResult failure(SearchResult::Verdict verdict) {
+    failure_.verdict = verdict;
+    return failure_;
+  }
+
+  std::vector<Window> windows_;
+  std::set<Position> unplaced_;
+  std::uint64_t placed_hash_ = 0;
+  Cells cells_;
+  std::vector<Step> steps_;
+  absl::flat_hash_set<std::uint64_t> reached_;
+  Instant furthest_ = 0;
+  SearchResult failure_;
+};
+
+}  // namespace
+
+SearchResult search_for_order(std::vector<Window> windows) {
+  return Search(std::move(windows)).run();
+}
+
+}  // namespace tarn::history

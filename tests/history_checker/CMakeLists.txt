@@ -1,0 +1,1 @@
+tarn_test(history tarn_history tarn_simworld)
