@@ -1,0 +1,40 @@
+// What an operator asks of a node's store: methods 590 to 599.
+#pragma once
+
+#include <vector>
+
+#include "blobs/protocol.hpp"
+#include "net/transport.hpp"
+#include "replication/host.hpp"
+
+namespace tarn::server {
+
+struct NodeStatus {
+  NodeId node{};
+  std::uint64_t map_version = 0;
+  Status log_health;  // While it is not ok, the node acknowledges nothing.
+  std::vector<replication::ReplicaStatus> replicas;
+  blobs::NodeStatus blobs;
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs)
+};
+
+// kBusy while the node is still reading its disk.
+struct GetStatus {
+  static constexpr net::Method kMethod = 590;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = NodeStatus;
+
+  TARN_FIELDS()
+};
+
+// Host::force_recovery(), for `tarn recover`. kDenied unless the operator sends it, and kBusy while
+// the node is still reading its disk.
+struct ForceRecovery {
+  static constexpr net::Method kMethod = 591;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<GroupId>;
+
+  TARN_FIELDS()
+};
+
+}  // namespace tarn::server

@@ -1,0 +1,49 @@
+// All of a node that stores data, with no I/O of its own. The node process and the simulator both
+// run it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "blobs/options.hpp"
+#include "catalog/records.hpp"
+#include "catalog/service.hpp"
+#include "net/transport.hpp"
+#include "replication/host.hpp"
+#include "server/protocol.hpp"
+#include "storage/disk.hpp"
+
+namespace tarn::server {
+
+struct ServerOptions {
+  replication::HostOptions replication;
+  blobs::ServiceOptions blobs;
+  catalog::ServiceOptions catalog;
+};
+
+// Serves methods 100 to 499, and those of server/protocol.hpp. It is used on the transport's loop,
+// and must outlive the loop's last task. `transport` and `disk` outlive it.
+class Server {
+ public:
+  // `first` is the map with which the cluster began (catalog::first_map), the same on every node
+  // and after every restart. It doesn't list a node that joined later.
+  Server(NodeId self, net::Transport& transport, storage::Disk& disk, catalog::ClusterMap first,
+         ServerOptions options = {});
+  ~Server();
+
+  // Reads the disk and starts to serve. Call it once. It doesn't wait for other nodes. After a
+  // fault, such as a disk that can't be read or has an unknown format, the node should exit.
+  void start(Done<> done);
+
+  // The newest map that this node has heard of. See also catalog::ServiceOptions::on_map.
+  const catalog::ClusterMap& map() const;
+  // Only once start() has succeeded.
+  NodeStatus status();
+  const replication::Host& host() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tarn::server
