@@ -27,11 +27,14 @@ struct ServiceOptions {
 class Service {
  public:
   // `first` is the map with which the cluster began (placement.hpp), the same on every node and
-  // after every restart. Whoever assembles the node opens kCatalogGroup on `host`, on each node of
+  // after every restart. Whoever assembles the node bootstraps kCatalogGroup on each node of
   // `first.catalog`.
   Service(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
           ServiceOptions options = {});
   ~Service();
+
+  // What the host's factory returns for kCatalogGroup. Any node may come to need it.
+  std::unique_ptr<replication::StateMachine> make_state_machine();
 
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
