@@ -1,0 +1,1 @@
+tarn_part(blobs tarn_storage)

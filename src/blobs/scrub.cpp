@@ -1,0 +1,26 @@
+#include "blobs/scrub.hpp"
+
+namespace tarn::blobs {
+namespace {
+
+// A tiny blob is charged as this much, as a read costs the same seek and wake-up.
+constexpr std::uint64_t kLeastCost = std::uint64_t{64} << 10;
+
+}  // namespace
+
+void Scrub::rest() {
+  replica_.scheduler().after(replica_.options.scrub_rest, [this] { check_next(); });
+}
+
+void Scrub::check_next() {
+  last_ = replica_.store.next(last_);
+  if (!last_) return rest();
+  replica_.store.get(*last_, [this](const Result<Blob>& blob) {
+    const std::uint64_t cost =
+        std::max<std::uint64_t>(blob.ok() ? blob->bytes.size() : 0, kLeastCost);
+    replica_.scheduler().after(time_for(cost, replica_.options.scrub_bytes_per_second),
+                               [this] { check_next(); });
+  });
+}
+
+}  // namespace tarn::blobs
