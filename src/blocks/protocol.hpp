@@ -103,8 +103,8 @@ struct Validate {
   TARN_FIELDS(group, claim)
 };
 
-// Logs one batch of a transaction's writes, whose blobs are already durable. Batches count from 0
-// in each group, and take effect in that order, before the writes in Prepare. The first batch to
+// Logs one batch of a transaction's writes, whose blobs are its own and durable. Batches count from
+// 0 in each group, and take effect in that order, before the writes in Prepare. The first batch to
 // arrive under a number stands, so two workers must not stage for one transaction in one group.
 // kConflict: the transaction was aborted. kExpired.
 struct Stage {
@@ -150,7 +150,6 @@ struct Prepare {
 // group resolves them itself. Names are private to each user.
 // These faults, given only when `commit` is set, mean that the decision is to abort:
 // kExists: `name` was applied before. kInvalid: Settle has ruled `name` out.
-// An abort never fails with kExpired.
 struct Decide {
   static constexpr net::Method kMethod = 306;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -203,6 +202,7 @@ struct Forget {
 // Takes the arrays in the order of their IDs, waiting for each however long, and keeping those that
 // it has. One `id` may lock more arrays later. To be free of deadlock, every caller must first lock
 // an array in the same group, whichever part of the array it needs.
+// Renew `id` while it waits, too.
 // kConflict: `id` was unlocked, perhaps because its lease lapsed. kNotFound: an array was dropped.
 struct Lock {
   static constexpr net::Method kMethod = 310;
