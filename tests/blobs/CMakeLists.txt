@@ -1,0 +1,1 @@
+tarn_test(blobs tarn_blobs tarn_simworld)
