@@ -82,6 +82,7 @@ void Process::serve(net::Method method, net::Handler handler) {
 }
 
 void Process::transmit(const net::Request& request, const std::shared_ptr<Exchange>& exchange) {
+  if (world_.on_request) world_.on_request(*this, request);
   Random& random = world_.random();
   Process* const node = world_.node(request.to.node);
   const auto delays = world_.network().fate(random, site_, site_of(request.to.node), request.lane);

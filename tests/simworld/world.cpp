@@ -9,6 +9,7 @@ constexpr std::uint64_t kFirstClientSite = std::uint64_t{1} << 32U;
 }  // namespace
 
 World::~World() {
+  on_request = nullptr;
   for (Process& process : processes_) process.crash();
   timeline_.drop_all();
 }
@@ -22,8 +23,9 @@ Process& World::start_node(NodeId id) {
 }
 
 Process& World::start_client(std::string user) {
-  return processes_.emplace_back(*this, Site{kFirstClientSite + processes_.size()},
-                                 net::Caller{net::Caller::Role::kClient, std::move(user)});
+  return processes_.emplace_back(
+      *this, Site{kFirstClientSite + processes_.size()},
+      net::Caller{net::Caller::Role::kClient, std::move(user), {}, 1 + processes_.size()});
 }
 
 Process* World::node(NodeId id) const {

@@ -37,6 +37,9 @@ class World {
   // How long offloaded work usually waits. It is also the speed of a disk.
   Duration offload_delay = std::chrono::microseconds(400);
 
+  // If set, it sees each request as it is sent. It must not crash the sender there and then.
+  std::function<void(Process& sender, const net::Request&)> on_request;
+
   Random& random() { return random_; }
   Network& network() { return network_; }
   Timeline& timeline() { return timeline_; }

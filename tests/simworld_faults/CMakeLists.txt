@@ -1,0 +1,1 @@
+tarn_test(simworld tarn_simworld)
