@@ -247,7 +247,8 @@ struct WasApplied {
   TARN_FIELDS(group, name)
 };
 
-// Deletes an array's blocks for good. Whatever names it afterwards fails with kNotFound.
+// From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with
+// kNotFound.
 struct DropArray {
   static constexpr net::Method kMethod = 314;
   static constexpr net::Lane kLane = net::Lane::kControl;

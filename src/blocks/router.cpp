@@ -12,8 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Short, so that a client has left a cut-off leader by the time its successor is elected.
-constexpr net::CallOptions kOptions{.patience = 600ms};
+// Together these bring a client to a new leader soon after it is elected. Followers go on naming a
+// cut-off leader until then, so hints to a node that has just been silent are ignored.
+constexpr net::CallOptions kOptions{.patience = 400ms};
+constexpr Duration kShunSilentFor = 400ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr int kAttemptsWithoutPause = 3;
 
@@ -91,6 +93,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const NodeId asked = call->request.to.node;
   if (reply.code() == Code::kUnreachable) {
     call->silent.insert(number(asked));
+    silent_at_[asked] = transport_.scheduler().now();
   } else if (reply.code() == Code::kNotLeader) {
     call->silent.erase(number(asked));
   } else {
@@ -108,18 +111,27 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   });
 }
 
+bool Router::is_shunned(NodeId node) const {
+  const auto silent = silent_at_.find(node);
+  return silent != silent_at_.end() &&
+         transport_.scheduler().now() - silent->second < kShunSilentFor;
+}
+
 void Router::choose_next(const Call& call, const Status& failure) {
   const NodeId asked = call.request.to.node;
   if (leader_of(call.group) != asked) return;  // Another call has learned more since.
-  if (const auto hint = leader_in(failure); hint && *hint != asked) {
+  if (const auto hint = leader_in(failure); hint && *hint != asked && !is_shunned(*hint)) {
     leaders_[call.group] = *hint;
     return;
   }
-  const std::vector<NodeId> replicas = replicas_of_(call.group);
-  if (replicas.empty()) return;
-  const auto position = std::find(replicas.begin(), replicas.end(), asked);
-  const bool wraps = position == replicas.end() || position + 1 == replicas.end();
-  leaders_[call.group] = wraps ? replicas.front() : *(position + 1);
+  std::vector<NodeId> in_turn = replicas_of_(call.group);
+  if (in_turn.empty()) return;
+  if (const auto position = std::ranges::find(in_turn, asked); position != in_turn.end()) {
+    std::rotate(in_turn.begin(), position + 1, in_turn.end());
+  }
+  const auto next =
+      std::ranges::find_if_not(in_turn, [this](NodeId node) { return is_shunned(node); });
+  leaders_[call.group] = next == in_turn.end() ? in_turn.front() : *next;
 }
 
 }  // namespace tarn::blocks

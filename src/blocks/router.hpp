@@ -22,6 +22,7 @@ class Router {
  public:
   Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline);
 
+  bool knows(GroupId group) const { return !replicas_of_(group).empty(); }
   // The leader when last heard of. The group must be known.
   NodeId leader_of(GroupId group) const;
 
@@ -44,12 +45,14 @@ class Router {
   void aim(Call& call) const;
   void attempt(const std::shared_ptr<Call>& call);
   void on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply);
+  bool is_shunned(NodeId node) const;
   void choose_next(const Call& call, const Status& failure);
 
   net::Transport& transport_;
   ReplicasOf replicas_of_;
   Duration deadline_;
   std::map<GroupId, NodeId> leaders_;
+  std::map<NodeId, Time> silent_at_;
   std::shared_ptr<void> alive_ = std::make_shared<Nothing>();
 };
 

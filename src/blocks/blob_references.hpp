@@ -1,0 +1,16 @@
+// How a group's state tells its node which blobs it needs.
+#pragma once
+
+#include "base/ids.hpp"
+
+namespace tarn::blocks {
+
+// References are counted. Neither call may do I/O or call back.
+class BlobReferences {
+ public:
+  virtual ~BlobReferences() = default;
+  virtual void reference(const BlobId& blob) = 0;
+  virtual void release(const BlobId& blob) = 0;
+};
+
+}  // namespace tarn::blocks

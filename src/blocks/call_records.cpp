@@ -1,0 +1,65 @@
+#include "blocks/call_records.hpp"
+
+#include <algorithm>
+
+namespace tarn::blocks {
+
+std::optional<Record> CallRecords::find(const CallId& call) const {
+  constexpr Record kForgotten{Fate::kForgotten};
+  const auto found = sessions_.find(call.session);
+  if (found == sessions_.end()) {
+    return call.born_s < birth_floor_s_ ? std::optional(kForgotten) : std::nullopt;
+  }
+  const Session& session = found->second;
+  if (call.sequence < session.oldest) return kForgotten;
+  const auto record = session.records.find(call.sequence);
+  return record == session.records.end() ? std::nullopt : std::optional(record->second);
+}
+
+CallRecords::Session* CallRecords::touch(const CallId& call) {
+  if (call.born_s < birth_floor_s_ && !sessions_.contains(call.session)) return nullptr;
+  Session& session = sessions_[call.session];
+  session.born_s = std::max(session.born_s, call.born_s);
+  session.active_hour = hour_;
+  return &session;
+}
+
+void CallRecords::close(const CallId& call, Record record) {
+  Session* session = touch(call);
+  if (session == nullptr || call.sequence < session->oldest) return;
+  session->records.try_emplace(call.sequence, record);
+}
+
+void CallRecords::acknowledge(const CallId& call, std::uint64_t oldest) {
+  Session* session = touch(call);
+  if (session == nullptr) return;
+  session->oldest = std::max(session->oldest, std::min(oldest, call.sequence));
+  auto& records = session->records;
+  records.erase(records.begin(), records.lower_bound(session->oldest));
+}
+
+std::optional<bool> CallRecords::find_name(const std::string& name) const {
+  const auto found = names_.find(name);
+  return found == names_.end() ? std::nullopt : std::optional(found->second.applied);
+}
+
+void CallRecords::close_name(const std::string& name, bool applied) {
+  names_.try_emplace(name, Name{applied, hour_});
+}
+
+void CallRecords::end_hour(const EndHour& entry) {
+  if (entry.hour != hour_) return;
+  ++hour_;
+  std::erase_if(names_, [this](const auto& item) { return hour_ - item.second.hour > kNameHours; });
+  std::erase_if(sessions_, [&](const auto& item) {
+    const Session& session = item.second;
+    // A session from a clock that is far ahead stays, or its floor would shut everybody out.
+    if (hour_ - session.active_hour <= kSessionHours || session.born_s >= entry.born_before_s) {
+      return false;
+    }
+    birth_floor_s_ = std::max(birth_floor_s_, session.born_s + 1);
+    return true;
+  });
+}
+
+}  // namespace tarn::blocks
