@@ -87,10 +87,11 @@ struct ReplicaStatus {
 };
 
 struct HostOptions {
-  Duration tick = std::chrono::milliseconds(100);  // Also the time between heartbeats.
-  int election_ticks = 6;                          // Silence for this long starts an election.
-  // A group takes a snapshot once its log is larger than this, and than its last snapshot.
-  std::size_t snapshot_after_bytes = std::size_t{4} << 20;
+  Duration tick = std::chrono::milliseconds(150);  // Also the time between heartbeats.
+  int election_ticks = 5;                          // Silence for this long starts an election.
+  // Applied entries that a group keeps in memory. A follower that returns further behind than this
+  // is sent a snapshot.
+  std::size_t snapshot_after_bytes = std::size_t{2} << 20;
   std::size_t snapshot_chunk_bytes = std::size_t{1} << 20;
   std::size_t append_bytes = std::size_t{256} << 10;  // Entries in one message.
   std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
@@ -116,7 +117,7 @@ class Host {
 
   // Appends `entry`, and gives what apply() returned here once a majority has synced it.
   //   kNotLeader, kBusy (backlog full), kLimit (too large), kNoSpace, kIo: it was not appended.
-  //   kUnreachable: leadership was lost, and it may yet be applied.
+  //   kUnreachable: the leader lost its majority, and it may yet be applied.
   virtual void propose(GroupId group, Buffer entry, Done<Buffer> done) = 0;
 
   // Succeeds once the state machine holds every entry that was committed before this call, and
@@ -147,14 +148,16 @@ class Host {
 
   // The operator's word that this node's disk was not restored from a copy. Each recovering replica
   // with an undamaged log then counts as up to date, so a group resumes once that has been said of
-  // a majority. Returns the groups that it affected.
-  virtual std::vector<GroupId> force_recovery() = 0;
+  // a majority. With `accept_loss`, a group whose replicas have all reported also resumes from the
+  // best of them when most are damaged or empty. Returns the groups that it affected.
+  virtual std::vector<GroupId> force_recovery(bool accept_loss = false) = 0;
 
   // Destroys the replica and its state machine. Call it only once the removal is committed.
+  // The disk remembers, so bootstrap() does not bring it back. Being added again does.
   virtual void drop(GroupId group) = 0;
 };
 
-// Serves methods 100 to 199, and keeps its files in the disk's folder "log". `transport` and `disk`
+// Serves methods 100 to 199, and names its files "log.*". `transport` and `disk`
 // outlive the host.
 std::unique_ptr<Host> make_host(NodeId self, net::Transport& transport, storage::Disk& disk,
                                 StateMachineFactory factory, HostOptions options = {});

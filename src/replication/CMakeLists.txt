@@ -1,0 +1,1 @@
+tarn_part(replication tarn_base tarn_storage)

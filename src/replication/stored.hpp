@@ -1,0 +1,48 @@
+// A replica's records in the shared log. No vote is stored: a restarted replica never votes in a
+// term that it might have voted in before.
+#pragma once
+
+#include "replication/entries.hpp"
+#include "storage/log.hpp"
+
+namespace tarn::replication {
+
+struct Update {
+  Term term = 0;
+  bool whole = false;  // False while the replica is known to lack records that it may have saved.
+  LogIndex commit = 0;
+  LogIndex kept = 0;  // The entries after this index are replaced.
+  std::vector<Entry> entries;
+  TARN_FIELDS(term, whole, commit, kept, entries)
+};
+
+struct Checkpoint {
+  Snapshot snapshot;
+  Update update;
+  TARN_FIELDS(snapshot, update)
+};
+
+// The replica was dropped.
+struct Tombstone {
+  TARN_FIELDS()
+};
+
+using Record = std::variant<Update, Checkpoint, Tombstone>;
+
+storage::LogRecord encode_record(GroupId group, const Record& record);
+
+// What a replica starts from.
+struct Stored {
+  Condition condition = Condition::kDamaged;
+  Term term = 0;
+  LogIndex commit = 0;
+  Entries entries;
+  Buffer state;  // The state machine's, at the base of `entries`.
+  bool dropped = false;
+  bool needs_checkpoint = true;
+};
+
+// Fails with kDenied if a record has an unknown version.
+Result<Stored> replay(const storage::GroupHistory& history);
+
+}  // namespace tarn::replication

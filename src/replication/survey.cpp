@@ -1,0 +1,70 @@
+#include "replication/survey.hpp"
+
+#include "replication/membership.hpp"
+
+namespace tarn::replication {
+
+void Survey::record(NodeId from, Term term, Report report) {
+  answers_[from] = {term, std::move(report)};
+}
+
+const Report& Survey::best_report() const {
+  TARN_CHECK(!answers_.empty());
+  const auto merit = [](const auto& item) {
+    const Report& report = item.second.report;
+    return std::pair(report.last, !report.members.voters.empty());
+  };
+  return std::ranges::max_element(answers_, {}, merit)->second.report;
+}
+
+bool Survey::at_least(NodeId node, Condition condition) const {
+  const auto found = answers_.find(node);
+  return found != answers_.end() && found->second.report.condition >= condition;
+}
+
+std::set<NodeId> Survey::nodes_to_ask() const {
+  const std::vector<NodeId>& voters = best_report().members.voters;
+  std::set<NodeId> nodes = others_;
+  nodes.insert(voters.begin(), voters.end());
+  // A report that is out of date must not hold up the verdict for ever.
+  for (const auto& [node, answer] : answers_) nodes.insert(node);
+  return nodes;
+}
+
+std::vector<NodeId> Survey::waiting_for() const {
+  std::vector<NodeId> silent;
+  std::vector<NodeId> damaged;
+  for (const NodeId voter : best_report().members.voters) {
+    if (!heard_from(voter)) silent.push_back(voter);
+    if (!at_least(voter, Condition::kIntact)) damaged.push_back(voter);
+  }
+  return silent.empty() ? damaged : silent;
+}
+
+bool Survey::suffices() const {
+  const Report& best = best_report();
+  const Membership& members = best.members;
+  const auto count = [&](Condition condition) {
+    return count_voters(members, [&](NodeId voter) { return at_least(voter, condition); });
+  };
+  const std::size_t all = members.voters.size();
+  if (count(Condition::kTrusted) >= majority(members)) return true;
+  if (all == 0 || count(Condition::kDamaged) < all) return false;
+  const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
+  const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
+  return group_is_new || every_majority_has_an_intact_log || accepts_loss_;
+}
+
+std::optional<Survey::Verdict> Survey::verdict() const {
+  if (!suffices()) return std::nullopt;
+  const Report& best = best_report();
+  Verdict verdict{.floor = best.last};
+  for (const auto& [node, answer] : answers_) verdict.term = std::max(verdict.term, answer.term);
+  const auto holder = std::ranges::find_if(best.members.voters, [&](NodeId voter) {
+    return heard_from(voter) && answers_.at(voter).report.last == best.last;
+  });
+  if (holder != best.members.voters.end()) verdict.best = *holder;
+  return verdict;
+}
+
+}  // namespace tarn::replication

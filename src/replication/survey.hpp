@@ -1,0 +1,49 @@
+// How a restarted replica finds out what it may have promised before it crashed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/messages.hpp"
+
+namespace tarn::replication {
+
+class Survey {
+ public:
+  struct Verdict {
+    Term term = 0;               // The replica has helped elect no leader in a later term,
+    Position floor;              // and has helped commit no entry that a log ending here lacks.
+    std::optional<NodeId> best;  // The first voter whose log ends at the floor.
+  };
+
+  // Takes a report that was made after the replica started. Its own is one of them.
+  void record(NodeId from, Term term, Report report);
+  // Adds a node to ask, which this replica's out-of-date membership may not name.
+  void include(NodeId node) { others_.insert(node); }
+  // The operator's word that the best of all reports will do, however many are damaged.
+  void accept_loss() { accepts_loss_ = true; }
+
+  bool heard_from(NodeId node) const { return answers_.contains(node); }
+  std::set<NodeId> nodes_to_ask() const;
+  // The voters that have not reported or, if all have, those that are damaged.
+  std::vector<NodeId> waiting_for() const;
+
+  // Empty for as long as all the sources could be stale.
+  std::optional<Verdict> verdict() const;
+
+ private:
+  struct Answer {
+    Term term = 0;
+    Report report;
+  };
+
+  const Report& best_report() const;
+  bool at_least(NodeId node, Condition condition) const;
+  bool suffices() const;
+
+  std::map<NodeId, Answer> answers_;
+  std::set<NodeId> others_;
+  bool accepts_loss_ = false;
+};
+
+}  // namespace tarn::replication
