@@ -142,6 +142,24 @@ const std::vector<NodeId>& replicas_of(const ClusterMap& map, GroupId group) {
   return group == kCatalogGroup ? map.catalog : map.groups[number(group)];
 }
 
+std::vector<NodeId> holders_of(const ClusterMap& map, GroupId group) {
+  if (!has_group(map, group)) return {};
+  std::vector<NodeId> holders = replicas_of(map, group);
+  if (const auto move = map.moves.find(group); move != map.moves.end()) {
+    for (const NodeId node : move->second) {
+      if (!contains(holders, node)) holders.push_back(node);
+    }
+  }
+  return holders;
+}
+
+std::vector<GroupId> all_groups(const ClusterMap& map) {
+  std::vector<GroupId> groups{kCatalogGroup};
+  for (std::uint32_t group = 0; group < map.groups.size(); ++group)
+    groups.push_back(GroupId{group});
+  return groups;
+}
+
 const Member* find_member(const ClusterMap& map, NodeId node) {
   const auto found = std::ranges::lower_bound(map.members, node, {}, &Member::id);
   return found != map.members.end() && found->id == node ? &*found : nullptr;

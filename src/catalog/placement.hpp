@@ -31,6 +31,13 @@ bool has_group(const ClusterMap& map, GroupId group);
 // The replicas of a data group or of kCatalogGroup. The group must be in the map.
 const std::vector<NodeId>& replicas_of(const ClusterMap& map, GroupId group);
 
+// The nodes that may hold the group: its replicas, and then those to which it is moving. Empty if
+// the group is not in the map.
+std::vector<NodeId> holders_of(const ClusterMap& map, GroupId group);
+
+// The catalog, and then the data groups.
+std::vector<GroupId> all_groups(const ClusterMap& map);
+
 // Null if the node is not a member.
 const Member* find_member(const ClusterMap& map, NodeId node);
 

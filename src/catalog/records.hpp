@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct Member {
   std::string machine;  // No two replicas of a group share one, unless the cluster has only one.
   std::string rack;
   TARN_FIELDS(id, host, port, machine, rack)
+
+  bool operator==(const Member&) const = default;
 };
 
 struct ClusterMap {
@@ -27,7 +30,10 @@ struct ClusterMap {
   std::vector<std::vector<NodeId>> groups;
   // Groups come in shares of this many, with consecutive IDs, which start out on one owner.
   std::uint32_t groups_per_share = 1;
-  TARN_FIELDS(version, members, catalog, groups, groups_per_share)
+  // The groups whose replicas are being moved, and the replicas that each is to have.
+  std::map<GroupId, std::vector<NodeId>> moves;
+  std::set<NodeId> leaving;  // Members that are being drained.
+  TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving)
 };
 
 // All that is needed to map an index to a block and a group. Lower ranks have leading extents of 1.

@@ -19,6 +19,8 @@ struct ServiceOptions {
   Duration repair_after = std::chrono::minutes(10);
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;
+  // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.
+  std::function<void(GroupId)> on_drop;
 };
 
 // Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes

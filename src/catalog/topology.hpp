@@ -3,11 +3,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "catalog/records.hpp"
 
 namespace tarn::catalog {
+
+inline bool contains(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
 
 // Every node that is asked about must be one of the members.
 class Topology {

@@ -1,0 +1,107 @@
+#include "catalog/directory.hpp"
+
+#include "catalog/limits.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
+
+Status taken(const std::string& name) {
+  return fault(Code::kExists,
+               "an array named \"{}\" exists already. Open it, remove it, or choose another name",
+               name);
+}
+
+Status missing(const std::string& name) {
+  return fault(Code::kNotFound, "there is no array named \"{}\". `tarn ls` lists those there are",
+               name);
+}
+
+}  // namespace
+
+Outcome Directory::create(ArrayInfo array, const Origin& origin) {
+  if (entries_.contains(array.name)) return {taken(array.name)};
+  if (bytes_ + weight_of(array) > kMaxCatalogBytes) {
+    return {fault(Code::kLimit,
+                  "cannot create \"{}\": the names and attributes of all arrays may take {} MiB. "
+                  "Remove some arrays",
+                  array.name, kMaxCatalogBytes >> 20)};
+  }
+  const ArrayId id{++last_id_};
+  array.id = id;
+  array.owner = origin.user;
+  insert(std::move(array), origin);
+  return {.array = id, .owner = origin.user};
+}
+
+Outcome Directory::remove(const std::string& name, const Origin& origin) {
+  if (Status status = check_owned(name, origin); !status.ok()) return {status};
+  const ArrayId id = extract(name).id;
+  dropping_.insert(id);
+  return {.array = id};
+}
+
+Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {
+  if (Status status = check_owned(from, origin); !status.ok()) return {status};
+  if (entries_.contains(to)) return {taken(to)};
+  ArrayInfo array = extract(from);
+  const ArrayId id = array.id;
+  array.name = to;
+  insert(std::move(array), origin);
+  return {.array = id};
+}
+
+Result<ArrayInfo> Directory::open(const std::string& name) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return missing(name);
+  return found->second.array;
+}
+
+Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix) const {
+  std::vector<ArrayInfo> arrays;
+  std::size_t bytes = 0;
+  for (auto at = entries_.lower_bound(prefix);
+       at != entries_.end() && at->first.starts_with(prefix); ++at) {
+    if (at->first.starts_with(kPendingPrefix)) continue;
+    bytes += weight_of(at->second.array);
+    if (bytes > kMaxListBytes) {
+      return fault(Code::kLimit, "the listing would pass {} MiB. Give a longer prefix",
+                   kMaxListBytes >> 20);
+    }
+    arrays.push_back(at->second.array);
+  }
+  return arrays;
+}
+
+std::vector<std::string> Directory::abandoned(std::uint32_t now_s) const {
+  std::vector<std::string> names;
+  for (auto at = entries_.lower_bound(std::string(kPendingPrefix));
+       at != entries_.end() && at->first.starts_with(kPendingPrefix); ++at) {
+    if (at->second.named_s + kPendingSeconds < now_s) names.push_back(at->first);
+  }
+  return names;
+}
+
+Status Directory::check_owned(const std::string& name, const Origin& origin) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return missing(name);
+  const std::string& owner = found->second.array.owner;
+  if (origin.user.empty() || origin.user == owner) return {};
+  return fault(Code::kDenied, "\"{}\" belongs to {}, so {} can't remove or rename it", name,
+               owner.empty() ? "the operator" : owner, origin.user);
+}
+
+void Directory::insert(ArrayInfo array, const Origin& origin) {
+  bytes_ += weight_of(array);
+  std::string name = array.name;
+  entries_.emplace(std::move(name), Entry{std::move(array), origin.now_s});
+}
+
+ArrayInfo Directory::extract(const std::string& name) {
+  ArrayInfo array = std::move(entries_.extract(name).mapped().array);
+  bytes_ -= weight_of(array);
+  return array;
+}
+
+}  // namespace tarn::catalog

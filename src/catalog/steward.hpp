@@ -1,0 +1,44 @@
+// The work of the catalog's leader, for as long as it leads: probe, tidy, plan, move, and again.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "catalog/janitor.hpp"
+#include "catalog/monitor.hpp"
+
+namespace tarn::catalog {
+
+// Lives until its last callback has run. All that it decides is in the log, so its successor simply
+// goes on.
+class Steward : public std::enable_shared_from_this<Steward> {
+ public:
+  Steward(net::Transport& transport, Replica& replica, const MapCache& cache, Janitor& janitor,
+          blocks::Router& router, Duration repair_after);
+
+  // Starts a round now, or as soon as the one under way has ended.
+  void wake();
+  void retire() { retired_ = true; }
+
+ private:
+  void plan();
+  void rest();
+  void advance(GroupId group);
+  void on_step(GroupId group, const std::vector<NodeId>& replicas, const Result<bool>& arrived);
+
+  Scheduler& scheduler_;
+  Replica& replica_;
+  Janitor& janitor_;
+  blocks::Router& router_;
+  Monitor monitor_;
+  Duration interval_;
+  bool retired_ = false;
+  bool in_round_ = false;
+  bool woken_ = false;
+  std::uint64_t rounds_ = 0;
+  std::set<GroupId> advancing_;
+  // The version and health for which there was last nothing to do.
+  std::pair<std::uint64_t, Health> settled_;
+};
+
+}  // namespace tarn::catalog
