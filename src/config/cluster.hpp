@@ -13,7 +13,7 @@ namespace tarn::config {
 
 struct Node {
   NodeId id{};
-  std::string host;  // A name or a numeric address. The node listens on this address alone.
+  std::string host;  // A name or a numeric address. The node listens there.
   std::uint16_t port = 0;
   std::string machine;  // Nodes that fail together. If the file gives none, the host.
   std::string rack;     // May be empty.

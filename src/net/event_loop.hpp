@@ -14,7 +14,7 @@ namespace tarn::net {
 class EventLoop final : public Scheduler {
  public:
   // Threads for offload() are started one at a time, when all the others are busy.
-  explicit EventLoop(unsigned max_offload_threads = 4);
+  explicit EventLoop(unsigned max_offload_threads = 12);
   // Waits for offloaded work that has begun. Tasks that have not run are dropped.
   ~EventLoop() override;
   EventLoop(const EventLoop&) = delete;

@@ -1,0 +1,125 @@
+#include "net/calls.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace tarn::net {
+namespace {
+
+constexpr Duration kTick = std::chrono::milliseconds(20);
+constexpr Duration kLongestCountedTick = 2 * kTick;
+constexpr int kPingsWithinPatience = 4;
+
+}  // namespace
+
+CallNumber Calls::add(const Path& path, CallOptions options, Done<Buffer> done, Task on_lost) {
+  Call& call = calls_[++last_number_];
+  call.done = std::move(done);
+  call.on_lost = std::move(on_lost);
+  call.path = path;
+  if (options.patience != kUnwatched.patience) {
+    call.watch = &watches_[path];
+    ++call.watch->calls;
+    call.patience = options.patience;
+    call.began = awake_ + kTick;  // Rounded up, so that no call fails early.
+    start_ticking();
+  }
+  if (options.timeout != Duration::zero()) {
+    const Time now = scheduler_.now();
+    call.deadline = now + std::min(options.timeout, Time::max() - now);
+    start_ticking();
+  }
+  return last_number_;
+}
+
+void Calls::sent_on(CallNumber number, Link& link) {
+  calls_.at(number).link = &link;
+  link.call_began();
+}
+
+void Calls::answer(CallNumber number, const Link* from, Result<Buffer> result) {
+  const auto position = calls_.find(number);
+  if (position == calls_.end() || position->second.link != from) return;
+  // kUnreachable comes from a node on the way, and is no sign of the destination's life.
+  if (Watch* watch = position->second.watch; watch && result.code() != Code::kUnreachable) {
+    watch->heard = awake_ + kTick;
+  }
+  remove(position).done(std::move(result));
+}
+
+void Calls::lose(CallNumber number, Status cause) {
+  const auto position = calls_.find(number);
+  if (position == calls_.end()) return;
+  const Call call = remove(position);
+  call.on_lost ? call.on_lost() : call.done(std::move(cause));
+}
+
+void Calls::lose_all(const Link& link, const Status& cause) {
+  std::vector<CallNumber> lost;
+  for (const auto& [number, call] : calls_) {
+    if (call.link == &link) lost.push_back(number);
+  }
+  std::ranges::sort(lost);
+  for (const CallNumber number : lost) lose(number, cause);
+}
+
+Calls::Call Calls::remove(absl::flat_hash_map<CallNumber, Call>::iterator position) {
+  Call call = std::move(position->second);
+  calls_.erase(position);
+  if (call.watch != nullptr) --call.watch->calls;
+  if (call.link != nullptr) call.link->call_ended();
+  return call;
+}
+
+void Calls::start_ticking() {
+  if (std::exchange(ticking_, true)) return;
+  last_tick_ = scheduler_.now();
+  scheduler_.after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+void Calls::tick() {
+  const Time now = scheduler_.now();
+  awake_ += std::min(now - last_tick_, kLongestCountedTick);
+  ticking_ = false;
+  absl::erase_if(watches_, [](const auto& entry) { return entry.second.calls == 0; });
+
+  std::vector<CallNumber> overdue;
+  std::vector<std::pair<Path, Duration>> quiet;
+  for (const auto& [number, call] : calls_) {
+    if (call.deadline != Time::max() || call.watch != nullptr) start_ticking();
+    if (now >= call.deadline) {
+      overdue.push_back(number);
+    } else if (call.watch != nullptr) {
+      const Duration last_sign = std::max(call.began, call.watch->heard);
+      const Duration interval = call.patience / kPingsWithinPatience;
+      if (awake_ - last_sign >= call.patience) {
+        overdue.push_back(number);
+      } else if (awake_ - std::max(last_sign, call.watch->pinged) >= interval) {
+        call.watch->pinged = awake_;
+        quiet.emplace_back(call.path, call.patience);
+      }
+    }
+  }
+  for (const auto& [path, patience] : quiet) ping(path, patience);
+  for (const CallNumber number : overdue) give_up(number, now);
+}
+
+void Calls::ping(const Path& path, Duration patience) {
+  owner_.ping(path, {kUnwatched.patience, patience}, [this, path](const Result<Buffer>& pong) {
+    const auto watch = watches_.find(path);
+    if (pong.ok() && watch != watches_.end()) watch->second.heard = awake_ + kTick;
+  });
+}
+
+void Calls::give_up(CallNumber number, Time now) {
+  const auto position = calls_.find(number);
+  if (position == calls_.end()) return;
+  const Call& call = position->second;
+  const std::string name = owner_.name_of(call.path.to);
+  const std::chrono::duration<double> patience = call.patience;
+  lose(number, now >= call.deadline ? fault(Code::kUnreachable, "{} did not answer in time", name)
+                                    : fault(Code::kUnreachable, "{} has been silent for {:g} s",
+                                            name, patience.count()));
+}
+
+}  // namespace tarn::net

@@ -1,0 +1,179 @@
+#include "net/endpoint.hpp"
+
+#include "net/buffer_pool.hpp"
+#include "net/sockets.hpp"
+
+namespace tarn::net {
+namespace {
+
+// What may already be waiting on a link when more is added. Past these a one-way message is
+// dropped, a call fails, and a peer that does not read its replies is cut off.
+constexpr std::size_t kMaxQueueForMessages = std::size_t{64} << 20;
+constexpr std::size_t kMaxQueueForCalls = std::size_t{1} << 30;
+constexpr std::size_t kMaxQueueForReplies = std::size_t{4} << 30;
+
+constexpr Duration kTidyInterval = std::chrono::seconds(5);
+// Without a limit, the pings for a paused process would pile up in the node that forwards them.
+constexpr CallOptions kForwardedPing{kUnwatched.patience, std::chrono::seconds(10)};
+
+Status check_size(const Payload& payload) {
+  const std::size_t size = size_of(payload);
+  if (size <= kMaxPayloadBytes) return {};
+  return fault(Code::kLimit, "a message of {} bytes is over the limit of 1 GiB; send it in parts",
+               size);
+}
+
+void reply(Link& link, CallNumber call, Result<Payload> result) {
+  if (link.queued_bytes() > kMaxQueueForReplies) {
+    return link.close({Code::kUnreachable, "it does not read its replies"});
+  }
+  const Status status = result.ok() ? check_size(*result) : result.status();
+  if (!status.ok())
+    return link.send({.kind = FrameKind::kFault, .call = call}, wire::encode(status));
+  link.send({.kind = FrameKind::kReply, .call = call}, std::move(*result));
+}
+
+Result<Buffer> result_in(Frame frame) {
+  if (frame.header.kind == FrameKind::kReply) return std::move(frame.payload);
+  auto status = wire::decode<Status>(std::move(frame.payload));
+  if (!status || status->ok()) return Status{Code::kUnreachable, "received a malformed fault"};
+  return std::move(*status);
+}
+
+Result<Buffer> flatten_result(const Result<Payload>& result) {
+  Status status = result.ok() ? check_size(*result) : result.status();
+  if (!status.ok()) return status;
+  return flatten(*result);
+}
+
+void ignore_reply(const Result<Payload>& /*result*/) {}
+
+}  // namespace
+
+Endpoint::Endpoint(EventLoop& loop, Caller self)
+    : loop_(loop), self_(std::move(self)), calls_(loop, *this) {
+  for (const Method method : {kPing, kDirectPing}) {
+    add_handler(method, [](const Caller& /*caller*/, const Buffer& /*payload*/,
+                           const Responder& respond) { respond(Payload{}); });
+  }
+  tidy_later();
+}
+
+std::shared_ptr<Link> Endpoint::add_link(Peer peer) {
+  auto link = std::make_shared<Link>(loop_, static_cast<Link::Owner&>(*this), std::move(peer));
+  links_.emplace(link.get(), link);
+  return link;
+}
+
+void Endpoint::receive(Link& link, CallNumber call, Envelope envelope) {
+  if (call == kOneWay) return handle(std::move(envelope), ignore_reply);
+  handle(std::move(envelope), [link = link.weak_from_this(), call](Result<Payload> result) {
+    if (const auto held = link.lock()) reply(*held, call, std::move(result));
+  });
+}
+
+Status Endpoint::link_closed(Link& link, const Status& cause) {
+  if (cause.code == Code::kDenied) {
+    return fault(cause.code, "{} refused the connection: {}", link.peer().name, cause.message);
+  }
+  return fault(cause.code, "cannot reach {}: {}", link.peer().name, cause.message);
+}
+
+void Endpoint::tidy() { trim_buffer_pool(); }
+
+void Endpoint::start(Envelope envelope, CallOptions options, Done<Buffer> done) {
+  const Request& request = envelope.request;
+  const CallNumber call =
+      done ? calls_.add({request.to, goes_direct(request.method)}, options, std::move(done))
+           : kOneWay;
+  if (Status status = check_size(request.payload); !status.ok()) {
+    return refuse(call, std::move(status));
+  }
+  route(call, std::move(envelope));
+}
+
+CallFunction Endpoint::calling_as(Caller caller) {
+  return
+      [this, caller = std::move(caller)](Request request, CallOptions options, Done<Buffer> done) {
+        start({caller, std::move(request)}, options, std::move(done));
+      };
+}
+
+void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope) {
+  if (link.queued_bytes() > (call == kOneWay ? kMaxQueueForMessages : kMaxQueueForCalls)) {
+    return refuse(call, fault(Code::kUnreachable, "{} is over 1 GiB behind with what it was sent",
+                              link.peer().name));
+  }
+  if (call != kOneWay) calls_.sent_on(call, link);
+  const Header header = request_header(call, envelope);
+  link.send(header, std::move(envelope.request.payload));
+}
+
+void Endpoint::deliver(CallNumber call, Envelope envelope) {
+  const auto respond = lifetime_.guard([this, call](const Result<Payload>& result) {
+    loop_.post(lifetime_.guard([this, call, flat = flatten_result(result)]() mutable {
+      calls_.answer(call, nullptr, std::move(flat));
+    }));
+  });
+  loop_.post(lifetime_.guard([this, respond, envelope = std::move(envelope)]() mutable {
+    handle(std::move(envelope), respond);
+  }));
+}
+
+void Endpoint::refuse(CallNumber call, Status cause) {
+  if (call == kOneWay) return;
+  loop_.post(lifetime_.guard([this, call, cause = std::move(cause)] { calls_.lose(call, cause); }));
+}
+
+void Endpoint::forward(Link& link, CallNumber call, Envelope envelope) {
+  if (call == kOneWay) return start(std::move(envelope), kUnwatched, nullptr);
+  const Method method = envelope.request.method;
+  start(std::move(envelope), method == kPing || method == kDirectPing ? kForwardedPing : kUnwatched,
+        [link = link.weak_from_this(), call](Result<Buffer> result) {
+          const auto held = link.lock();
+          if (!held) return;
+          result.ok() ? reply(*held, call, Payload{std::move(*result)})
+                      : reply(*held, call, result.status());
+        });
+}
+
+void Endpoint::ping(const Path& path, CallOptions options, Done<Buffer> done) {
+  start({self_, {path.to, path.direct ? kDirectPing : kPing}}, options, std::move(done));
+}
+
+void Endpoint::on_frame(Link& link, Frame frame) {
+  const Header header = frame.header;
+  if (header.kind != FrameKind::kRequest) {
+    return calls_.answer(header.call, &link, result_in(std::move(frame)));
+  }
+  const Peer& peer = link.peer();
+  Envelope envelope{peer.caller.role == Caller::Role::kNode ? caller_in(header) : peer.caller,
+                    {{header.to_node, header.to_program}, header.method, peer.lane},
+                    header.detours};
+  envelope.request.payload.push_back(std::move(frame.payload));
+  receive(link, header.call, std::move(envelope));
+}
+
+void Endpoint::on_closed(Link& link, const Status& cause) {
+  links_.erase(&link);
+  calls_.lose_all(link, link_closed(link, cause));
+}
+
+void Endpoint::handle(Envelope envelope, Responder respond) {
+  const Request& request = envelope.request;
+  const auto handler = handlers_.find(request.method);
+  if (handler == handlers_.end()) {
+    return respond(
+        fault(Code::kInvalid, "{} does not serve method {}", name_of(request.to), request.method));
+  }
+  handler->second(envelope.caller, flatten(request.payload), std::move(respond));
+}
+
+void Endpoint::tidy_later() {
+  loop_.after(kTidyInterval, lifetime_.guard([this] {
+    tidy();
+    tidy_later();
+  }));
+}
+
+}  // namespace tarn::net

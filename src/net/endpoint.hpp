@@ -1,0 +1,87 @@
+// What the transports of nodes, clients and workers share. They differ only in their routes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "net/calls.hpp"
+#include "net/event_loop.hpp"
+#include "net/link.hpp"
+#include "net/tree.hpp"
+
+namespace tarn::net {
+
+class Endpoint : protected Link::Owner, protected Calls::Owner {
+ public:
+  // `self` is the caller of the requests that begin here.
+  Endpoint(EventLoop& loop, Caller self);
+  virtual ~Endpoint() = default;
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+
+  // The endpoint keeps the link until it closes.
+  std::shared_ptr<Link> add_link(Peer peer);
+
+ protected:
+  // Sends the request on, with transmit(), deliver() or refuse(). Runs no callback.
+  virtual void route(CallNumber call, Envelope envelope) = 0;
+  // Takes a request that came over `link`. Unless overridden, it is for this process.
+  virtual void receive(Link& link, CallNumber call, Envelope envelope);
+  // Is told that `link` has closed, and gives the fault for the calls that were on it.
+  virtual Status link_closed(Link& link, const Status& cause);
+  // Runs every few seconds.
+  virtual void tidy();
+
+  // With no `done`, the request is one-way.
+  void start(Envelope envelope, CallOptions options, Done<Buffer> done);
+  // Makes calls on behalf of `caller`.
+  CallFunction calling_as(Caller caller);
+  void add_handler(Method method, Handler handler) { handlers_[method] = std::move(handler); }
+
+  void transmit(Link& link, CallNumber call, Envelope envelope);
+  void deliver(CallNumber call, Envelope envelope);
+  void refuse(CallNumber call, Status cause);
+  // Passes on a request that came over `link`, and passes its answer back.
+  void forward(Link& link, CallNumber call, Envelope envelope);
+
+  void ping(const Path& path, CallOptions options, Done<Buffer> done) override;
+
+  EventLoop& loop() const { return loop_; }
+  const Caller& self() const { return self_; }
+  Calls& calls() { return calls_; }
+  const Lifetime& lifetime() const { return lifetime_; }
+  const absl::flat_hash_map<Link*, std::shared_ptr<Link>>& links() const { return links_; }
+
+ private:
+  void on_frame(Link& link, Frame frame) override;
+  void on_closed(Link& link, const Status& cause) override;
+  void handle(Envelope envelope, Responder respond);
+  void tidy_later();
+
+  EventLoop& loop_;
+  Caller self_;
+  absl::flat_hash_map<Link*, std::shared_ptr<Link>> links_;
+  absl::node_hash_map<Method, Handler> handlers_;
+  Calls calls_;
+  Lifetime lifetime_;
+};
+
+// An Endpoint with the public face `Interface`, which is Transport or derived from it.
+template <class Interface>
+class EndpointAs : public Interface, public Endpoint {
+ public:
+  using Endpoint::Endpoint;
+
+  Scheduler& scheduler() final { return loop(); }
+
+  void call(Request request, CallOptions options, Done<Buffer> done) final {
+    start({self(), std::move(request)}, options, std::move(done));
+  }
+  void call_each(std::vector<Request> requests, CallOptions options, EachDone done) final {
+    call_through_tree(loop(), calling_as(self()), std::move(requests), options, std::move(done));
+  }
+  void send(Request request) final { start({self(), std::move(request)}, kUnwatched, nullptr); }
+  void serve(Method method, Handler handler) final { add_handler(method, std::move(handler)); }
+};
+
+}  // namespace tarn::net

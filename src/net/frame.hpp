@@ -1,0 +1,82 @@
+// What travels on an authenticated connection: a fixed header, then a payload.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <type_traits>
+
+#include "config/keys.hpp"
+#include "net/transport.hpp"
+
+namespace tarn::net {
+
+inline constexpr Method kPing = 0;        // Takes the route of ordinary traffic.
+inline constexpr Method kDirectPing = 1;  // Takes no relay.
+inline constexpr Method kBranch = 2;      // One branch of call_each's tree.
+
+// Replication and blobs have few peers and many bytes, so they never go through a relay.
+constexpr bool goes_direct(Method method) {
+  return method == kDirectPing || (method >= 100 && method < 300);
+}
+
+// Names a call on one connection. A node that forwards a call gives it a number of its own.
+using CallNumber = std::uint64_t;
+inline constexpr CallNumber kOneWay = 0;
+
+// A request on its way.
+struct Envelope {
+  Caller caller;
+  Request request;
+  std::uint8_t detours = 0;  // How often it has been sent to a relay.
+};
+
+enum class FrameKind : std::uint8_t {
+  kRequest = 1,
+  kReply = 2,
+  kFault = 3,    // The payload is a Status.
+  kGoodbye = 4,  // The sender has no unanswered calls on this connection, and will make no more.
+};
+
+// Sent as it lies in memory.
+struct Header {
+  std::uint32_t payload_bytes = 0;
+  FrameKind kind{};
+  std::uint8_t detours = 0;
+  Method method = 0;
+  CallNumber call = kOneWay;
+  ProgramId to_program{};
+  NodeId to_node{};
+  // The caller, which is believed only if a node sent the frame.
+  NodeId from_node{};
+  ProgramId from_program{};
+  std::uint64_t client = 0;
+  Caller::Role role{};
+  std::array<std::uint8_t, 7> unused{};
+  std::array<char, config::kMaxUserName> user{};
+};
+static_assert(sizeof(Header) == 88 && std::has_unique_object_representations_v<Header>);
+
+inline Header request_header(CallNumber call, const Envelope& envelope) {
+  const auto& [caller, request, detours] = envelope;
+  Header header{.kind = FrameKind::kRequest,
+                .detours = detours,
+                .method = request.method,
+                .call = call,
+                .to_program = request.to.program,
+                .to_node = request.to.node,
+                .from_node = caller.address.node,
+                .from_program = caller.address.program,
+                .client = caller.client,
+                .role = caller.role};
+  caller.user.copy(header.user.data(), header.user.size());
+  return header;
+}
+
+inline Caller caller_in(const Header& header) {
+  return {header.role,
+          std::string(header.user.begin(), std::ranges::find(header.user, '\0')),
+          {header.from_node, header.from_program},
+          header.client};
+}
+
+}  // namespace tarn::net

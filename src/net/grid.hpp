@@ -1,0 +1,30 @@
+// Routes in a large cluster, where a node can't keep a connection to every other.
+//
+// A node's rank is written in digits, and it connects to the nodes that differ from it in one.
+// Each step of a route corrects one digit.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+
+namespace tarn::net {
+
+inline constexpr std::size_t kMaxNodesWithoutGrid = 64;
+
+class Grid {
+ public:
+  explicit Grid(std::size_t nodes);
+
+  bool has_relays() const { return side_ < nodes_; }
+
+  // The neighbours of `from` that are one step nearer to `to`, best first. There is at least one
+  // unless the two are the same.
+  absl::InlinedVector<std::size_t, 4> steps(std::size_t from, std::size_t to) const;
+
+ private:
+  std::size_t nodes_;
+  std::size_t side_;  // The base of the digits.
+};
+
+}  // namespace tarn::net

@@ -1,0 +1,321 @@
+#include "net/handshake.hpp"
+
+#include <openssl/crypto.h>
+
+#include <asio/steady_timer.hpp>
+
+#include "net/tcp.hpp"
+#include "net/weakly.hpp"
+
+namespace tarn::net {
+namespace {
+
+using config::Secret;
+
+// Long, because a peer may be paused or starved; calls that can't wait fail by their patience.
+constexpr Duration kHandshakeTime = std::chrono::seconds(30);
+constexpr std::size_t kMaxMessageBytes = 500;
+
+// Prefix, Greeting and Answer never change, so that any two versions can refuse each other clearly.
+struct Prefix {
+  std::array<char, 4> magic = {'T', 'A', 'R', 'N'};
+  std::uint32_t size = 0;
+};
+
+struct Greeting {
+  std::string version;
+  Buffer hello;
+  TARN_FIELDS(version, hello)
+};
+
+struct Answer {
+  Status refusal;
+  Secret nonce{};
+  Secret proof{};
+  TARN_FIELDS(refusal, nonce, proof)
+};
+
+struct Hello {
+  std::uint64_t cluster = 0;
+  NodeId to{};
+  Caller from;
+  std::uint32_t generation = 0;
+  Lane lane{};
+  bool encrypt = false;
+  Secret nonce{};
+  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce)
+};
+
+struct Proof {
+  Secret proof{};
+  TARN_FIELDS(proof)
+};
+
+Secret make_nonce() {
+  Secret nonce{};
+  config::fill_random(nonce);
+  return nonce;
+}
+
+bool same(const Secret& a, const Secret& b) {
+  return CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+struct SessionKeys {
+  SessionKeys(const Secret& key, const Greeting& greeting, const Secret& listener_nonce) {
+    const Buffer transcript = wire::encode_flat(std::tie(greeting, listener_nonce));
+    listener_proof = config::derive(key, "listener proof", transcript.text());
+    dialler_proof = config::derive(key, "dialler proof", transcript.text());
+    tls = config::derive(key, "tls key", transcript.text());
+  }
+
+  Secret listener_proof{};
+  Secret dialler_proof{};
+  Secret tls{};
+};
+
+Status not_tarn() { return {Code::kUnreachable, "it does not speak Tarn's protocol"}; }
+
+Status wrong_key() {
+  return {Code::kDenied, "wrong key; use the key file that was made for this cluster"};
+}
+
+// The steps that both ends take. It never reads beyond a message, so the stream can be handed on.
+class Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(EventLoop& loop, Credentials credentials)
+      : credentials_(std::move(credentials)), timer_(loop.context()) {}
+  virtual ~Exchange() = default;
+
+ protected:
+  // Exactly one of these is called, once.
+  virtual void succeed(std::unique_ptr<Stream> stream) = 0;
+  virtual void report(Status cause) = 0;
+
+  const Credentials& credentials() const { return credentials_; }
+  bool must_encrypt() {
+    return credentials_.options.encrypt_loopback || !peer_is_loopback(*stream_);
+  }
+
+  void begin(std::unique_ptr<Stream> stream) {
+    stream_ = std::move(stream);
+    timer_.expires_after(kHandshakeTime);
+    timer_.async_wait(weakly(weak_from_this(), [this](std::error_code /*error*/) {
+      fail({Code::kUnreachable, "it did not finish the handshake"});
+    }));
+  }
+
+  void fail(Status cause) {
+    if (!stream_) return;
+    stream_.reset();
+    report(std::move(cause));
+  }
+
+  // A new socket has room for these few bytes. If it has broken, the next read says so.
+  template <class Message>
+  void say(const Message& message) {
+    const Buffer bytes = wire::encode_flat(message);
+    Prefix prefix{.size = static_cast<std::uint32_t>(bytes.size())};
+    std::array<iovec, 2> pieces{
+        {{&prefix, sizeof prefix}, {const_cast<std::byte*>(bytes.data()), bytes.size()}}};
+    std::ignore = stream_->write(pieces);
+  }
+
+  template <class Message>
+  void expect(std::function<void(const Message&)> next) {
+    fill({&prefix_, sizeof prefix_}, [this, next] {
+      if (prefix_.magic != Prefix{}.magic || prefix_.size == 0 || prefix_.size > kMaxMessageBytes) {
+        return fail(not_tarn());
+      }
+      fill({message_.data(), prefix_.size}, [this, next] {
+        const auto message =
+            wire::decode<Message>(Buffer::copy_of({message_.data(), prefix_.size}));
+        message ? next(*message) : fail(not_tarn());
+      });
+    });
+  }
+
+  void conclude(Side side, bool encrypt, const SessionKeys& keys) {
+    if (!encrypt) return succeed(std::move(stream_));
+    stream_->encrypt(side, keys.tls);
+    continue_tls();
+  }
+
+ private:
+  void when_readable(Task next) {
+    stream_->when_readable(weakly(weak_from_this(), [this, next = std::move(next)] {
+      if (stream_) next();
+    }));
+  }
+
+  void fill(iovec room, Task next) {
+    when_readable([this, room, next = std::move(next)]() mutable {
+      const auto size = stream_->read({&room, 1});
+      if (!size.ok()) return fail(size.status());
+      if (*size == room.iov_len) return next();
+      fill({static_cast<char*>(room.iov_base) + *size, room.iov_len - *size}, next);
+    });
+  }
+
+  void continue_tls() {
+    const auto finished = stream_->shake_hands();
+    if (!finished.ok()) return fail(finished.status());
+    *finished ? succeed(std::move(stream_)) : when_readable([this] { continue_tls(); });
+  }
+
+  Credentials credentials_;
+  asio::steady_timer timer_;
+  std::unique_ptr<Stream> stream_;
+  Prefix prefix_;
+  std::array<std::byte, kMaxMessageBytes> message_{};
+};
+
+class Dialling final : public Exchange {
+ public:
+  Dialling(EventLoop& loop, const Credentials& credentials, Done<std::unique_ptr<Stream>> done)
+      : Exchange(loop, credentials), done_(std::move(done)) {}
+
+  void start(EventLoop& loop, const config::Node& node, Lane lane) {
+    connector_ =
+        connect_to(loop, node,
+                   weakly(weak_from_this(),
+                          [this, to = node.id, lane](Result<std::unique_ptr<Stream>> stream) {
+                            if (!stream.ok()) return report(stream.status());
+                            begin(std::move(*stream));
+                            greet(to, lane);
+                          }));
+  }
+
+ private:
+  void greet(NodeId to, Lane lane) {
+    const Credentials& own = credentials();
+    const Hello hello{own.cluster,    to,          own.self, own.generation, lane,
+                      must_encrypt(), make_nonce()};
+    const Greeting greeting{own.options.version, wire::encode_flat(hello)};
+    say(greeting);
+    expect<Answer>([this, greeting, encrypt = hello.encrypt](const Answer& answer) {
+      if (!answer.refusal.ok()) {
+        const bool denied = answer.refusal.code == Code::kDenied;
+        return fail({denied ? Code::kDenied : Code::kUnreachable, answer.refusal.message});
+      }
+      const SessionKeys keys(credentials().secret, greeting, answer.nonce);
+      if (!same(answer.proof, keys.listener_proof)) return fail(wrong_key());
+      say(Proof{keys.dialler_proof});
+      conclude(Side::kDialler, encrypt, keys);
+    });
+  }
+
+  void succeed(std::unique_ptr<Stream> stream) override { done_(std::move(stream)); }
+  void report(Status cause) override { done_(std::move(cause)); }
+
+  Done<std::unique_ptr<Stream>> done_;
+  std::shared_ptr<void> connector_;
+};
+
+class Admitting final : public Exchange {
+ public:
+  Admitting(EventLoop& loop, const Credentials& credentials, NodeTransport::Revoked is_revoked,
+            Done<Admitted> done)
+      : Exchange(loop, credentials), is_revoked_(std::move(is_revoked)), done_(std::move(done)) {}
+
+  void start(std::unique_ptr<Stream> stream) {
+    begin(std::move(stream));
+    expect<Greeting>([this](const Greeting& greeting) { answer(greeting); });
+  }
+
+ private:
+  void answer(const Greeting& greeting) {
+    const auto key = examine(greeting);
+    if (!key.ok()) {
+      say(Answer{.refusal = key.status()});
+      return fail(key.status());
+    }
+    const Secret nonce = make_nonce();
+    const SessionKeys keys(*key, greeting, nonce);
+    say(Answer{.nonce = nonce, .proof = keys.listener_proof});
+    expect<Proof>([this, keys](const Proof& reply) {
+      if (!same(reply.proof, keys.dialler_proof)) return fail(wrong_key());
+      conclude(Side::kListener, hello_.encrypt, keys);
+    });
+  }
+
+  // The key that the dialler must hold, to be who it says it is.
+  Result<Secret> examine(const Greeting& greeting) {
+    const Credentials& own = credentials();
+    if (greeting.version != own.options.version) {
+      return fault(Code::kDenied,
+                   "it runs Tarn {}, but the caller was built with Tarn {:.40}; rebuild the "
+                   "program with the cluster's version",
+                   own.options.version, greeting.version);
+    }
+    const auto hello = wire::decode<Hello>(greeting.hello);
+    if (!hello || hello->lane > Lane::kBulk) return not_tarn();
+    hello_ = *hello;
+    if (hello_.cluster != own.cluster) {
+      return Status{Code::kDenied,
+                    "it belongs to another cluster; check that cluster.toml is the right one"};
+    }
+    if (hello_.to != own.self.address.node) {
+      return fault(Code::kUnreachable, "node {} answers there; check cluster.toml",
+                   number(own.self.address.node));
+    }
+    if (!hello_.encrypt && must_encrypt()) {
+      return Status{Code::kDenied, "it takes only encrypted connections"};
+    }
+    return hello_.from.role == Caller::Role::kNode ? own.secret : client_key();
+  }
+
+  Result<Secret> client_key() const {
+    const auto key =
+        config::make_client_key({credentials().secret}, hello_.from.user, hello_.generation);
+    if (!key.ok()) return Status{Code::kDenied, key.status().message};
+    if (is_revoked_(key->user, key->generation)) {
+      return Status{Code::kDenied, "this key has been revoked; ask the operator for a new one"};
+    }
+    return key->secret;
+  }
+
+  // Only what the key proves is kept from the hello.
+  Peer proven_peer() const {
+    const Caller& from = hello_.from;
+    if (from.role == Caller::Role::kNode) {
+      return {.caller = {.role = from.role, .address = {from.address.node}},
+              .lane = hello_.lane,
+              .name = fmt::format("node {}", number(from.address.node))};
+    }
+    return {.caller = {.role = Caller::Role::kClient, .user = from.user, .client = from.client},
+            .generation = hello_.generation,
+            .lane = hello_.lane,
+            .name = "a client"};
+  }
+
+  void succeed(std::unique_ptr<Stream> stream) override {
+    done_(Admitted{proven_peer(), std::move(stream)});
+  }
+  void report(Status cause) override { done_(std::move(cause)); }
+
+  NodeTransport::Revoked is_revoked_;
+  Done<Admitted> done_;
+  Hello hello_;
+};
+
+}  // namespace
+
+std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
+                           const config::Node& node, Lane lane,
+                           Done<std::unique_ptr<Stream>> done) {
+  auto dialling = std::make_shared<Dialling>(loop, credentials, std::move(done));
+  dialling->start(loop, node, lane);
+  return dialling;
+}
+
+std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials,
+                            NodeTransport::Revoked is_revoked, std::unique_ptr<Stream> stream,
+                            Done<Admitted> done) {
+  auto admitting =
+      std::make_shared<Admitting>(loop, credentials, std::move(is_revoked), std::move(done));
+  admitting->start(std::move(stream));
+  return admitting;
+}
+
+}  // namespace tarn::net

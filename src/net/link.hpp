@@ -1,0 +1,94 @@
+// One lane's connection to one peer, carrying frames both ways.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/framing.hpp"
+
+namespace tarn::net {
+
+class EventLoop;
+class Stream;
+
+// Who is at the other end.
+struct Peer {
+  Caller caller;
+  std::uint32_t generation = 0;  // Of a client's key.
+  Lane lane = Lane::kControl;
+  std::string name;  // For faults.
+};
+
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  // Called only from the loop, never from within a member of the link.
+  class Owner {
+   public:
+    virtual void on_frame(Link& link, Frame frame) = 0;
+    virtual void on_closed(Link& link, const Status& cause) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Link(EventLoop& loop, Owner& owner, Peer peer);
+  ~Link();
+
+  const Peer& peer() const { return peer_; }
+
+  // Until it is opened, frames wait. It keeps `attempt`, which is making its stream, until then.
+  void await(std::shared_ptr<void> attempt) { attempt_ = std::move(attempt); }
+  void open(std::unique_ptr<Stream> stream);
+
+  // Whether new calls may use it.
+  bool usable() const { return !closed_ && !retired_; }
+  std::size_t queued_bytes() const { return outbox_.bytes(); }
+
+  // All that is sent in one turn of the loop leaves together.
+  void send(const Header& header, Payload payload);
+
+  // Counts the unanswered calls that this end has made.
+  void call_began() { ++calls_; }
+  void call_ended();
+
+  // Whether nothing was sent or awaited since this was last asked.
+  bool was_idle() { return !std::exchange(used_, false) && calls_ == 0; }
+
+  // Closes it once neither end has a call unanswered.
+  void retire();
+  void close(Status cause);
+  // Delivers the frames that have already arrived, and then closes.
+  void drain_and_close(Status cause);
+  // If its stream fails, it stays open this long, so that its owner can close it with the reason.
+  void linger(Duration time) { linger_ = time; }
+
+ private:
+  enum class More : bool { kNo, kYes };
+
+  void read();
+  More read_once();
+  void deliver(Frame frame);
+  void schedule_flush();
+  void flush();
+  void drain();
+  void fail(Status cause);
+  void take_leave();
+
+  EventLoop& loop_;
+  Owner& owner_;
+  Peer peer_;
+  std::shared_ptr<void> attempt_;
+  std::unique_ptr<Stream> stream_;
+  Inbox inbox_;
+  Outbox outbox_;
+  std::size_t calls_ = 0;
+  Duration linger_{};
+  bool flush_scheduled_ = false;
+  bool used_ = true;
+  bool retired_ = false;
+  bool said_goodbye_ = false;
+  bool heard_goodbye_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace tarn::net

@@ -1,0 +1,214 @@
+// A node serves its own requests, and forwards those of its workers and of its neighbours.
+#include <algorithm>
+
+#include "net/grid.hpp"
+#include "net/listener.hpp"
+#include "net/peers.hpp"
+#include "net/sockets.hpp"
+#include "net/tcp.hpp"
+#include "net/workers.hpp"
+
+namespace tarn::net {
+namespace {
+
+// Well within a caller's usual patience, so that a request still arrives in time by another way.
+constexpr CallOptions kRelayOptions{.patience = std::chrono::milliseconds(400)};
+constexpr Duration kRelayCheckInterval = std::chrono::seconds(1);
+// After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
+constexpr std::uint8_t kMaxDetours = 6;
+
+class NodeEndpoint final : public EndpointAs<NodeTransport> {
+ public:
+  NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket)
+      : EndpointAs(loop, credentials.self),
+        id_(credentials.self.address.node),
+        peers_(loop, *this, credentials),
+        workers_(loop, *this, id_),
+        listener_(
+            loop, std::move(socket), credentials,
+            [this](const std::string& user, std::uint32_t generation) {
+              return is_revoked_ && is_revoked_(user, generation);
+            },
+            [this](Admitted admitted) { welcome(std::move(admitted)); }) {
+    serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
+      serve_branch(loop, calling_as(caller), std::move(payload), std::move(respond));
+    });
+  }
+
+  void set_nodes(std::vector<config::Node> nodes) override {
+    grid_ = Grid(nodes.size());
+    peers_.set_nodes(std::move(nodes));
+  }
+
+  std::uint16_t port() const override { return listener_.port(); }
+
+  void attach_worker(ProgramId program, std::string user, int control_socket,
+                     int bulk_socket) override {
+    workers_.attach(program, user, control_socket, bulk_socket);
+  }
+
+  void detach_worker(ProgramId program, std::string reason) override {
+    workers_.detach(program, std::move(reason));
+  }
+
+  void on_client_closed(std::function<void(const Caller&)> hook) override {
+    on_client_closed_ = std::move(hook);
+  }
+
+  void set_revoked(Revoked is_revoked) override {
+    is_revoked_ = std::move(is_revoked);
+    for (const auto& [link, owned] : links()) close_if_revoked(*link);
+  }
+
+ private:
+  struct Relay {
+    bool silent = false;
+    Time checked;
+  };
+
+  void welcome(Admitted admitted) {
+    Peer& peer = admitted.peer;
+    const bool is_node = peer.caller.role == Caller::Role::kNode;
+    if (is_node) peer.name = name_of(peer.caller.address);
+    const auto link = add_link(std::move(peer));
+    link->open(std::move(admitted.stream));
+    if (is_node) return peers_.offer(link);
+    const Caller& client = link->peer().caller;
+    ++client_links_[{client.user, client.client}];
+    close_if_revoked(*link);  // It may have been revoked during the handshake.
+  }
+
+  void close_if_revoked(Link& link) const {
+    const Peer& peer = link.peer();
+    if (peer.caller.role == Caller::Role::kClient && is_revoked_ &&
+        is_revoked_(peer.caller.user, peer.generation)) {
+      link.close({Code::kDenied, "its key was revoked"});
+    }
+  }
+
+  Status link_closed(Link& link, const Status& cause) override {
+    const Caller& peer = link.peer().caller;
+    if (peer.role == Caller::Role::kWorker) return workers_.link_closed(link, cause);
+    if (peer.role == Caller::Role::kClient && --client_links_[{peer.user, peer.client}] == 0) {
+      client_links_.erase({peer.user, peer.client});
+      if (on_client_closed_) on_client_closed_(peer);
+    }
+    return Endpoint::link_closed(link, cause);
+  }
+
+  void receive(Link& link, CallNumber call, Envelope envelope) override {
+    envelope.request.to == self().address ? Endpoint::receive(link, call, std::move(envelope))
+                                          : forward(link, call, std::move(envelope));
+  }
+
+  void route(CallNumber call, Envelope envelope) override {
+    const Address to = envelope.request.to;
+    if (to == self().address) return deliver(call, std::move(envelope));
+    const NodeId next = to.node == id_ ? id_ : next_node(envelope);
+    if (next != to.node) return relay(next, call, std::move(envelope));
+    const auto link =
+        next == id_ ? workers_.link_for(envelope) : peers_.link_to(next, envelope.request.lane);
+    link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
+  }
+
+  // The first step through the grid that is not silent; or else the destination itself.
+  NodeId next_node(const Envelope& envelope) {
+    const NodeId destination = envelope.request.to.node;
+    if (!grid_.has_relays() || goes_direct(envelope.request.method) ||
+        envelope.detours >= kMaxDetours) {
+      return destination;
+    }
+    const auto from = peers_.rank_of(id_);
+    const auto to = peers_.rank_of(destination);
+    if (!from || !to) return destination;
+    for (const std::size_t step : grid_.steps(*from, *to)) {
+      const NodeId node = peers_.nodes()[step].id;
+      if (node == destination || !relays_[node].silent) return node;
+      check(node);
+    }
+    return destination;
+  }
+
+  // The request is kept until it is answered, to be sent another way if the relay is lost.
+  void relay(NodeId node, CallNumber call, Envelope envelope) {
+    ++envelope.detours;
+    Link& link = **peers_.link_to(node, envelope.request.lane);
+    if (call == kOneWay) {
+      check(node);  // No missing reply would show that the relay is silent.
+      return transmit(link, kOneWay, std::move(envelope));
+    }
+    const CallNumber leg = calls().add(
+        {{node}, true}, kRelayOptions,
+        [this, call](Result<Buffer> result) { calls().answer(call, nullptr, std::move(result)); },
+        [this, node, call, envelope] {
+          relays_[node].silent = true;
+          if (calls().contains(call)) route(call, envelope);
+        });
+    transmit(link, leg, std::move(envelope));
+  }
+
+  void check(NodeId node) {
+    const Time now = loop().now();
+    if (now - relays_[node].checked < kRelayCheckInterval) return;
+    relays_[node].checked = now;
+    ping({{node}, true}, kRelayOptions,
+         [this, node](const Result<Buffer>& pong) { relays_[node].silent = !pong.ok(); });
+  }
+
+  // In a large cluster, connections that a burst of direct traffic made must not add up.
+  void tidy() override {
+    Endpoint::tidy();
+    if (!grid_.has_relays()) return;
+    for (const auto& [link, owned] : links()) {
+      const Caller& peer = link->peer().caller;
+      if (peer.role == Caller::Role::kNode && link->was_idle() &&
+          !is_neighbour(peer.address.node)) {
+        link->retire();
+      }
+    }
+  }
+
+  bool is_neighbour(NodeId node) const {
+    const auto from = peers_.rank_of(id_);
+    const auto to = peers_.rank_of(node);
+    return from && to && std::ranges::count(grid_.steps(*from, *to), *to) > 0;
+  }
+
+  std::string name_of(Address address) const override { return peers_.name_of(address); }
+
+  NodeId id_;
+  Peers peers_;
+  Workers workers_;
+  Grid grid_{0};
+  absl::flat_hash_map<NodeId, Relay> relays_;
+  absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
+  std::function<void(const Caller&)> on_client_closed_;
+  Revoked is_revoked_;
+  Listener listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeTransport>> make_node_transport(EventLoop& loop,
+                                                           const config::Cluster& cluster,
+                                                           NodeId self, const config::NodeKey& key,
+                                                           ConnectionOptions options) {
+  const auto own = std::ranges::find(cluster.nodes, self, &config::Node::id);
+  if (own == cluster.nodes.end()) {
+    return fault(Code::kInvalid, "the cluster has no node {}; check cluster.toml", number(self));
+  }
+  const bool among_other_hosts = std::ranges::any_of(
+      cluster.nodes, [&own](const config::Node& node) { return node.host != own->host; });
+  auto socket = listen_on(loop, *own, among_other_hosts);
+  if (!socket.ok()) return socket.status();
+  const Credentials credentials{.cluster = cluster.id,
+                                .self = {.role = Caller::Role::kNode, .address = {self}},
+                                .secret = key.secret,
+                                .options = std::move(options)};
+  std::unique_ptr<NodeTransport> node =
+      std::make_unique<NodeEndpoint>(loop, credentials, std::move(*socket));
+  node->set_nodes(cluster.nodes);
+  return node;
+}
+
+}  // namespace tarn::net

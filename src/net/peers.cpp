@@ -1,0 +1,74 @@
+#include "net/peers.hpp"
+
+#include <algorithm>
+
+#include "net/tcp.hpp"
+
+namespace tarn::net {
+namespace {
+
+std::string with_program(Address address, const std::string& node) {
+  return address.program == ProgramId{} ? node : "the worker on " + node;
+}
+
+}  // namespace
+
+void Peers::set_nodes(std::vector<config::Node> nodes) {
+  std::ranges::sort(nodes, {}, &config::Node::id);
+  for (const config::Node& old : std::exchange(nodes_, std::move(nodes))) {
+    const auto rank = rank_of(old.id);
+    if (rank && nodes_[*rank].host == old.host && nodes_[*rank].port == old.port) continue;
+    const auto gone = slots_.extract(old.id);
+    if (!gone) continue;
+    for (const Slot& slot : gone.mapped()) {
+      const auto link = slot.link.lock();
+      if (link) link->close({Code::kUnreachable, "it has moved, or left the cluster"});
+    }
+  }
+}
+
+std::optional<std::size_t> Peers::rank_of(NodeId node) const {
+  const auto found = std::ranges::lower_bound(nodes_, node, {}, &config::Node::id);
+  if (found == nodes_.end() || found->id != node) return std::nullopt;
+  return found - nodes_.begin();
+}
+
+std::string Peers::name_of(Address address) const {
+  const auto rank = rank_of(address.node);
+  return rank ? with_program(address, describe(nodes_[*rank])) : net::name_of(address);
+}
+
+Result<Link*> Peers::link_to(NodeId node, Lane lane) {
+  if (const auto slots = slots_.find(node); slots != slots_.end()) {
+    const auto link = slots->second[static_cast<std::size_t>(lane)].link.lock();
+    if (link && link->usable()) return link.get();
+  }
+  const auto rank = rank_of(node);
+  if (!rank) return fault(Code::kUnreachable, "the cluster has no node {}", number(node));
+  const auto link = endpoint_.add_link({.caller = {.role = Caller::Role::kNode, .address = {node}},
+                                        .lane = lane,
+                                        .name = describe(nodes_[*rank])});
+  slot_for(node, lane) = {link, true};
+  link->await(dial(loop_, credentials_, nodes_[*rank], lane,
+                   [link = link.get()](Result<std::unique_ptr<Stream>> stream) {
+                     stream.ok() ? link->open(std::move(*stream)) : link->close(stream.status());
+                   }));
+  return link.get();
+}
+
+void Peers::offer(const std::shared_ptr<Link>& link) {
+  const NodeId node = link->peer().caller.address.node;
+  Slot& slot = slot_for(node, link->peer().lane);
+  if (const auto present = slot.link.lock(); present && present->usable()) {
+    // When two nodes dial each other at once, both keep the connection of the lower.
+    if (slot.dialled && credentials_.self.address.node < node) return;
+    present->retire();
+  }
+  slot = {link, false};
+}
+
+std::string name_of(Address address) {
+  return with_program(address, fmt::format("node {}", number(address.node)));
+}
+
+}  // namespace tarn::net

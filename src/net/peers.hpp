@@ -1,0 +1,51 @@
+// The cluster's nodes, and the links to them, which are made when first needed.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "net/endpoint.hpp"
+#include "net/handshake.hpp"
+
+namespace tarn::net {
+
+class Peers {
+ public:
+  Peers(EventLoop& loop, Endpoint& endpoint, Credentials credentials)
+      : loop_(loop), endpoint_(endpoint), credentials_(std::move(credentials)) {}
+
+  void set_nodes(std::vector<config::Node> nodes);
+
+  // In order of id. A node's rank is its position here.
+  const std::vector<config::Node>& nodes() const { return nodes_; }
+  std::optional<std::size_t> rank_of(NodeId node) const;
+  std::string name_of(Address address) const;
+
+  // Fails if there is no such node.
+  Result<Link*> link_to(NodeId node, Lane lane);
+
+  // Takes a link that another node made, so that one connection serves both directions.
+  void offer(const std::shared_ptr<Link>& link);
+
+ private:
+  struct Slot {
+    std::weak_ptr<Link> link;
+    bool dialled = false;
+  };
+
+  Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
+
+  EventLoop& loop_;
+  Endpoint& endpoint_;
+  Credentials credentials_;
+  std::vector<config::Node> nodes_;
+  absl::flat_hash_map<NodeId, std::array<Slot, 2>> slots_;
+};
+
+// Such as "the worker on node 3", when its address is not known.
+std::string name_of(Address address);
+
+}  // namespace tarn::net

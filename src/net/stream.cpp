@@ -1,0 +1,81 @@
+#include "net/stream.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace tarn::net {
+namespace {
+
+constexpr int kLocalBufferBytes = 1 << 20;  // The default would split most blobs into three writes.
+
+Result<std::size_t> bytes_moved(ssize_t outcome) {
+  if (outcome >= 0) return static_cast<std::size_t>(outcome);
+  if (errno == EAGAIN || errno == EINTR) return std::size_t{0};
+  return system_fault(errno);
+}
+
+}  // namespace
+
+Status system_fault(int error) {
+  return {Code::kUnreachable, std::generic_category().message(error)};
+}
+
+Stream::Stream(EventLoop& loop, int socket) : descriptor_(loop.context(), socket) {
+  descriptor_.non_blocking(true);
+}
+
+Result<std::size_t> Stream::read(std::span<iovec> pieces) {
+  if (tls_) return tls_->read(pieces);
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t outcome = recvmsg(socket(), &message, 0);
+  if (outcome == 0) return Status{Code::kUnreachable, "the connection was closed"};
+  return bytes_moved(outcome);
+}
+
+Result<std::size_t> Stream::write(std::span<iovec> pieces) {
+  if (!tls_) return send(pieces);
+  if (Status status = send_ciphertext(); !status.ok()) return status;
+  if (has_unsent()) return std::size_t{0};
+  Status status = tls_->encrypt(pieces);
+  if (status.ok()) status = send_ciphertext();
+  if (!status.ok()) return status;
+  std::size_t size = 0;
+  for (const iovec& piece : pieces) size += piece.iov_len;
+  return size;
+}
+
+void Stream::encrypt(Side side, const config::Secret& key) {
+  tls_ = std::make_unique<Tls>(socket(), side, key);
+}
+
+Result<bool> Stream::shake_hands() {
+  auto finished = tls_->shake_hands();
+  // A new socket always has room for a handshake.
+  if (Status status = send_ciphertext(); finished.ok() && !status.ok()) return status;
+  return finished;
+}
+
+Result<std::size_t> Stream::send(std::span<iovec> pieces) {
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  return bytes_moved(sendmsg(socket(), &message, MSG_NOSIGNAL));
+}
+
+Status Stream::send_ciphertext() {
+  if (!has_unsent()) return {};
+  std::string& ciphertext = tls_->ciphertext();
+  iovec piece{ciphertext.data(), ciphertext.size()};
+  const auto sent = send({&piece, 1});
+  if (sent.ok()) ciphertext.erase(0, *sent);
+  return sent.status();
+}
+
+std::unique_ptr<Stream> adopt_local_socket(EventLoop& loop, int socket) {
+  TARN_CHECK(fcntl(socket, F_SETFD, FD_CLOEXEC) == 0);
+  setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kLocalBufferBytes, sizeof kLocalBufferBytes);
+  return std::make_unique<Stream>(loop, socket);
+}
+
+}  // namespace tarn::net

@@ -1,0 +1,183 @@
+#include "net/tcp.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <cerrno>
+#include <deque>
+
+#include "net/weakly.hpp"
+
+namespace tarn::net {
+namespace {
+
+using Tcp = asio::ip::tcp;
+
+// Starting afresh finds a healed network sooner than the kernel's lengthening retries do.
+constexpr Duration kConnectTime = std::chrono::milliseconds(2500);
+// A connection whose other machine has vanished breaks after about this long, even if it is quiet.
+constexpr int kDeadPeerSeconds = 10;
+
+void set_option(Stream& stream, int level, int name, int value) {
+  setsockopt(stream.socket(), level, name, &value, sizeof value);
+}
+
+void tune(Stream& stream) {
+  set_option(stream, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (peer_is_loopback(stream)) return;
+  set_option(stream, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(stream, IPPROTO_TCP, TCP_KEEPIDLE, kDeadPeerSeconds / 2);
+  set_option(stream, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(stream, IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerSeconds * 1000);
+}
+
+Result<std::unique_ptr<Stream>> open_socket(EventLoop& loop, const Tcp::endpoint& address) {
+  const int made = socket(address.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (made < 0) return system_fault(errno);
+  auto stream = std::make_unique<Stream>(loop, made);
+  // Outgoing sockets too, or one that happened on a stopped node's port would keep it from
+  // starting.
+  set_option(*stream, SOL_SOCKET, SO_REUSEADDR, 1);
+  return stream;
+}
+
+bool is_numeric(const std::string& host) {
+  std::error_code error;
+  asio::ip::make_address(host, error);
+  return !error;
+}
+
+class Connector : public std::enable_shared_from_this<Connector> {
+ public:
+  Connector(EventLoop& loop, Done<std::unique_ptr<Stream>> done)
+      : loop_(loop), resolver_(loop.context()), done_(std::move(done)) {}
+
+  void start(const config::Node& node) {
+    // Asio starts a thread for the first name that it looks up.
+    if (is_numeric(node.host)) {
+      addresses_.emplace_back(asio::ip::make_address(node.host), node.port);
+      return loop_.post(weakly(weak_from_this(), [this] { try_next({}); }));
+    }
+    resolver_.async_resolve(
+        node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
+        weakly(weak_from_this(),
+               [this](std::error_code error, const Tcp::resolver::results_type& found) {
+                 addresses_.assign(found.begin(), found.end());
+                 try_next({Code::kUnreachable, error.message()});
+               }));
+  }
+
+ private:
+  void try_next(const Status& last_fault) {
+    ++attempt_;
+    stream_.reset();
+    if (addresses_.empty()) return done_(last_fault);
+    const Tcp::endpoint address = addresses_.front();
+    addresses_.pop_front();
+    auto opened = open_socket(loop_, address);
+    if (!opened.ok()) return try_next(opened.status());
+    stream_ = std::move(*opened);
+    if (connect(stream_->socket(), address.data(), address.size()) != 0 && errno != EINPROGRESS) {
+      return try_next(system_fault(errno));
+    }
+    const auto conclude = weakly(weak_from_this(), [this, attempt = attempt_] {
+      if (attempt == attempt_) finish_attempt();
+    });
+    stream_->when_writable(conclude);
+    loop_.after(kConnectTime, conclude);
+  }
+
+  void finish_attempt() {
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(stream_->socket(), SOL_SOCKET, SO_ERROR, &error, &size);
+    Tcp::endpoint peer;
+    size = peer.capacity();
+    if (error == 0 && getpeername(stream_->socket(), peer.data(), &size) != 0) error = ETIMEDOUT;
+    if (error != 0) return try_next(system_fault(error));
+    ++attempt_;
+    tune(*stream_);
+    done_(std::move(stream_));
+  }
+
+  EventLoop& loop_;
+  Tcp::resolver resolver_;
+  Done<std::unique_ptr<Stream>> done_;
+  std::deque<Tcp::endpoint> addresses_;
+  std::unique_ptr<Stream> stream_;
+  unsigned attempt_ = 0;
+};
+
+Result<Tcp::endpoint> listening_address(EventLoop& loop, const config::Node& node,
+                                        bool among_other_hosts) {
+  if (is_numeric(node.host)) return Tcp::endpoint(asio::ip::make_address(node.host), node.port);
+  std::error_code error;
+  const auto found = Tcp::resolver(loop.context()).resolve(node.host, "", error);
+  if (error) return Status{Code::kIo, error.message()};
+  const Tcp::endpoint address = *found.begin();
+  // Debian resolves a machine's own name to a loopback address, which no other machine can reach.
+  if (among_other_hosts && node.host != "localhost" && address.address().is_loopback()) {
+    return Tcp::endpoint(address.protocol(), node.port);
+  }
+  return Tcp::endpoint(address.address(), node.port);
+}
+
+}  // namespace
+
+std::string describe(const config::Node& node) {
+  return fmt::format("node {} at {}:{}", number(node.id), node.host, node.port);
+}
+
+std::shared_ptr<void> connect_to(EventLoop& loop, const config::Node& node,
+                                 Done<std::unique_ptr<Stream>> done) {
+  auto connector = std::make_shared<Connector>(loop, std::move(done));
+  connector->start(node);
+  return connector;
+}
+
+Result<std::unique_ptr<Stream>> listen_on(EventLoop& loop, const config::Node& node,
+                                          bool among_other_hosts) {
+  const auto refuse = [&node](const Status& cause) {
+    return fault(Code::kIo,
+                 "{} cannot listen: {}. Check that the host is this machine and the port is free",
+                 describe(node), cause.message);
+  };
+  const auto address = listening_address(loop, node, among_other_hosts);
+  if (!address.ok()) return refuse(address.status());
+  auto listener = open_socket(loop, *address);
+  if (!listener.ok()) return refuse(listener.status());
+  const int socket = (*listener)->socket();
+  if (bind(socket, address->data(), address->size()) != 0 || listen(socket, SOMAXCONN) != 0) {
+    return refuse(system_fault(errno));
+  }
+  return listener;
+}
+
+Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener) {
+  const int socket = accept4(listener.socket(), nullptr, nullptr, SOCK_CLOEXEC);
+  if (socket < 0) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return std::unique_ptr<Stream>();
+    return system_fault(errno);
+  }
+  auto stream = std::make_unique<Stream>(loop, socket);
+  tune(*stream);
+  return stream;
+}
+
+std::uint16_t local_port(Stream& stream) {
+  Tcp::endpoint address;
+  socklen_t size = address.capacity();
+  TARN_CHECK(getsockname(stream.socket(), address.data(), &size) == 0);
+  return address.port();
+}
+
+bool peer_is_loopback(Stream& stream) {
+  Tcp::endpoint address;
+  socklen_t size = address.capacity();
+  return getpeername(stream.socket(), address.data(), &size) == 0 &&
+         address.address().is_loopback();
+}
+
+}  // namespace tarn::net

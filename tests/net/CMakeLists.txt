@@ -1,0 +1,1 @@
+tarn_test(net tarn_net)
