@@ -1,6 +1,7 @@
 // The replicated store as its callers see it: named arrays, elements, snapshots and commits.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,7 +17,7 @@ namespace tarn::store {
 // Keeps something alive in the cluster until the last copy is dropped, on any thread.
 using Hold = std::shared_ptr<const void>;
 
-// An array and the groups, in order, through which it is to be read or locked.
+// Arrays, and the groups in which each is to be read or locked: any of its groups, in any order.
 using Scope = std::map<ArrayId, std::vector<GroupId>>;
 
 // The state of a scope at one instant.
@@ -64,6 +65,8 @@ struct ClientOptions {
   // The node on which this client runs, if it is a worker. It is asked first where any replica will
   // do.
   std::optional<NodeId> near;
+  // Called on the loop each time that the client learns a newer map, which may list new members.
+  std::function<void(const catalog::ClusterMap&)> on_map;
 };
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and
@@ -94,6 +97,13 @@ class Client {
   // kNotFound, or kExists if `to` is taken.
   void rename(std::string from, std::string to, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
+
+  // Adds a node, starts to drain one, or replaces one by doing both. Only the operator may. It
+  // returns once the change is recorded, and replicas then move in the background. A drained node
+  // may be stopped once it is no longer in the map.
+  void change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain, Done<> done);
+  // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request.
+  void refresh_map(Done<> done);
 
   // Linearizable, and applied exactly once. Gives the value before the operation (0 for kWrite).
   // kOutcomeUnknown's message is that of outcome_unknown(); kNotFound if the array was removed.

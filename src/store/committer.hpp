@@ -1,0 +1,45 @@
+// Coordinates transactions: prepare, decide, and then resolve in the background.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "store/background.hpp"
+#include "store/leases.hpp"
+#include "store/sessions.hpp"
+
+namespace tarn::store {
+
+// The group that records a named transaction. A cluster's groups never change in number.
+GroupId home_of(const catalog::ClusterMap& map, const std::string& name);
+
+class Committer {
+ public:
+  Committer(Cluster& cluster, Leases& leases, Background& background)
+      : cluster_(cluster),
+        leases_(leases),
+        background_(background),
+        sessions_(cluster.scheduler()) {}
+
+  // See Client.
+  Transaction begin(GroupId home, std::string name);
+  void commit(Commit commit, Done<> done);
+
+ private:
+  struct Attempt;
+  using AttemptPtr = std::shared_ptr<Attempt>;
+
+  blocks::Part take_part(Commit& commit, GroupId group) const;
+  void commit_alone(const AttemptPtr& attempt, blocks::Part part);
+  void decide(const AttemptPtr& attempt);
+  void decide_abort(const AttemptPtr& attempt, const Status& failure);
+  void conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded);
+  void leave_unknown(const AttemptPtr& attempt, const Status& cause);
+
+  Cluster& cluster_;
+  Leases& leases_;
+  Background& background_;
+  Sessions sessions_;
+};
+
+}  // namespace tarn::store
