@@ -104,6 +104,17 @@ class StoreLayout final : public Layout {
     loop_->run();
   }
 
+  void read(std::uint64_t round, std::uint64_t count) {
+    std::uint64_t left = count;
+    for (std::uint64_t i = 0; i < count; ++i) {
+      store_.get(key(round, i), [&](const Result<Blob>& blob) {
+        require(blob.status());
+        if (--left == 0) loop_->stop();
+      });
+    }
+    loop_->run();
+  }
+
   void erase(std::uint64_t round, std::uint64_t count) override {
     for (std::uint64_t i = 0; i < count; ++i) store_.erase(key(round, i));
   }
@@ -196,6 +207,24 @@ void time_log_syncs(const std::stop_token& stop, const std::string& folder,
   }
 }
 
+void read_last_round(const Settings& settings, double gigabytes) {
+  auto start = Clock::now();
+  std::deque<StoreLayout> stores;
+  for (int node = 0; node < settings.nodes; ++node)
+    stores.emplace_back(fmt::format("{}/node{}", settings.folder, node), settings.buffered);
+  const double restart_seconds = seconds_since(start) / settings.nodes;
+
+  start = Clock::now();
+  const double cpu_before = cpu_seconds();
+  std::deque<std::jthread> nodes;
+  for (StoreLayout& store : stores)
+    nodes.emplace_back([&] { store.read(settings.rounds - 1, settings.blobs); });
+  nodes.clear();
+  fmt::print("a node restarts in {:.1f} ms; reading: {:.2f} GB/s, {:.2f} CPU s/GB\n",
+             restart_seconds * 1e3, gigabytes / seconds_since(start),
+             (cpu_seconds() - cpu_before) / gigabytes);
+}
+
 void run(const Settings& settings) {
   const std::vector<Blob> blobs = make_blobs(settings);
   double gigabytes = 0;
@@ -221,10 +250,8 @@ void run(const Settings& settings) {
       "{:.2f} GB/s, {:.0f} blobs/s, {:.2f} CPU s/GB; log sync median {:.1f} ms, worst {:.0f} ms\n",
       gigabytes / seconds, rounds * static_cast<double>(blobs.size()) / seconds, cpu / gigabytes,
       syncs[syncs.size() / 2] * 1e3, syncs.back() * 1e3);
-  if (settings.layout != "store") return;
-  const auto reopened = Clock::now();
-  const StoreLayout node(settings.folder + "/node0", settings.buffered);
-  fmt::print("one node restarts in {:.1f} ms\n", seconds_since(reopened) * 1e3);
+  if (settings.layout == "store")
+    read_last_round(settings, gigabytes / static_cast<double>(settings.rounds));
 }
 
 }  // namespace

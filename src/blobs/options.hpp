@@ -22,8 +22,9 @@ struct ServiceOptions {
   // How long a missing blob is given to arrive by itself, and the time between attempts to copy it.
   Duration repair_delay = std::chrono::seconds(2);
   std::uint64_t repair_bytes_per_second = std::uint64_t{128} << 20;
-  // The scrub reads every blob, rests, and starts again.
-  std::uint64_t scrub_bytes_per_second = std::uint64_t{2} << 20;
+  // The scrub reads every blob, rests, and starts again. Each rest is about twice the last, up to
+  // 16 times `scrub_rest`.
+  std::uint64_t scrub_bytes_per_second = std::uint64_t{1} << 20;
   Duration scrub_rest = std::chrono::minutes(1);
 };
 

@@ -5,11 +5,16 @@ namespace {
 
 // A tiny blob is charged as this much, as a read costs the same seek and wake-up.
 constexpr std::uint64_t kLeastCost = std::uint64_t{64} << 10;
+constexpr int kMostRestFactor = 16;
 
 }  // namespace
 
 void Scrub::rest() {
-  replica_.scheduler().after(replica_.options.scrub_rest, [this] { check_next(); });
+  const Duration longest = replica_.options.scrub_rest * rest_factor_;
+  rest_factor_ = std::min(2 * rest_factor_, kMostRestFactor);
+  // Nodes that share a disk start together, and should not scrub together.
+  const Duration early(replica_.scheduler().random() % (longest.count() / 2 + 1));
+  replica_.scheduler().after(longest - early, [this] { check_next(); });
 }
 
 void Scrub::check_next() {

@@ -19,6 +19,7 @@ class Scrub {
 
   const Replica& replica_;
   std::optional<BlobKey> last_;
+  int rest_factor_ = 1;
 };
 
 }  // namespace tarn::blobs

@@ -89,10 +89,15 @@ void BlobFile::write(std::vector<PlacedBlob>& blobs, std::span<std::byte> stagin
   }
 }
 
-Result<Blob> BlobFile::read(const BlobPlace& place) const {
-  const MutableBuffer pages(place.extent().size, kPageSize);
-  if (Status status = file_->read(place.offset, pages.bytes()); !status.ok()) return status;
-  Blob blob{place.checksum, pages.freeze(place.size)};
+Result<Blob> BlobFile::read(const BlobPlace& place, std::span<std::byte> staging) const {
+  const MutableBuffer bytes(place.size);
+  for (std::size_t done = 0; done < bytes.size(); done += staging.size()) {
+    const std::size_t size = std::min(bytes.size() - done, staging.size());
+    Status status = file_->read(place.offset + done, staging.first(round_up_to_page(size)));
+    if (!status.ok()) return status;
+    std::copy_n(staging.data(), size, bytes.data() + done);
+  }
+  Blob blob{place.checksum, bytes.freeze()};
   if (blob.intact()) return blob;
   return fault(Code::kCorrupt, "the blob at byte {} of {}/{} does not match its checksum",
                place.offset, disk_.path(), kName);

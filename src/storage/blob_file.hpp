@@ -29,7 +29,7 @@ class BlobFile {
   Status sync() const { return file_->sync(); }
 
   // kCorrupt unless the bytes match their checksum.
-  Result<Blob> read(const BlobPlace& place) const;
+  Result<Blob> read(const BlobPlace& place, std::span<std::byte> staging) const;
 
   // Gives back `unused`, and all beyond `size`.
   Status shrink(const std::vector<Extent>& unused, std::uint64_t size) const;

@@ -9,8 +9,7 @@ namespace {
 
 constexpr int kConcurrentWrites = 2;
 constexpr int kConcurrentReads = 3;
-constexpr std::uint64_t kStagingBytes = std::uint64_t{1} << 20;
-constexpr std::uint64_t kBytesPerWrite = std::uint64_t{2} << 20;
+constexpr std::uint64_t kBytesPerWrite = std::uint64_t{4} << 20;
 
 constexpr std::uint64_t kMaxPutBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxQueuedReads = 65536;
@@ -167,8 +166,8 @@ void BlobStore::advance() {
 
 void BlobStore::start_write() {
   const auto batch = std::make_shared<std::vector<PlacedBlob>>();
-  for (std::uint64_t bytes = 0; bytes < kBytesPerWrite && !to_write_.empty();
-       to_write_.pop_front()) {
+  std::uint64_t bytes = 0;
+  for (; bytes < kBytesPerWrite && !to_write_.empty(); to_write_.pop_front()) {
     const Blob& blob = puts_.at(to_write_.front()).blob;
     const BlobPlace place{space_.take(footprint(blob)).offset, blob.checksum,
                           static_cast<std::uint32_t>(blob.bytes.size())};
@@ -177,13 +176,11 @@ void BlobStore::start_write() {
   }
   least_spare_ = std::min(least_spare_, space_.spare_bytes());
 
-  if (idle_staging_.empty()) idle_staging_.emplace_back(kStagingBytes, kPageSize);
-  const MutableBuffer staging = std::move(idle_staging_.back());
-  idle_staging_.pop_back();
+  const StagingPool::Area staging = staging_.take(bytes);
   ++writes_running_;
   scheduler_.offload([this, batch, staging] { file_.write(*batch, staging.bytes()); },
                      [this, batch, staging] {
-                       idle_staging_.push_back(staging);
+                       staging_.give(staging);
                        for (const PlacedBlob& blob : *batch) on_written(blob);
                        --writes_running_;
                        plan_upkeep();
@@ -276,13 +273,13 @@ void BlobStore::start_shrink() {
 
 // No timer runs in a store that has nothing to tidy.
 void BlobStore::plan_upkeep() {
-  if (upkeep_planned_ || (space_.spare_bytes() == 0 && deletions_.empty() && idle_staging_.empty()))
+  if (upkeep_planned_ || (space_.spare_bytes() == 0 && deletions_.empty() && staging_.empty()))
     return;
   upkeep_planned_ = true;
   least_spare_ = space_.spare_bytes();
   scheduler_.after(kUpkeepPeriod, [this] {
     upkeep_planned_ = false;
-    idle_staging_.clear();
+    staging_.clear();
     commit_due_ = !deletions_.empty();
     to_shed_ = std::max(to_shed_, least_spare_);
     shrink_due_ = to_shed_ > 0;
@@ -318,13 +315,18 @@ void BlobStore::start_reads() {
       continue;
     }
     const auto blob = std::make_shared<Result<Blob>>(Blob{});
+    const BlobPlace place = entry->second.place;
+    const StagingPool::Area staging = staging_.take(place.extent().size);
     ++reads_running_;
-    scheduler_.offload([this, blob, place = entry->second.place] { *blob = file_.read(place); },
-                       [this, blob, read = std::move(read), serial = entry->second.serial] {
-                         --reads_running_;
-                         start_reads();
-                         read.done(judge_read(read.key, serial, std::move(*blob)));
-                       });
+    scheduler_.offload(
+        [this, blob, place, staging] { *blob = file_.read(place, staging.bytes()); },
+        [this, blob, staging, read = std::move(read), serial = entry->second.serial] {
+          --reads_running_;
+          staging_.give(staging);
+          plan_upkeep();
+          start_reads();
+          read.done(judge_read(read.key, serial, std::move(*blob)));
+        });
   }
 }
 

@@ -12,6 +12,7 @@
 #include "base/scheduler.hpp"
 #include "storage/blob_file.hpp"
 #include "storage/blob_index.hpp"
+#include "storage/staging.hpp"
 
 namespace tarn::storage {
 
@@ -101,6 +102,7 @@ class BlobStore {
   BlobFile file_;
   BlobIndex index_;
   FreeSpace space_;
+  StagingPool staging_;
   BlobCounters counters_;
 
   absl::btree_map<BlobKey, Entry> entries_;
@@ -111,7 +113,6 @@ class BlobStore {
   std::uint64_t put_bytes_ = 0;
   std::uint64_t placed_bytes_ = 0;  // Of puts that have been promised room under `max_bytes_`.
   std::deque<BlobKey> to_write_;
-  std::vector<MutableBuffer> idle_staging_;
   int writes_running_ = 0;
   std::vector<IndexRecord> to_commit_;
   std::vector<IndexRecord> deletions_;  // They go with the next commit.
