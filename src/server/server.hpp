@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "blobs/options.hpp"
+#include "blocks/options.hpp"
 #include "catalog/records.hpp"
 #include "catalog/service.hpp"
 #include "net/transport.hpp"
@@ -18,6 +19,7 @@ namespace tarn::server {
 struct ServerOptions {
   replication::HostOptions replication;
   blobs::ServiceOptions blobs;
+  blocks::ServiceOptions blocks;
   catalog::ServiceOptions catalog;
 };
 

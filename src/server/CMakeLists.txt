@@ -1,0 +1,1 @@
+tarn_part(server tarn_blobs tarn_blocks tarn_catalog tarn_replication tarn_storage)
