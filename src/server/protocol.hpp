@@ -34,7 +34,8 @@ struct ForceRecovery {
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = std::vector<GroupId>;
 
-  TARN_FIELDS()
+  bool accept_loss = false;
+  TARN_FIELDS(accept_loss)
 };
 
 }  // namespace tarn::server

@@ -15,9 +15,14 @@ struct Server::Parts {
       : self(self),
         transport(transport),
         first(first),
-        blobs(self, transport, disk, [this](GroupId group) { return host->members(group); }, options.blobs),
-        host(replication::make_host(self, transport, disk, [this](GroupId group) { return make_state_machine(group); }, options.replication)),
-        catalog(transport, *host, self, std::move(first), with_blob_cleanup(std::move(options.catalog))),
+        blobs(
+            self, transport, disk, [this](GroupId group) { return host->members(group); },
+            options.blobs),
+        host(replication::make_host(
+            self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
+            options.replication)),
+        catalog(transport, *host, self, std::move(first),
+                with_blob_cleanup(std::move(options.catalog))),
         blocks_options(options.blocks) {}
 
   catalog::ServiceOptions with_blob_cleanup(catalog::ServiceOptions options) {
@@ -26,12 +31,14 @@ struct Server::Parts {
   }
 
   std::unique_ptr<replication::StateMachine> make_state_machine(GroupId group) {
-    return group == kCatalogGroup ? catalog.make_state_machine() : blocks->make_state_machine(group);
+    return group == kCatalogGroup ? catalog.make_state_machine()
+                                  : blocks->make_state_machine(group);
   }
 
   std::vector<NodeId> replicas_of(GroupId group) const {
     const catalog::ClusterMap& map = catalog.map();
-    return catalog::has_group(map, group) ? catalog::replicas_of(map, group) : std::vector<NodeId>{};
+    return catalog::has_group(map, group) ? catalog::replicas_of(map, group)
+                                          : std::vector<NodeId>{};
   }
 
   void bootstrap_first_groups() const {
@@ -58,16 +65,20 @@ struct Server::Parts {
   bool started = false;
 };
 
-Server::Server(NodeId self, net::Transport& transport, storage::Disk& disk, catalog::ClusterMap first, ServerOptions options)
+Server::Server(NodeId self, net::Transport& transport, storage::Disk& disk,
+               catalog::ClusterMap first, ServerOptions options)
     : parts_(std::make_unique<Parts>(self, transport, disk, std::move(first), std::move(options))) {
   net::serve<GetStatus>(transport, [this](const net::Caller&, GetStatus, Done<NodeStatus> done) {
     parts_->started ? done(status()) : done(parts_->starting());
   });
-  net::serve<ForceRecovery>(transport, [this](const net::Caller& caller, ForceRecovery, Done<std::vector<GroupId>> done) {
+  net::serve<ForceRecovery>(transport, [this](const net::Caller& caller, ForceRecovery request,
+                                              Done<std::vector<GroupId>> done) {
     if (caller.role != net::Caller::Role::kClient || !caller.user.empty()) {
-      return done(fault(Code::kDenied, "only the operator's key may force recovery. Nothing has changed"));
+      return done(
+          fault(Code::kDenied, "only the operator's key may force recovery. Nothing has changed"));
     }
-    parts_->started ? done(parts_->host->force_recovery()) : done(parts_->starting());
+    parts_->started ? done(parts_->host->force_recovery(request.accept_loss))
+                    : done(parts_->starting());
   });
 }
 
@@ -78,8 +89,9 @@ void Server::start(Done<> done) {
   if (const Status status = parts.blobs.start(); !status.ok()) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
-  parts.blocks.emplace(parts.self, parts.transport, *parts.host, parts.blobs,
-                       [&parts](GroupId group) { return parts.replicas_of(group); }, parts.blocks_options);
+  parts.blocks.emplace(
+      parts.self, parts.transport, *parts.host, parts.blobs,
+      [&parts](GroupId group) { return parts.replicas_of(group); }, parts.blocks_options);
   parts.bootstrap_first_groups();
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.started = started.ok();
@@ -90,7 +102,8 @@ void Server::start(Done<> done) {
 const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
 
 NodeStatus Server::status() {
-  return {parts_->self, map().version, host().log_health(), host().status(), parts_->blobs.status()};
+  return {parts_->self, map().version, host().log_health(), host().status(),
+          parts_->blobs.status()};
 }
 
 const replication::Host& Server::host() const { return *parts_->host; }
