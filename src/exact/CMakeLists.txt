@@ -1,2 +1,1 @@
-pkg_check_modules(hwy REQUIRED IMPORTED_TARGET libhwy)
-tarn_part(exact PkgConfig::hwy)
+tarn_part(exact tarn_simd)

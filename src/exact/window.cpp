@@ -1,6 +1,7 @@
 #include "exact/window.hpp"
 
 #include "exact/terms.hpp"
+#include "simd/dispatch.hpp"
 
 // Highway compiles this file once for each instruction set.
 #undef HWY_TARGET_INCLUDE
@@ -77,42 +78,23 @@ WindowSum sum_of(const Float* values, std::size_t count, int top) {
           static_cast<std::int64_t>(hn::GetLane(hn::SumOfLanes(d, low)))};
 }
 
-// Highway can't dispatch to a template.
-FieldRange range_of_doubles(const double* values, std::size_t count) {
-  return range_of(values, count);
-}
-FieldRange range_of_floats(const float* values, std::size_t count) {
-  return range_of(values, count);
-}
-WindowSum sum_of_doubles(const double* values, std::size_t count, int top) {
-  return sum_of(values, count, top);
-}
-WindowSum sum_of_floats(const float* values, std::size_t count, int top) {
-  return sum_of(values, count, top);
-}
-
 }  // namespace tarn::exact::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tarn::exact {
 
-HWY_EXPORT(range_of_doubles);
-HWY_EXPORT(range_of_floats);
-HWY_EXPORT(sum_of_doubles);
-HWY_EXPORT(sum_of_floats);
-
 FieldRange field_range(const double* values, std::size_t count) {
-  return HWY_DYNAMIC_DISPATCH(range_of_doubles)(values, count);
+  return TARN_DISPATCH(range_of<double>)(values, count);
 }
 FieldRange field_range(const float* values, std::size_t count) {
-  return HWY_DYNAMIC_DISPATCH(range_of_floats)(values, count);
+  return TARN_DISPATCH(range_of<float>)(values, count);
 }
 WindowSum sum_window(const double* values, std::size_t count, int top) {
-  return HWY_DYNAMIC_DISPATCH(sum_of_doubles)(values, count, top);
+  return TARN_DISPATCH(sum_of<double>)(values, count, top);
 }
 WindowSum sum_window(const float* values, std::size_t count, int top) {
-  return HWY_DYNAMIC_DISPATCH(sum_of_floats)(values, count, top);
+  return TARN_DISPATCH(sum_of<float>)(values, count, top);
 }
 
 }  // namespace tarn::exact

@@ -1,7 +1,6 @@
 #include "tarn/detail/exact_sum.hpp"
 
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <algorithm>
 #include <bit>
@@ -9,8 +8,9 @@
 #include <cfenv>
 #include <cmath>
 #include <random>
-#include <sstream>
 #include <vector>
+
+#include "simd/dispatch.hpp"
 
 namespace tarn::detail {
 namespace {
@@ -23,21 +23,37 @@ struct Rounded {
   float narrow = 0;
 };
 
-// Sums in big integers, and leaves the rounding to the C library's reader of hexadecimal floats.
+using boost::multiprecision::cpp_int;
+constexpr int kScale = 1200;
+
+// Rounds total / 2^kScale by the definition.
+template <class Float>
+Float round_scaled(const cpp_int& total) {
+  using L = std::numeric_limits<Float>;
+  if (total == 0) return 0;
+  const cpp_int size = abs(total);
+  const int last_place =
+      std::max(static_cast<int>(msb(size)) + 1, L::min_exponent + kScale) - L::digits;
+  const cpp_int unit = cpp_int(1) << last_place;
+  const cpp_int twice_rest = size % unit * 2;
+  auto units = static_cast<std::uint64_t>(size / unit);
+  if (twice_rest > unit || (twice_rest == unit && units % 2 == 1)) ++units;
+  const auto result =
+      static_cast<Float>(std::ldexp(static_cast<double>(units), last_place - kScale));
+  return total < 0 ? -result : result;
+}
+
 Rounded reference(const std::vector<double>& terms) {
-  using boost::multiprecision::cpp_int;
   cpp_int total = 0;
   for (const double term : terms) {
     int exponent = 0;
     const double fraction = std::frexp(term, &exponent);
     cpp_int scaled = static_cast<std::int64_t>(std::ldexp(std::abs(fraction), 53));
-    scaled <<= exponent - 53 + 1200;
+    scaled <<= exponent - 53 + kScale;
     if (term < 0) scaled = -scaled;
     total += scaled;
   }
-  std::ostringstream text;
-  text << (total < 0 ? "-0x" : "0x") << std::hex << cpp_int(abs(total)) << "p-1200";
-  return {std::strtod(text.str().c_str(), nullptr), std::strtof(text.str().c_str(), nullptr)};
+  return {round_scaled<double>(total), round_scaled<float>(total)};
 }
 
 void expect_bits(Rounded got, Rounded wanted) {
@@ -103,9 +119,9 @@ TEST(ExactSum, FewRandomTermsMatchBigIntegers) {
 }
 
 TEST(ExactSum, LongRunsMatchBigIntegersOnEveryInstructionSet) {
-  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::SetSupportedTargetsForTest(target);
+  for (const simd::Level level : simd::supported_levels()) {
+    SCOPED_TRACE(static_cast<int>(level));
+    simd::set_level(level);
     std::mt19937_64 random(2);
     for (int round = 0; round < 150 && !HasFailure(); ++round) {
       auto terms = random_terms<double>(random, random() % 3000);
@@ -122,7 +138,6 @@ TEST(ExactSum, LongRunsMatchBigIntegersOnEveryInstructionSet) {
       expect_bits(rounded(sum), reference({floats.begin(), floats.end()}));
     }
   }
-  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(ExactSum, FullRunsOfTheLargestSignificandDoNotOverflow) {
