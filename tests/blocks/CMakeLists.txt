@@ -1,0 +1,1 @@
+tarn_test(blocks tarn_blocks)

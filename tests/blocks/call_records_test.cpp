@@ -1,0 +1,94 @@
+#include "blocks/state_fixture.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+class Calls : public StateTest {
+ protected:
+  void pass_hours(std::uint32_t hours, std::uint32_t born_before_s = kBorn + 1) {
+    for (; hours > 0; --hours) succeed(EndHour{state.calls().hour(), born_before_s});
+  }
+};
+
+TEST_F(Calls, AnAcknowledgedCallIsRefused) {
+  succeed(add(call(1), 0, 1));
+  Element next = add(call(2), 0, 1);
+  next.oldest = 2;
+  succeed(next);
+  EXPECT_EQ(code_of(add(call(1), 0, 1)), Code::kExpired);
+  EXPECT_EQ(code_of(Settle{kHome, call(1)}), Code::kExpired);
+  EXPECT_EQ(element(0), 2U);
+}
+
+TEST_F(Calls, SettlingRulesOutALateCopy) {
+  succeed(add(call(1), 0, 1));
+  EXPECT_EQ(value_of(Settle{kHome, call(1)}), 1U);
+  EXPECT_EQ(value_of(Settle{kHome, call(2)}), 0U);
+  EXPECT_EQ(code_of(add(call(2), 0, 1)), Code::kConflict);
+  EXPECT_EQ(code_of(CommitAlone{kHome, part(call(2), patching(0, 9))}), Code::kConflict);
+  EXPECT_EQ(element(0), 1U);
+}
+
+TEST_F(Calls, AnExpiredSessionIsNeverTakenForANewOne) {
+  succeed(add(call(1), 0, 1));
+  pass_hours(25);
+  EXPECT_EQ(state.calls().find(call(1)).value_or(Record{}).fate, Fate::kApplied);
+  pass_hours(1);
+  EXPECT_TRUE(state.calls().empty());
+
+  EXPECT_EQ(code_of(Settle{kHome, call(1)}), Code::kExpired);
+  succeed(Resolve{kHome, call(5)});
+  EXPECT_EQ(code_of(add(call(1), 0, 1)), Code::kExpired);
+  EXPECT_EQ(value_of(add({8, 1, kBorn + 1, kHome}, 0, 1)), 1U);
+}
+
+TEST_F(Calls, AClockFarAheadShutsNobodyOut) {
+  succeed(add({8, 1, kBorn + 1'000'000, kHome}, 0, 1));
+  pass_hours(30);
+  EXPECT_EQ(value_of(add(call(1), 0, 1)), 1U);
+}
+
+TEST_F(Calls, AnHourEndsOnce) {
+  succeed(EndHour{0, 0});
+  succeed(EndHour{0, 0});
+  EXPECT_EQ(state.calls().hour(), 1U);
+}
+
+TEST_F(Calls, ANameIsAppliedOnceAndRememberedForAWeek) {
+  const CommitAlone first{kHome, part(call(1), patching(0, 1)), "cycle"};
+  succeed(first);
+  succeed(first);
+  EXPECT_EQ(code_of(CommitAlone{kHome, part(call(2), patching(0, 2)), "cycle"}), Code::kExists);
+  succeed(Prepare{kHome, part(call(3), patching(0, 3))});
+  EXPECT_EQ(code_of(Decide{kHome, call(3), 0, true, "cycle"}), Code::kExists);
+  EXPECT_EQ(value_of(Decide{kHome, call(3)}), 0U);
+  EXPECT_EQ(element(0), 1U);
+
+  pass_hours(7 * 24 + 1);
+  EXPECT_EQ(state.calls().find_name("cycle"), true);
+  pass_hours(1);
+  EXPECT_EQ(state.calls().find_name("cycle"), std::nullopt);
+}
+
+TEST_F(Calls, AnAbortLeavesItsNameFreeAndSettlingDoesNot) {
+  succeed(Decide{kHome, call(1), 0, false, "a"});
+  EXPECT_EQ(value_of(Decide{kHome, call(2), 0, true, "a"}), 1U);
+  EXPECT_EQ(value_of(Settle{kHome, {}, "a"}), 1U);
+
+  EXPECT_EQ(value_of(Settle{kHome, {}, "b"}), 0U);
+  EXPECT_EQ(code_of(Decide{kHome, call(3), 0, true, "b"}), Code::kInvalid);
+  EXPECT_EQ(value_of(Settle{kHome, {}, "b"}), 0U);
+}
+
+TEST_F(Calls, ACommitOutlivesItsSessionUntilAllHaveResolved) {
+  succeed(Decide{kHome, call(1), 0, true, {}, {kOther}});
+  pass_hours(30);
+  restart();
+  EXPECT_EQ(value_of(Decide{kHome, call(1)}), 1U);
+  succeed(Forget{kHome, call(1)});
+  EXPECT_TRUE(state.unresolved().empty());
+  EXPECT_EQ(code_of(Decide{kHome, call(1)}), Code::kExpired);
+}
+
+}  // namespace
+}  // namespace tarn::blocks

@@ -1,0 +1,129 @@
+#include <array>
+#include <random>
+
+#include "blocks/elements.hpp"
+#include "blocks/state_fixture.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+using History = StateTest;
+
+TEST_F(History, AFoldKeepsTheStampAndLaterWrites) {
+  for (std::uint32_t offset = 0; offset < kFoldAfter; ++offset) {
+    EXPECT_TRUE(state.versions().to_fold(1, 100).empty());
+    succeed(put(call(offset + 1), 0, 10, offset));
+  }
+  EXPECT_EQ(state.versions().to_fold(1, 100).size(), 1U);
+  const Fold fold{kArray, 0, std::nullopt, state.applied(), {call(1, 9)}};
+  succeed(put(call(20), 0, 11));
+  const LogIndex changed = state.applied();
+  succeed(fold);
+  succeed(Fold{kArray, 0, std::nullopt, changed, {call(2, 9)}});
+
+  const Version version = state.versions().current({kArray, 0});
+  EXPECT_EQ(version.blob, fold.folded);
+  EXPECT_EQ(version.stamp, call(20));
+  EXPECT_EQ(version.patch.copy().values, std::vector<Bits>{11});
+  EXPECT_EQ(state.versions().last_changed(kArray), changed);
+  EXPECT_TRUE(state.versions().to_fold(1, 100).empty());
+  EXPECT_EQ(state.versions().to_fold(1, 0).size(), 1U);
+}
+
+TEST_F(History, AnUnknownFormatIsRefusedAndChangesNothing) {
+  succeed(put(call(1), 0, 5));
+  std::string saved(state.save().text());
+  for (std::size_t size = 0; size < saved.size(); ++size) {
+    EXPECT_FALSE(state.restore(9, Buffer::copy_of(saved.substr(0, size))).ok());
+  }
+  saved[0] = kFormatVersion + 1;
+  EXPECT_EQ(state.restore(9, Buffer::copy_of(saved)).code(), Code::kInvalid);
+  EXPECT_EQ(element(0), 5U);
+}
+
+// Plays random changes, and keeps every state that they pass through.
+class RandomHistory : public StateTest, public testing::WithParamInterface<unsigned> {
+ protected:
+  static constexpr std::size_t kBlocks = 3;
+  using Block = std::array<Bits, 16>;
+  using Blocks = std::array<Block, kBlocks>;
+
+  void change() {
+    const CallId id = call(++sequence_);
+    const BlockNumber block = random() % kBlocks;
+    const auto offset = static_cast<std::uint32_t>(random() % (block == 0 ? 2 : 16));
+    const Bits value = random();
+    const auto choice = random() % 100;
+    if (choice < 2) {
+      now_[block].fill(value);
+      blobs_[{id}] = now_[block];
+      succeed(CommitAlone{kHome, part(id, replacing(block, {id}))});
+    } else if (choice < 4) {
+      const Version version = state.versions().current({kArray, block});
+      blobs_[{id}] = now_[block];
+      folds_.push_back({kArray, block, version.blob, version.since, {id}});
+    } else if (choice < 8 && !folds_.empty()) {
+      succeed(folds_[random() % folds_.size()]);
+    } else {
+      now_[block][offset] = value;
+      succeed(put(id, block, value, offset));
+    }
+    states[state.applied()] = now_;
+  }
+
+  // Gives whether the replica still has the index, and checks whatever it does give.
+  bool check_reads_at(LogIndex index) {
+    bool complete = true;
+    for (BlockNumber block = 0; block < kBlocks; ++block) {
+      const auto version = state.versions().at({kArray, block}, index);
+      complete = complete && version;
+      if (!version) continue;
+      EXPECT_TRUE(!version->blob || references.held.contains(*version->blob));
+      Block values = version->blob ? blobs_.at(*version->blob) : Block{};
+      apply_patch(version->patch.copy(), kShape.type, std::as_writable_bytes(std::span(values)));
+      EXPECT_EQ(values, states.at(index)[block]) << "block " << block << " at " << index;
+    }
+    return complete;
+  }
+
+  std::mt19937_64 random{GetParam()};
+  std::map<LogIndex, Blocks> states{{0, Blocks{}}};
+
+ private:
+  std::uint64_t sequence_ = 0;
+  Blocks now_{};
+  std::map<BlobId, Block> blobs_;
+  std::vector<Fold> folds_;
+};
+
+TEST_P(RandomHistory, AReadGivesTheRightVersionOrNone) {
+  constexpr LogIndex kGrace = 20;
+  std::set<LogIndex> leased;
+  for (int round = 0; round < 30; ++round) {
+    for (int i = 0; i < 50; ++i) change();
+    leased.insert(state.versions().last_changed(kArray));
+    if (leased.size() > 4) leased.erase(std::next(leased.begin(), random() % 4));
+    const LogIndex horizon = state.applied() - kGrace;
+    state.collect(horizon, [&](ArrayId, LogIndex since, LogIndex until) {
+      return leased.lower_bound(since) != leased.lower_bound(until);
+    });
+    EXPECT_LE(state.versions().superseded_count(), kGrace + kBlocks * leased.size());
+    for (const auto& [index, blocks] : states) {
+      const bool promised = index >= horizon || leased.contains(index);
+      EXPECT_TRUE(check_reads_at(index) || !promised) << index;
+    }
+    if (round % 10 == 9) {
+      const Buffer saved = state.save();
+      restart();
+      EXPECT_EQ(state.save(), saved);
+      leased = {state.versions().last_changed(kArray)};
+    }
+  }
+  succeed(DropArray{kHome, kArray});
+  EXPECT_TRUE(references.held.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistory, testing::Range(0U, 5U));
+
+}  // namespace
+}  // namespace tarn::blocks
