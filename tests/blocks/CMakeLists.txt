@@ -1,1 +1,1 @@
-tarn_test(blocks tarn_blocks)
+tarn_test(blocks tarn_blocks tarn_replication tarn_simworld)
