@@ -41,7 +41,7 @@ void Leader::Follower::probe_after(LogIndex index) {
   mode = Mode::kProbing;
   next = index + 1;
   heartbeat_due = true;
-  bulk_index = 0;
+  commit_sent = bulk_index = 0;
   transfer = {};
 }
 
@@ -138,6 +138,7 @@ void Leader::on(NodeId from, const AppendReply& reply) {
     // Either it restarted, or it has told a restarted peer what it held at the time.
     follower.stamp = reply.stamp;
     follower.received = 0;
+    follower.caught_up = false;
     follower.probe_after(std::max(follower.next - 1, local_.entries.base().index));
     return discard_answers();
   }
@@ -154,7 +155,7 @@ void Leader::discard_answers() {
 
 void Leader::note_progress(Follower& follower, const AppendReply& reply) {
   if (reply.round >= follower.round) follower.can_write = reply.can_write;
-  if (reply.round >= follower.round) follower.caught_up = reply.caught_up;
+  follower.caught_up |= reply.caught_up;
   follower.round = std::max(follower.round, reply.round);
   follower.saved = std::max(follower.saved, reply.saved);
   if (reply.received > follower.received) follower.bulk_losses = 0;
@@ -177,6 +178,7 @@ void Leader::note_rejection(Follower& follower, const Rejection& rejection) {
   if (!current || rejection.hint.index >= rejection.previous) return;
   if (const auto agreed = local_.entries.last_within(rejection.hint)) {
     follower.probe_after(std::max(agreed->index, follower.received));
+    request_round();  // Only a new round is sure to be answered.
   } else if (follower.can_write) {
     follower.mode = Mode::kWantsSnapshot;
   }
@@ -275,7 +277,7 @@ void Leader::send(Outbox& outbox) {
     const Position previous =
         follower.awaits_bulk() ? Position{} : entries.position(follower.next - 1);
     outbox.push_back({node, {local_.term, Append{round_, previous, local_.commit}}});
-    follower.commit_sent = local_.commit;
+    follower.commit_sent = std::min(local_.commit, follower.next - 1);
   }
 }
 
@@ -294,7 +296,7 @@ void Leader::send_entries(NodeId node, Follower& follower, Outbox& outbox) const
       follower.bulk_ticks = 0;
     } else {
       follower.heartbeat_due = false;
-      follower.commit_sent = local_.commit;
+      follower.commit_sent = std::min(local_.commit, follower.next - 1);
     }
     outbox.push_back(
         {node, {local_.term, std::move(append)}, bulk ? net::Lane::kBulk : net::Lane::kControl});

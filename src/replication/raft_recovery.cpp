@@ -1,9 +1,14 @@
+#include "replication/membership.hpp"
 #include "replication/raft.hpp"
 
 namespace tarn::replication {
 
 Report Raft::report(Incarnation asker) const {
-  return {asker, incarnation_, condition_, local_.entries.last(), local_.entries.members()};
+  // A learner can't be elected, so a floor at its uncommitted entries might never be reached.
+  const Entries& entries = local_.entries;
+  const bool votes = contains(entries.members().voters, local_.self);
+  const LogIndex last = votes ? entries.last().index : local_.commit;
+  return {asker, incarnation_, condition_, entries.position(last), entries.members_at(last)};
 }
 
 // It goes on asking after the verdict: the floor may be an entry that its only holder then loses.
