@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kOperationsInReport = 16;
 
 std::string describe(const Access& access) {
+  if (access.kind == Access::Kind::kExchange) {
+    return fmt::format(" [{}]=={}?:={}", access.cell, access.expected, access.value);
+  }
   constexpr std::array kSigns{"==", "!=", ":=", "+="};
   return fmt::format(" [{}]{}{}", access.cell, kSigns.at(static_cast<std::size_t>(access.kind)),
                      access.value);

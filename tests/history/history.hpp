@@ -24,20 +24,30 @@ struct Access {
     kRead,       // The cell held `value`.
     kReadOther,  // The cell held anything but `value`.
     kWrite,
-    kAdd,  // Wraps.
+    kAdd,       // Wraps.
+    kExchange,  // Writes `value` if the cell holds `expected`, and otherwise does nothing.
   };
   Kind kind = Kind::kRead;
   Cell cell = 0;
   Value value = 0;
-  TARN_FIELDS(kind, cell, value)
+  Value expected = 0;
+  TARN_FIELDS(kind, cell, value, expected)
 
-  bool changes() const { return kind == Kind::kWrite || kind == Kind::kAdd; }
+  bool changes() const { return kind != Kind::kRead && kind != Kind::kReadOther; }
+  // What it leaves in a cell that held `held`.
+  Value after(Value held) const {
+    if (kind == Kind::kAdd) return held + value;
+    return kind == Kind::kWrite || (kind == Kind::kExchange && held == expected) ? value : held;
+  }
 };
 
 inline Access read(Cell cell, Value value) { return {Access::Kind::kRead, cell, value}; }
 inline Access read_other(Cell cell, Value value) { return {Access::Kind::kReadOther, cell, value}; }
 inline Access write(Cell cell, Value value) { return {Access::Kind::kWrite, cell, value}; }
 inline Access add(Cell cell, Value value) { return {Access::Kind::kAdd, cell, value}; }
+inline Access exchange(Cell cell, Value expected, Value value) {
+  return {Access::Kind::kExchange, cell, value, expected};
+}
 
 enum class Outcome : std::uint8_t {
   kUnknown,  // OutcomeUnknown, or its caller died. It may take effect at any later time, or never.
@@ -58,8 +68,7 @@ struct Operation {
   Instant began = 0;
   Instant ended = 0;
   Outcome outcome = Outcome::kUnknown;
-  // In order. A fetch_add is a read and an add, or only the add while its result is unknown. A
-  // compare_exchange is a read and a write, or only the read once it is known not to have matched.
+  // In order. Once a fetch_add or compare_exchange has returned a value, put a read of it first.
   std::vector<Access> accesses;
   std::vector<Settlement> settlements;
   TARN_FIELDS(label, began, ended, outcome, accesses, settlements)

@@ -50,7 +50,7 @@ class Cells {
       }
       if (!access.changes()) continue;
       undo_.emplace_back(access.cell, held);
-      set(access.cell, access.kind == Access::Kind::kAdd ? held + access.value : access.value);
+      set(access.cell, access.after(held));
     }
     return true;
   }
@@ -172,14 +172,14 @@ class Search {
   }
 
   // An operation on one cell that need not happen is of use now only if another disputes that cell
-  // or is about to add to it.
+  // or is about to change it in a way that depends on its value.
   void drop_useless(std::vector<Position>& choices, const std::vector<Access>& disputed) const {
     absl::flat_hash_set<Cell> wanted;
     for (const Access& access : disputed) wanted.insert(access.cell);
     for (const Position i : choices) {
       if (is_optional_on_one_cell(i)) continue;
       for (const Access& access : accesses(i)) {
-        if (access.kind == Access::Kind::kAdd) wanted.insert(access.cell);
+        if (access.changes() && access.kind != Access::Kind::kWrite) wanted.insert(access.cell);
       }
     }
     std::erase_if(choices, [&](Position i) {

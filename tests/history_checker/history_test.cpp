@@ -49,6 +49,12 @@ TEST(History, AnAdditionCountsExactlyOnce) {
   EXPECT_FALSE(passes({unknown(1, {add(kX, 3)}), done(3, 4, {read(kX, 6)})}));
 }
 
+TEST(History, AnExchangeWritesOnlyIfItMatches) {
+  const Operation seen = done(3, 4, {read(kX, 5)});
+  EXPECT_TRUE(passes({done(1, 2, {exchange(kX, 0, 5)}), seen}));
+  EXPECT_FALSE(passes({done(1, 2, {exchange(kX, 7, 5)}), seen}));
+}
+
 TEST(History, HalfACommitIsCaught) {
   const Operation half = done(2, 3, {read(kX, 1), read(kY, 0)});
   EXPECT_FALSE(passes({done(1, 9, {write(kX, 1), write(kY, 1)}), half}));
@@ -94,7 +100,7 @@ bool applies(const Operation& operation, std::map<Cell, Value>& cells) {
   return std::ranges::all_of(operation.accesses, [&](const Access& access) {
     Value& held = cells[access.cell];
     if (!access.changes()) return (held == access.value) == (access.kind == Access::Kind::kRead);
-    held = access.value + (access.kind == Access::Kind::kAdd ? held : 0);
+    held = access.after(held);
     return true;
   });
 }
@@ -129,7 +135,8 @@ TEST(History, ShortcutsAgreeWithTryingEveryOrder) {
       operation.outcome = random.chance(0.6) ? Outcome::kDone : Outcome::kUnknown;
       operation.accesses.resize(random.between(1, 2));
       for (Access& access : operation.accesses) {
-        access = {static_cast<Access::Kind>(random.below(4)), random.below(2), random.below(3)};
+        access = {static_cast<Access::Kind>(random.below(5)), random.below(2), random.below(3),
+                  random.below(3)};
       }
     }
     const bool verdict = passes_by_brute_force(history);

@@ -1,0 +1,213 @@
+#include "simulator/audit.hpp"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "blocks/protocol.hpp"
+#include "catalog/placement.hpp"
+
+namespace tarn::sim {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Duration kAmpleTime = 90s;
+constexpr Duration kPollInterval = 100ms;
+constexpr int kAttemptsToCommit = 30;
+constexpr std::array kArrayNames{"first", "second"};
+
+}  // namespace
+
+Audit::Audit(Workload& workload, Cluster& cluster)
+    : workload_(workload), world_(workload.world), ledger_(workload.ledger), cluster_(cluster) {}
+
+bool Audit::await(const char* goal, const std::function<std::string()>& obstacle) {
+  spdlog::info("waiting to {}", goal);
+  const Duration limit = world_.now() + kAmpleTime;
+  while (!ledger_.violation()) {
+    const std::string found = obstacle();
+    if (found.empty()) break;
+    if (world_.now() > limit) {
+      ledger_.violate("no progress: failed to {}: {}", goal, found);
+      cluster_.log_status();
+    }
+    world_.run_for(kPollInterval);
+    recover_from_lost_node();
+  }
+  return !ledger_.violation();
+}
+
+// A replica that restarts while a peer is gone for good waits for `tarn recover`. The operator's
+// word is true, as only the lost node was fragile.
+void Audit::recover_from_lost_node() {
+  if (!cluster_.lost(workload_.plan.fragile) || world_.now() % 5s >= kPollInterval) return;
+  Process& process = world_.start_client("");
+  for (const NodeId node : cluster_.nodes()) {
+    net::call(process, {node}, server::ForceRecovery{}, {},
+              [this](Result<std::vector<GroupId>> groups) {
+                if (groups.ok()) ledger_.reach("replica recovered by force", groups->size());
+              });
+  }
+}
+
+bool Audit::run(const char* goal, Routine<> (Audit::*routine)(Caller&)) {
+  Process& process = world_.start_client();
+  auto& caller = process.make<Caller>(workload_, process, true);
+  caller.start(connect_and(routine, caller));
+  return await(goal, [&] { return caller.idle() ? "" : "stuck in " + caller.activity(); });
+}
+
+Routine<> Audit::connect_and(Routine<> (Audit::*routine)(Caller&), Caller& caller) {
+  Status status = co_await caller.connect();
+  if (status.ok()) status = co_await (this->*routine)(caller);
+  if (!status.ok())
+    ledger_.violate("with no faults left, {} failed: {}", caller.activity(), status.message);
+  co_return status;
+}
+
+bool Audit::set_up() {
+  for (const NodeId node : cluster_.nodes()) cluster_.start(node);
+  return cluster_recovers() && run("create arrays", &Audit::create_arrays);
+}
+
+Routine<> Audit::create_arrays(Caller& caller) {
+  for (const char* name : kArrayNames) {
+    const catalog::ArrayInfo wanted = array_over(cluster_.map(), name);
+    const auto array = co_await until<catalog::ArrayInfo>(
+        [&](auto done) { caller.client().create(wanted, done); });
+    if (!array.ok()) co_return array.status();
+    std::set<GroupId> groups;
+    while (groups.size() < workload_.plan.blocks_per_array) {
+      groups.insert(static_cast<GroupId>(world_.random().below(cluster_.map().groups.size())));
+    }
+    for (const GroupId group : groups) workload_.blocks.push_back(block_of(*array, group));
+  }
+  co_return Status{};
+}
+
+bool Audit::callers_finish(const std::vector<Caller*>& callers) {
+  return await("finish the callers' work", [&] {
+    std::string stuck;
+    for (const Caller* caller : callers) {
+      if (!caller->idle()) stuck += fmt::format("stuck in {}; ", caller->activity());
+    }
+    return stuck;
+  });
+}
+
+bool Audit::cluster_recovers() {
+  return await("make every replica whole", [&] { return cluster_.ailment(); });
+}
+
+bool Audit::everything_can_be_read() { return run("read everything", &Audit::read_everything); }
+
+Routine<> Audit::read_everything(Caller& caller) {
+  for (const auto& call : ledger_.calls()) {
+    if (ledger_[call.first].outcome == history::Outcome::kUnknown)
+      (void)co_await caller.settle(call.first);
+  }
+  for (std::uint64_t name = 0; name < workload_.call_names_used; ++name)
+    (void)co_await caller.ask_about_name(name);
+  for (std::uint32_t name = 0; name < kScratchNames; ++name) (void)co_await caller.open_array(name);
+  co_return co_await caller.read_all(workload_.blocks);
+}
+
+bool Audit::everything_can_be_written() {
+  return run("write everything", &Audit::write_everything);
+}
+
+Routine<> Audit::write_everything(Caller& caller) {
+  Status status;
+  // What dead callers left may take some seconds to lapse.
+  for (int attempt = 0; attempt < kAttemptsToCommit; ++attempt) {
+    status = co_await caller.transact(Work::kLockedTransaction, workload_.blocks);
+    if (status.ok()) break;
+  }
+  for (const Block& block : workload_.blocks) {
+    if (status.ok()) status = co_await caller.element(blocks::ElementOp::Kind::kFetchAdd, block);
+  }
+  co_return status;
+}
+
+bool Audit::replicas_agree() { return run("compare replicas", &Audit::compare_replicas); }
+
+Routine<> Audit::compare_replicas(Caller& caller) {
+  const auto snapshot = co_await until<store::Snapshot>(
+      [&](auto done) { caller.client().snapshot(scope_of(workload_.blocks), std::nullopt, done); });
+  if (!snapshot.ok()) co_return snapshot.status();
+  for (const Block& block : workload_.blocks) {
+    const blocks::Read read{
+        block.group, snapshot->index.at(block.group), block.array, {{block.number, {}}}};
+    const std::vector<NodeId> replicas = catalog::replicas_of(cluster_.map(), block.group);
+    std::set<std::pair<blocks::Stamp, BlockValues>> versions;
+    for (const NodeId node : replicas) {
+      const auto reply = co_await until<blocks::Read::Reply>(
+          [&](auto done) { net::call(caller.process(), {node}, read, {}, done); });
+      if (!reply.ok())
+        co_return fault(reply.code(), "node {}: {}", number(node), reply.status().message);
+      const auto values = decode(reply->at(0));
+      if (!values.ok()) co_return values.status();
+      versions.emplace(reply->at(0).stamp, *values);
+    }
+    if (versions.size() > 1)
+      ledger_.violate("the replicas of the block at cell {} differ", block.cell(0));
+  }
+  co_return Status{};
+}
+
+bool Audit::await_blobs_at_most(const std::vector<Block>& blocks) {
+  return await("collect garbage", [&]() -> std::string {
+    for (const NodeId node : cluster_.nodes()) {
+      if (cluster_.server(node) == nullptr || catalog::find_member(cluster_.map(), node) == nullptr)
+        continue;
+      const std::uint64_t needed = std::ranges::count_if(blocks, [&](const Block& block) {
+        return std::ranges::count(catalog::replicas_of(cluster_.map(), block.group), node) > 0;
+      });
+      const std::uint64_t held = cluster_.server(node)->status().blobs.blobs_held;
+      if (held > needed)
+        return fmt::format("node {} holds {} blobs for {} blocks", number(node), held, needed);
+    }
+    return "";
+  });
+}
+
+bool Audit::superseded_blobs_are_collected() {
+  return run("remove scratch arrays", &Audit::remove_scratch_arrays) &&
+         await_blobs_at_most(workload_.blocks);
+}
+
+Routine<> Audit::remove_scratch_arrays(Caller& caller) {
+  for (std::uint32_t name = 0; name < kScratchNames; ++name)
+    (void)co_await caller.remove_array(name);
+  co_return Status{};
+}
+
+bool Audit::cluster_survives_disaster() {
+  if (!cluster_recovers()) return false;
+  for (const NodeId node : cluster_.nodes()) cluster_.crash(node, true);
+  // Damage that the fragile node's log may still hide would make a second loss.
+  if (!cluster_.lost(workload_.plan.fragile)) {
+    const bool damaged = workload_.plan.has(Fault::kCorruptSector);
+    cluster_.disk(damaged ? workload_.plan.fragile : world_.random().pick(cluster_.nodes())).wipe();
+  }
+  for (const NodeId node : cluster_.nodes()) cluster_.start(node);
+  return cluster_recovers();
+}
+
+bool Audit::removed_arrays_are_collected() {
+  return run("remove the arrays", &Audit::remove_arrays) && await_blobs_at_most({});
+}
+
+Routine<> Audit::remove_arrays(Caller& caller) {
+  for (const char* name : kArrayNames) {
+    const auto existed =
+        co_await until<bool>([&](auto done) { caller.client().remove(name, done); });
+    if (!existed.ok()) co_return existed.status();
+    if (!*existed) ledger_.violate("array {} was lost", name);
+  }
+  co_return Status{};
+}
+
+}  // namespace tarn::sim

@@ -1,0 +1,64 @@
+// Simulated machines, each with a disk and, while it is up, the server that a real node runs.
+#pragma once
+
+#include <vector>
+
+#include "server/server.hpp"
+#include "simulator/ledger.hpp"
+#include "simulator/plan.hpp"
+#include "simworld/world.hpp"
+
+namespace tarn::sim {
+
+class Cluster {
+ public:
+  Cluster(World& world, const Plan& plan, Ledger& ledger);
+
+  const std::vector<NodeId>& nodes() const { return nodes_; }
+  Disk& disk(NodeId node) { return *machines_[number(node)].disk; }
+  // Null until the node has started, and while it is down.
+  server::Server* server(NodeId node) const { return machines_[number(node)].server; }
+  // The newest that any node has had.
+  const catalog::ClusterMap& map() const { return map_; }
+
+  // Adds a machine, which is down and no member yet.
+  catalog::Member add_machine();
+
+  // These do nothing if the node is already up, or already down.
+  void start(NodeId node);
+  void crash(NodeId node, bool power_lost);
+  // The node never starts again.
+  void lose(NodeId node);
+  bool lost(NodeId node) const { return machines_[number(node)].lost; }
+
+  // The node and its clock keep this error until it is set again.
+  void set_wall_clock_error(NodeId node, std::chrono::seconds error);
+
+  // Says what keeps the cluster from having three whole, caught-up replicas of everything, or is
+  // empty if nothing does.
+  std::string ailment();
+  void log_status();
+
+ private:
+  struct Machine {
+    Disk* disk = nullptr;
+    server::Server* server = nullptr;
+    std::chrono::seconds wall_clock_error{};
+    bool lost = false;
+    bool retired = false;  // It has been drained, and its operator has turned it off.
+  };
+
+  void on_map(const catalog::ClusterMap& map);
+  void on_started(NodeId node, server::Server& server, const Status& status);
+  std::string ailment_of(GroupId group, const std::map<NodeId, server::NodeStatus>& statuses) const;
+
+  World& world_;
+  const Plan& plan_;
+  Ledger& ledger_;
+  std::vector<NodeId> nodes_;
+  std::vector<Machine> machines_;
+  catalog::ClusterMap first_;
+  catalog::ClusterMap map_;
+};
+
+}  // namespace tarn::sim

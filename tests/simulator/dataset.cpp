@@ -1,0 +1,46 @@
+#include "simulator/dataset.hpp"
+
+#include <algorithm>
+
+namespace tarn::sim {
+
+catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name) {
+  catalog::ArrayInfo array{.name = std::move(name), .type = kShape.type};
+  catalog::LayoutSpec& layout = array.layout;
+  layout.groups_per_share = map.groups_per_share;
+  layout.shares = map.groups.size() / map.groups_per_share;
+  layout.extents[3] = map.groups.size() * kBlockElements;
+  layout.block[3] = kBlockElements;
+  layout.grid[3] = layout.shares;
+  return array;
+}
+
+Block block_of(const catalog::ArrayInfo& array, GroupId group) {
+  return {array.id, number(group), group};
+}
+
+store::Scope scope_of(const std::vector<Block>& blocks) {
+  store::Scope scope;
+  for (const Block& block : blocks) scope[block.array].push_back(block.group);
+  for (auto& [array, groups] : scope) std::ranges::sort(groups);
+  return scope;
+}
+
+Buffer encode(const BlockValues& values) {
+  return codec::encode(kShape, std::as_bytes(std::span(values)));
+}
+
+Result<BlockValues> decode(const blocks::BlockContents& contents) {
+  BlockValues values{};
+  if (!contents.encoded.empty()) {
+    const Status status =
+        codec::decode(kShape, contents.encoded.bytes(), std::as_writable_bytes(std::span(values)));
+    if (!status.ok()) return status;
+  }
+  for (std::size_t i = 0; i < contents.patch.offsets.size(); ++i) {
+    values.at(contents.patch.offsets[i]) = contents.patch.values.at(i);
+  }
+  return values;
+}
+
+}  // namespace tarn::sim

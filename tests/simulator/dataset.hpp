@@ -1,0 +1,51 @@
+// The arrays that simulated callers share, and the history's cell for each thing that they touch.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "blocks/records.hpp"
+#include "catalog/records.hpp"
+#include "history/history.hpp"
+#include "store/client.hpp"
+
+namespace tarn::sim {
+
+inline constexpr std::uint32_t kBlockElements = 4;
+inline constexpr codec::BlockShape kShape{ElementType::int64, {1, 1, 1, kBlockElements}};
+
+using BlockValues = std::array<history::Value, kBlockElements>;
+
+struct Block {
+  ArrayId array{};
+  BlockNumber number = 0;
+  GroupId group{};
+
+  auto operator<=>(const Block&) const = default;
+  // In decimal, it reads as the array, the block and the offset.
+  history::Cell cell(std::uint32_t offset) const {
+    return tarn::number(array) * 1000 + number * 10 + offset;
+  }
+};
+
+// A call's name is a cell that is 0, and then applied or ruled out for good.
+inline history::Cell call_name_cell(std::uint64_t name) { return 10'000'000 + name; }
+inline constexpr history::Value kNameApplied = 1;
+inline constexpr history::Value kNameRuledOut = 2;
+
+// An array's name is a cell that holds the token of the array that has it, or 0.
+inline constexpr std::uint32_t kScratchNames = 2;
+inline history::Cell array_name_cell(std::uint32_t name) { return 1 + name; }
+
+// An array with one block in each data group.
+catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name);
+Block block_of(const catalog::ArrayInfo& array, GroupId group);
+
+store::Scope scope_of(const std::vector<Block>& blocks);
+
+Buffer encode(const BlockValues& values);
+Result<BlockValues> decode(const blocks::BlockContents& contents);
+
+}  // namespace tarn::sim

@@ -1,0 +1,276 @@
+#include "simulator/nemesis.hpp"
+
+#include <algorithm>
+
+#include "blocks/protocol.hpp"
+#include "catalog/protocol.hpp"
+
+namespace tarn::sim {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+// Past the life of a session, and short of the week for which a call's name is remembered.
+constexpr std::chrono::seconds kLargestClockError = 50h;
+
+constexpr std::size_t kMostNodesAdded = 2;
+
+bool is_part_of_commit(net::Method method) {
+  return method == blocks::Prepare::kMethod || method == blocks::Decide::kMethod ||
+         method == blocks::Resolve::kMethod || method == blocks::CommitAlone::kMethod;
+}
+
+}  // namespace
+
+Nemesis::Nemesis(Workload& workload, Cluster& cluster)
+    : workload_(workload),
+      world_(workload.world),
+      random_(world_.random()),
+      plan_(workload.plan),
+      cluster_(cluster) {}
+
+void Nemesis::start() {
+  while (callers_.size() < plan_.callers) callers_.push_back(start_caller());
+  if (!plan_.faults.empty()) strike_again();
+}
+
+void Nemesis::heal() {
+  spdlog::info("all faults end");
+  healed_ = true;
+  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+  world_.network().heal();
+}
+
+void Nemesis::strike_again() {
+  // Faults that come close together find the most.
+  const Duration gap = random_.chance(0.3) ? 50ms : 2 * plan_.between_faults;
+  world_.after(random_.between(0s, gap), [this] {
+    if (healed_) return;
+    if (plan_.has(Fault::kRolledBackDisk)) backups_.push_back(cluster_.disk(plan_.fragile).image());
+    if (!plan_.gentle || (undos_.empty() && cluster_.ailment().empty()))
+      strike(random_.pick(plan_.faults));
+    strike_again();
+  });
+}
+
+void Nemesis::strike(Fault fault) {
+  workload_.ledger.reach("fault: " + name_of(fault));
+  const bool loses_data = fault == Fault::kCorruptSector || fault == Fault::kEmptyDisk ||
+                          fault == Fault::kRolledBackDisk || fault == Fault::kLostNode;
+  const NodeId node = loses_data ? plan_.fragile : choose_victim();
+  spdlog::info("FAULT: {} (node {})", name_of(fault), number(node));
+  strike_node(fault, node);
+  strike_disk(fault, node);
+  strike_network(fault, node);
+  strike_caller(fault);
+  if (fault == Fault::kChangeMembers) change_members();
+}
+
+void Nemesis::strike_node(Fault fault, NodeId node) {
+  Process* const process = world_.node(node);
+  switch (fault) {
+    case Fault::kCrash:
+      cluster_.crash(node, random_.chance(0.7));
+      return restart_later(node);
+    case Fault::kPowerCut:
+      for (const NodeId each : cluster_.nodes()) {
+        cluster_.crash(each, true);
+        restart_later(each);
+      }
+      return;
+    case Fault::kLostNode:
+      if (plan_.server.catalog.repair_after < plan_.length) cluster_.lose(node);
+      return;
+    case Fault::kPause:
+      if (process != nullptr) pause(*process);
+      return;
+    case Fault::kSteadyClockJump: {
+      Process* const target = random_.chance(0.7) ? process : &random_.pick(callers_)->process();
+      if (target != nullptr)
+        target->jump_steady_clock(random_.between(0s, random_.chance(0.2) ? 2h : 5s));
+      return;
+    }
+    case Fault::kWallClockJump: {
+      const auto error =
+          std::chrono::seconds(random_.below(2 * kLargestClockError.count())) - kLargestClockError;
+      if (random_.chance(0.3)) {
+        Process& caller = random_.pick(callers_)->process();
+        caller.jump_wall_clock(error);
+        return later([&caller, error] { caller.jump_wall_clock(-error); });
+      }
+      cluster_.set_wall_clock_error(node, error);
+      return later([this, node] { cluster_.set_wall_clock_error(node, 0s); });
+    }
+    default:
+      return;
+  }
+}
+
+void Nemesis::strike_disk(Fault fault, NodeId node) {
+  Disk& disk = cluster_.disk(node);
+  const auto restart_if_failed = [this, node, &disk] {
+    if (!disk.failed()) return disk.restart();
+    cluster_.crash(node, random_.chance(0.7));
+    cluster_.start(node);
+  };
+  switch (fault) {
+    case Fault::kCrashInMidWrite:
+      disk.stop_after(random_.below(12), [this, node] {
+        if (Process* const process = world_.node(node)) process->pause();
+      });
+      return later(restart_if_failed);
+    case Fault::kFailedSync:
+      disk.fail_next_sync();
+      return later(restart_if_failed);
+    case Fault::kFullDisk:
+      disk.set_capacity(disk.bytes_stored() + random_.below(4) * storage::kPageSize);
+      return later([&disk] { disk.unlimit_capacity(); });
+    case Fault::kCorruptSector:
+      disk.corrupt();
+      // Most of a log is only ever read by a restart.
+      if (random_.chance(0.5)) strike_node(Fault::kCrash, node);
+      return;
+    case Fault::kEmptyDisk:
+    case Fault::kRolledBackDisk:
+      cluster_.crash(node, true);
+      fault == Fault::kEmptyDisk ? disk.wipe() : disk.restore(random_.pick(backups_));
+      return restart_later(node);
+    default:
+      return;
+  }
+}
+
+void Nemesis::strike_network(Fault fault, NodeId node) {
+  Network& network = world_.network();
+  const auto cut = [&](std::vector<std::pair<Site, Site>> links) {
+    for (const auto& [from, to] : links) network.cut(from, to);
+    later([&network, links] {
+      for (const auto& [from, to] : links) network.mend(from, to);
+    });
+  };
+  switch (fault) {
+    case Fault::kIsolate:
+      network.isolate(site_of(node));
+      return later([&network, node] { network.rejoin(site_of(node)); });
+    case Fault::kCutOneWay: {
+      const bool outward = random_.chance(0.5);
+      std::vector<std::pair<Site, Site>> links(random_.between(1, 6));
+      for (auto& link : links) {
+        link = {site_of(node), choose_site()};
+        if (!outward) std::swap(link.first, link.second);
+      }
+      return cut(links);
+    }
+    case Fault::kPartition: {
+      // The callers on neither side reach both, and so can ask a deposed leader.
+      std::vector<Site> near{site_of(node)};
+      std::vector<Site> far;
+      for (const NodeId other : cluster_.nodes()) {
+        if (other != node) (random_.chance(0.15) ? near : far).push_back(site_of(other));
+      }
+      for (Caller* caller : callers_) {
+        if (random_.chance(0.7))
+          (random_.chance(0.5) ? near : far).push_back(caller->process().site());
+      }
+      std::vector<std::pair<Site, Site>> links;
+      for (const Site a : near) {
+        for (const Site b : far) links.insert(links.end(), {{a, b}, {b, a}});
+      }
+      return cut(links);
+    }
+    case Fault::kLossyNetwork:
+      network.loss = 0.3 * random_.fraction();
+      network.duplication = 0.3 * random_.fraction();
+      network.straggling = 0.1 * random_.fraction();
+      return later([&network] { network.loss = network.duplication = network.straggling = 0; });
+    default:
+      return;
+  }
+}
+
+void Nemesis::strike_caller(Fault fault) {
+  if (fault == Fault::kKillCaller) kill_caller(random_.pick(callers_)->process());
+  if (fault == Fault::kKillCallerInMidCommit) commit_messages_before_kill_ = random_.below(8);
+  if (fault == Fault::kPauseCaller) pause(random_.pick(callers_)->process());
+}
+
+// Adds a node, drains one, or replaces one, as an operator would.
+void Nemesis::change_members() {
+  catalog::ChangeMembers change;
+  if (cluster_.nodes().size() < plan_.nodes + kMostNodesAdded && random_.chance(0.7)) {
+    change.add = cluster_.add_machine();
+    cluster_.start(change.add->id);
+  }
+  // A lost node's replicas must be left somewhere to go.
+  if ((change.add || !plan_.has(Fault::kLostNode)) && random_.chance(0.6)) {
+    change.drain = random_.pick(cluster_.map().members).id;
+  }
+  if (!change.add && !change.drain) return;
+  Process& process = world_.start_client("");
+  auto& client = process.make<store::Client>(process, cluster_.nodes());
+  client.connect([&client, change](const Result<Nothing>& connected) {
+    if (connected.ok()) client.change_members(change.add, change.drain, [](const auto&) {});
+  });
+  // So that the members stop changing when the faults do.
+  later([&process] { process.crash(); });
+}
+
+void Nemesis::on_request(Process& sender, const net::Request& request) {
+  if (!commit_messages_before_kill_ || healed_ || !is_part_of_commit(request.method)) return;
+  if ((*commit_messages_before_kill_)-- > 0) return;
+  commit_messages_before_kill_.reset();
+  world_.after({}, [this, &sender] { kill_caller(sender); });
+}
+
+// Mostly a node that leads some of the data in use.
+NodeId Nemesis::choose_victim() {
+  const NodeId node = random_.pick(cluster_.nodes());
+  const server::Server* const server = cluster_.server(node);
+  if (server == nullptr || random_.chance(0.5)) return node;
+  return server->host().leader_of(random_.pick(workload_.blocks).group).value_or(node);
+}
+
+Site Nemesis::choose_site() {
+  return random_.chance(0.6) ? site_of(random_.pick(cluster_.nodes()))
+                             : random_.pick(callers_)->process().site();
+}
+
+void Nemesis::later(Task undo) {
+  const std::uint64_t key = undos_made_++;
+  undos_[key] = std::move(undo);
+  const Duration longest = random_.chance(0.3) ? 100ms : random_.chance(0.7) ? 2s : 8s;
+  world_.after(random_.between(0s, longest), [this, key] {
+    if (auto due = undos_.extract(key)) due.mapped()();
+  });
+}
+
+void Nemesis::restart_later(NodeId node) {
+  later([this, node] { cluster_.start(node); });
+}
+
+void Nemesis::pause(Process& process) {
+  process.pause();
+  later([&process] {
+    spdlog::info("the process at site {} resumes", number(process.site()));
+    process.resume();
+  });
+}
+
+Caller* Nemesis::start_caller() {
+  Process& process = world_.start_client();
+  auto& caller = process.make<Caller>(workload_, process, plan_.gentle);
+  process.post([&caller] { caller.start(caller.work()); });
+  return &caller;
+}
+
+void Nemesis::kill_caller(const Process& process) {
+  for (Caller*& caller : callers_) {
+    if (&caller->process() != &process) continue;
+    spdlog::info("killed during {}", caller->activity());
+    caller->process().crash();
+    caller = start_caller();
+  }
+}
+
+}  // namespace tarn::sim

@@ -1,0 +1,59 @@
+// Strikes the cluster and its callers with the plan's faults, and undoes each after a while.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "simulator/caller.hpp"
+#include "simulator/cluster.hpp"
+
+namespace tarn::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Workload& workload, Cluster& cluster);
+
+  // Starts the callers and the faults.
+  void start();
+  // Ends every fault, but for the loss of a node.
+  void heal();
+
+  // Those that are alive.
+  const std::vector<Caller*>& callers() const { return callers_; }
+
+  // Hears of each request as it is sent, so as to strike at the worst moments.
+  void on_request(Process& sender, const net::Request& request);
+
+ private:
+  void strike_again();
+  void strike(Fault fault);
+  void strike_node(Fault fault, NodeId node);
+  void strike_disk(Fault fault, NodeId node);
+  void strike_network(Fault fault, NodeId node);
+  void strike_caller(Fault fault);
+  void change_members();
+
+  NodeId choose_victim();
+  Site choose_site();
+  // Calls `undo` after a random while, or on healing if that comes first.
+  void later(Task undo);
+  void restart_later(NodeId node);
+  void pause(Process& process);
+  Caller* start_caller();
+  void kill_caller(const Process& process);
+
+  Workload& workload_;
+  World& world_;
+  Random& random_;
+  const Plan& plan_;
+  Cluster& cluster_;
+  std::vector<Caller*> callers_;
+  std::map<std::uint64_t, Task> undos_;
+  std::uint64_t undos_made_ = 0;
+  std::vector<Disk::Image> backups_;  // Of the fragile node.
+  std::optional<std::uint64_t> commit_messages_before_kill_;
+  bool healed_ = false;
+};
+
+}  // namespace tarn::sim

@@ -1,0 +1,1 @@
+tarn_test(simulator tarn_simulator)
