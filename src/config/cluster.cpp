@@ -37,10 +37,10 @@ std::uint64_t read_id(TomlReader& reader) {
   return id;
 }
 
-std::uint64_t read_memory(TomlReader& reader) {
-  const auto size = parse_size(reader.text(reader.root(), "memory", "0"));
+std::uint64_t read_size(TomlReader& reader, std::string_view key) {
+  const auto size = parse_size(reader.text(reader.root(), key, "0"));
   if (size.ok()) return *size;
-  if (reader.status().ok()) reader.refuse(*reader.root().get("memory"), size.status().message);
+  if (reader.status().ok()) reader.refuse(*reader.root().get(key), size.status().message);
   return 0;
 }
 
@@ -113,14 +113,16 @@ std::vector<Node> read_nodes(TomlReader& reader) {
 Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   TomlReader reader(file, text, kFormat);
   const toml::table& root = reader.root();
-  reader.allow_only(root, {"format", "id", "threads", "memory", "node_key", "client_key", "node"});
+  reader.allow_only(
+      root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key", "node"});
   const auto read_path = [&](std::string_view key, const fs::path& otherwise) {
     return (folder_of(file) / reader.text(root, key, otherwise.string())).lexically_normal();
   };
   Cluster cluster;
   cluster.id = read_id(reader);
   cluster.threads = reader.integer(root, "threads", 1, kMaxThreads, cluster.threads);
-  cluster.memory_bytes = read_memory(reader);
+  cluster.memory_bytes = read_size(reader, "memory");
+  cluster.disk_bytes = read_size(reader, "disk");
   cluster.node_key = read_path("node_key", cluster.node_key);
   cluster.client_key = read_path("client_key", cluster.client_key);
   cluster.nodes = read_nodes(reader);
@@ -147,10 +149,12 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
       "id = \"{:016x}\"\n"
       "threads = {}  # For bodies, on each node.\n"
       "memory = \"{}\"  # For each node; 0 means no limit.\n"
+      "disk = \"{}\"  # Likewise.\n"
       "node_key = {}\n"
       "client_key = {}\n",
       kFormat, cluster.id, cluster.threads, format_size(cluster.memory_bytes),
-      format_path(file, cluster.node_key), format_path(file, cluster.client_key));
+      format_size(cluster.disk_bytes), format_path(file, cluster.node_key),
+      format_path(file, cluster.client_key));
   for (const Node& node : cluster.nodes) {
     text += fmt::format("\n[[node]]\nid = {}\nhost = {}\nport = {}\n", number(node.id),
                         quote(node.host), node.port);

@@ -26,6 +26,7 @@ struct Cluster {
   std::uint64_t id = 0;            // Random, and not 0.
   std::uint32_t threads = 1;       // Each node's threads for bodies.
   std::uint64_t memory_bytes = 0;  // For each node, or 0 for no limit.
+  std::uint64_t disk_bytes = 0;    // Likewise.
   // In the file these are relative to its folder; read_cluster makes them absolute.
   std::filesystem::path node_key = "node.key";      // Only nodes and the operator can read it.
   std::filesystem::path client_key = "client.key";  // The key that this file's clients use.

@@ -1,6 +1,9 @@
 // Strict reading and safe writing of the small TOML files in this folder.
 #pragma once
 
+// toml++ 3.3 asserts on some malformed table headers, which it would otherwise go on to refuse.
+#define TOML_ASSERT(condition) static_cast<void>(0)
+
 #include <sys/types.h>
 #include <toml++/toml.h>
 

@@ -51,6 +51,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     workers_.detach(program, std::move(reason));
   }
 
+  std::size_t clients() const override { return client_links_.size(); }
+
   void on_client_closed(std::function<void(const Caller&)> hook) override {
     on_client_closed_ = std::move(hook);
   }

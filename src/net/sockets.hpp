@@ -48,6 +48,9 @@ class NodeTransport : public Transport {
   // vaguer reason.
   virtual void detach_worker(ProgramId program, std::string reason) = 0;
 
+  // How many clients are connected. A client never closes a connection for being idle.
+  virtual std::size_t clients() const = 0;
+
   // `hook` is told when the last connection of a client (Caller::client) to this node has closed.
   // The client may still be alive, and connect again.
   virtual void on_client_closed(std::function<void(const Caller&)> hook) = 0;

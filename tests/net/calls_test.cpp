@@ -241,10 +241,12 @@ TEST_P(CallsTest, ANodeLearnsOnceThatAClientHasGone) {
   cluster.nodes[0]->on_client_closed([&](const Caller& caller) { gone.push_back(caller.client); });
   const Caller caller = cluster.caller_seen(*client, node_address(0));
   ASSERT_TRUE(cluster.call(*client, text_request(node_address(0), kEcho, "", Lane::kBulk)).ok());
+  EXPECT_EQ(cluster.nodes[0]->clients(), 1);
   client.reset();
   cluster.run_until([&] { return !gone.empty(); });
   cluster.run_for(milliseconds(20));
   EXPECT_THAT(gone, testing::ElementsAre(caller.client));
+  EXPECT_EQ(cluster.nodes[0]->clients(), 0);
 }
 
 }  // namespace

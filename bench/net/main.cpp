@@ -1,0 +1,116 @@
+// Round trips and throughput over loopback. Two nodes and their workers each have a thread.
+#include <sys/socket.h>
+
+#include <array>
+#include <ctime>
+#include <future>
+#include <thread>
+
+#include "net/sockets.hpp"
+
+namespace tarn::net {
+namespace {
+
+constexpr Method kTake = 600;
+constexpr ProgramId kProgram{1};
+constexpr Duration kTimePerCase = std::chrono::seconds(1);
+
+struct Case {
+  std::size_t bytes;
+  int in_flight;
+};
+constexpr std::array<Case, 5> kCases = {
+    {{64, 1}, {1 << 10, 64}, {16 << 10, 64}, {100 << 10, 64}, {512 << 10, 64}}};
+
+// Stands for a process.
+struct Process {
+  ~Process() { loop.stop(); }
+
+  // Holds requests for a while, as a node does until they are on disk.
+  void start() {
+    transport->serve(kTake, [recent = std::array<Buffer, 128>(), next = std::size_t{0}](
+                                const Caller&, Buffer bytes, const Responder& respond) mutable {
+      recent[next++ % recent.size()] = std::move(bytes);
+      if (next % recent.size() == 0) recent = {};
+      respond(Payload{});
+    });
+    thread = std::jthread([this] { loop.run(); });
+  }
+
+  EventLoop loop;
+  std::unique_ptr<Transport> transport;
+  std::jthread thread;
+};
+
+// Keeps `in_flight` calls going for a while, and returns how many were answered.
+std::size_t make_calls(Process& from, const Request& request, int in_flight) {
+  const Time end = from.loop.now() + kTimePerCase;
+  std::size_t answered = 0;
+  std::promise<void> finished;
+  int running = in_flight;
+  Task call;
+  call = [&] {
+    from.transport->call(request, {}, [&](const Result<Buffer>& reply) {
+      TARN_CHECK(reply.ok());
+      ++answered;
+      if (from.loop.now() < end) return call();
+      if (--running == 0) finished.set_value();
+    });
+  };
+  for (int count = 0; count < in_flight; ++count) from.loop.post(call);
+  finished.get_future().wait();
+  return answered;
+}
+
+void measure(std::string_view route, Process& from, Address to) {
+  for (const auto [bytes, in_flight] : kCases) {
+    const Request request{to, kTake, Lane::kBulk, {Buffer::adopt(std::string(bytes, 'x'))}};
+    const Time began = from.loop.now();
+    const std::clock_t cpu_began = std::clock();
+    const auto calls = static_cast<double>(make_calls(from, request, in_flight));
+    const double seconds = std::chrono::duration<double>(from.loop.now() - began).count();
+    const double cpu_seconds = static_cast<double>(std::clock() - cpu_began) / CLOCKS_PER_SEC;
+    fmt::print("{:<22}{:>8}{:>10}{:>10.0f}{:>8.2f}{:>10.1f}{:>8.1f}\n", route, bytes, in_flight,
+               calls / seconds, calls * bytes / seconds / 1e9, in_flight * seconds / calls * 1e6,
+               cpu_seconds / calls * 1e6);
+  }
+}
+
+void attach(NodeTransport& node, Process& worker) {
+  std::array<int, 2> control{};
+  std::array<int, 2> bulk{};
+  TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, control.data()) == 0);
+  TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, bulk.data()) == 0);
+  node.attach_worker(kProgram, "", control[0], bulk[0]);
+  worker.transport = make_worker_transport(worker.loop, control[1], bulk[1], nullptr);
+}
+
+void run(bool encrypt) {
+  const config::NodeKey key = config::make_node_key();
+  config::Cluster cluster{.id = 1, .nodes = {{NodeId{0}, "127.0.0.1"}, {NodeId{1}, "127.0.0.1"}}};
+  std::array<Process, 2> nodes;
+  std::array<Process, 2> workers;
+  for (const std::uint32_t index : {1, 0}) {  // The caller comes last, and so knows both ports.
+    auto node = make_node_transport(nodes[index].loop, cluster, NodeId{index}, key,
+                                    {.encrypt_loopback = encrypt});
+    TARN_CHECK(node.ok());
+    cluster.nodes[index].port = (*node)->port();
+    attach(**node, workers[index]);
+    nodes[index].transport = std::move(*node);
+    nodes[index].start();
+    workers[index].start();
+  }
+  measure(encrypt ? "node to node, TLS" : "node to node", nodes[0], {NodeId{1}});
+  measure(encrypt ? "worker to worker, TLS" : "worker to worker", workers[0],
+          {NodeId{1}, kProgram});
+}
+
+}  // namespace
+}  // namespace tarn::net
+
+int main() {
+  fmt::print("{:<22}{:>8}{:>10}{:>10}{:>8}{:>10}{:>8}\n", "route", "bytes", "in flight", "calls/s",
+             "GB/s", "trip us", "CPU us");
+  tarn::net::run(false);
+  tarn::net::run(true);
+}

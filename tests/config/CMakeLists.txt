@@ -1,0 +1,1 @@
+tarn_test(config tarn_config)

@@ -1,0 +1,79 @@
+#include "net/event_loop.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <thread>
+#include <vector>
+
+#include "net/buffer_pool.hpp"
+
+namespace tarn::net {
+namespace {
+
+using std::chrono::milliseconds;
+
+TEST(EventLoop, RunsPostedTasksAndThenTimersInOrder) {
+  EventLoop loop;
+  std::vector<int> order;
+  loop.post([&] {
+    order.push_back(1);
+    loop.after(milliseconds(1), [&] {
+      order.push_back(3);
+      loop.stop();
+    });
+  });
+  loop.post([&] { order.push_back(2); });
+  loop.after(std::chrono::hours(1), [&] { order.push_back(4); });
+  loop.run();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
+}
+
+TEST(EventLoop, CanBeStoppedBeforeItRunsAndRunAgain) {
+  EventLoop loop;
+  loop.stop();
+  loop.run();
+  std::thread::id ran_on;
+  const std::jthread other([&] {
+    loop.post([&] {
+      ran_on = std::this_thread::get_id();
+      loop.stop();
+    });
+  });
+  loop.run();
+  EXPECT_EQ(ran_on, std::this_thread::get_id());
+}
+
+TEST(EventLoop, OffloadedWorkRunsTogetherAndEndsOnTheLoop) {
+  constexpr int kTasks = 10;
+  std::latch all_running(kTasks);
+  EventLoop loop;
+  int finished = 0;
+  const auto loop_thread = std::this_thread::get_id();
+  for (int task = 0; task < kTasks; ++task) {
+    loop.offload([&] { all_running.arrive_and_wait(); },
+                 [&] {
+                   EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+                   if (++finished == kTasks) loop.stop();
+                 });
+  }
+  loop.run();
+  EXPECT_EQ(finished, kTasks);
+}
+
+TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
+  auto first = take_buffer(500'000);
+  const std::byte* address = first.get();
+  const auto second = take_buffer(500'000);
+  EXPECT_NE(second.get(), address);
+  first.reset();
+  EXPECT_EQ(take_buffer(510'000).get(), address);
+  second.get()[250'000] = std::byte{7};
+  trim_buffer_pool();
+  trim_buffer_pool();
+  EXPECT_EQ(second.get()[250'000], std::byte{7});
+}
+
+}  // namespace
+}  // namespace tarn::net
