@@ -26,13 +26,8 @@ void Raft::send(NodeId to, Message::Body body) {
 }
 
 void Raft::tick() {
-  if (recovery_) {
-    ask_for_reports();
-  } else if (leader_) {
-    leader_->tick();
-  } else {
-    tick_election();
-  }
+  if (recovery_) ask_for_reports();
+  leader_ ? leader_->tick() : tick_election();
   settle();
 }
 
@@ -291,7 +286,6 @@ void Raft::offer_snapshot(Buffer state) { leader_->offer_snapshot(snapshot_of(st
 Outbox Raft::take_messages() {
   if (leader_) {
     leader_->send(outbox_);
-    settle();
   } else if (following_.reply_due && following_.leader) {
     reply_to_leader(*following_.leader);
   }
