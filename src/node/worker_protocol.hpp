@@ -23,7 +23,11 @@ struct WorkerSetup {
   TARN_FIELDS(address, threads, memory_bytes, control_socket, bulk_socket)
 };
 
-// Starts the program's worker, unless it is running. The reply comes once it can be called.
+// Starts the program's worker, unless it is running. The reply comes once it can be called. This
+// and KeepWorker fail with kDenied once the program has been cancelled: it should then give up.
+//
+// A worker runs in a folder of its own, which is also $TMPDIR and the only place where it can
+// write. It can't open sockets or start processes (confinement.cpp lists its system calls).
 struct StartWorker {
   static constexpr net::Method kMethod = 500;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -36,7 +40,8 @@ struct StartWorker {
   using Reply = Nothing;
 };
 
-// Sent twice a second. A node ends a worker that goes three seconds without one.
+// Sent twice a second. A node ends a worker that goes three seconds without one. Fails with
+// kNoWorker, saying how it ended, if there is no worker.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
   static constexpr net::Lane kLane = net::Lane::kControl;

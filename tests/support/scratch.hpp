@@ -23,10 +23,10 @@ class Scratch {
 
  private:
   std::filesystem::path path_;
-  pid_t janitor_ = -1;
-  int lifeline_ = -1;  // The janitor cleans up when this closes.
+  int lifeline_ = -1;  // Another process cleans up when this closes.
 };
 
+// Empty if there is no such file.
 std::string read_text(const std::filesystem::path& file);
 void write_text(const std::filesystem::path& file, const std::string& text);
 

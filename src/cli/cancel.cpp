@@ -1,0 +1,60 @@
+// tarn cancel
+
+#include "cli/commands.hpp"
+#include "cli/survey.hpp"
+
+namespace tarn::cli {
+namespace {
+
+struct CancelOptions {
+  os::Path cluster_file;
+  std::string program;
+};
+
+Result<ProgramId> find_program(const Survey& survey, const std::string& wanted) {
+  std::vector<ProgramId> matches;
+  for (const auto& [id, program] : survey.programs) {
+    if (name_of(id) == wanted || program.label == wanted) matches.push_back(id);
+  }
+  if (matches.size() == 1) return matches.front();
+  if (matches.empty()) {
+    return fault(Code::kNotFound, "no running program is called '{}'; `tarn status` lists them",
+                 wanted);
+  }
+  return fault(Code::kInvalid,
+               "{} running programs are called '{}'. None was cancelled; give one's ID, which "
+               "`tarn status` shows",
+               matches.size(), wanted);
+}
+
+Status cancel(const CancelOptions& options) {
+  const auto connection = Connection::open(options.cluster_file);
+  if (!connection.ok()) return connection.status();
+  const auto state = survey(**connection);
+  if (!state.ok()) return state.status();
+  const auto id = find_program(*state, options.program);
+  if (!id.ok()) return id.status();
+
+  // One node's refusal is enough to make the program give up.
+  const ProgramSurvey& program = state->programs.at(*id);
+  Status refusal;
+  for (const auto& [node, reply] :
+       (*connection)->ask_each(program.nodes, node::CancelProgram{*id})) {
+    refusal = reply.status();
+    if (refusal.ok()) break;
+  }
+  if (refusal.ok()) fmt::print("Cancelled {} ({})\n", program.label, name_of(*id));
+  return refusal;
+}
+
+}  // namespace
+
+Action define_cancel(CLI::App& command) {
+  const auto options = std::make_shared<CancelOptions>();
+  add_cluster_options(command, options->cluster_file);
+  command.add_option("program", options->program, "Its ID or name, as `tarn status` shows them")
+      ->required();
+  return [options] { return cancel(*options); };
+}
+
+}  // namespace tarn::cli

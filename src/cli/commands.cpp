@@ -1,0 +1,77 @@
+#include "cli/commands.hpp"
+
+#include <array>
+#include <cstdlib>
+#include <map>
+
+#include "cli/local_cluster.hpp"
+#include "os/process.hpp"
+
+namespace tarn::cli {
+namespace {
+
+struct Command {
+  const char* name;
+  const char* summary;
+  Action (*define)(CLI::App&);
+};
+
+constexpr std::array kCommands = {
+    Command{"up", "Start a cluster on this machine, or restart its nodes that are down", define_up},
+    Command{"down", "Stop a cluster on this machine; its data stays", define_down},
+    Command{"node", "Run one node in the foreground", define_node},
+    Command{"status", "Show nodes, replicas and running programs", define_status},
+    Command{"cancel", "Stop a running program", define_cancel},
+    Command{"recover", "Resume groups that wait for a node that will not return", define_recover},
+    Command{"c++", "Compile and link a program", define_compile},
+};
+
+}  // namespace
+
+int run(int argc, char** argv) {
+  CLI::App app("Tarn runs loops over replicated arrays on a cluster.", "tarn");
+  app.set_version_flag("--version", kVersion);
+  app.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command& command : kCommands) {
+    // CLI11 takes "c++" as a name only once the subcommand exists.
+    CLI::App* parser = app.add_subcommand("unnamed", command.summary)->name(command.name);
+    parser->set_version_flag("--version", kVersion);
+    actions[parser] = command.define(*parser);
+  }
+  CLI11_PARSE(app, argc, argv);
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return 2;
+  }
+
+  os::allow_many_files();
+  const CLI::App* chosen = app.get_subcommands().front();
+  const Status status = actions.at(chosen)();
+  if (status.ok()) return 0;
+  std::fflush(stdout);
+  fmt::print(stderr, "tarn {}: {}\n", chosen->get_name(), status.message);
+  return 1;
+}
+
+void add_cluster_options(CLI::App& command, os::Path& file) {
+  const char* variable = std::getenv("TARN_CLUSTER");
+  const bool is_set = variable != nullptr && *variable != '\0';
+  file = is_set ? os::Path(variable) : LocalCluster("tarn-data").config_file();
+  auto* by_file = command.add_option("--cluster", file, "A cluster.toml [default: $TARN_CLUSTER]");
+  by_file->type_name("FILE");
+  const auto use_folder = [&file](const std::string& folder) {
+    file = LocalCluster(folder).config_file();
+  };
+  command.add_option_function<std::string>("--dir", use_folder, "A local cluster's folder")
+      ->type_name("DIR")
+      ->excludes(by_file);
+}
+
+void pass_arguments_through(CLI::App& command) {
+  command.set_help_flag();
+  command.set_version_flag();
+  command.prefix_command();
+}
+
+}  // namespace tarn::cli

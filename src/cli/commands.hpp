@@ -1,0 +1,37 @@
+// The commands of `tarn`. Each has a file of its own, and a line in commands.cpp.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/status.hpp"
+#include "os/file.hpp"
+
+namespace tarn::cli {
+
+inline constexpr const char* kVersion = "tarn " TARN_VERSION;
+
+// The whole of `tarn`. Gives its exit code.
+int run(int argc, char** argv);
+
+// Runs once the command line is parsed. A fault is printed, and `tarn` exits with 1.
+using Action = std::function<Status()>;
+
+// Each declares its options on `command`.
+Action define_up(CLI::App& command);
+Action define_down(CLI::App& command);
+Action define_node(CLI::App& command);
+Action define_status(CLI::App& command);
+Action define_cancel(CLI::App& command);
+Action define_recover(CLI::App& command);
+Action define_compile(CLI::App& command);
+
+// Declares --cluster and --dir, which set `file`. Without either it is $TARN_CLUSTER, or else the
+// cluster that programs keep in ./tarn-data.
+void add_cluster_options(CLI::App& command, os::Path& file);
+
+// For a command that hands its arguments, --help too, to another program: it finds them in
+// command.remaining().
+void pass_arguments_through(CLI::App& command);
+
+}  // namespace tarn::cli

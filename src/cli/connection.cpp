@@ -1,0 +1,41 @@
+#include "cli/connection.hpp"
+
+namespace tarn::cli {
+
+Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_file) {
+  auto cluster = config::read_cluster(cluster_file);
+  if (cluster.code() == Code::kNotFound) {
+    return fault(Code::kNotFound,
+                 "there is no {}. Set TARN_CLUSTER to a cluster's cluster.toml, or start a cluster "
+                 "with `tarn up --dir DIR --nodes 3`",
+                 cluster_file.string());
+  }
+  if (!cluster.ok()) return cluster.status();
+  const auto key = config::read_client_key(cluster->client_key);
+  if (!key.ok()) return key.status();
+  return std::make_unique<Connection>(cluster_file, std::move(*cluster), *key);
+}
+
+Connection::Connection(os::Path cluster_file, config::Cluster cluster, const config::ClientKey& key)
+    : cluster_file_(std::move(cluster_file)),
+      cluster_(std::move(cluster)),
+      transport_(net::make_client_transport(loop_, cluster_, key)) {}
+
+std::vector<NodeId> Connection::node_ids() const {
+  std::vector<NodeId> ids;
+  ids.reserve(cluster_.nodes.size());
+  for (const config::Node& node : cluster_.nodes) ids.push_back(node.id);
+  return ids;
+}
+
+void Connection::set_nodes(std::vector<config::Node> nodes) {
+  cluster_.nodes = nodes;
+  transport_->set_nodes(std::move(nodes));
+}
+
+void Connection::sleep(Duration length) {
+  loop_.after(length, [this] { loop_.stop(); });
+  loop_.run();
+}
+
+}  // namespace tarn::cli

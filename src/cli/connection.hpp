@@ -1,0 +1,71 @@
+// A command's connection to a cluster, with calls that block.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/sockets.hpp"
+#include "os/file.hpp"
+
+namespace tarn::cli {
+
+class Connection {
+ public:
+  // Reads the file and the client's key. No node is contacted yet.
+  static Result<std::unique_ptr<Connection>> open(const os::Path& cluster_file);
+
+  Connection(os::Path cluster_file, config::Cluster cluster, const config::ClientKey& key);
+
+  const os::Path& cluster_file() const { return cluster_file_; }
+  const config::Cluster& cluster() const { return cluster_; }
+  net::Transport& transport() { return *transport_; }
+
+  std::vector<NodeId> node_ids() const;
+  // Replaces the nodes that the file listed.
+  void set_nodes(std::vector<config::Node> nodes);
+
+  // Runs the loop until the operation that `start(done)` begins has ended.
+  template <class T = Nothing, class Start>
+  Result<T> await(Start start) {
+    std::optional<Result<T>> outcome;
+    loop_.post([&] {
+      start(Done<T>([&](Result<T> result) {
+        outcome.emplace(std::move(result));
+        loop_.stop();
+      }));
+    });
+    loop_.run();
+    return std::move(*outcome);
+  }
+
+  // Keeps connections alive meanwhile.
+  void sleep(Duration length);
+
+  // Asks each node itself, with no relay, so that a fault describes the node that was asked.
+  template <class Message>
+  std::map<NodeId, Result<typename Message::Reply>> ask_each(const std::vector<NodeId>& nodes,
+                                                             const Message& message) {
+    std::map<NodeId, Result<typename Message::Reply>> replies;
+    if (nodes.empty()) return replies;
+    for (const NodeId node : nodes) {
+      net::call(*transport_, {node}, message, kPatience, [&, node](auto reply) {
+        replies.emplace(node, std::move(reply));
+        if (replies.size() == nodes.size()) loop_.stop();
+      });
+    }
+    loop_.run();
+    return replies;
+  }
+
+ private:
+  static constexpr net::CallOptions kPatience{std::chrono::seconds(2), std::chrono::seconds(10)};
+
+  os::Path cluster_file_;
+  config::Cluster cluster_;
+  net::EventLoop loop_;
+  std::unique_ptr<net::ClientTransport> transport_;
+};
+
+}  // namespace tarn::cli

@@ -1,0 +1,156 @@
+#include "cli/local_cluster.hpp"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <numeric>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "os/process.hpp"
+
+namespace tarn::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kNodePrefix = "node-";
+
+// Well-known services keep to lower ports.
+constexpr unsigned kLowestPort = 10000;
+constexpr unsigned kHighestPort = 65535;
+
+// Those that the system gives to outgoing connections come last, for when no others are left.
+std::vector<std::uint16_t> candidate_ports() {
+  unsigned first_ephemeral = 32768;
+  unsigned last_ephemeral = 60999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  std::vector<std::uint16_t> ports(kHighestPort - kLowestPort + 1);
+  std::iota(ports.begin(), ports.end(), kLowestPort);
+  std::ranges::shuffle(ports, std::mt19937(std::random_device()()));
+  std::ranges::stable_partition(
+      ports, [&](unsigned port) { return port < first_ephemeral || port > last_ephemeral; });
+  return ports;
+}
+
+// Binding without SO_REUSEADDR fails if anybody has the port, another `tarn up` too. Setting it
+// afterwards lets the node, which also sets it, bind beside this socket.
+bool reserve(const os::Descriptor& socket, std::uint16_t port) {
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const int on = 1;
+  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+         ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const os::Path& folder)
+    : folder_((std::filesystem::current_path() / folder / "x").lexically_normal().parent_path()) {}
+
+os::Path LocalCluster::node_folder(NodeId node) const {
+  return folder_ / fmt::format("{}{}", kNodePrefix, number(node));
+}
+
+os::Path LocalCluster::pid_file(NodeId node) const { return node_folder(node) += ".pid"; }
+
+Result<os::Descriptor> LocalCluster::lock() const {
+  auto file = os::open(folder_ / "lock", O_RDWR | O_CREAT);
+  if (!file.ok()) return file;
+  if (Status locked = os::await_lock(*file, os::Lock::kExclusive); !locked.ok()) return locked;
+  return file;
+}
+
+std::optional<pid_t> LocalCluster::process_of(NodeId node) const {
+  const auto file = os::open(pid_file(node), O_RDONLY);
+  return file.ok() ? os::lock_holder(*file) : std::nullopt;
+}
+
+std::vector<NodeId> LocalCluster::nodes_present() const {
+  std::set<NodeId> nodes;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_, ignored)) {
+    const std::string name = entry.path().stem();
+    std::uint32_t id = 0;
+    if (name.starts_with(kNodePrefix) && absl::SimpleAtoi(name.substr(kNodePrefix.size()), &id)) {
+      nodes.insert(NodeId{id});
+    }
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+Status LocalCluster::set_while_used(bool while_used) const {
+  if (while_used) return os::open(idle_file(), O_WRONLY | O_CREAT).status();
+  const auto file = os::open(idle_file(), O_WRONLY);
+  if (!file.ok()) return file.code() == Code::kNotFound ? Status{} : file.status();
+  ::unlink(idle_file().c_str());
+  return os::write_all(*file, "stay");  // The running nodes have the file open.
+}
+
+Result<pid_t> LocalCluster::start(NodeId node) const {
+  if (Status made = os::make_folder(node_folder(node)); !made.ok()) return made;
+  const auto log = os::open(log_file(node), O_WRONLY | O_CREAT | O_APPEND);
+  if (!log.ok()) return log.status();
+  std::vector<std::string> arguments = {os::install_prefix() / "bin/tarn-node", "--one-user"};
+  const auto add = [&](const char* option, std::string value) {
+    arguments.insert(arguments.end(), {option, std::move(value)});
+  };
+  add("--cluster", config_file());
+  add("--id", std::to_string(number(node)));
+  add("--dir", node_folder(node));
+  add("--pid-file", pid_file(node));
+  add("--log", log_file(node));
+  if (std::filesystem::exists(idle_file())) add("--idle-file", idle_file());
+  return os::spawn({.arguments = arguments,
+                    .descriptors = {os::kNullDevice, log->get(), log->get()},
+                    .folder = "/",
+                    .own_session = true});
+}
+
+Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
+  std::vector<NodeId> running = nodes;
+  const auto all_gone = [&] {
+    std::erase_if(running, [&](NodeId node) { return !process_of(node); });
+    return running.empty();
+  };
+  all_gone();
+  const std::size_t count = running.size();
+  for (const auto& [signal, patience] : {std::pair{SIGTERM, 5s}, {SIGKILL, 60s}}) {
+    for (const NodeId node : running) {
+      const pid_t process = process_of(node).value_or(0);
+      if (process > 0 && ::kill(process, signal) == 0) ::kill(process, SIGCONT);
+    }
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    while (!all_gone() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+  if (!running.empty()) {
+    return fault(Code::kBusy,
+                 "node {} does not end: it is another user's or another container's, or waits for "
+                 "a disk",
+                 number(running.front()));
+  }
+  for (const NodeId node : nodes) ::unlink(pid_file(node).c_str());
+  return count;
+}
+
+Result<std::vector<ReservedPort>> reserve_ports(std::size_t count) {
+  std::vector<ReservedPort> reserved;
+  for (const std::uint16_t port : candidate_ports()) {
+    if (reserved.size() == count) return reserved;
+    os::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!socket) return os::system_fault(errno, "open a socket");
+    if (reserve(socket, port)) reserved.push_back({port, std::move(socket)});
+  }
+  return fault(Code::kIo, "this machine has no {} free ports on 127.0.0.1", count);
+}
+
+}  // namespace tarn::cli

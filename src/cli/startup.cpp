@@ -1,0 +1,138 @@
+#include "cli/startup.hpp"
+
+#include <sys/wait.h>
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "cli/survey.hpp"
+#include "os/process.hpp"
+
+namespace tarn::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For how long the wait goes on after the last sign of progress.
+constexpr Duration kPatience = 30s;
+// Leaders that are not yet the preferred ones cost only speed.
+constexpr Duration kPatienceForLeaders = 2s;
+// A refusal may come from another cluster's node on our port, and then ours is about to say so.
+constexpr Duration kPatienceForRefusal = 2s;
+
+// What is still awaited.
+struct Outstanding {
+  std::size_t count = 0;  // Falls as progress is made.
+  Duration patience = kPatience;
+  Status verdict;  // If patience runs out.
+};
+
+class Startup {
+ public:
+  Startup(const LocalCluster& local, Connection& connection, const std::vector<NodeId>& nodes)
+      : local_(local), connection_(connection), nodes_(nodes) {}
+
+  Result<std::size_t> run(Outstanding (Startup::*check)()) {
+    const Scheduler& clock = connection_.transport().scheduler();
+    std::size_t least = SIZE_MAX;
+    Time progressed = clock.now();
+    while (true) {
+      if (Status started = start_missing(); !started.ok()) return started;
+      const Outstanding outstanding = (this->*check)();
+      if (outstanding.count < least) progressed = clock.now();
+      least = std::min(least, outstanding.count);
+      const Duration patience =
+          outstanding.verdict.code == Code::kDenied ? kPatienceForRefusal : outstanding.patience;
+      if (outstanding.count == 0 || clock.now() - progressed > patience) {
+        if (!outstanding.verdict.ok()) return outstanding.verdict;
+        return started_.size();
+      }
+      connection_.sleep(10ms + 1ms * nodes_.size());
+    }
+  }
+
+  Outstanding check_answering() {
+    Outstanding outstanding;
+    for (const auto& [id, status] : connection_.ask_each(nodes_, node::GetStatus{})) {
+      if (status.ok()) continue;
+      ++outstanding.count;
+      outstanding.verdict = no_answer(id, status.status());
+    }
+    return outstanding;
+  }
+
+  Outstanding check_serving() {
+    const auto state = survey(connection_);
+    if (!state.ok()) return {.count = SIZE_MAX, .verdict = state.status()};
+    Outstanding outstanding{.patience = kPatienceForLeaders};
+    for (const GroupSurvey& group : state->groups) {
+      const std::size_t unready = group.recovering().size() + (group.leader ? 0 : 1) +
+                                  std::ranges::count_if(group.silent(), [&](NodeId node) {
+                                    return started_.contains(node);
+                                  });
+      if (unready > 0) outstanding.patience = kPatience;
+      const bool misplaced =
+          started_.contains(group.preferred_leader) && group.leader != group.preferred_leader;
+      outstanding.count += unready + (misplaced ? 1 : 0);
+    }
+    if (auto outage = describe_outage(*state); !outage.empty()) {
+      outstanding.verdict = {Code::kNoMajority, std::move(outage)};
+    }
+    for (const auto& [id, status] : state->nodes) {
+      // One that is not ours to start may be paused, and the others serve without it.
+      if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
+      outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};
+    }
+    return outstanding;
+  }
+
+ private:
+  Status start_missing() {
+    for (const NodeId node : nodes_) {
+      if (const auto child = started_.find(node); child != started_.end()) {
+        int wait_status = 0;
+        if (::waitpid(child->second, &wait_status, WNOHANG) != child->second) continue;
+        // A node that exits cleanly has found itself unused, and may be started again.
+        if (wait_status != 0) return exited(node, wait_status);
+      }
+      if (local_.process_of(node)) continue;
+      const auto child = local_.start(node);
+      if (!child.ok()) return child.status();
+      started_[node] = *child;
+    }
+    return {};
+  }
+
+  Status exited(NodeId node, int wait_status) const {
+    const auto tail = os::read_tail(local_.log_file(node), 2000);
+    const std::string log(absl::StripAsciiWhitespace(tail.ok() ? *tail : std::string()));
+    return fault(Code::kIo, "{} {}. {} ends with:\n  {}", name_of({node}),
+                 os::describe_end(wait_status), local_.log_file(node).string(),
+                 log.substr(log.rfind('\n') + 1));
+  }
+
+  Status no_answer(NodeId node, const Status& cause) const {
+    return fault(cause.code, "{} is not ready: {}. Its log is {}", name_of({node}), cause.message,
+                 local_.log_file(node).string());
+  }
+
+  const LocalCluster& local_;
+  Connection& connection_;
+  const std::vector<NodeId>& nodes_;
+  std::map<NodeId, pid_t> started_;
+};
+
+}  // namespace
+
+Result<std::size_t> start_until_serving(const LocalCluster& local, Connection& connection,
+                                        const std::vector<NodeId>& nodes) {
+  return Startup(local, connection, nodes).run(&Startup::check_serving);
+}
+
+Result<std::size_t> start_until_answering(const LocalCluster& local, Connection& connection,
+                                          const std::vector<NodeId>& nodes) {
+  return Startup(local, connection, nodes).run(&Startup::check_answering);
+}
+
+}  // namespace tarn::cli

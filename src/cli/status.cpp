@@ -1,0 +1,199 @@
+// tarn status
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "catalog/placement.hpp"
+#include "cli/commands.hpp"
+#include "cli/survey.hpp"
+
+namespace tarn::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using replication::ReplicaStatus;
+using replication::Role;
+
+const char* name_of(Role role) {
+  switch (role) {
+    case Role::kRecovering:
+      return "recovering";
+    case Role::kLearner:
+      return "learner";
+    case Role::kFollower:
+      return "follower";
+    case Role::kCandidate:
+      return "candidate";
+    case Role::kLeader:
+      return "leader";
+  }
+  return "unknown";
+}
+
+std::size_t count_role(const node::NodeStatus& status, Role role) {
+  return std::ranges::count(status.store.replicas, role, &ReplicaStatus::role);
+}
+
+std::uint64_t blobs_missing(const node::NodeStatus& status) {
+  std::uint64_t total = 0;
+  for (const auto& [group, count] : status.store.blobs.missing) total += count;
+  return total;
+}
+
+const char* state_of(const Result<node::NodeStatus>& status) {
+  if (!status.ok()) return status.code() == Code::kBusy ? "starting" : "down";
+  if (!status->store.log_health.ok()) return "failing";
+  return count_role(*status, Role::kRecovering) > 0 ? "recovering" : "up";
+}
+
+Status problem_of(const Result<node::NodeStatus>& status) {
+  return status.ok() ? status->store.log_health : status.status();
+}
+
+std::string format_bytes(std::uint64_t bytes) {
+  const double mebibytes = static_cast<double>(bytes) / (1 << 20);
+  return mebibytes < 1024 ? fmt::format("{:.1f} MiB", mebibytes)
+                          : fmt::format("{:.1f} GiB", mebibytes / 1024);
+}
+
+Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& status) {
+  Json json = {{"id", member.id},           {"host", member.host}, {"port", member.port},
+               {"machine", member.machine}, {"rack", member.rack}, {"state", state_of(status)}};
+  if (const Status problem = problem_of(status); !problem.ok()) json["problem"] = problem.message;
+  if (!status.ok()) return json;
+  const blobs::NodeStatus& blobs = status->store.blobs;
+  json.update({{"pid", status->pid},
+               {"uptime_s", status->uptime_s},
+               {"threads", status->threads},
+               {"confines_workers", status->confines_workers},
+               {"replicas", status->store.replicas.size()},
+               {"leads", count_role(*status, Role::kLeader)},
+               {"bytes_held", blobs.bytes_held},
+               {"bytes_written", blobs.bytes_written},
+               {"blobs_held", blobs.blobs_held},
+               {"blobs_pending", blobs.copies_pending},
+               {"blobs_missing", blobs_missing(*status)},
+               {"blobs_found_corrupt", blobs.corrupt_found},
+               {"workers", Json::array()}});
+  for (const node::WorkerStatus& worker : status->workers) {
+    json["workers"].push_back({{"program", cli::name_of(worker.program)},
+                               {"pid", worker.pid},
+                               {"memory_bytes", worker.memory_bytes}});
+  }
+  return json;
+}
+
+Json json_of(const GroupSurvey& group) {
+  Json replicas = Json::array();
+  for (const auto& [node, report] : group.replicas) {
+    Json replica = {{"node", node}, {"role", report ? name_of(report->role) : "silent"}};
+    if (report) replica.update({{"term", report->term}, {"applied", report->applied_index}});
+    replicas.push_back(replica);
+  }
+  return {{"id", group.id == kCatalogGroup ? Json("catalog") : Json(group.id)},
+          {"leader", group.leader ? Json(*group.leader) : Json()},
+          {"replicas", replicas}};
+}
+
+void print_json(const Survey& survey) {
+  Json json = {{"version", TARN_VERSION},
+               {"serving", describe_outage(survey).empty()},
+               {"one_machine", catalog::on_one_machine(survey.map)},
+               {"nodes", Json::array()},
+               {"groups", Json::array()},
+               {"programs", Json::array()}};
+  for (const catalog::Member& member : survey.map.members) {
+    json["nodes"].push_back(json_of(member, survey.nodes.at(member.id)));
+  }
+  for (const GroupSurvey& group : survey.groups) json["groups"].push_back(json_of(group));
+  for (const auto& [id, program] : survey.programs) {
+    json["programs"].push_back({{"id", cli::name_of(id)},
+                                {"name", program.label},
+                                {"user", program.user},
+                                {"activity", program.activity},
+                                {"nodes", program.nodes},
+                                {"memory_bytes", program.memory_bytes}});
+  }
+  fmt::print("{}\n", json.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_nodes(const Survey& survey) {
+  fmt::print("{:<5} {:<22} {:<11} {:>8} {:>5} {:>10}\n", "NODE", "ADDRESS", "STATE", "REPLICAS",
+             "LEADS", "DATA");
+  for (const catalog::Member& member : survey.map.members) {
+    const auto& status = survey.nodes.at(member.id);
+    std::string details;
+    if (status.ok()) {
+      details = fmt::format("{:>8} {:>5} {:>10}", status->store.replicas.size(),
+                            count_role(*status, Role::kLeader),
+                            format_bytes(status->store.blobs.bytes_held));
+      if (const auto missing = blobs_missing(*status); missing > 0) {
+        details += fmt::format("  {} blocks to copy", missing);
+      }
+      if (!status->confines_workers) details += "  workers are not confined";
+    }
+    if (const Status problem = problem_of(status); !problem.ok()) details += "  " + problem.message;
+    fmt::print("{:<5} {:<22} {:<11} {}\n", number(member.id),
+               fmt::format("{}:{}", member.host, member.port), state_of(status), details);
+  }
+}
+
+void print_groups(const Survey& survey) {
+  const std::string outage = describe_outage(survey);
+  const auto degraded = std::ranges::count_if(survey.groups, [](const GroupSurvey& group) {
+    return !group.silent().empty() || !group.recovering().empty();
+  });
+  if (!outage.empty()) {
+    fmt::print("\n{}.\n", outage);
+  } else if (degraded > 0) {
+    fmt::print("\nAll {} groups serve, {} of them with a replica missing.\n", survey.groups.size(),
+               degraded);
+  } else {
+    fmt::print("\nAll {} groups serve, with all their replicas.\n", survey.groups.size());
+  }
+  if (catalog::on_one_machine(survey.map)) {
+    fmt::print("All nodes are on one machine: the data survives a node's loss, not its disk's.\n");
+  }
+}
+
+void print_programs(const Survey& survey) {
+  if (survey.programs.empty()) return fmt::print("No program is running.\n");
+  fmt::print("\n{:<16}  {:<16} {:<10} {:>5} {:>10}  {}\n", "PROGRAM", "NAME", "USER", "NODES",
+             "MEMORY", "ACTIVITY");
+  for (const auto& [id, program] : survey.programs) {
+    fmt::print("{:<16}  {:<16} {:<10} {:>5} {:>10}  {}\n", cli::name_of(id), program.label,
+               program.user.empty() ? "operator" : program.user, program.nodes.size(),
+               format_bytes(program.memory_bytes), program.activity);
+  }
+}
+
+struct StatusOptions {
+  os::Path cluster_file;
+  bool json = false;
+};
+
+Status show(const StatusOptions& options) {
+  const auto connection = Connection::open(options.cluster_file);
+  if (!connection.ok()) return connection.status();
+  const auto state = survey(**connection);
+  if (!state.ok()) return state.status();
+  if (options.json) {
+    print_json(*state);
+  } else {
+    print_nodes(*state);
+    print_groups(*state);
+    print_programs(*state);
+  }
+  return {};
+}
+
+}  // namespace
+
+Action define_status(CLI::App& command) {
+  const auto options = std::make_shared<StatusOptions>();
+  add_cluster_options(command, options->cluster_file);
+  command.add_flag("--json", options->json, "Print every node and replica as JSON");
+  return [options] { return show(*options); };
+}
+
+}  // namespace tarn::cli

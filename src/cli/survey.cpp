@@ -1,0 +1,163 @@
+#include "cli/survey.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/range_set.hpp"
+#include "catalog/placement.hpp"
+#include "node/members.hpp"
+
+namespace tarn::cli {
+namespace {
+
+using replication::Role;
+using Statuses = std::map<NodeId, Result<node::NodeStatus>>;
+
+Status explain_silence(const Connection& connection, const Statuses& nodes) {
+  // A node that answered with a fault tells more than one that didn't answer.
+  for (const auto& [id, status] : nodes) {
+    if (status.code() == Code::kUnreachable) continue;
+    return fault(status.code(), "{}: {}", name_of({id}), status.status().message);
+  }
+  const os::Path& file = connection.cluster_file();
+  return fault(Code::kUnreachable,
+               "the cluster is down: none of the {} nodes in {} answers ({}). If it is a local "
+               "cluster, start it with `tarn up --dir {}`",
+               nodes.size(), file.string(), nodes.begin()->second.status().message,
+               std::filesystem::absolute(file).parent_path().string());
+}
+
+Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& nodes) {
+  std::multimap<std::uint64_t, NodeId, std::greater<>> newest_first;
+  for (const auto& [id, status] : nodes) {
+    if (status.ok()) newest_first.emplace(status->store.map_version, id);
+  }
+  for (const auto& [version, id] : newest_first) {
+    auto map = std::move(connection.ask_each({id}, node::GetKnownMap{}).at(id));
+    if (map.ok()) return map;
+  }
+  if (newest_first.empty()) return explain_silence(connection, nodes);
+  return fault(Code::kUnreachable, "the cluster went down while it was being asked");
+}
+
+// The file's list of nodes may be out of date.
+void follow_members(Connection& connection, Survey& survey) {
+  connection.set_nodes(node::nodes_of(survey.map));
+  std::erase_if(survey.nodes, [&](const auto& entry) {
+    return catalog::find_member(survey.map, entry.first) == nullptr;
+  });
+  std::vector<NodeId> unasked = connection.node_ids();
+  std::erase_if(unasked, [&](NodeId id) { return survey.nodes.contains(id); });
+  survey.nodes.merge(connection.ask_each(unasked, node::GetStatus{}));
+}
+
+GroupSurvey survey_group(const Survey& survey, GroupId id) {
+  const std::vector<NodeId>& replicas = catalog::replicas_of(survey.map, id);
+  GroupSurvey group{.id = id, .preferred_leader = replicas.front()};
+  std::uint64_t leader_term = 0;
+  for (const NodeId node : replicas) {
+    auto& report = group.replicas[node];
+    const auto status = survey.nodes.find(node);
+    if (status == survey.nodes.end() || !status->second.ok()) continue;
+    const auto& held = status->second->store.replicas;
+    const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
+    if (found == held.end()) continue;
+    report = *found;
+    if (found->role == Role::kLeader && found->term >= leader_term) {
+      group.leader = node;
+      leader_term = found->term;
+    }
+  }
+  // A leader that has just lost its majority doesn't know it yet.
+  if (2 * (group.silent().size() + group.recovering().size()) > replicas.size()) {
+    group.leader.reset();
+  }
+  return group;
+}
+
+void gather_programs(Survey& survey) {
+  for (const auto& [id, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    for (const node::WorkerStatus& worker : status->workers) {
+      ProgramSurvey& program = survey.programs[worker.program];
+      program.label = worker.label;
+      program.user = worker.user;
+      if (program.activity.empty()) program.activity = worker.activity;
+      program.nodes.push_back(id);
+      program.memory_bytes += worker.memory_bytes;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<NodeId> GroupSurvey::silent() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, report] : replicas) {
+    if (!report) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> GroupSurvey::recovering() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, report] : replicas) {
+    if (report && report->role == Role::kRecovering) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Result<Survey> survey(Connection& connection) {
+  Survey survey{.nodes = connection.ask_each(connection.node_ids(), node::GetStatus{})};
+  auto map = newest_map(connection, survey.nodes);
+  if (!map.ok()) return map.status();
+  survey.map = std::move(*map);
+  follow_members(connection, survey);
+  survey.groups.push_back(survey_group(survey, kCatalogGroup));
+  for (std::uint32_t group = 0; group < survey.map.groups.size(); ++group) {
+    survey.groups.push_back(survey_group(survey, GroupId{group}));
+  }
+  gather_programs(survey);
+  return survey;
+}
+
+std::string name_of(GroupId group) {
+  return group == kCatalogGroup ? "the catalog" : fmt::format("group {}", number(group));
+}
+
+std::string name_of(std::vector<NodeId> nodes) {
+  RangeSet set;
+  for (const NodeId node : nodes) set.add(number(node));
+  std::vector<std::string> runs;
+  std::uint64_t count = 0;
+  for (const auto& [begin, end] : set.runs()) {
+    runs.push_back(end - begin == 1 ? fmt::to_string(begin) : fmt::format("{}-{}", begin, end - 1));
+    count += end - begin;
+  }
+  return fmt::format("node{} {}", count == 1 ? "" : "s", fmt::join(runs, ", "));
+}
+
+std::string name_of(ProgramId program) { return fmt::format("{:016x}", number(program)); }
+
+std::string describe_outage(const Survey& survey) {
+  std::size_t stalled = 0;
+  std::vector<NodeId> silent;
+  bool recoverable = false;
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader) continue;
+    ++stalled;
+    const std::vector<NodeId> missing = group.silent();
+    silent.insert(silent.end(), missing.begin(), missing.end());
+    recoverable |= !missing.empty() && 2 * missing.size() < group.replicas.size() &&
+                   !group.recovering().empty();
+  }
+  if (stalled == 0) return {};
+  const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
+  if (silent.empty()) return count + " have no leader yet";
+  return fmt::format("{} don't serve, as they wait for {}. No saved data is lost by waiting{}",
+                     count, name_of(silent),
+                     recoverable ? "; if a node will not return, see `tarn recover`" : "");
+}
+
+}  // namespace tarn::cli

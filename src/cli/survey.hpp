@@ -1,0 +1,53 @@
+// What every node says of itself, put together by group and by program.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/connection.hpp"
+#include "node/admin_protocol.hpp"
+
+namespace tarn::cli {
+
+struct GroupSurvey {
+  GroupId id{};
+  // Each replica's report, or nothing if its node didn't answer or doesn't hold it yet.
+  std::map<NodeId, std::optional<replication::ReplicaStatus>> replicas;
+  std::optional<NodeId> leader;  // Set if the group serves.
+  NodeId preferred_leader{};
+
+  std::vector<NodeId> silent() const;
+  std::vector<NodeId> recovering() const;
+};
+
+struct ProgramSurvey {
+  std::string label;
+  std::string user;
+  std::string activity;
+  std::vector<NodeId> nodes;
+  std::uint64_t memory_bytes = 0;
+};
+
+struct Survey {
+  catalog::ClusterMap map;
+  std::map<NodeId, Result<node::NodeStatus>> nodes;
+  std::vector<GroupSurvey> groups;  // The catalog first.
+  std::map<ProgramId, ProgramSurvey> programs;
+};
+
+// Needs no majority. Fails only if no node answers, and then says why.
+Result<Survey> survey(Connection& connection);
+
+// Such as "the catalog" or "group 4".
+std::string name_of(GroupId group);
+// Such as "node 2" or "nodes 0-5, 9".
+std::string name_of(std::vector<NodeId> nodes);
+// As `tarn status` shows it and `tarn cancel` takes it.
+std::string name_of(ProgramId program);
+
+// Why some groups don't serve and what to do, or nothing if all do.
+std::string describe_outage(const Survey& survey);
+
+}  // namespace tarn::cli

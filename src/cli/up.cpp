@@ -1,0 +1,155 @@
+// tarn up
+
+#include <algorithm>
+
+#include "cli/commands.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/startup.hpp"
+#include "cli/survey.hpp"
+#include "node/size_option.hpp"
+#include "os/process.hpp"
+
+namespace tarn::cli {
+namespace {
+
+constexpr std::uint32_t kMinNodes = 3;
+constexpr std::uint32_t kMaxNodes = 4096;
+constexpr std::uint64_t kMiB = std::uint64_t{1} << 20;
+
+struct UpOptions {
+  os::Path folder;
+  std::optional<std::uint32_t> nodes;
+  std::optional<std::uint32_t> threads;
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint64_t> disk_bytes;
+  std::vector<NodeId> only;
+  bool while_used = false;
+};
+
+Status check_node_count(const LocalCluster& local, const UpOptions& options) {
+  if (!options.nodes) {
+    return fault(Code::kNotFound, "there is no cluster in {}. To make one, add --nodes N",
+                 local.folder().string());
+  }
+  if (*options.nodes < kMinNodes) {
+    return fault(Code::kInvalid, "a cluster needs at least {} nodes, one for each replica",
+                 kMinNodes);
+  }
+  return {};
+}
+
+// Gives the holds on the new nodes' ports.
+Result<std::vector<ReservedPort>> create(const LocalCluster& local, const UpOptions& options) {
+  if (!local.nodes_present().empty()) {
+    return fault(Code::kExists,
+                 "{} has nodes' data but no cluster.toml. Nothing changed; put that file back, or "
+                 "choose another folder",
+                 local.folder().string());
+  }
+  const std::uint32_t count = *options.nodes;
+  auto ports = reserve_ports(count);
+  if (!ports.ok()) return ports;
+  // The other half of the memory is for the page cache and for the programs themselves.
+  const std::uint64_t memory_share = os::available_memory() / 2 / count / kMiB * kMiB;
+  config::Cluster cluster{
+      .threads = options.threads.value_or((os::available_cores() + count - 1) / count),
+      .memory_bytes = options.memory_bytes.value_or(std::max(memory_share, 256 * kMiB)),
+      .disk_bytes = options.disk_bytes.value_or(0)};
+  for (std::uint32_t id = 0; id < count; ++id) {
+    cluster.nodes.push_back({NodeId{id}, "127.0.0.1", (*ports)[id].port});
+  }
+  const auto created = config::create_cluster(local.config_file(), cluster);
+  if (!created.ok()) return created.status();
+  return ports;
+}
+
+// Applies the options to a cluster that exists.
+Status reconfigure(const LocalCluster& local, const UpOptions& options, bool is_running) {
+  const auto cluster = config::read_cluster(local.config_file());
+  if (!cluster.ok()) return cluster.status();
+  if (options.nodes && *options.nodes != cluster->nodes.size() && !options.while_used) {
+    return fault(Code::kInvalid,
+                 "the cluster in {} has {} nodes, not {}. Nothing changed; leave out --nodes to "
+                 "restart it, or choose another folder",
+                 local.folder().string(), cluster->nodes.size(), *options.nodes);
+  }
+  for (const NodeId node : options.only) {
+    if (std::ranges::count(cluster->nodes, node, &config::Node::id) > 0) continue;
+    return fault(Code::kInvalid, "the cluster has no {}", name_of({node}));
+  }
+  config::Cluster wanted = *cluster;
+  wanted.threads = options.threads.value_or(wanted.threads);
+  wanted.memory_bytes = options.memory_bytes.value_or(wanted.memory_bytes);
+  wanted.disk_bytes = options.disk_bytes.value_or(wanted.disk_bytes);
+  if (wanted == *cluster) return {};
+  if (is_running) {
+    return fault(
+        Code::kBusy,
+        "the cluster is running with other --threads, --memory or --disk. Nothing changed; stop "
+        "it first with `tarn down --dir {}`",
+        local.folder().string());
+  }
+  return config::write_cluster(local.config_file(), wanted);
+}
+
+Status start(const LocalCluster& local, const UpOptions& options) {
+  const auto connection = Connection::open(local.config_file());
+  if (!connection.ok()) return connection.status();
+  const std::vector<NodeId> all = (*connection)->node_ids();
+  const auto started = options.only.empty()
+                           ? start_until_serving(local, **connection, all)
+                           : start_until_answering(local, **connection, options.only);
+  if (!started.ok()) return started.status();
+  if (options.while_used) return {};
+  fmt::print("Started {} of {} nodes. To use them:\n  export TARN_CLUSTER={}\n", *started,
+             all.size(), local.config_file().string());
+  return {};
+}
+
+Status up(const UpOptions& options) {
+  const LocalCluster local(options.folder);
+  const auto exists = [&] { return std::filesystem::exists(local.config_file()); };
+  if (!exists()) {
+    if (Status count = check_node_count(local, options); !count.ok()) return count;
+    if (Status made = os::make_folder(local.folder()); !made.ok()) return made;
+  }
+  const auto lock = local.lock();
+  if (!lock.ok()) return lock.status();
+
+  const auto ports = exists() ? std::vector<ReservedPort>{} : create(local, options);
+  if (!ports.ok()) return ports.status();
+  const bool is_running = std::ranges::any_of(
+      local.nodes_present(), [&](NodeId node) { return local.process_of(node).has_value(); });
+  Status status = reconfigure(local, options, is_running);
+  // A program doesn't make a cluster temporary that was started to stay.
+  if (status.ok() && !(options.while_used && is_running)) {
+    status = local.set_while_used(options.while_used);
+  }
+  return status.ok() ? start(local, options) : status;
+}
+
+}  // namespace
+
+Action define_up(CLI::App& command) {
+  const auto options = std::make_shared<UpOptions>();
+  command.add_option("--dir", options->folder, "The folder for the cluster's data and keys")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--nodes", options->nodes, "How many nodes a new cluster has: 3 or more")
+      ->check(CLI::Range(0U, kMaxNodes).description(""));
+  command.add_option("--threads", options->threads, "Each node's threads for bodies")
+      ->check(CLI::Range(1, 4096).description(""));
+  command.add_option("--memory", options->memory_bytes, "Memory for a program on each node, as 4G")
+      ->type_name("SIZE")
+      ->transform(node::as_bytes());
+  command.add_option("--disk", options->disk_bytes, "The most block data that each node stores")
+      ->type_name("SIZE")
+      ->transform(node::as_bytes());
+  command.add_option("--only", options->only, "Start just these nodes, and don't wait for groups")
+      ->type_name("K");
+  command.add_flag("--while-used", options->while_used,
+                   "Stop by itself two seconds after the last client leaves");
+  return [options] { return up(*options); };
+}
+
+}  // namespace tarn::cli

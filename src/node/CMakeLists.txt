@@ -1,0 +1,11 @@
+pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
+find_package(CLI11 REQUIRED)
+
+tarn_part(node tarn_os tarn_net tarn_server tarn_storage OpenSSL::Crypto absl::strings
+          PkgConfig::seccomp)
+
+add_executable(tarn-node programs/node.cpp)
+add_executable(tarn-confine programs/confine.cpp)
+target_link_libraries(tarn-node PRIVATE tarn_node CLI11::CLI11)
+target_link_libraries(tarn-confine PRIVATE tarn_node CLI11::CLI11)
+add_dependencies(tarn-node tarn-confine)

@@ -1,0 +1,58 @@
+// What the `tarn` command asks of a node.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/records.hpp"
+#include "net/transport.hpp"
+#include "server/protocol.hpp"
+
+namespace tarn::node {
+
+struct WorkerStatus {
+  ProgramId program{};
+  std::string label;
+  std::string user;
+  std::string activity;  // Only for its own user and the operator.
+  std::int32_t pid = 0;
+  std::uint64_t memory_bytes = 0;
+  TARN_FIELDS(program, label, user, activity, pid, memory_bytes)
+};
+
+struct NodeStatus {
+  std::int32_t pid = 0;
+  std::uint32_t uptime_s = 0;
+  std::uint32_t threads = 0;
+  bool confines_workers = false;
+  std::vector<WorkerStatus> workers;
+  server::NodeStatus store;
+  TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store)
+};
+
+// Fails with kBusy while the node is reading its disk.
+struct GetStatus {
+  static constexpr net::Method kMethod = 510;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  TARN_FIELDS()
+  using Reply = NodeStatus;
+};
+
+// The newest map that the node has heard of. It needs no majority.
+struct GetKnownMap {
+  static constexpr net::Method kMethod = 511;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  TARN_FIELDS()
+  using Reply = catalog::ClusterMap;
+};
+
+// Ends the program's worker, and refuses it another. Only its user and the operator may.
+struct CancelProgram {
+  static constexpr net::Method kMethod = 512;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  ProgramId program{};
+  TARN_FIELDS(program)
+  using Reply = Nothing;
+};
+
+}  // namespace tarn::node

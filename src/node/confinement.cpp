@@ -1,0 +1,207 @@
+#include "node/confinement.hpp"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <linux/landlock.h>
+#include <sched.h>
+#include <seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <memory>
+
+namespace tarn::node {
+namespace {
+
+// Landlock's first version governs all of these. What later versions added is denied by the system
+// call filter instead, so that every kernel since 5.13 gives the same walls.
+constexpr std::uint64_t kGoverned = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1) - 1;
+constexpr std::uint64_t kForFiles =
+    LANDLOCK_ACCESS_FS_EXECUTE | LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_WRITE_FILE;
+constexpr std::uint64_t kRead =
+    LANDLOCK_ACCESS_FS_EXECUTE | LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR;
+constexpr std::uint64_t kWrite = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR |
+                                 LANDLOCK_ACCESS_FS_WRITE_FILE | LANDLOCK_ACCESS_FS_MAKE_REG |
+                                 LANDLOCK_ACCESS_FS_REMOVE_FILE | LANDLOCK_ACCESS_FS_MAKE_DIR |
+                                 LANDLOCK_ACCESS_FS_REMOVE_DIR;
+
+// Allowed with any arguments. A name that this processor lacks is skipped.
+constexpr std::string_view kAllowedCalls =
+    // Memory.
+    "brk mmap mremap munmap mprotect madvise mincore msync mlock munlock membarrier get_mempolicy "
+    // Threads and time.
+    "futex set_robust_list set_tid_address rseq arch_prctl exit exit_group sched_yield getcpu "
+    "sched_getaffinity sched_getparam sched_getscheduler sched_get_priority_min "
+    "sched_get_priority_max getpriority nanosleep clock_nanosleep clock_gettime clock_getres "
+    "gettimeofday time times getrusage alarm setitimer getitimer timer_create timer_settime "
+    "timer_gettime timer_delete "
+    // Signals that it receives.
+    "rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend rt_sigtimedwait "
+    "sigaltstack pause restart_syscall "
+    // Facts about itself.
+    "getpid gettid getppid getuid geteuid getgid getegid getresuid getresgid getgroups getrlimit "
+    "uname sysinfo getrandom getcwd "
+    // Descriptors that it has.
+    "read readv pread64 preadv preadv2 write writev pwrite64 pwritev pwritev2 lseek close dup dup2 "
+    "dup3 pipe pipe2 fstat fstatfs fsync fdatasync sync_file_range ftruncate fallocate fadvise64 "
+    "getdents64 poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait "
+    "epoll_pwait eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime sendto sendmsg "
+    "recvfrom recvmsg shutdown getsockopt setsockopt getsockname getpeername "
+    // Paths: these either change nothing, or are governed by Landlock.
+    "stat lstat newfstatat statx statfs access faccessat faccessat2 readlink readlinkat chdir "
+    "mkdir mkdirat rmdir unlink unlinkat rename renameat execve";
+
+class Filter {
+ public:
+  void allow(const std::string& call, std::initializer_list<scmp_arg_cmp> conditions = {}) {
+    add(SCMP_ACT_ALLOW, call, conditions);
+  }
+
+  void add(std::uint32_t action, const std::string& call,
+           std::initializer_list<scmp_arg_cmp> conditions = {}) {
+    const int number = seccomp_syscall_resolve_name(call.c_str());
+    if (number < 0 || error_ != 0) return;
+    error_ = seccomp_rule_add_array(context_.get(), action, number, conditions.size(),
+                                    conditions.begin());
+  }
+
+  Status load() {
+    if (error_ == 0) error_ = seccomp_load(context_.get());
+    return error_ == 0 ? Status{} : os::system_fault(-error_, "filter system calls");
+  }
+
+ private:
+  std::unique_ptr<void, void (*)(void*)> context_{seccomp_init(SCMP_ACT_ERRNO(EPERM)),
+                                                  seccomp_release};
+  int error_ = 0;
+};
+
+scmp_arg_cmp has_bits(unsigned argument, std::uint64_t mask, std::uint64_t bits) {
+  return {argument, SCMP_CMP_MASKED_EQ, mask, bits};
+}
+
+// For arguments of type int, whose upper half the kernel ignores.
+scmp_arg_cmp equals(unsigned argument, std::uint32_t value) {
+  return has_bits(argument, 0xffffffff, value);
+}
+
+// The worker has the node's user ID, so each call that names a process is held to its own.
+void allow_calls_on_itself(Filter& filter) {
+  for (const char* call : {"kill", "tgkill", "rt_sigqueueinfo", "rt_tgsigqueueinfo"}) {
+    filter.allow(call, {equals(0, ::getpid())});
+  }
+  for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler"}) {
+    filter.allow(call, {equals(0, 0)});
+  }
+  filter.allow("setpriority", {equals(0, PRIO_PROCESS), equals(1, 0)});
+  for (const int option : {PR_SET_NAME, PR_GET_NAME, PR_SET_TIMERSLACK}) {
+    filter.allow("prctl", {equals(0, option)});
+  }
+}
+
+// Threads, but no processes, which could outlive the worker.
+void allow_threads(Filter& filter) {
+  filter.allow("clone", {has_bits(0, CLONE_THREAD, CLONE_THREAD)});
+  // A filter can't see clone3's flags. This answer makes the C library use clone.
+  filter.add(SCMP_ACT_ERRNO(ENOSYS), "clone3");
+}
+
+void allow_file_control(Filter& filter) {
+  // Older Landlock lets a file that may only be read be truncated as it is opened.
+  for (const auto& [call, flags] : {std::pair{"open", 1U}, {"openat", 2U}}) {
+    filter.allow(call, {has_bits(flags, O_TRUNC, 0)});
+    filter.allow(call, {has_bits(flags, O_ACCMODE, O_WRONLY)});
+    filter.allow(call, {has_bits(flags, O_ACCMODE, O_RDWR)});
+  }
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC}) {
+    filter.allow("fcntl", {equals(1, command)});
+  }
+  for (const int request : {FIONBIO, FIONREAD, TCGETS}) filter.allow("ioctl", {equals(1, request)});
+}
+
+// Also keeps a worker of root from getting its capabilities back when it starts its program.
+Status drop_privileges() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3]{};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || ::syscall(SYS_capset, &header, none) != 0) {
+    return os::system_fault(errno, "drop privileges");
+  }
+  return {};
+}
+
+// A rule that can't be added leaves its path denied. A link gets none: its target's rule decides.
+void allow_path(const os::Descriptor& ruleset, const os::Path& path, std::uint64_t access) {
+  const auto opened = os::open(path, O_PATH | O_NOFOLLOW);
+  struct stat facts {};
+  if (!opened.ok() || ::fstat(opened->get(), &facts) != 0 || S_ISLNK(facts.st_mode)) return;
+  const landlock_path_beneath_attr rule{S_ISDIR(facts.st_mode) ? access : access & kForFiles,
+                                        opened->get()};
+  ::syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+}
+
+bool is_above(const os::Path& folder, const os::Path& path) {
+  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first ==
+         folder.end();
+}
+
+// Landlock has no exceptions, so a folder that holds something hidden is allowed entry by entry.
+void allow_reading(const os::Descriptor& ruleset, const os::Path& path,
+                   const std::vector<os::Path>& hidden) {
+  const auto is_inside = [&](const os::Path& secret) { return is_above(path, secret); };
+  if (std::ranges::none_of(hidden, is_inside)) return allow_path(ruleset, path, kRead);
+  if (std::ranges::count(hidden, path) > 0) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
+       entry.increment(error)) {
+    allow_reading(ruleset, entry->path(), hidden);
+  }
+}
+
+}  // namespace
+
+Status check_confinement() {
+  if (::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 1) {
+    return fault(Code::kDenied,
+                 "this system has no Landlock, which needs Linux 5.13 or later with 'landlock' "
+                 "in /sys/kernel/security/lsm");
+  }
+  // Level 3 is the first whose kernel was asked, rather than assumed to have filters.
+  if (seccomp_api_get() < 3) return fault(Code::kDenied, "this system has no seccomp filters");
+  return {};
+}
+
+Status restrict_system_calls() {
+  if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
+  Filter filter;
+  for (const auto call : absl::StrSplit(std::string(kAllowedCalls), ' ')) {
+    filter.allow(std::string(call));
+  }
+  allow_calls_on_itself(filter);
+  allow_threads(filter);
+  allow_file_control(filter);
+  return filter.load();
+}
+
+Status restrict_files(const FileRules& rules) {
+  const landlock_ruleset_attr governed{kGoverned};
+  const os::Descriptor ruleset(
+      static_cast<int>(::syscall(SYS_landlock_create_ruleset, &governed, sizeof governed, 0)));
+  if (!ruleset) return os::system_fault(errno, "make Landlock rules");
+  for (const os::Path& path : rules.readable) allow_reading(ruleset, path, rules.hidden);
+  for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite);
+  if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
+  if (::syscall(SYS_landlock_restrict_self, ruleset.get(), 0) != 0) {
+    return os::system_fault(errno, "apply Landlock rules");
+  }
+  return {};
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,31 @@
+// Walls a worker off from the node's files and keys, from other processes and from the network.
+// docs/operate/confinement.md says what a worker can still do.
+#pragma once
+
+#include <vector>
+
+#include "os/file.hpp"
+
+namespace tarn::node {
+
+// Paths are absolute, with no symbolic links. Each rule covers everything beneath its path.
+struct FileRules {
+  std::vector<os::Path> readable;
+  // Excepted from every readable path above them.
+  std::vector<os::Path> hidden;
+  std::vector<os::Path> writable;
+};
+
+// Ok if this kernel can confine workers. Otherwise the message says what it lacks.
+Status check_confinement();
+
+// Both bind the calling process, which must have one thread, and every program that it becomes.
+// They can't be undone.
+
+// Drops all privileges, and allows only the system calls that computing needs.
+Status restrict_system_calls();
+
+// Call before restrict_system_calls(). Paths that don't exist are skipped.
+Status restrict_files(const FileRules& rules);
+
+}  // namespace tarn::node

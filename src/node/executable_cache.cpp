@@ -1,0 +1,75 @@
+#include "node/executable_cache.hpp"
+
+#include <fcntl.h>
+#include <openssl/sha.h>
+#include <unistd.h>
+
+namespace tarn::node {
+namespace {
+
+Status write_verified(const os::Path& file, const Digest& digest, const Buffer& contents) {
+  if (digest_of(contents.bytes()) != digest) {
+    return fault(Code::kInvalid,
+                 "the program's executable doesn't match its digest. Nothing was run; if it was "
+                 "being rebuilt, start it again");
+  }
+  const auto opened = os::open(file, O_WRONLY | O_CREAT | O_EXCL, 0500);
+  const Status written = opened.ok() ? os::write_all(*opened, contents.text()) : opened.status();
+  if (written.ok()) return {};
+  ::unlink(file.c_str());
+  return fault(written.code, "a node could not keep the program's executable: {}", written.message);
+}
+
+}  // namespace
+
+Digest digest_of(Bytes contents) {
+  Digest digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(contents.data()), contents.size(), digest.data());
+  return digest;
+}
+
+void ExecutableCache::get(const std::string& user, const Digest& digest, Buffer contents,
+                          Done<Executable> done) {
+  Key key{user, digest};
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    Entry& entry = found->second;
+    entry.last_use = ++uses_;
+    if (entry.waiting.empty()) return done(entry.file);
+    return entry.waiting.push_back(std::move(done));
+  }
+  if (contents.empty()) return done(fault(Code::kNotFound, "the executable is not cached here"));
+
+  // A name is never reused, so a late deletion can't hit a new copy.
+  ++uses_;
+  const auto file = std::make_shared<const os::Path>(folder_ / fmt::format("program-{}", uses_));
+  entries_[key] = {file, contents.size(), uses_, {std::move(done)}};
+  const auto written = std::make_shared<Status>();
+  scheduler_.offload([=, path = *file] { *written = write_verified(path, digest, contents); },
+                     [this, key, written] { finish(key, *written); });
+}
+
+void ExecutableCache::finish(const Key& key, const Status& written) {
+  const auto waiting = std::exchange(entries_.at(key).waiting, {});
+  const Executable file = entries_.at(key).file;
+  if (!written.ok()) entries_.erase(key);
+  evict();
+  for (const auto& done : waiting) written.ok() ? done(file) : done(written);
+}
+
+void ExecutableCache::evict() {
+  std::uint64_t total = 0;
+  std::map<std::uint64_t, Key> idle_by_last_use;
+  for (const auto& [key, entry] : entries_) {
+    total += entry.size;
+    if (entry.waiting.empty() && entry.file.use_count() == 1)
+      idle_by_last_use[entry.last_use] = key;
+  }
+  for (const auto& [last_use, key] : idle_by_last_use) {
+    if (total <= limit_bytes_) break;
+    const Entry entry = std::move(entries_.extract(key).mapped());
+    total -= entry.size;
+    scheduler_.offload([file = *entry.file] { ::unlink(file.c_str()); }, [] {});
+  }
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,52 @@
+// The programs that a node has been sent, kept on disk by digest.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/scheduler.hpp"
+#include "node/worker_protocol.hpp"
+#include "os/file.hpp"
+
+namespace tarn::node {
+
+// Used on the scheduler's loop, and must outlive its last task.
+class ExecutableCache {
+ public:
+  // The file stays for as long as a copy of this is held.
+  using Executable = std::shared_ptr<const os::Path>;
+
+  // `folder` is empty and is the cache's alone. Beyond `limit_bytes`, the executables that nobody
+  // holds are deleted, least recently used first.
+  ExecutableCache(Scheduler& scheduler, os::Path folder, std::uint64_t limit_bytes)
+      : scheduler_(scheduler), folder_(std::move(folder)), limit_bytes_(limit_bytes) {}
+
+  // Users don't share entries, so that knowing a digest doesn't let one run another's program.
+  //   kNotFound: it is not cached, and `contents` is empty.
+  //   kInvalid:  `contents` don't have that digest.
+  void get(const std::string& user, const Digest& digest, Buffer contents, Done<Executable> done);
+
+ private:
+  using Key = std::pair<std::string, Digest>;
+  struct Entry {
+    Executable file;
+    std::uint64_t size = 0;
+    std::uint64_t last_use = 0;
+    std::vector<Done<Executable>> waiting;  // Not empty until the file is written.
+  };
+
+  void finish(const Key& key, const Status& written);
+  void evict();
+
+  Scheduler& scheduler_;
+  os::Path folder_;
+  std::uint64_t limit_bytes_;
+  std::map<Key, Entry> entries_;
+  std::uint64_t uses_ = 0;
+};
+
+Digest digest_of(Bytes contents);
+
+}  // namespace tarn::node

@@ -1,0 +1,29 @@
+// Between the nodes that cluster.toml lists and the members that the catalog knows.
+#pragma once
+
+#include <vector>
+
+#include "catalog/placement.hpp"
+#include "config/cluster.hpp"
+
+namespace tarn::node {
+
+inline Result<catalog::ClusterMap> first_map_of(const config::Cluster& cluster) {
+  std::vector<catalog::Member> members;
+  members.reserve(cluster.nodes.size());
+  for (const config::Node& node : cluster.nodes) {
+    members.push_back({node.id, node.host, node.port, node.machine, node.rack});
+  }
+  return catalog::first_map(std::move(members));
+}
+
+inline std::vector<config::Node> nodes_of(const catalog::ClusterMap& map) {
+  std::vector<config::Node> nodes;
+  nodes.reserve(map.members.size());
+  for (const catalog::Member& member : map.members) {
+    nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
+  }
+  return nodes;
+}
+
+}  // namespace tarn::node

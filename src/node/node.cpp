@@ -1,0 +1,214 @@
+#include "node/node.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <spdlog/spdlog.h>
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+
+#include <csignal>
+#include <thread>
+
+#include "net/sockets.hpp"
+#include "node/confinement.hpp"
+#include "node/identity.hpp"
+#include "node/idle_exit.hpp"
+#include "node/members.hpp"
+#include "node/supervisor.hpp"
+#include "server/server.hpp"
+#include "storage/posix_disk.hpp"
+
+namespace tarn::node {
+namespace {
+
+// Enough that a sync of the log never queues behind the blob store's calls.
+constexpr unsigned kOffloadThreads = 12;
+
+// A killed node lets go of its pid file, its folder and its port at slightly different moments.
+template <class Function>
+auto despite_predecessor(Function acquire) {
+  constexpr int kAttempts = 20;
+  for (int attempt = 1;; ++attempt) {
+    auto result = acquire();
+    if (result.ok() || attempt == kAttempts) return result;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+}
+
+Result<os::Descriptor> claim_pid_file(const os::Path& file) {
+  auto opened = os::open(file, O_RDWR | O_CREAT, 0644);
+  if (!opened.ok()) return opened;
+  if (!os::try_lock(*opened, os::Lock::kExclusive)) {
+    return fault(Code::kBusy, "a running node has {} already", file.string());
+  }
+  if (::ftruncate(opened->get(), 0) != 0) return os::system_fault(errno, "empty the pid file");
+  const Status written = os::write_all(*opened, fmt::format("{}\n", ::getpid()));
+  if (!written.ok()) return written;
+  return opened;
+}
+
+[[noreturn]] void leave(std::string_view why) {
+  spdlog::info("stopping, as {}", why);
+  std::_Exit(0);
+}
+
+class Node {
+ public:
+  Node(NodeOptions options, config::Cluster cluster)
+      : options_(std::move(options)), cluster_(std::move(cluster)) {}
+
+  Status run() {
+    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
+                            &Node::start_store, &Node::start_supervisor}) {
+      if (Status status = (this->*step)(); !status.ok()) return status;
+    }
+    stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
+    loop_.run();
+    return failure_;
+  }
+
+ private:
+  Status check_host() {
+    if (std::ranges::count(cluster_.nodes, options_.id, &config::Node::id) == 0) {
+      return fault(Code::kInvalid, "{} lists no node with the id {}",
+                   options_.cluster_file.string(), number(options_.id));
+    }
+    if (confinement_.ok()) return {};
+    if (options_.one_user) {
+      spdlog::warn("workers run unconfined, as {}", confinement_.message);
+      return {};
+    }
+    return fault(Code::kDenied,
+                 "a shared cluster must confine its workers, but {}. If you are the cluster's "
+                 "only user, add --one-user",
+                 confinement_.message);
+  }
+
+  Status open_folder() {
+    auto first = first_map_of(cluster_);
+    if (!first.ok()) return first.status();
+    first_map_ = std::move(*first);
+    if (!options_.pid_file.empty()) {
+      auto claimed = claim_pid_file(options_.pid_file);
+      if (!claimed.ok()) return claimed.status();
+      pid_file_ = std::move(*claimed);
+    }
+    if (Status made = os::make_folder(options_.folder); !made.ok()) return made;
+    auto disk =
+        despite_predecessor([&] { return storage::open_posix_disk(options_.folder / "store"); });
+    if (!disk.ok()) return disk.status();
+    disk_ = std::move(*disk);
+    return claim_folder(options_.folder, cluster_.id, options_.id, first_map_);
+  }
+
+  Status listen() {
+    const auto key = config::read_node_key(cluster_.node_key);
+    if (!key.ok()) return key.status();
+    auto transport = despite_predecessor(
+        [&] { return net::make_node_transport(loop_, cluster_, options_.id, *key); });
+    if (!transport.ok()) return transport.status();
+    transport_ = std::move(*transport);
+    transport_->on_client_closed([this](const net::Caller& client) {
+      if (idle_exit_) idle_exit_->note_use();
+      supervisor_->client_closed(client);
+    });
+    net::serve<GetStatus>(*transport_, [this](const net::Caller& caller, GetStatus, auto done) {
+      done(status(caller));
+    });
+    net::serve<GetKnownMap>(
+        *transport_, [this](const net::Caller&, GetKnownMap, auto done) { done(server_->map()); });
+    return {};
+  }
+
+  Status watch_use() {
+    if (options_.idle_file.empty()) return {};
+    auto file = os::open(options_.idle_file, O_RDWR | O_CREAT);
+    if (!file.ok()) return file.status();
+    idle_exit_.emplace(
+        loop_, std::move(*file), [this] { return transport_->clients() > 0; },
+        [] { leave("no program uses the cluster"); });
+    return {};
+  }
+
+  Status start_store() {
+    server::ServerOptions settings;
+    if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
+    settings.catalog.on_map = [this](const catalog::ClusterMap& map) {
+      transport_->set_nodes(nodes_of(map));
+    };
+    server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
+    server_->start([this](Result<Nothing> started) {
+      serving_ = started.ok();
+      failure_ = started.status();
+      if (!serving_) return loop_.stop();
+      spdlog::info("node {} of Tarn {} serves on port {}", number(options_.id), TARN_VERSION,
+                   transport_->port());
+    });
+    return {};
+  }
+
+  Status start_supervisor() {
+    const os::Path folder = options_.folder / "workers";
+    std::error_code error;
+    std::filesystem::remove_all(folder, error);
+    if (error) return os::system_fault(error.value(), "empty " + folder.string());
+    if (Status made = os::make_folder(folder); !made.ok()) return made;
+    supervisor_.emplace(
+        loop_, *transport_, options_.id, folder,
+        WorkerOptions{.threads = cluster_.threads,
+                      .memory_bytes = cluster_.memory_bytes,
+                      .one_user = options_.one_user,
+                      .prefix = os::install_prefix(),
+                      .readable = options_.readable,
+                      .hidden = {options_.folder, cluster_.node_key, cluster_.client_key,
+                                 options_.cluster_file.parent_path()}});
+    return {};
+  }
+
+  Result<NodeStatus> status(const net::Caller& caller) {
+    if (!serving_) return fault(Code::kBusy, "it is still reading its disk");
+    const auto uptime = std::chrono::duration_cast<std::chrono::seconds>(loop_.now() - started_);
+    return NodeStatus{.pid = ::getpid(),
+                      .uptime_s = static_cast<std::uint32_t>(uptime.count()),
+                      .threads = cluster_.threads,
+                      .confines_workers = confinement_.ok(),
+                      .workers = supervisor_->status(caller),
+                      .store = server_->status()};
+  }
+
+  NodeOptions options_;
+  config::Cluster cluster_;
+  Status confinement_ = check_confinement();
+  catalog::ClusterMap first_map_;
+  os::Descriptor pid_file_;
+  std::unique_ptr<storage::Disk> disk_;
+  net::EventLoop loop_{kOffloadThreads};
+  Time started_ = loop_.now();
+  asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};
+  std::unique_ptr<net::NodeTransport> transport_;
+  std::optional<IdleExit> idle_exit_;
+  std::optional<server::Server> server_;
+  std::optional<Supervisor> supervisor_;
+  bool serving_ = false;
+  Status failure_;
+};
+
+}  // namespace
+
+Status run_node(const NodeOptions& options) {
+  auto cluster = config::read_cluster(options.cluster_file);
+  if (!cluster.ok()) return cluster.status();
+  cluster->threads = options.threads.value_or(cluster->threads);
+  cluster->memory_bytes = options.memory_bytes.value_or(cluster->memory_bytes);
+  cluster->disk_bytes = options.disk_bytes.value_or(cluster->disk_bytes);
+  os::allow_many_files();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on file sizes then reads as a full disk.
+  // Never destroyed, as threads may still be at work for it while the process ends.
+  static Node* node = nullptr;
+  node = new Node(options, std::move(*cluster));
+  return node->run();
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,30 @@
+// A node as a process: the store's server on real sockets and a real disk, and its workers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "os/file.hpp"
+
+namespace tarn::node {
+
+struct NodeOptions {
+  os::Path cluster_file;
+  NodeId id{};
+  os::Path folder;  // For all the node's state. It is made if it is missing.
+  // These three replace the values in `cluster_file`.
+  std::optional<std::uint32_t> threads;
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint64_t> disk_bytes;
+  bool one_user = false;           // See WorkerOptions.
+  std::vector<os::Path> readable;  // For workers, beyond the system's own files.
+  os::Path pid_file;               // If set, it is locked for as long as the node lives.
+  os::Path idle_file;              // If set, see IdleExit.
+};
+
+// Serves until SIGTERM or SIGINT, and then ends the process: to a node's data, stopping is the same
+// as crashing. Returns only if the node can't start.
+Status run_node(const NodeOptions& options);
+
+}  // namespace tarn::node

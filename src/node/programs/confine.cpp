@@ -1,0 +1,61 @@
+// tarn-confine: lowers its own priority, walls itself in, and then becomes a worker.
+//
+// A node has threads and much memory, so it can't do this itself between fork and exec.
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "node/confinement.hpp"
+#include "os/process.hpp"
+
+namespace tarn::node {
+namespace {
+
+constexpr int kNiceness = 10;
+
+// When cores or memory run short, the node must be served before its workers.
+void yield_to_node() {
+  [[maybe_unused]] const int niceness = ::nice(kNiceness);
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  const rlimit none{};
+  ::setrlimit(RLIMIT_CORE, &none);
+}
+
+Status confine(FileRules rules) {
+  for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable}) {
+    for (os::Path& path : *paths) path = std::filesystem::weakly_canonical(path);
+  }
+  const Status files = restrict_files(rules);
+  return files.ok() ? restrict_system_calls() : files;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Starts a worker for a Tarn node. It is not meant to be run by hand.");
+  app.set_version_flag("--version", "tarn-confine " TARN_VERSION);
+  pid_t parent = 0;
+  FileRules rules;
+  bool unconfined = false;
+  std::string executable;
+  app.add_option("--parent", parent, "The node's process ID")->required();
+  app.add_option("--read", rules.readable, "A path to allow reading")->allow_extra_args(false);
+  app.add_option("--hide", rules.hidden, "An exception to --read")->allow_extra_args(false);
+  app.add_option("--write", rules.writable, "A path to allow writing")->allow_extra_args(false);
+  app.add_flag("--unconfined", unconfined, "Set up no walls");
+  app.add_option("executable", executable, "The worker's program")->required();
+  CLI11_PARSE(app, argc, argv);
+
+  if (!os::die_with(parent)) return 1;
+  yield_to_node();
+  Status status = unconfined ? Status{} : confine(std::move(rules));
+  if (status.ok()) status = os::become({executable});
+  fmt::print(stderr, "{}\n", status.message);
+  return 126;
+}
+
+}  // namespace
+}  // namespace tarn::node
+
+int main(int argc, char** argv) { return tarn::node::run(argc, argv); }

@@ -1,0 +1,79 @@
+// tarn-node: what `tarn node` becomes. As a program of its own, a node maps none of the libraries
+// that other commands need.
+
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <CLI/CLI.hpp>
+
+#include "node/node.hpp"
+#include "node/size_option.hpp"
+
+namespace tarn::node {
+namespace {
+
+constexpr std::size_t kLogFileBytes = std::size_t{4} << 20;
+
+void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
+  app.set_version_flag("--version", "tarn " TARN_VERSION);
+  app.add_option("--cluster", options.cluster_file, "The cluster's cluster.toml")
+      ->envname("TARN_CLUSTER")
+      ->type_name("FILE")
+      ->required();
+  app.add_option("--id", options.id, "This node's id in that file")->type_name("K")->required();
+  app.add_option("--dir", options.folder, "The folder for this node's data")
+      ->type_name("DIR")
+      ->required();
+  app.add_option("--threads", options.threads, "Threads for bodies, instead of the file's")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--memory", options.memory_bytes, "Memory for a worker, instead of the file's")
+      ->type_name("SIZE")
+      ->transform(as_bytes());
+  app.add_option("--disk", options.disk_bytes, "The most block data that this node may store")
+      ->type_name("SIZE")
+      ->transform(as_bytes());
+  app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
+      ->check(CLI::ExistingPath);
+  app.add_flag("--one-user", options.one_user, "Trust the operator's programs with their files");
+  app.add_option("--log", log_file, "Log to this file, not to standard error")->type_name("FILE");
+  app.add_option("--pid-file", options.pid_file, "Keep the process ID in this file")
+      ->type_name("FILE");
+  app.add_option("--idle-file", options.idle_file, "For `tarn up --while-used`")->group("");
+}
+
+Status start_log(const std::string& file) {
+  try {
+    spdlog::set_default_logger(file.empty()
+                                   ? spdlog::stderr_logger_mt("node")
+                                   : spdlog::rotating_logger_mt("node", file, kLogFileBytes, 1));
+  } catch (const spdlog::spdlog_ex& error) {
+    return {Code::kIo, error.what()};
+  }
+  spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
+  spdlog::flush_on(spdlog::level::trace);
+  return {};
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Run one node in the foreground, until SIGTERM or SIGINT", "tarn node");
+  NodeOptions options;
+  std::string log_file;
+  describe(app, options, log_file);
+  CLI11_PARSE(app, argc, argv);
+
+  // Workers run in other folders.
+  for (os::Path* path : {&options.cluster_file, &options.folder}) {
+    *path = std::filesystem::current_path() / *path;
+  }
+  for (os::Path& path : options.readable) path = std::filesystem::absolute(path);
+
+  Status status = start_log(log_file);
+  if (status.ok()) status = run_node(options);
+  fmt::print(stderr, "tarn node: {}\n", status.message);
+  std::_Exit(1);
+}
+
+}  // namespace
+}  // namespace tarn::node
+
+int main(int argc, char** argv) { return tarn::node::run(argc, argv); }

@@ -1,0 +1,245 @@
+#include "node/supervisor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace tarn::node {
+namespace {
+
+// Silence is counted in ticks, not read from a clock, so that the node's own pauses don't count.
+constexpr Duration kTick = std::chrono::milliseconds(250);
+constexpr int kLapseTicks = 12;
+
+constexpr std::size_t kMaxWorkers = 256;
+constexpr std::size_t kMaxEndings = 1024;
+constexpr std::size_t kMaxLabelBytes = 100;
+constexpr std::size_t kMaxActivityBytes = 4000;
+constexpr std::uint64_t kExecutableCacheBytes = std::uint64_t{512} << 20;
+// A worker fills its allowance with data. Its code, stacks and buffers come on top.
+constexpr std::uint64_t kMemoryMarginBytes = std::uint64_t{256} << 20;
+
+bool may_control(const net::Caller& caller, const net::Caller& owner) {
+  return caller.user.empty() || caller.user == owner.user;
+}
+
+// Users' text ends up on other users' terminals.
+std::string printable(std::string text, std::size_t limit) {
+  text.resize(std::min(text.size(), limit));
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
+  return text;
+}
+
+void reply(const Done<>& done, const Status& status) {
+  status.ok() ? done(Nothing{}) : done(status);
+}
+
+}  // namespace
+
+Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
+                       const os::Path& folder, WorkerOptions options)
+    : loop_(loop),
+      transport_(transport),
+      self_(self),
+      folder_(folder),
+      options_(std::move(options)),
+      executables_(loop, folder, kExecutableCacheBytes) {
+  using net::Caller;
+  net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
+    start(caller, std::move(message), std::move(done));
+  });
+  net::serve<KeepWorker>(transport, [this](const Caller& caller, KeepWorker message, auto done) {
+    reply(done, keep(caller, message));
+  });
+  net::serve<StopWorker>(transport, [this](const Caller& caller, StopWorker message, auto done) {
+    reply(done, stop(caller, message.program));
+  });
+  net::serve<CancelProgram>(transport,
+                            [this](const Caller& caller, CancelProgram message, auto done) {
+                              reply(done, cancel(caller, message.program));
+                            });
+}
+
+std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
+  std::vector<WorkerStatus> all;
+  for (const auto& [program, worker] : workers_) {
+    if (worker->pid == 0) continue;
+    all.push_back({program, worker->label, worker->owner.user,
+                   may_control(caller, worker->owner) ? worker->activity : "", worker->pid,
+                   os::private_memory(worker->pid)});
+  }
+  return all;
+}
+
+void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> done) {
+  if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker) {
+    return done(fault(Code::kInvalid, "only a program can start its workers"));
+  }
+  auto found = find(caller, message.program);
+  if (found.code() == Code::kDenied) return done(found.status());
+  if (found.ok()) {
+    Worker& running = **found;
+    running.silent_ticks = 0;
+    return running.pid != 0 ? done(Nothing{}) : running.waiting.push_back(std::move(done));
+  }
+  if (workers_.size() >= kMaxWorkers) {
+    return done(fault(Code::kLimit,
+                      "node {} is running {} programs, which is its limit. Nothing was run; try "
+                      "again when one has ended",
+                      number(self_), kMaxWorkers));
+  }
+
+  const auto worker =
+      std::make_shared<Worker>(Worker{.program = message.program,
+                                      .owner = caller,
+                                      .label = printable(std::move(message.label), kMaxLabelBytes),
+                                      .waiting = {std::move(done)}});
+  workers_[message.program] = worker;
+  schedule_tick();
+  if (!message.digest) {
+    return launch(worker, std::make_shared<os::Path>(options_.prefix / "bin/tarn-worker"));
+  }
+  executables_.get(caller.user, *message.digest, std::move(message.executable),
+                   [this, worker](Result<ExecutableCache::Executable> file) {
+                     if (!is_current(worker)) return;
+                     file.ok() ? launch(worker, *file) : end(worker, file.status());
+                   });
+}
+
+Status Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
+  const auto worker = find(caller, message.program);
+  if (!worker.ok()) return worker.status();
+  (*worker)->silent_ticks = 0;
+  (*worker)->activity = printable(message.activity, kMaxActivityBytes);
+  return {};
+}
+
+Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
+  const auto worker = find(caller, program);
+  if (worker.ok()) end(*worker, no_worker(**worker, "was stopped by its program"));
+  return worker.code() == Code::kDenied ? worker.status() : Status{};
+}
+
+Status Supervisor::cancel(const net::Caller& caller, ProgramId program) {
+  const auto worker = find(caller, program);
+  if (!worker.ok()) return workers_.contains(program) ? worker.status() : Status{};
+  end(*worker, fault(Code::kDenied, "the program was cancelled by {} with `tarn cancel`",
+                     caller.user.empty() ? "the operator" : caller.user));
+  return {};
+}
+
+void Supervisor::client_closed(const net::Caller& client) {
+  for (const WorkerHandle& worker : all()) {
+    if (worker->owner.client != client.client || worker->owner.user != client.user) continue;
+    end(worker, no_worker(*worker, "was stopped, as its program's connection closed"));
+  }
+}
+
+Result<Supervisor::WorkerHandle> Supervisor::find(const net::Caller& caller,
+                                                  ProgramId program) const {
+  if (const auto found = workers_.find(program); found != workers_.end()) {
+    if (may_control(caller, found->second->owner)) return found->second;
+    return fault(Code::kDenied, "program {:016x} is another user's", number(program));
+  }
+  const auto ending = std::ranges::find(endings_, program, &std::pair<ProgramId, Status>::first);
+  if (ending != endings_.end()) return ending->second;
+  return fault(Code::kNoWorker, "the program has no worker on node {}", number(self_));
+}
+
+bool Supervisor::is_current(const WorkerHandle& worker) const {
+  const auto found = workers_.find(worker->program);
+  return found != workers_.end() && found->second == worker;
+}
+
+bool Supervisor::is_trusted(const Worker& worker) const {
+  return options_.one_user && worker.owner.user.empty();
+}
+
+std::vector<Supervisor::WorkerHandle> Supervisor::all() const {
+  std::vector<WorkerHandle> all;
+  all.reserve(workers_.size());
+  for (const auto& [program, worker] : workers_) all.push_back(worker);
+  return all;
+}
+
+void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable executable) {
+  const os::Path scratch = folder_ / fmt::format("scratch-{}", ++launches_);
+  const auto clean_up = [this, scratch] {
+    loop_.offload(
+        [scratch] {
+          std::error_code ignored;  // What stays is removed when the node next starts.
+          std::filesystem::remove_all(scratch, ignored);
+        },
+        [] {});
+  };
+  if (const Status made = os::make_folder(scratch); !made.ok()) return end(worker, made);
+  auto started = launch_worker(
+      loop_, options_, {{self_, worker->program}, is_trusted(*worker), *executable, scratch},
+      [this, worker, clean_up](const Ending& ending) {
+        process_ended(worker, ending);
+        clean_up();
+      });
+  if (!started.ok()) {
+    clean_up();
+    return end(worker, started.status());
+  }
+  worker->pid = started->pid;
+  worker->executable = std::move(executable);
+  transport_.attach_worker(worker->program, worker->owner.user, started->control_socket.release(),
+                           started->bulk_socket.release());
+  for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
+}
+
+void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending) {
+  worker->pid = 0;
+  if (!is_current(worker)) return;
+  std::string what_happened = os::describe_end(ending.wait_status);
+  if (!ending.last_words.empty()) what_happened += ", after printing: " + ending.last_words;
+  const Status reason = no_worker(*worker, what_happened);
+  spdlog::warn("{}", printable(reason.message, kMaxActivityBytes));
+  end(worker, reason);
+}
+
+void Supervisor::schedule_tick() {
+  if (workers_.empty() || std::exchange(ticking_, true)) return;
+  loop_.after(kTick, [this] { tick(); });
+}
+
+void Supervisor::tick() {
+  for (const WorkerHandle& worker : all()) {
+    if (worker->pid == 0) continue;
+    if (++worker->silent_ticks > kLapseTicks) {
+      end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
+    } else if (options_.memory_bytes != 0 && !is_trusted(*worker) &&
+               os::private_memory(worker->pid) > options_.memory_bytes + kMemoryMarginBytes) {
+      end(worker, no_worker(*worker, fmt::format("was killed for using more than {} MiB of memory",
+                                                 options_.memory_bytes >> 20)));
+    }
+  }
+  ticking_ = false;
+  schedule_tick();
+}
+
+void Supervisor::end(const WorkerHandle& worker, const Status& reason) {
+  workers_.erase(worker->program);
+  if (worker->pid != 0) ::kill(worker->pid, SIGKILL);
+  if (worker->executable) transport_.detach_worker(worker->program, reason.message);
+  if (reason.code == Code::kNoWorker || reason.code == Code::kDenied) {
+    remember(worker->program, reason);
+  }
+  for (const Done<>& done : std::exchange(worker->waiting, {})) done(reason);
+}
+
+Status Supervisor::no_worker(const Worker& worker, std::string_view what_happened) const {
+  return fault(Code::kNoWorker, "the worker of {} on node {} {}", worker.label, number(self_),
+               what_happened);
+}
+
+void Supervisor::remember(ProgramId program, const Status& reason) {
+  endings_.emplace_front(program, reason);
+  if (endings_.size() > kMaxEndings) endings_.pop_back();
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,76 @@
+// Runs one worker process for each program that uses this node.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/sockets.hpp"
+#include "node/admin_protocol.hpp"
+#include "node/executable_cache.hpp"
+#include "node/worker_launcher.hpp"
+
+namespace tarn::node {
+
+// Serves worker_protocol.hpp and CancelProgram. It is used on the loop, and must outlive the loop's
+// last task.
+class Supervisor {
+ public:
+  // `folder` is empty and is the supervisor's alone.
+  Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
+             const os::Path& folder, WorkerOptions options);
+
+  std::vector<WorkerStatus> status(const net::Caller& caller) const;
+
+  // Ends the workers that `client` started.
+  void client_closed(const net::Caller& client);
+
+ private:
+  struct Worker {
+    ProgramId program{};
+    net::Caller owner;
+    std::string label;
+    std::string activity;
+    std::vector<Done<>> waiting;  // For it to start.
+    ExecutableCache::Executable executable;
+    pid_t pid = 0;  // 0 unless the process exists.
+    int silent_ticks = 0;
+  };
+  using WorkerHandle = std::shared_ptr<Worker>;
+
+  void start(const net::Caller& caller, StartWorker message, Done<> done);
+  Status keep(const net::Caller& caller, const KeepWorker& message);
+  Status stop(const net::Caller& caller, ProgramId program);
+  Status cancel(const net::Caller& caller, ProgramId program);
+
+  // The program's worker, if the caller may control it. Otherwise, why there is none for them.
+  Result<WorkerHandle> find(const net::Caller& caller, ProgramId program) const;
+  bool is_current(const WorkerHandle& worker) const;
+  bool is_trusted(const Worker& worker) const;
+  std::vector<WorkerHandle> all() const;
+
+  void launch(const WorkerHandle& worker, ExecutableCache::Executable executable);
+  void process_ended(const WorkerHandle& worker, const Ending& ending);
+  void tick();
+  void schedule_tick();
+
+  // Kills the process, and fails all calls to the worker with `reason`.
+  void end(const WorkerHandle& worker, const Status& reason);
+  Status no_worker(const Worker& worker, std::string_view what_happened) const;
+  void remember(ProgramId program, const Status& reason);
+
+  net::EventLoop& loop_;
+  net::NodeTransport& transport_;
+  NodeId self_;
+  os::Path folder_;
+  WorkerOptions options_;
+  ExecutableCache executables_;
+  std::map<ProgramId, WorkerHandle> workers_;
+  std::deque<std::pair<ProgramId, Status>> endings_;  // The most recent, newest first.
+  std::uint64_t launches_ = 0;
+  bool ticking_ = false;
+};
+
+}  // namespace tarn::node

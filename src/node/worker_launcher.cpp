@@ -1,0 +1,94 @@
+#include "node/worker_launcher.hpp"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <absl/strings/escaping.h>
+
+#include "node/confinement.hpp"
+
+namespace tarn::node {
+namespace {
+
+constexpr int kControlSocket = 3;
+constexpr int kBulkSocket = 4;
+
+// What the loader, the C library and the standard library read.
+constexpr std::array kSystemPaths = {
+    "/usr",  "/lib",      "/lib64",       "/etc/ld.so.cache",    "/etc/localtime", "/dev/random",
+    "/proc", "/dev/zero", "/dev/urandom", "/sys/devices/system", "/sys/kernel/mm"};
+
+struct SocketPair {
+  os::Descriptor ours;
+  os::Descriptor theirs;
+};
+
+Result<SocketPair> make_socket_pair() {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return os::system_fault(errno, "make a worker's sockets");
+  }
+  return SocketPair{os::Descriptor(ends[0]), os::Descriptor(ends[1])};
+}
+
+std::vector<std::string> confinement_arguments(const WorkerOptions& options,
+                                               const WorkerLaunch& worker) {
+  std::vector<std::string> arguments;
+  const auto add = [&](const char* flag, const os::Path& path) {
+    arguments.insert(arguments.end(), {flag, path});
+  };
+  if (worker.trusted) add("--read", "/");
+  for (const char* path : kSystemPaths) add("--read", path);
+  for (const os::Path& path : options.readable) add("--read", path);
+  add("--read", options.prefix / "lib");
+  add("--read", worker.executable);
+  for (const os::Path& path : options.hidden) add("--hide", path);
+  add("--hide", "/dev");  // Root's worker could otherwise read the disk itself.
+  add("--write", "/dev/null");
+  add("--write", worker.scratch);
+  return arguments;
+}
+
+std::vector<std::string> environment_of(const WorkerOptions& options, const WorkerLaunch& worker) {
+  const WorkerSetup setup{worker.address, options.threads, options.memory_bytes, kControlSocket,
+                          kBulkSocket};
+  const Buffer encoded = wire::encode_flat(setup);
+  return {
+      fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
+      "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
+}
+
+}  // namespace
+
+Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& options,
+                                    const WorkerLaunch& worker,
+                                    std::function<void(const Ending&)> on_end) {
+  os::Launch launch{
+      .arguments = {options.prefix / "bin/tarn-confine", "--parent", std::to_string(::getpid())},
+      .environment = environment_of(options, worker),
+      .folder = worker.scratch};
+  if (const Status confinable = check_confinement(); confinable.ok()) {
+    const auto walls = confinement_arguments(options, worker);
+    launch.arguments.insert(launch.arguments.end(), walls.begin(), walls.end());
+  } else if (worker.trusted) {
+    launch.arguments.emplace_back("--unconfined");
+  } else {
+    return fault(Code::kDenied, "node {} runs only the operator's programs, as {}",
+                 number(worker.address.node), confinable.message);
+  }
+  launch.arguments.push_back(worker.executable);
+
+  auto control = make_socket_pair();
+  if (!control.ok()) return control.status();
+  auto bulk = make_socket_pair();
+  if (!bulk.ok()) return bulk.status();
+  launch.descriptors.resize(kBulkSocket + 1);
+  launch.descriptors[kControlSocket] = control->theirs.get();
+  launch.descriptors[kBulkSocket] = bulk->theirs.get();
+
+  const auto pid = start_child(loop, std::move(launch), std::move(on_end));
+  if (!pid.ok()) return pid.status();
+  return StartedWorker{*pid, std::move(control->ours), std::move(bulk->ours)};
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,41 @@
+// Decides what a worker process is given and what it may reach, and starts it.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "node/child.hpp"
+#include "node/worker_protocol.hpp"
+
+namespace tarn::node {
+
+struct WorkerOptions {
+  std::uint32_t threads = 1;
+  std::uint64_t memory_bytes = 0;  // Or 0 for no limit.
+  // The operator is the only user. Their workers may read any file that is not hidden, have no hard
+  // limit on memory, and run unconfined if the kernel can't confine them.
+  bool one_user = false;
+  os::Path prefix;                 // Has bin/tarn-confine, bin/tarn-worker and lib/libtarn.so.
+  std::vector<os::Path> readable;  // Beyond the system's programs and libraries.
+  std::vector<os::Path> hidden;    // The cluster's data and keys.
+};
+
+struct WorkerLaunch {
+  net::Address address;
+  bool trusted = false;  // It is the operator's, on a cluster of one user.
+  os::Path executable;
+  os::Path scratch;  // An empty folder for the worker alone.
+};
+
+struct StartedWorker {
+  pid_t pid = 0;
+  os::Descriptor control_socket;  // The node's ends.
+  os::Descriptor bulk_socket;
+};
+
+// The worker is killed if the calling thread ends. kDenied if it must be confined and can't be.
+Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& options,
+                                    const WorkerLaunch& worker,
+                                    std::function<void(const Ending&)> on_end);
+
+}  // namespace tarn::node

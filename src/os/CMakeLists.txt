@@ -1,0 +1,1 @@
+tarn_part(os tarn_base)

@@ -1,0 +1,73 @@
+#include <csignal>
+
+#include "cli/checks.hpp"
+
+namespace tarn::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+TEST(CommandsTest, AllHaveHelp) {
+  EXPECT_EQ(tarn({"--version"}).out, "tarn " TARN_VERSION "\n");
+  for (const std::string command : {"up", "down", "node", "status", "cancel", "recover", "c++"}) {
+    EXPECT_THAT(tarn({"--help"}).out, HasSubstr("  " + command + " "));
+    EXPECT_THAT(tarn({command, "--help"}).out, HasSubstr("Usage: tarn " + command));
+    EXPECT_EQ(tarn({command, "--version"}).out, "tarn " TARN_VERSION "\n");
+  }
+  EXPECT_THAT(tarn({"frobnicate"}), fails_saying("frobnicate"));
+}
+
+TEST(StatusTest, NamesAWrongKey) {
+  const LocalCluster cluster;
+  const LocalCluster other;
+  fs::copy_file(other.folder() / "client.key", cluster.folder() / "client.key",
+                fs::copy_options::overwrite_existing);
+  EXPECT_THAT(cluster.tarn({"status"}), fails_saying("key"));
+}
+
+TEST(StatusTest, NamesWhatIsWrongWithTheFile) {
+  const Scratch scratch;
+  const fs::path file = scratch.path() / "cluster.toml";
+  EXPECT_THAT(tarn({"status", "--cluster", file}), fails_saying("there is no " + file.string()));
+  write_text(file, "format = 1\nid = \n");
+  EXPECT_THAT(tarn({"status", "--cluster", file}), fails_saying(file.string() + ":2"));
+}
+
+TEST(StatusTest, NamesTheNodesThatGroupsWaitFor) {
+  const LocalCluster cluster;
+  cluster.kill(0);
+  cluster.pause(1);
+  EXPECT_EQ(states_of(cluster.folder()), "down down up");
+  EXPECT_THAT(cluster.tarn({"status"}).out, HasSubstr("wait for nodes 0-1"));
+  EXPECT_THAT(cluster.tarn({"recover", "--yes"}), fails_saying("nothing can be recovered"));
+}
+
+TEST(NodeTest, RunsInTheForegroundUntilItIsSignalled) {
+  const LocalCluster cluster;
+  const Command command = cluster.command({built("tarn"), "node", "--id", "2", "--dir",
+                                           cluster.node_folder(2), "--threads", "7", "--one-user"});
+  EXPECT_THAT(run(command), fails_saying("another node is running"));
+  cluster.kill(2);
+  Process node(command);
+  ASSERT_TRUE(eventually([&] { return states_of(cluster.folder()) == "up up up"; }));
+  EXPECT_EQ(status_of(cluster.folder())["nodes"][2]["threads"], 7);
+  node.signal(SIGTERM);
+  EXPECT_THAT(node.wait(), succeeds());
+}
+
+TEST(CompileTest, RefusesFlagsThatChangeResults) {
+  for (const char* flag : {"-ffast-math", "-Ofast", "-ffp-contract=fast"}) {
+    EXPECT_THAT(tarn({"c++", "a.cpp", "-o", "a", flag}), fails_saying("other bits"));
+  }
+}
+
+TEST(CompileTest, KeepsTheUsersFlagsInOrderAndLinksOnlyIfAsked) {
+  EXPECT_THAT(tarn({"c++", "-O1", "a.cpp", "-o", "up", "-DX=1", "--param", "b=2", "--show"}).out,
+              HasSubstr(" -O1 a.cpp -o up -DX=1 --param b=2 -Wl,--wrap=main"));
+  EXPECT_THAT(tarn({"c++", "--show", "-c", "a.cpp"}).out, Not(HasSubstr("-ltarn")));
+}
+
+}  // namespace
+}  // namespace tarn::testing

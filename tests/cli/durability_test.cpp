@@ -1,0 +1,124 @@
+// The store on real processes, as its client sees it.
+
+#include "cli/checks.hpp"
+#include "cli/connection.hpp"
+#include "store/client.hpp"
+
+namespace tarn::testing {
+namespace {
+
+using blocks::Bits;
+using Kind = blocks::ElementOp::Kind;
+
+// An array with one counter in each group.
+class Counters {
+ public:
+  explicit Counters(const LocalCluster& cluster)
+      : connection_(std::move(*cli::Connection::open(cluster.config()))),
+        client_(connection_->transport(), connection_->node_ids()) {
+    value_of(connection_->await([&](auto done) { client_.connect(done); }));
+    auto array =
+        connection_->await<catalog::ArrayInfo>([&](auto done) { client_.open("counters", done); });
+    if (array.code() == Code::kNotFound) {
+      array = connection_->await<catalog::ArrayInfo>([&](auto done) {
+        client_.create({.name = "counters", .type = ElementType::int64}, done);
+      });
+    }
+    array_ = value_of(array).id;
+  }
+
+  void increment_all() { each(Kind::kFetchAdd); }
+  std::vector<Bits> read_all() { return each(Kind::kRead); }
+
+ private:
+  template <class T>
+  static T value_of(const Result<T>& result) {
+    if (!result.ok()) throw std::runtime_error(result.status().message);
+    return *result;
+  }
+
+  std::vector<Bits> each(Kind kind) {
+    std::vector<Bits> values;
+    for (std::uint32_t group = 0; group < client_.map().groups.size(); ++group) {
+      const blocks::ElementOp op{.kind = kind,
+                                 .array = array_,
+                                 .shape = {ElementType::int64},
+                                 .block = group,
+                                 .operand = 1};
+      values.push_back(value_of(
+          connection_->await<Bits>([&](auto done) { client_.element(GroupId{group}, op, done); })));
+    }
+    return values;
+  }
+
+  std::unique_ptr<cli::Connection> connection_;
+  store::Client client_;
+  ArrayId array_{};
+};
+
+auto all_are(Bits value) {
+  return ::testing::AllOf(::testing::SizeIs(::testing::Ge(3)), ::testing::Each(value));
+}
+
+void kill_all(const LocalCluster& cluster) {
+  for (int node = 0; node < cluster.size(); ++node) cluster.kill(node);
+}
+
+TEST(DurabilityTest, WritesSurviveKillingEveryNode) {
+  const LocalCluster cluster;
+  for (Bits round = 1; round <= 3; ++round) {
+    Counters(cluster).increment_all();
+    kill_all(cluster);
+    cluster.restart();
+    EXPECT_THAT(Counters(cluster).read_all(), all_are(round));
+  }
+}
+
+TEST(DurabilityTest, ServesOnWithAnyOneNodeKilled) {
+  const LocalCluster cluster(5);
+  Counters counters(cluster);
+  for (int node = 0; node < cluster.size(); ++node) {
+    cluster.kill(node);
+    counters.increment_all();
+    EXPECT_THAT(Counters(cluster).read_all(), all_are(node + 1));
+    cluster.restart();
+  }
+}
+
+TEST(DurabilityTest, ServesOnWithANodePaused) {
+  const LocalCluster cluster;
+  Counters counters(cluster);
+  cluster.pause(0);
+  counters.increment_all();
+  cluster.resume(0);
+  counters.increment_all();
+  EXPECT_THAT(counters.read_all(), all_are(2));
+}
+
+TEST(DurabilityTest, WritesSurviveEmptyingEachDiskInTurn) {
+  const LocalCluster cluster;
+  Counters(cluster).increment_all();
+  for (int node = 0; node < cluster.size(); ++node) {
+    cluster.kill(node);
+    std::filesystem::remove_all(cluster.node_folder(node));
+    cluster.restart();
+  }
+  EXPECT_THAT(Counters(cluster).read_all(), all_are(1));
+}
+
+TEST(DurabilityTest, ResumesOnTwoNodesOnlyOnTheOperatorsWord) {
+  const LocalCluster cluster;
+  Counters(cluster).increment_all();
+  EXPECT_THAT(cluster.tarn({"recover"}).out, ::testing::HasSubstr("nothing to recover"));
+  kill_all(cluster);
+  cluster.restart(0);
+  cluster.restart(1);
+  EXPECT_THAT(cluster.tarn({"status"}).out, ::testing::HasSubstr("wait for node 2"));
+  EXPECT_THAT(cluster.tarn({"recover"}), fails_saying("--yes"));
+  EXPECT_EQ(states_of(cluster.folder()), "recovering recovering down");
+  ASSERT_THAT(cluster.tarn({"recover", "--yes"}), succeeds());
+  EXPECT_THAT(Counters(cluster).read_all(), all_are(1));
+}
+
+}  // namespace
+}  // namespace tarn::testing

@@ -1,0 +1,58 @@
+// A stand-in for a user's program, which runs the probe worker on node 0.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/connection.hpp"
+#include "node/executable_cache.hpp"
+#include "node/probe.hpp"
+#include "support/local_cluster.hpp"
+
+namespace tarn::node {
+
+class Program {
+ public:
+  // With no `user`, it is the operator's.
+  explicit Program(const testing::LocalCluster& cluster, const std::string& user = "") {
+    const auto settings = config::read_cluster(cluster.config());
+    const auto key = config::make_client_key(*config::read_node_key(settings->node_key), user, 0);
+    connection_ = std::make_unique<cli::Connection>(cluster.config(), *settings, *key);
+    id_ = ProgramId{connection_->transport().scheduler().random() | 1};
+  }
+
+  static Buffer probe_worker() { return Buffer::adopt(testing::read_text(PROBE_WORKER)); }
+
+  ProgramId id() const { return id_; }
+  void disconnect() { connection_.reset(); }
+
+  template <class Message>
+  Result<typename Message::Reply> call(const Message& message, ProgramId worker = {}) {
+    return connection_->await<typename Message::Reply>([&](auto done) {
+      net::call(connection_->transport(), {NodeId{0}, worker}, message,
+                {.patience = std::chrono::seconds(30)}, done);
+    });
+  }
+
+  Status start(const Buffer& executable = probe_worker()) {
+    return call(StartWorker{id_, "probe", digest_of(executable.bytes()), executable}).status();
+  }
+  Status start_cached() {
+    return call(StartWorker{id_, "probe", digest_of(probe_worker().bytes())}).status();
+  }
+  Status keep(const std::string& activity = "") { return call(KeepWorker{id_, activity}).status(); }
+
+  // The worker's answer, or the fault's message.
+  std::string probe(const std::string& action, const std::string& argument = "") {
+    static_cast<void>(keep());
+    const auto answer = call(Probe{action, argument}, id_);
+    return answer.ok() ? *answer : answer.status().message;
+  }
+  pid_t worker_pid() { return std::stoi(probe("pid")); }
+
+ private:
+  std::unique_ptr<cli::Connection> connection_;
+  ProgramId id_{};
+};
+
+}  // namespace tarn::node

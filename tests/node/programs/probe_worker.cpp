@@ -1,0 +1,96 @@
+// A worker that serves Probe.
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <map>
+#include <thread>
+
+#include "net/sockets.hpp"
+#include "node/probe.hpp"
+#include "node/worker_protocol.hpp"
+#include "os/file.hpp"
+
+namespace tarn::node {
+namespace {
+
+using Text = const std::string&;
+
+std::string verdict(bool allowed) { return allowed ? "ok" : "refused"; }
+
+std::string start_process(Text) {
+  const pid_t child = ::fork();
+  if (child == 0) std::_Exit(0);
+  return verdict(child > 0);
+}
+
+std::string start_thread(Text) {
+  std::thread([] {}).join();
+  return "ok";
+}
+
+std::string hold_mebibytes(Text count) {
+  static std::vector<char> held;
+  held.assign(std::stoul(count) << 20, 1);
+  return "ok";
+}
+
+std::string list_variables(Text) {
+  std::string names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    names += std::string(*entry, std::strcspn(*entry, "=")) + " ";
+  }
+  return names;
+}
+
+std::string die(Text last_words) {
+  fmt::print(stderr, "{}\n", last_words);
+  std::abort();
+}
+
+std::string perform(const Probe& probe, const WorkerSetup& setup) {
+  const std::map<std::string, std::function<std::string(Text)>> actions = {
+      {"pid", [](Text) { return std::to_string(::getpid()); }},
+      {"threads", [&](Text) { return std::to_string(setup.threads); }},
+      {"niceness", [](Text) { return std::to_string(::getpriority(PRIO_PROCESS, 0)); }},
+      {"folder", [](Text) { return std::filesystem::current_path().string(); }},
+      {"read", [](Text path) { return verdict(os::open(path, O_RDONLY).ok()); }},
+      {"write", [](Text path) { return verdict(os::open(path, O_WRONLY | O_CREAT).ok()); }},
+      {"empty", [](Text path) { return verdict(os::open(path, O_RDONLY | O_TRUNC).ok()); }},
+      {"truncate", [](Text path) { return verdict(::truncate(path.c_str(), 0) == 0); }},
+      {"chmod", [](Text path) { return verdict(::chmod(path.c_str(), 0) == 0); }},
+      {"remove", [](Text path) { return verdict(::unlink(path.c_str()) == 0); }},
+      {"signal", [](Text pid) { return verdict(::kill(std::stoi(pid), 0) == 0); }},
+      {"socket", [](Text) { return verdict(::socket(AF_INET, SOCK_STREAM, 0) >= 0); }},
+      {"process", start_process},
+      {"thread", start_thread},
+      {"hold", hold_mebibytes},
+      {"variables", list_variables},
+      {"die", die}};
+  return actions.at(probe.action)(probe.argument);
+}
+
+int run() {
+  const auto setup = wire::decode<WorkerSetup>(
+      Buffer::adopt(absl::HexStringToBytes(std::getenv(kWorkerVariable))));
+  net::EventLoop loop;
+  // It stays when its sockets close, so that only the node's own measures can end it.
+  const auto transport =
+      net::make_worker_transport(loop, setup->control_socket, setup->bulk_socket, [] {});
+  net::serve<Probe>(*transport, [&](const net::Caller&, const Probe& probe, const auto& done) {
+    done(perform(probe, *setup));
+  });
+  loop.run();
+  return 0;
+}
+
+}  // namespace
+}  // namespace tarn::node
+
+int main() { return tarn::node::run(); }

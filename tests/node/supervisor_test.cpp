@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "node/admin_protocol.hpp"
+#include "node/program.hpp"
+
+namespace tarn::node {
+namespace {
+
+using ::testing::AllOf;
+using testing::eventually;
+using ::testing::HasSubstr;
+using testing::is_running;
+using testing::LocalCluster;
+
+bool ends(pid_t process) {
+  return eventually([=] { return !is_running(process); });
+}
+
+class SupervisorTest : public ::testing::Test {
+ protected:
+  LocalCluster cluster_;
+  Program program_{cluster_};
+};
+
+TEST_F(SupervisorTest, RunsOneWorkerForAProgram) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  ASSERT_EQ(program_.start().message, "");
+  EXPECT_EQ(program_.worker_pid(), worker);
+  EXPECT_EQ(program_.probe("threads"), "2");
+  EXPECT_EQ(program_.probe("variables"), "TARN_WORKER LD_LIBRARY_PATH TMPDIR ");
+  EXPECT_EQ(std::stoi(program_.probe("niceness")),
+            std::min(::getpriority(PRIO_PROCESS, cluster_.pid(0)) + 10, 19));
+}
+
+TEST_F(SupervisorTest, CachesAnExecutableForItsOwnUserAlone) {
+  EXPECT_EQ(program_.start_cached().code, Code::kNotFound);
+  ASSERT_EQ(program_.start().message, "");
+  Program second(cluster_);
+  ASSERT_EQ(second.start_cached().message, "");
+  EXPECT_NE(second.worker_pid(), program_.worker_pid());
+  EXPECT_EQ(Program(cluster_, "alice").start_cached().code, Code::kNotFound);
+}
+
+TEST_F(SupervisorTest, RefusesAnExecutableThatDoesNotMatchItsDigest) {
+  const Digest digest = digest_of(Program::probe_worker().bytes());
+  EXPECT_EQ(program_.call(StartWorker{program_.id(), "", digest, Buffer::copy_of("other")}).code(),
+            Code::kInvalid);
+  EXPECT_EQ(program_.start_cached().code, Code::kNotFound);
+}
+
+TEST_F(SupervisorTest, StopsAWorkerAndRemovesItsFolder) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  const os::Path folder = program_.probe("folder");
+  ASSERT_EQ(program_.probe("write", "spill"), "ok");
+  ASSERT_TRUE(program_.call(StopWorker{program_.id()}).ok());
+  EXPECT_TRUE(ends(worker));
+  EXPECT_TRUE(eventually([&] { return !std::filesystem::exists(folder); }));
+  EXPECT_EQ(program_.keep().code, Code::kNoWorker);
+}
+
+TEST_F(SupervisorTest, EndsAWorkerWhoseProgramIsSilent) {
+  ASSERT_EQ(program_.start().message, "");
+  EXPECT_TRUE(ends(program_.worker_pid()));
+  EXPECT_THAT(program_.keep().message, HasSubstr("silent"));
+}
+
+TEST_F(SupervisorTest, DoesNotCountItsOwnPauseAsSilence) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  cluster_.pause(0);
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  cluster_.resume(0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  EXPECT_EQ(program_.probe("pid"), std::to_string(worker));
+}
+
+TEST_F(SupervisorTest, EndsAWorkerWhoseProgramDisconnects) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  program_.disconnect();
+  EXPECT_TRUE(ends(worker));
+  EXPECT_THAT(Program(cluster_).call(KeepWorker{program_.id()}).status().message,
+              HasSubstr("connection closed"));
+}
+
+TEST_F(SupervisorTest, AWorkerDiesWithItsNode) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  cluster_.kill(0);
+  EXPECT_TRUE(ends(worker));
+}
+
+TEST_F(SupervisorTest, SaysHowAWorkerDiedAndStartsAnother) {
+  ASSERT_EQ(program_.start().message, "");
+  const auto tells_all = AllOf(HasSubstr("node 0"), HasSubstr("signal 6"), HasSubstr("farewell"));
+  EXPECT_THAT(program_.probe("die", std::string(200000, '.') + "farewell"), tells_all);
+  EXPECT_THAT(program_.keep().message, tells_all);
+  ASSERT_EQ(program_.start_cached().message, "");
+  EXPECT_EQ(program_.probe("thread"), "ok");
+}
+
+TEST_F(SupervisorTest, NamesALibraryThatIsMissing) {
+  std::string executable(Program::probe_worker().text());
+  executable.replace(executable.find("libstdc++.so"), 9, "libabsent");
+  ASSERT_EQ(program_.start(Buffer::adopt(executable)).message, "");
+  EXPECT_THAT(program_.probe("pid"), AllOf(HasSubstr("code 127"), HasSubstr("libabsent.so")));
+}
+
+TEST_F(SupervisorTest, ShowsAndCancelsAProgram) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  ASSERT_TRUE(program_.keep("forall at heat.cpp:12").ok());
+  EXPECT_THAT(cluster_.tarn({"status"}).out, HasSubstr("forall at heat.cpp:12"));
+  ASSERT_EQ(program_.start().message, "");
+
+  const auto cancelled = cluster_.tarn({"cancel", "probe"});
+  EXPECT_EQ(cancelled.exit_code, 0) << cancelled;
+  EXPECT_TRUE(ends(worker));
+  EXPECT_EQ(program_.keep().code, Code::kDenied);
+  EXPECT_THAT(program_.start().message, HasSubstr("cancelled by the operator"));
+  EXPECT_THAT(cluster_.tarn({"cancel", "probe"}).err, HasSubstr("no running program"));
+}
+
+TEST_F(SupervisorTest, KeepsUsersFromEachOthersWorkers) {
+  Program alice(cluster_, "alice");
+  Program bob(cluster_, "bob");
+  ASSERT_EQ(alice.start().message, "");
+  ASSERT_TRUE(alice.keep("secret").ok());
+  EXPECT_EQ(bob.call(StopWorker{alice.id()}).code(), Code::kDenied);
+  EXPECT_EQ(bob.call(CancelProgram{alice.id()}).code(), Code::kDenied);
+  EXPECT_EQ(bob.call(Probe{"pid"}, alice.id()).code(), Code::kDenied);
+  EXPECT_EQ(bob.call(GetStatus{})->workers.at(0).activity, "");
+  EXPECT_EQ(alice.probe("thread"), "ok");
+}
+
+TEST(SupervisorLimitTest, KillsAUsersWorkerThatTakesTooMuchMemory) {
+  const LocalCluster cluster(3, {"--memory", "16M"});
+  Program alice(cluster, "alice");
+  ASSERT_EQ(alice.start().message, "");
+  alice.probe("hold", "300");
+  ASSERT_TRUE(eventually([&] { return !alice.keep().ok(); }));
+  EXPECT_THAT(alice.keep().message, HasSubstr("more than 16 MiB"));
+}
+
+}  // namespace
+}  // namespace tarn::node

@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(tarn_test_support STATIC ${sources})
+target_include_directories(tarn_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tarn_test_support PUBLIC tarn_os GTest::gtest)
+target_compile_definitions(tarn_test_support PRIVATE TARN_BUILD_FOLDER="${PROJECT_BINARY_DIR}")
+add_dependencies(tarn_test_support tarn_cli)
