@@ -1,0 +1,1 @@
+tarn_test(replication tarn_replication tarn_simworld)

@@ -1,0 +1,181 @@
+// Interleavings that need each message placed by hand: promises that outlive their maker.
+#include "replication/raft.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tarn::replication {
+namespace {
+
+enum Name : std::uint32_t { kA, kB, kC, kD, kR };
+using Names = std::initializer_list<Name>;
+constexpr Names kAll = {kA, kB, kC, kD, kR};
+
+// Five cores with instant disks. Node A leads at first.
+class FiveCores : public testing::Test {
+ protected:
+  FiveCores() {
+    for (const Name name : kAll) start_empty(name);
+    talk(kAll);
+  }
+
+  void start_empty(Name name) {
+    Stored stored{.condition = Condition::kNew};
+    Membership members;
+    for (const Name voter : kAll) members.voters.push_back(NodeId{voter});
+    stored.entries.reset({}, members);
+    cores_[name] = std::make_unique<Raft>(NodeId{name}, options_, ++starts_ << 32U, stored);
+  }
+
+  Raft& core(Name name) { return *cores_[name]; }
+
+  void flush(Name name) {
+    while (core(name).take_update()) core(name).on_saved();
+    for (Outgoing& outgoing : core(name).take_messages()) {
+      in_flight_[{name, number(outgoing.to)}].push_back(std::move(outgoing.message));
+    }
+  }
+
+  std::vector<Message> take(Name from, Name to) {
+    flush(from);
+    return std::exchange(in_flight_[{from, to}], {});
+  }
+
+  void give(Name from, Name to, const std::vector<Message>& messages) {
+    for (const Message& message : messages) core(to).receive(NodeId{from}, message);
+  }
+
+  void ask(Name from, Name to) {
+    give(from, to, take(from, to));
+    give(to, from, take(to, from));
+  }
+
+  void talk(Names names) {
+    for (int pass = 0; pass < 10; ++pass) {
+      for (const Name from : names) {
+        for (const Name to : names) give(from, to, take(from, to));
+      }
+    }
+  }
+
+  void time_out(Name name) {
+    for (int tick = 0; tick < 2 * options_.election_ticks; ++tick) core(name).tick();
+    flush(name);
+  }
+
+  void lose_everything_in_flight() { in_flight_.clear(); }
+
+ private:
+  HostOptions options_;
+  std::uint64_t starts_ = 0;
+  std::map<Name, std::unique_ptr<Raft>> cores_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Message>> in_flight_;
+};
+
+TEST_F(FiveCores, AForgottenAcknowledgementDoesNotCompleteAMajority) {
+  const auto index = core(kA).propose(Buffer::copy_of("x"));
+  ASSERT_TRUE(index.ok());
+  ask(kA, kR);
+  start_empty(kR);
+  talk({kR, kB, kC, kD});
+
+  // A holds answers from itself, B and R, but only two of them have the entry.
+  talk({kA, kB});
+  EXPECT_LT(core(kA).commit(), *index);
+  talk({kA, kB, kC});
+  EXPECT_EQ(core(kA).commit(), *index);
+}
+
+TEST_F(FiveCores, AForgottenVoteDoesNotCompleteAMajority) {
+  for (const Name name : {kB, kC, kR}) time_out(name);
+  lose_everything_in_flight();
+  time_out(kD);
+  const Term term = core(kD).term();
+  take(kB, kD);
+  ask(kD, kB);
+  ask(kD, kR);
+  ASSERT_EQ(core(kD).term(), term + 1);
+  const std::vector<Message> delayed_request = take(kD, kB);
+  ask(kD, kR);
+  ASSERT_EQ(core(kR).term(), term + 1);
+
+  // R recovers from three that have not heard of the election.
+  start_empty(kR);
+  for (const Name name : {kA, kB, kC}) ask(kR, name);
+  ASSERT_EQ(core(kR).term(), term);
+
+  give(kD, kB, delayed_request);
+  give(kB, kD, take(kB, kD));
+  EXPECT_EQ(core(kD).leader(), nullptr);
+}
+
+TEST_F(FiveCores, ReportsMadeForAnEarlierIncarnationAreIgnored) {
+  start_empty(kR);
+  std::map<Name, std::vector<Message>> old_reports;
+  for (const Name name : {kB, kC, kD}) {
+    give(kR, name, take(kR, name));
+    old_reports[name] = take(name, kR);
+  }
+  start_empty(kR);
+  for (const auto& [name, reports] : old_reports) give(name, kR, reports);
+  EXPECT_EQ(core(kR).term(), 0);
+  for (const Name name : {kB, kC, kD}) ask(kR, name);
+  EXPECT_EQ(core(kR).term(), core(kB).term());
+}
+
+TEST_F(FiveCores, AReadIsNotConfirmedByAnEarlierRound) {
+  core(kA).tick();
+  for (const Name name : {kB, kC}) give(kA, name, take(kA, name));
+  const auto round = core(kA).begin_read();
+  ASSERT_TRUE(round.ok());
+  for (const Name name : {kB, kC}) give(name, kA, take(name, kA));
+  EXPECT_LT(core(kA).leader()->confirmed_round(), *round);
+  talk({kA, kB, kC});
+  EXPECT_GE(core(kA).leader()->confirmed_round(), *round);
+}
+
+TEST_F(FiveCores, AnEntryIsNotAcknowledgedBeforeItIsSaved) {
+  const auto index = core(kA).propose(Buffer::copy_of("x"));
+  ASSERT_TRUE(index.ok());
+  ask(kA, kB);
+  core(kA).tick();
+  give(kA, kC, take(kA, kC));
+  ASSERT_TRUE(core(kC).take_update());
+  for (const Outgoing& reply : core(kC).take_messages()) give(kC, kA, {reply.message});
+  EXPECT_LT(core(kA).commit(), *index);
+  core(kC).on_saved();
+  give(kC, kA, take(kC, kA));
+  EXPECT_EQ(core(kA).commit(), *index);
+}
+
+// A peer that sends nonsense may spoil the group, but must not stop the process.
+TEST_F(FiveCores, GarbledMessagesBreakNoInvariant) {
+  std::mt19937_64 random(1);
+  const auto any = [&] { return static_cast<Name>(random() % kAll.size()); };
+  int understood = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    if (step % 200 == 0) {
+      for (const Name name : kAll) start_empty(name);
+      lose_everything_in_flight();
+      talk(kAll);
+    }
+    const Name from = any();
+    const Name to = any();
+    if (from == to) continue;
+    if (random() % 4 == 0) core(from).tick();
+    std::ignore = core(from).propose(Buffer::copy_of("x"));
+    for (const Message& message : take(from, to)) {
+      std::string bytes(wire::encode_flat(message).text());
+      if (random() % 4 == 0)
+        bytes[random() % bytes.size()] ^= static_cast<char>(1U << random() % 8);
+      const auto garbled = wire::decode<Message>(Buffer::adopt(std::move(bytes)));
+      if (!garbled) continue;
+      ++understood;
+      give(from, to, {*garbled});
+      ASSERT_LE(core(to).commit(), core(to).entries().last().index);
+    }
+  }
+  EXPECT_GT(understood, 50'000);
+}
+
+}  // namespace
+}  // namespace tarn::replication

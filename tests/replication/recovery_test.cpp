@@ -1,0 +1,159 @@
+// Replicas that return with old, empty or damaged disks.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "replication/cluster.hpp"
+
+namespace tarn::replication {
+namespace {
+
+using std::chrono::seconds;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void cut_all_power(Cluster& cluster, std::uint32_t nodes) {
+  for (std::uint32_t node = 0; node < nodes; ++node) cluster.cut_power(node);
+}
+
+// Leaves a write that nodes 0 and 1 acknowledged on node 0 alone, and node 1 down.
+void lose_a_write_on_node_1(Cluster& cluster, bool wipe) {
+  ASSERT_TRUE(cluster.settle());
+  const sim::Disk::Image backup = cluster.disk(1).image();
+  cluster.isolate(2);
+  ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  cluster.kill(1);
+  wipe ? cluster.disk(1).wipe() : cluster.disk(1).restore(backup);
+}
+
+TEST(Recovery, AReplicaThatForgotAWriteDoesNotHelpElectOneThatLacksIt) {
+  for (const bool wipe : {false, true}) {
+    Cluster cluster;
+    lose_a_write_on_node_1(cluster, wipe);
+    cluster.network().heal();
+    cluster.isolate(0);
+    cluster.start(1);
+    EXPECT_FALSE(cluster.write_within(seconds(10)));
+    EXPECT_FALSE(cluster.host(1).caught_up(kGroup));
+    EXPECT_THAT(cluster.status(1).value_or(ReplicaStatus{}).waiting_for, ElementsAre(NodeId{0}));
+    cluster.network().heal();
+    ASSERT_TRUE(cluster.settle());
+    EXPECT_EQ(cluster.read_at(0), Code::kOk);
+  }
+}
+
+TEST(Recovery, ADeposedLeaderIsNotEnoughToCatchUpFrom) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  const sim::Disk::Image backup = cluster.disk(1).image();
+  cluster.process(0).pause();
+  cluster.isolate(0);
+  ASSERT_TRUE(cluster.write_within(seconds(2)));
+  cluster.kill(1);
+  cluster.disk(1).restore(backup);
+  cluster.network().heal();
+  cluster.isolate(2);
+  cluster.start(1);
+  cluster.process(0).resume();
+  EXPECT_EQ(cluster.read_at(0), Code::kNotLeader);
+  EXPECT_FALSE(cluster.write_within(seconds(5)));
+  cluster.network().heal();
+  EXPECT_TRUE(cluster.settle());
+}
+
+TEST(Recovery, TwoOfThreeRestartAndOneWasRolledBack) {
+  Cluster cluster;
+  lose_a_write_on_node_1(cluster, false);
+  cluster.cut_power(0);
+  cluster.network().heal();
+  cluster.start(0);
+  cluster.start(1);
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster.read_at(0), Code::kOk);
+}
+
+TEST(Recovery, AWholeClusterResumesBeforeAnyTimerFires) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    const std::uint32_t size = seed % 2 == 0 ? 3 : 5;
+    Cluster cluster({.seed = seed, .nodes = size, .voters = size});
+    ASSERT_TRUE(cluster.settle());
+    ASSERT_EQ(cluster.write_at(0), Code::kOk);
+    cut_all_power(cluster, size);
+    for (std::uint32_t node = 0; node < size; ++node) cluster.start(node);
+    EXPECT_TRUE(cluster.write_within(HostOptions{}.tick)) << "seed " << seed;
+  }
+}
+
+TEST(Recovery, TwoResumeOnlyOnTheOperatorsWordForBoth) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  cluster.isolate(1);
+  ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  cut_all_power(cluster, 3);
+  cluster.network().heal();
+  cluster.start(1);
+  cluster.start(2);
+  EXPECT_FALSE(cluster.write_within(seconds(5)));
+  EXPECT_THAT(cluster.host(1).force_recovery(), ElementsAre(kGroup));
+  EXPECT_FALSE(cluster.write_within(seconds(5)));
+  EXPECT_THAT(cluster.host(2).force_recovery(), ElementsAre(kGroup));
+  EXPECT_TRUE(cluster.write_within(seconds(1)));
+  cluster.start(0);
+  EXPECT_TRUE(cluster.settle());
+}
+
+TEST(Recovery, TheOperatorCannotVouchForAnEmptyDisk) {
+  Cluster cluster;
+  lose_a_write_on_node_1(cluster, true);
+  cluster.kill(0);
+  cluster.network().heal();
+  cluster.start(1);
+  cluster.world().run_for(seconds(1));
+  EXPECT_THAT(cluster.host(1).force_recovery(), IsEmpty());
+  EXPECT_FALSE(cluster.write_within(seconds(5)));
+}
+
+TEST(Recovery, TwoEmptyDisksAreNotTakenForANewGroup) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  for (const std::uint32_t node : {1, 2}) {
+    cluster.kill(node);
+    cluster.disk(node).wipe();
+    cluster.start(node);
+  }
+  EXPECT_FALSE(cluster.write_within(seconds(5)));
+  for (const std::uint32_t node : {1, 2}) {
+    EXPECT_THAT(cluster.host(node).force_recovery(true), ElementsAre(kGroup));
+  }
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_EQ(cluster.read_at(0), Code::kOk);
+}
+
+TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
+  Cluster cluster({.nodes = 5, .voters = 5});
+  ASSERT_TRUE(cluster.settle());
+  cluster.kill(4);
+  cluster.kill(0);
+  cluster.disk(0).wipe();
+  cluster.start(0);
+  cluster.world().run_for(seconds(3));
+  ASSERT_TRUE(cluster.host(0).caught_up(kGroup));
+  cluster.kill(3);
+  EXPECT_TRUE(cluster.write_within(seconds(2)));
+}
+
+TEST(Recovery, ACorruptLogIsRepairedFromPeers) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Cluster cluster({.seed = seed, .groups = 3, .options = tiny_options()});
+    ASSERT_TRUE(cluster.settle());
+    for (std::uint64_t i = 0; i < seed; ++i) ASSERT_EQ(cluster.write_at(0, 3000), Code::kOk);
+    cut_all_power(cluster, 3);
+    for (int i = 0; i < 3; ++i) ASSERT_TRUE(cluster.disk(0).corrupt());
+    for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+    ASSERT_TRUE(cluster.settle()) << "seed " << seed;
+    EXPECT_EQ(cluster.read_at(0), Code::kOk);
+  }
+}
+
+}  // namespace
+}  // namespace tarn::replication
