@@ -15,9 +15,9 @@ struct Fetcher::Search {
 
 void Fetcher::fetch(const BlobKey& key, Done<Blob> done) {
   std::vector<NodeId> peers = replica_.peers_in(key.group);
-  if (!peers.empty())
-    std::ranges::rotate(peers, peers.begin() + static_cast<std::ptrdiff_t>(turn_++ % peers.size()));
-  std::ranges::stable_partition(peers, [this](NodeId peer) { return !silent_.contains(peer); });
+  if (!peers.empty()) std::swap(peers.front(), peers[turn_++ % peers.size()]);
+  std::stable_partition(peers.begin(), peers.end(),
+                        [this](NodeId peer) { return !silent_.contains(peer); });
   ask_next(std::make_shared<Search>(Search{key, std::move(done), std::move(peers)}));
 }
 

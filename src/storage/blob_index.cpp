@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <functional>
 
 namespace tarn::storage {
 namespace {
@@ -84,14 +83,15 @@ Result<Buffer> read_pages(File& file, std::uint64_t first, std::uint64_t count) 
   return pages.freeze();
 }
 
-std::vector<IndexRecord> present_blobs(const std::vector<IndexRecord>& history) {
+std::vector<IndexRecord> present_blobs(std::vector<IndexRecord> history) {
+  std::ranges::reverse(history);
   std::vector<IndexRecord> present;
   absl::btree_set<BlobKey> seen;
-  for (auto record = history.rbegin(); record != history.rend(); ++record) {
-    const BlobPlace& place = record->place;
-    if (seen.insert(record->key).second && place.size > 0 && place.size <= kMaxBlobBytes &&
+  for (const IndexRecord& record : history) {
+    const BlobPlace& place = record.place;
+    if (seen.insert(record.key).second && place.size > 0 && place.size <= kMaxBlobBytes &&
         place.offset % kPageSize == 0)
-      present.push_back(*record);
+      present.push_back(record);
   }
   return present;
 }
@@ -121,7 +121,7 @@ Result<std::vector<IndexRecord>> BlobIndex::load() {
       history.insert(history.end(), records->begin(), records->end());
     }
   }
-  return present_blobs(history);
+  return present_blobs(std::move(history));
 }
 
 Status BlobIndex::append(const std::vector<IndexRecord>& records) {
