@@ -1,0 +1,1 @@
+tarn_test(catalog tarn_catalog)

@@ -1,0 +1,136 @@
+#include "catalog/planner.hpp"
+
+#include <gmock/gmock.h>
+
+#include "catalog/reshaper.hpp"
+#include "catalog/sample_maps.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Le;
+using testing::Pair;
+using Kind = replication::MembershipChange::Kind;
+
+Roster roster_of(const std::vector<int>& nodes, int racks = 1) {
+  Roster roster;
+  roster.found(*first_map(members_of(nodes, racks)));
+  return roster;
+}
+
+Health away(std::uint32_t node) { return {{NodeId{node}}, {NodeId{node}}}; }
+
+// Carries out plans until there are none, and gives how many moves that took.
+std::size_t settle(Roster& roster, const Health& health = {}) {
+  for (std::size_t total = 0;;) {
+    const Moves moves = plan_moves(roster.map(), health);
+    if (moves.empty()) return total;
+    EXPECT_LE(moves.size(), kMovesAtOnce);
+    roster.start(roster.map().version, moves);
+    for (const auto& [group, replicas] : moves) roster.finish(group, replicas);
+    expect_machines_apart(roster.map());
+    total += moves.size();
+  }
+}
+
+TEST(Planner, LeavesAHealthyClusterAndABriefAbsenceAlone) {
+  const Roster roster = roster_of({8, 8, 8, 8});
+  EXPECT_THAT(plan_moves(roster.map(), {}), IsEmpty());
+  EXPECT_THAT(plan_moves(roster.map(), {.silent = {NodeId{3}}}), IsEmpty());
+}
+
+TEST(Planner, ReplacesANodeThatStaysAwayAndRefillsItOnItsReturn) {
+  Roster roster = roster_of({8, 8, 8, 8});
+  EXPECT_EQ(settle(roster, away(0)), 6 + 1);  // It was in the catalog too.
+  EXPECT_FALSE(replica_counts(roster.map()).contains(NodeId{0}));
+  settle(roster);
+  EXPECT_THAT(replica_counts(roster.map()), Each(Pair(testing::_, 6)));
+}
+
+TEST(Planner, KeepsRacksApartInARepair) {
+  Roster roster = roster_of(std::vector(9, 1), 3);
+  settle(roster, away(4));
+  for (const auto& replicas : roster.map().groups) {
+    EXPECT_EQ(spread(roster.map(), replicas, &Member::rack), 3);
+  }
+}
+
+TEST(Planner, WaitsWhenNoThirdMachineIsLeft) {
+  EXPECT_THAT(plan_moves(roster_of({2, 2, 1}).map(), away(4)), IsEmpty());
+}
+
+TEST(Planner, RedirectsAMoveWhoseTargetStaysAway) {
+  Roster roster = roster_of(std::vector(6, 1));
+  roster.start(1, {{GroupId{0}, {NodeId{0}, NodeId{1}, NodeId{4}}}});
+  const Moves moves = plan_moves(roster.map(), away(4));
+  EXPECT_THAT(moves.at(GroupId{0}), ElementsAre(NodeId{0}, NodeId{1}, testing::Ne(NodeId{4})));
+}
+
+TEST(Planner, GivesANewNodeItsPartOfReplicasAndLeaders) {
+  Roster roster = roster_of({1, 1, 1});
+  for (const int node : {3, 4, 5}) ASSERT_TRUE(roster.change({member_on(node, node)}).ok());
+  settle(roster);
+  EXPECT_THAT(replica_counts(roster.map()), AllOf(testing::SizeIs(6), Each(Pair(testing::_, 3))));
+  std::map<NodeId, int> leaders;
+  for (const auto& replicas : roster.map().groups) ++leaders[replicas.front()];
+  EXPECT_THAT(leaders, AllOf(testing::SizeIs(Ge(5)), Each(Pair(testing::_, Le(2)))));
+}
+
+TEST(Planner, DrainsNodesUntilTheCatalogMustShrink) {
+  Roster roster = roster_of(std::vector(7, 1));
+  for (const std::uint32_t node : {0, 1, 2, 3}) {
+    ASSERT_TRUE(roster.change({.drain = NodeId{node}}).ok());
+    settle(roster);
+    EXPECT_EQ(find_member(roster.map(), NodeId{node}), nullptr);
+  }
+  EXPECT_EQ(roster.map().catalog.size(), 3);
+  EXPECT_EQ(roster.change({.drain = NodeId{4}}).code, Code::kInvalid);
+}
+
+TEST(Roster, RefusesChangesThatMakeNoSense) {
+  Roster roster = roster_of({3});
+  EXPECT_EQ(roster.change({member_on(2, 0)}).code, Code::kExists);
+  EXPECT_EQ(roster.change({member_on(3, 1)}).code, Code::kInvalid);
+  EXPECT_EQ(roster.change({.drain = NodeId{9}}).code, Code::kNotFound);
+  EXPECT_EQ(roster.map().version, 1);
+}
+
+TEST(Roster, IgnoresAPlanForAnOlderMap) {
+  Roster roster = roster_of({4});
+  ASSERT_TRUE(roster.change({.drain = NodeId{3}}).ok());
+  roster.start(1, {{GroupId{0}, {NodeId{0}, NodeId{1}, NodeId{3}}}});
+  EXPECT_THAT(roster.map().moves, IsEmpty());
+}
+
+// The kinds of the changes that replace the last of three voters with `heir`.
+std::vector<Kind> steps_to(const ClusterMap& map, std::vector<NodeId> voters, NodeId heir) {
+  const std::vector<NodeId> wanted{voters[0], voters[1], heir};
+  replication::Membership members{std::move(voters)};
+  std::vector<Kind> kinds;
+  while (const auto change = next_change(map, members, wanted)) {
+    std::erase(members.voters, change->node);
+    std::erase(members.learners, change->node);
+    if (change->kind == Kind::kAddLearner) members.learners.push_back(change->node);
+    if (change->kind == Kind::kPromote) members.voters.push_back(change->node);
+    EXPECT_EQ(spread(map, members.voters, &Member::machine), members.voters.size());
+    kinds.push_back(change->kind);
+  }
+  return kinds;
+}
+
+TEST(Reshaper, NeverHasTwoVotersOnOneMachine) {
+  const ClusterMap map = *first_map(members_of({1, 1, 2, 1}));
+  const std::vector voters{NodeId{0}, NodeId{1}, NodeId{2}};
+  EXPECT_THAT(steps_to(map, voters, NodeId{4}),
+              ElementsAre(Kind::kAddLearner, Kind::kPromote, Kind::kRemove));
+  EXPECT_THAT(steps_to(map, voters, NodeId{3}),
+              ElementsAre(Kind::kAddLearner, Kind::kRemove, Kind::kPromote));
+}
+
+}  // namespace
+}  // namespace tarn::catalog

@@ -1,0 +1,147 @@
+#include "catalog/state.hpp"
+
+#include <gmock/gmock.h>
+
+#include "catalog/limits.hpp"
+#include "catalog/sample_maps.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kHour = 60 * 60;
+constexpr std::uint32_t kStart = 1000 * kHour;
+
+class CatalogState : public testing::Test {
+ protected:
+  CatalogState() { state.apply(entry::Found{*first_map(members_of({3}))}); }
+
+  static CallId call(std::uint64_t sequence) { return {7, sequence, kStart, kCatalogGroup}; }
+
+  Outcome apply(std::uint64_t sequence, Edit edit, const std::string& user = "ann",
+                std::uint64_t oldest = 0) {
+    const entry::Apply entry{{call(sequence), oldest, std::move(edit)}, {user, kStart}};
+    return state.apply(*decode_entry(encode_entry(entry)));
+  }
+
+  static Create create(std::string name) { return {{.name = std::move(name)}}; }
+
+  std::vector<std::string> names(const std::string& prefix = "") const {
+    const auto arrays = state.directory().list(prefix);
+    std::vector<std::string> names;
+    for (const ArrayInfo& array : *arrays) names.push_back(array.name);
+    return names;
+  }
+
+  State state;
+};
+
+TEST_F(CatalogState, ADuplicateGetsTheFirstOutcomeAndChangesNothing) {
+  const Outcome created = apply(1, create("a"));
+  EXPECT_EQ(apply(1, create("a")).array, created.array);
+  EXPECT_TRUE(apply(2, Remove{"a"}).status.ok());
+  EXPECT_NE(apply(3, create("a")).array, created.array);
+  EXPECT_EQ(apply(2, Remove{"a"}).array, created.array);
+  EXPECT_THAT(names(), ElementsAre("a"));
+  EXPECT_THAT(state.directory().dropping(), ElementsAre(created.array));
+}
+
+TEST_F(CatalogState, ARefusalIsRecordedToo) {
+  EXPECT_EQ(apply(1, Remove{"a"}).status.code, Code::kNotFound);
+  apply(2, create("a"));
+  EXPECT_EQ(apply(1, Remove{"a"}).status.code, Code::kNotFound);
+  EXPECT_THAT(names(), ElementsAre("a"));
+}
+
+TEST_F(CatalogState, ALateCopyOfAnAcknowledgedCallIsRefused) {
+  apply(1, create("a"));
+  apply(2, Remove{"a"}, "ann", 2);
+  EXPECT_EQ(apply(1, create("a")).status.code, Code::kExpired);
+  EXPECT_THAT(names(), IsEmpty());
+}
+
+TEST_F(CatalogState, AnExpiredSessionsRetryIsNotTakenForANewCall) {
+  apply(1, create("a"));
+  apply(2, Remove{"a"});
+  EXPECT_FALSE(state.needs_sweep(kStart + 24 * kHour));
+  ASSERT_TRUE(state.needs_sweep(kStart + 26 * kHour));
+  state.apply(entry::Sweep{kStart + 26 * kHour});
+  EXPECT_EQ(apply(1, create("a")).status.code, Code::kExpired);
+}
+
+TEST_F(CatalogState, SettlingRulesOutACallThatHasNotArrived) {
+  apply(1, create("a"));
+  EXPECT_TRUE(state.apply(entry::Settle{call(1), kStart}).status.ok());
+  EXPECT_FALSE(state.apply(entry::Settle{call(2), kStart}).status.ok());
+  EXPECT_FALSE(apply(2, create("b")).status.ok());
+  EXPECT_THAT(names(), ElementsAre("a"));
+}
+
+TEST_F(CatalogState, RenameKeepsTheArrayAndRefusesATakenName) {
+  const ArrayId id = apply(1, create("run/a")).array;
+  apply(2, create("run/b"));
+  EXPECT_EQ(apply(3, Rename{"run/a", "run/b"}).status.code, Code::kExists);
+  EXPECT_TRUE(apply(4, Rename{"run/a", "kept"}).status.ok());
+  EXPECT_EQ(state.directory().open("kept")->id, id);
+  EXPECT_THAT(names("run/"), ElementsAre("run/b"));
+}
+
+TEST_F(CatalogState, OnlyTheOwnerOrTheOperatorMayRemove) {
+  apply(1, create("a"));
+  EXPECT_EQ(apply(2, Remove{"a"}, "bob").status.code, Code::kDenied);
+  EXPECT_EQ(apply(3, Rename{"a", "b"}, "bob").status.code, Code::kDenied);
+  EXPECT_EQ(apply(4, ChangeMembers{member_on(3, 0)}).status.code, Code::kDenied);
+  EXPECT_TRUE(apply(5, Remove{"a"}, "").status.ok());
+}
+
+TEST_F(CatalogState, UnfinishedImportsAreHiddenAndRemovedAfterADay) {
+  const ArrayId abandoned = apply(1, create(".pending/x")).array;
+  apply(2, create(".pending/y"));
+  EXPECT_THAT(names(), IsEmpty());
+  apply(3, Rename{".pending/y", "y"});
+  state.apply(entry::Sweep{kStart + 23 * kHour});
+  EXPECT_TRUE(state.directory().open(".pending/x").ok());
+  state.apply(entry::Sweep{kStart + 25 * kHour});
+  EXPECT_THAT(state.directory().dropping(), ElementsAre(abandoned));
+  EXPECT_THAT(names(), ElementsAre("y"));
+}
+
+TEST_F(CatalogState, ASnapshotHoldsEverything) {
+  const ArrayId first = apply(1, create("a")).array;
+  state = *State::load(flatten(state.save()));
+  EXPECT_EQ(state.map().groups.size(), 6);
+  EXPECT_EQ(apply(1, create("a")).array, first);
+  EXPECT_GT(apply(2, create("b")).array, first);
+}
+
+TEST_F(CatalogState, AnUnknownOrDamagedFormatIsRefused) {
+  apply(1, create("a"));
+  std::string bytes(flatten(state.save()).text());
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_EQ(State::load(Buffer::copy_of(bytes.substr(0, size))).code(), Code::kCorrupt);
+  }
+  bytes[0] = 99;
+  EXPECT_THAT(State::load(Buffer::copy_of(bytes)).status().message, HasSubstr("format 99"));
+  EXPECT_THAT(decode_entry(Buffer::copy_of(bytes)).status().message, HasSubstr("format 99"));
+}
+
+TEST(CatalogLimits, NamesAttributesAndSizesAreBounded) {
+  EXPECT_TRUE(check_name(std::string(kMaxNameBytes, 'x')).ok());
+  EXPECT_TRUE(check_name("température/2 m").ok());
+  EXPECT_EQ(check_name(std::string(kMaxNameBytes + 1, 'x')).code, Code::kLimit);
+  EXPECT_EQ(check_name("").code, Code::kInvalid);
+  EXPECT_EQ(check_name("a\nb").code, Code::kInvalid);
+
+  const std::string long_value(kMaxAttributeBytes, 'x');
+  EXPECT_EQ(check_edit(Create{{.name = "a", .attributes = {{"k", long_value}}}}).code,
+            Code::kLimit);
+  const LayoutSpec huge{.rank = 2, .extents = {1, 1, Index{1} << 31, Index{1} << 31}};
+  EXPECT_EQ(check_edit(Create{{.name = "a", .layout = huge}}).code, Code::kLimit);
+  EXPECT_EQ(check_edit(Create{{.name = "a", .layout = {.rank = 5}}}).code, Code::kInvalid);
+}
+
+}  // namespace
+}  // namespace tarn::catalog

@@ -1,0 +1,1 @@
+tarn_test(store tarn_store tarn_server tarn_simworld)

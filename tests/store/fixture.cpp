@@ -1,0 +1,139 @@
+#include "store/fixture.hpp"
+
+#include "catalog/placement.hpp"
+
+namespace tarn::store {
+namespace {
+
+using Kind = blocks::ElementOp::Kind;
+
+catalog::Member member_on(std::size_t node, int machine) {
+  return {.id = static_cast<NodeId>(node), .machine = std::to_string(machine)};
+}
+
+}  // namespace
+
+void Tap::call(net::Request request, net::CallOptions options, Done<Buffer> done) {
+  ++sent[request.method];
+  const auto silence = [this, options, done](const Result<Buffer>&) {
+    process_.after(options.patience, [done] { done(fault(Code::kUnreachable, "lost")); });
+  };
+  if (lose_requests.contains(request.method)) return silence(Buffer{});
+  const bool loses_reply = lose_replies.contains(request.method);
+  process_.call(std::move(request), options, loses_reply ? silence : done);
+}
+
+void Tap::call_each(std::vector<net::Request> requests, net::CallOptions options,
+                    std::function<void(std::size_t, Result<Buffer>)> done) {
+  for (std::size_t position = 0; position < requests.size(); ++position) {
+    call(requests[position], options,
+         [done, position](Result<Buffer> reply) { done(position, std::move(reply)); });
+  }
+}
+
+void StoreTest::found(const std::vector<int>& machines) {
+  std::vector<catalog::Member> members;
+  for (const int machine : machines) {
+    members.push_back(member_on(members.size(), machine));
+    disks_.push_back(&world.add_disk());
+  }
+  first = *catalog::first_map(members);
+  for (const catalog::Member& member : members) start_node(member.id);
+  world.run_for(2s);
+}
+
+catalog::Member StoreTest::start_new_node(int machine) {
+  catalog::Member member = member_on(disks_.size(), machine);
+  disks_.push_back(&world.add_disk());
+  start_node(member.id);
+  return member;
+}
+
+void StoreTest::start_node(NodeId node) {
+  sim::Process& process = world.start_node(node);
+  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter}};
+  auto& server = process.make<server::Server>(node, process, *disks_[number(node)], first, options);
+  ASSERT_THAT(world.await([&](Done<> done) { server.start(std::move(done)); }), IsOk());
+  servers[node] = &server;
+}
+
+void StoreTest::crash(NodeId node) {
+  servers.erase(node);
+  world.node(node)->crash();
+  disks_[number(node)]->lose_power();
+}
+
+Caller StoreTest::start_caller(const std::string& user, std::optional<NodeId> near) {
+  sim::Process& process = world.start_client(user);
+  Tap& tap = process.make<Tap>(process);
+  std::vector<NodeId> seeds(disks_.size());
+  for (std::size_t node = 0; node < seeds.size(); ++node) seeds[node] = static_cast<NodeId>(node);
+  return {process, tap, process.make<Client>(tap, seeds, ClientOptions{kDeadline, near})};
+}
+
+Caller StoreTest::connect(const std::string& user, std::optional<NodeId> near) {
+  const Caller caller = start_caller(user, near);
+  EXPECT_THAT(run(caller, &Client::connect), IsOk());
+  return caller;
+}
+
+ArrayId StoreTest::create(const Caller& caller, const std::string& name) {
+  const auto array = run(caller, &Client::create, catalog::ArrayInfo{.name = name});
+  EXPECT_THAT(array, IsOk());
+  return array.ok() ? array->id : ArrayId{};
+}
+
+blocks::ElementOp StoreTest::op(Kind kind, ArrayId array, GroupId group, blocks::Bits operand) {
+  return {
+      .kind = kind, .array = array, .shape = kShape, .block = number(group), .operand = operand};
+}
+
+Result<blocks::Bits> StoreTest::get(const Caller& caller, ArrayId array, GroupId group) {
+  return run(caller, &Client::element, group, op(Kind::kRead, array, group));
+}
+
+Result<blocks::Bits> StoreTest::add(const Caller& caller, ArrayId array, GroupId group,
+                                    blocks::Bits amount) {
+  return run(caller, &Client::element, group, op(Kind::kFetchAdd, array, group, amount));
+}
+
+Commit StoreTest::patching(Transaction transaction, ArrayId array,
+                           const std::vector<GroupId>& groups, blocks::Bits value) {
+  Commit commit{std::move(transaction)};
+  for (const GroupId group : groups) {
+    const blocks::Patch patch{{0}, {value}};
+    commit.staged[group].writes.push_back({array, kShape, {}, {{number(group), patch}}});
+  }
+  return commit;
+}
+
+Status StoreTest::fill(const Caller& caller, ArrayId array, GroupId group, blocks::Bits value) {
+  Commit commit{caller.client.begin(group)};
+  const BlobId blob{commit.transaction.id, 0};
+  const std::vector<blocks::Bits> values(kShape.elements(), value);
+  const Buffer encoded = codec::encode(kShape, std::as_bytes(std::span(values)));
+  const Result<Nothing> uploaded = run(caller, &Client::upload, group, blob, encoded);
+  if (!uploaded.ok()) return uploaded.status();
+  commit.staged[group].writes.push_back({array, kShape, {{number(group), blob}}});
+  return run(caller, &Client::commit, std::move(commit)).status();
+}
+
+Result<blocks::Bits> StoreTest::read_at(const Caller& caller, const Snapshot& snapshot,
+                                        ArrayId array, GroupId group) {
+  const auto blocks = run(caller, &Client::read, group, snapshot.index.at(group), array,
+                          std::vector<blocks::BlockWanted>{{number(group)}});
+  if (!blocks.ok()) return blocks.status();
+  const blocks::BlockContents& block = blocks->front();
+  std::vector<blocks::Bits> values(kShape.elements());
+  if (!block.encoded.empty()) {
+    EXPECT_THAT(
+        codec::decode(kShape, block.encoded.bytes(), std::as_writable_bytes(std::span(values))),
+        IsOk());
+  }
+  for (std::size_t item = 0; item < block.patch.offsets.size(); ++item) {
+    values.at(block.patch.offsets[item]) = block.patch.values[item];
+  }
+  return values.front();
+}
+
+}  // namespace tarn::store

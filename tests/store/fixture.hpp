@@ -1,0 +1,112 @@
+// Whole servers and clients in a simulated world, with operations that wait for their result.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "blocks/protocol.hpp"
+#include "server/server.hpp"
+#include "simworld/world.hpp"
+#include "store/client.hpp"
+
+namespace tarn::store {
+
+using namespace std::chrono_literals;
+
+// Sits between a client and the network, counting calls and losing chosen ones.
+class Tap final : public net::Transport {
+ public:
+  explicit Tap(sim::Process& process) : process_(process) {}
+
+  std::map<net::Method, int> sent;
+  std::set<net::Method> lose_requests;
+  std::set<net::Method> lose_replies;
+
+  Scheduler& scheduler() override { return process_; }
+  void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
+  void call_each(std::vector<net::Request> requests, net::CallOptions options,
+                 std::function<void(std::size_t, Result<Buffer>)> done) override;
+  void send(net::Request request) override { process_.send(std::move(request)); }
+  void serve(net::Method method, net::Handler handler) override {
+    process_.serve(method, std::move(handler));
+  }
+
+ private:
+  sim::Process& process_;
+};
+
+struct Caller {
+  sim::Process& process;
+  Tap& tap;
+  Client& client;
+};
+
+class StoreTest : public testing::Test {
+ protected:
+  static constexpr Duration kDeadline = 5s;
+  static constexpr Duration kRepairAfter = 20s;
+  static constexpr codec::BlockShape kShape{ElementType::uint64, {1, 1, 1, 4096}};
+
+  // `machines` gives each node's.
+  void found(const std::vector<int>& machines);
+  // Starts a node that is not a member yet.
+  catalog::Member start_new_node(int machine);
+  void start_node(NodeId node);
+  void crash(NodeId node);
+  Caller start_caller(const std::string& user = "ann", std::optional<NodeId> near = {});
+  Caller connect(const std::string& user = "ann", std::optional<NodeId> near = {});
+
+  // Calls a member of Client, and runs the world until it is done.
+  template <class... Parameters, class... Arguments>
+  auto run(const Caller& caller, void (Client::*operation)(Parameters...), Arguments... arguments) {
+    using Last = std::tuple_element_t<sizeof...(Parameters) - 1, std::tuple<Parameters...>>;
+    return await(static_cast<Last*>(nullptr),
+                 [&](Last done) { (caller.client.*operation)(std::move(arguments)..., done); });
+  }
+
+  // In these tests block K of an array lies in group K, and element 0 is the one of interest.
+  ArrayId create(const Caller& caller, const std::string& name);
+  static blocks::ElementOp op(blocks::ElementOp::Kind kind, ArrayId array, GroupId group,
+                              blocks::Bits operand = 0);
+  Result<blocks::Bits> get(const Caller& caller, ArrayId array, GroupId group);
+  Result<blocks::Bits> add(const Caller& caller, ArrayId array, GroupId group, blocks::Bits amount);
+  // A commit that patches the element in each group.
+  static Commit patching(Transaction transaction, ArrayId array, const std::vector<GroupId>& groups,
+                         blocks::Bits value);
+  // Commits a blob that is `value` throughout.
+  Status fill(const Caller& caller, ArrayId array, GroupId group, blocks::Bits value);
+  // Reads the element through a snapshot.
+  Result<blocks::Bits> read_at(const Caller& caller, const Snapshot& snapshot, ArrayId array,
+                               GroupId group);
+
+  sim::World world{1};
+  catalog::ClusterMap first;
+  std::map<NodeId, server::Server*> servers;  // Those that are up.
+
+ private:
+  template <class T, class Begin>
+  Result<T> await(Done<T>* /*type*/, Begin begin) {
+    return world.await<T>(begin);
+  }
+
+  std::vector<sim::Disk*> disks_;
+};
+
+MATCHER(IsOk, "") {
+  if constexpr (requires { arg.status(); }) {
+    *result_listener << arg.status().message;
+  } else {
+    *result_listener << arg.message;
+  }
+  return arg.ok();
+}
+
+MATCHER_P(Gives, value, "") {
+  *result_listener << (arg.ok() ? testing::PrintToString(*arg) : arg.status().message);
+  return arg.ok() && *arg == static_cast<std::decay_t<decltype(*arg)>>(value);
+}
+
+}  // namespace tarn::store

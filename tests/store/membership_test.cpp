@@ -1,0 +1,149 @@
+// Repair, and adding, draining and replacing nodes, while a client writes.
+#include "catalog/placement.hpp"
+#include "catalog/topology.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+class Membership : public StoreTest {
+ protected:
+  void begin(const std::vector<int>& machines) {
+    found(machines);
+    admin.emplace(connect(""));
+    user.emplace(connect());
+    array = create(*user, "blobs");
+    counters = create(*user, "counters");
+    for (const GroupId group : data_groups()) {
+      ASSERT_THAT(fill(*user, array, group, 100 + number(group)), IsOk());
+    }
+  }
+
+  std::vector<GroupId> data_groups() const {
+    std::vector<GroupId> groups = catalog::all_groups(first);
+    std::erase(groups, kCatalogGroup);
+    return groups;
+  }
+
+  const catalog::ClusterMap& map() const { return admin->client.map(); }
+
+  bool holds_any(NodeId node) const {
+    return std::ranges::any_of(catalog::all_groups(map()), [&](GroupId group) {
+      return catalog::contains(catalog::holders_of(map(), group), node);
+    });
+  }
+  bool gone(NodeId node) const { return catalog::find_member(map(), node) == nullptr; }
+
+  // Writes to every group, expecting no fault, until nothing moves and `reached` is true.
+  void work_until(const std::function<bool()>& reached) {
+    const Duration limit = world.now() + 300s;
+    do {
+      ASSERT_LT(world.now(), limit);
+      for (const GroupId group : data_groups()) {
+        ASSERT_THAT(add(*user, counters, group, 1), Gives(rounds));
+      }
+      ++rounds;
+      world.run_for(200ms);
+      ASSERT_THAT(run(*admin, &Client::refresh_map), IsOk());
+    } while (!map().moves.empty() || !reached());
+  }
+
+  // Each node holds just what the map says, and each blob is on all three of its replicas.
+  void expect_whole() {
+    world.run_for(15s);
+    ASSERT_THAT(run(*admin, &Client::refresh_map), IsOk());
+    for (const auto& [node, server] : servers) {
+      const server::NodeStatus status = server->status();
+      std::set<GroupId> held;
+      for (const auto& replica : status.replicas) {
+        held.insert(replica.group);
+        EXPECT_THAT(replica.members.voters,
+                    testing::UnorderedElementsAreArray(catalog::replicas_of(map(), replica.group)));
+      }
+      for (const GroupId group : catalog::all_groups(map())) {
+        EXPECT_EQ(held.contains(group),
+                  catalog::contains(catalog::replicas_of(map(), group), node));
+      }
+      held.erase(kCatalogGroup);
+      EXPECT_EQ(status.blobs.blobs_held, held.size()) << "node " << number(node);
+    }
+    const Caller reader = connect();
+    for (const GroupId group : data_groups()) {
+      EXPECT_THAT(get(reader, array, group), Gives(100 + number(group)));
+    }
+  }
+
+  std::optional<Caller> admin;
+  std::optional<Caller> user;
+  ArrayId array{};
+  ArrayId counters{};
+  int rounds = 0;
+};
+
+TEST_F(Membership, ABriefAbsenceMovesNothing) {
+  begin({0, 1, 2, 3});
+  crash(NodeId{1});
+  world.run_for(kRepairAfter / 2);
+  start_node(NodeId{1});
+  world.run_for(2 * kRepairAfter);
+  expect_whole();
+  EXPECT_EQ(map().version, 1);
+}
+
+TEST_F(Membership, ANodeThatStaysAwayIsReplacedAndRefilledOnItsReturn) {
+  begin({0, 1, 2, 3, 4});
+  const NodeId lost = first.catalog.front();
+  crash(lost);
+  work_until([&] { return !holds_any(lost); });
+  expect_whole();
+  start_node(lost);
+  work_until([&] { return holds_any(lost); });
+  expect_whole();
+}
+
+TEST_F(Membership, ANewNodeTakesReplicas) {
+  begin({0, 1, 2});
+  const catalog::Member member = start_new_node(3);
+  EXPECT_EQ(run(*user, &Client::change_members, member, std::nullopt).code(), Code::kDenied);
+  ASSERT_THAT(run(*admin, &Client::change_members, member, std::nullopt), IsOk());
+  work_until([&] { return holds_any(member.id); });
+  expect_whole();
+}
+
+TEST_F(Membership, ANodeIsDrainedToItsOwnMachine) {
+  begin({0, 0, 1, 1, 2, 2});
+  ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, NodeId{0}), IsOk());
+  work_until([&] { return gone(NodeId{0}); });
+  crash(NodeId{0});
+  expect_whole();
+}
+
+TEST_F(Membership, ADrainOutlivesAPowerCut) {
+  begin({0, 1, 2, 3});
+  ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, NodeId{3}), IsOk());
+  world.run_for(150ms);
+  for (const catalog::Member& member : first.members) crash(member.id);
+  for (const catalog::Member& member : first.members) start_node(member.id);
+  work_until([&] { return gone(NodeId{3}); });
+  crash(NodeId{3});
+  expect_whole();
+}
+
+TEST_F(Membership, EveryFounderIsReplacedAndCannotComeBackEmpty) {
+  begin({0, 1, 2});
+  for (const catalog::Member& founder : first.members) {
+    const catalog::Member heir = start_new_node(10 + static_cast<int>(number(founder.id)));
+    ASSERT_THAT(run(*admin, &Client::change_members, heir, founder.id), IsOk());
+    work_until([&] { return gone(founder.id); });
+  }
+  for (const catalog::Member& founder : first.members) crash(founder.id);
+  expect_whole();
+
+  for (const catalog::Member& founder : first.members) start_node(founder.id);
+  world.run_for(5s);
+  const Result<blocks::Bits> value = get(connect("ann", NodeId{0}), array, GroupId{0});
+  EXPECT_TRUE(value.ok() ? *value == 100 : value.code() == Code::kNoMajority);
+}
+
+}  // namespace
+}  // namespace tarn::store

@@ -1,0 +1,251 @@
+// Snapshots, locks and commits.
+#include <numeric>
+#include <thread>
+
+#include "store/fixture.hpp"
+#include "store/staging.hpp"
+
+namespace tarn::store {
+namespace {
+
+using Kind = blocks::ElementOp::Kind;
+
+constexpr GroupId kLeft{0};
+constexpr GroupId kRight{4};
+
+class Transactions : public StoreTest {
+ protected:
+  Transactions() : ann(found_and_connect()), bob(connect("bob")), array(create(ann, "a")) {}
+
+  Caller found_and_connect() {
+    found({0, 1, 2, 3});
+    return connect();
+  }
+
+  Scope both() const { return {{array, {kLeft, kRight}}}; }
+  Result<Snapshot> snapshot(const Caller& caller, std::optional<CallId> locks = {}) {
+    return run(caller, &Client::snapshot, both(), locks);
+  }
+  Commit setting_both(blocks::Bits value, const std::string& name = {}) {
+    return patching(ann.client.begin(kLeft, name), array, {kLeft, kRight}, value);
+  }
+  Unchanged claim(const Snapshot& snapshot) const {
+    Unchanged claim{snapshot.index};
+    claim.blocks[array].add(0, 8);
+    return claim;
+  }
+  void keep_adding(ArrayId target, GroupId group) {
+    bob.client.element(group, op(Kind::kFetchAdd, target, group, 1),
+                       [=, this](const Result<blocks::Bits>&) { keep_adding(target, group); });
+  }
+
+  Caller ann;
+  Caller bob;
+  ArrayId array;
+};
+
+TEST_F(Transactions, ACommitIsSeenWholeAndAHeldSnapshotStaysAsItWas) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  const Snapshot before = *snapshot(bob);
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
+  const Snapshot after = *snapshot(bob);
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  world.run_for(60s);
+  EXPECT_THAT(read_at(bob, before, array, kLeft), Gives(5));
+  EXPECT_THAT(read_at(bob, before, array, kRight), Gives(0));
+  EXPECT_THAT(read_at(bob, after, array, kLeft), Gives(7));
+  EXPECT_THAT(read_at(bob, after, array, kRight), Gives(7));
+}
+
+TEST_F(Transactions, ASnapshotThatIsNoLongerHeldIsLost) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  Snapshot old = *snapshot(bob);
+  std::thread([&] { old.hold.reset(); }).join();
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  world.run_for(60s);
+  EXPECT_EQ(read_at(bob, old, array, kLeft).code(), Code::kSnapshotLost);
+}
+
+TEST_F(Transactions, AHoldMayOutliveItsClient) {
+  Hold hold = run(bob, &Client::lock, both())->hold;
+  bob.process.crash();
+  hold.reset();
+  EXPECT_THAT(add(ann, array, kRight, 1), Gives(0));
+}
+
+TEST_F(Transactions, ASnapshotOfAnUnchangedScopeTakesOneRound) {
+  ASSERT_THAT(snapshot(bob), IsOk());
+  bob.tap.sent.clear();
+  ASSERT_THAT(snapshot(bob), IsOk());
+  EXPECT_EQ(bob.tap.sent[blocks::Observe::kMethod], 2);
+}
+
+TEST_F(Transactions, ASnapshotDoesNotStarve) {
+  for (int writer = 0; writer < 32; ++writer) keep_adding(array, writer % 2 == 0 ? kLeft : kRight);
+  world.run_for(100ms);
+  ASSERT_THAT(snapshot(ann), IsOk());
+  EXPECT_GT(ann.tap.sent[blocks::Lock::kMethod], 0);
+  EXPECT_THAT(add(ann, array, kLeft, 0), IsOk());
+}
+
+TEST_F(Transactions, ASnapshotDoesNotWaitForAnothersLocks) {
+  const ArrayId busy = create(ann, "busy");
+  const auto locks = run(bob, &Client::lock, both());
+  for (int writer = 0; writer < 32; ++writer) keep_adding(busy, kLeft);
+  Scope scope = both();
+  scope[busy] = {kLeft};
+  EXPECT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+}
+
+TEST_F(Transactions, ReadsGoToTheNearNodeAndRoundASilentOne) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  const Snapshot taken = *snapshot(bob);
+  const std::vector<NodeId>& replicas = first.groups[number(kLeft)];
+  const Caller worker = connect("ann", replicas[2]);
+  world.run_for(1s);
+  world.network().isolate(sim::site_of(replicas[0]));
+  EXPECT_THAT(read_at(worker, taken, array, kLeft), Gives(5));
+  EXPECT_EQ(worker.tap.sent[blocks::Read::kMethod], 1);
+  for (int read = 0; read < 3; ++read) EXPECT_THAT(read_at(bob, taken, array, kLeft), Gives(5));
+  EXPECT_EQ(bob.tap.sent[blocks::Read::kMethod], 3 + 1);
+}
+
+TEST_F(Transactions, AChangedReadRefusesTheWholeCommit) {
+  Commit commit = setting_both(7);
+  commit.reads = claim(*snapshot(ann));
+  EXPECT_THAT(run(ann, &Client::validate, commit.reads), IsOk());
+  ASSERT_THAT(add(bob, array, kRight, 1), IsOk());
+  EXPECT_EQ(run(ann, &Client::validate, commit.reads).code(), Code::kConflict);
+  EXPECT_EQ(run(ann, &Client::commit, commit).code(), Code::kConflict);
+  EXPECT_THAT(get(bob, array, kLeft), Gives(0));
+  EXPECT_THAT(get(bob, array, kRight), Gives(1));
+}
+
+TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
+  EXPECT_THAT(run(ann, &Client::was_applied, "cycle 1"), Gives(false));
+  EXPECT_THAT(run(ann, &Client::commit, setting_both(1, "cycle 1")), IsOk());
+  EXPECT_THAT(run(ann, &Client::was_applied, "cycle 1"), Gives(true));
+  EXPECT_EQ(run(ann, &Client::commit, setting_both(2, "cycle 1")).code(), Code::kExists);
+  EXPECT_THAT(run(ann, &Client::settle, "cycle 2"), Gives(false));
+  EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kInvalid);
+  EXPECT_THAT(get(bob, array, kRight), Gives(1));
+}
+
+TEST_F(Transactions, ACommitStandsThoughItsCallerNeverResolvesIt) {
+  ann.tap.lose_requests = {blocks::Resolve::kMethod};
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
+  ann.process.crash();
+  EXPECT_THAT(get(bob, array, kRight), Gives(7));
+}
+
+TEST_F(Transactions, ALostDecisionIsAnUnknownOutcome) {
+  ann.tap.lose_replies = {blocks::Decide::kMethod};
+  const Status applied = run(ann, &Client::commit, setting_both(7)).status();
+  ann.tap.lose_requests = std::exchange(ann.tap.lose_replies, {});
+  const Status lost = run(ann, &Client::commit, setting_both(8)).status();
+  ASSERT_EQ(applied.code, Code::kOutcomeUnknown);
+  ASSERT_EQ(lost.code, Code::kOutcomeUnknown);
+  EXPECT_THAT(run(ann, &Client::settle, call_in(applied)), Gives(true));
+  EXPECT_THAT(run(ann, &Client::settle, call_in(lost)), Gives(false));
+  EXPECT_THAT(get(bob, array, kRight), Gives(7));
+}
+
+TEST_F(Transactions, ALostPrepareIsNeverApplied) {
+  ann.tap.lose_replies = {blocks::Prepare::kMethod};
+  EXPECT_EQ(run(ann, &Client::commit, setting_both(7)).code(), Code::kNoMajority);
+  EXPECT_THAT(get(bob, array, kRight), Gives(0));
+}
+
+TEST_F(Transactions, ACommitThatAnotherAbortsIsBusy) {
+  std::optional<Code> outcome;
+  ann.tap.lose_requests = {blocks::Decide::kMethod};
+  ann.client.commit(setting_both(7), [&](const Result<Nothing>& done) { outcome = done.code(); });
+  world.run_for(100ms);
+  ann.process.pause();
+  EXPECT_THAT(add(bob, array, kRight, 1), Gives(0));
+  ann.tap.lose_requests = {};
+  ann.process.resume();
+  world.run_for(2s);
+  EXPECT_EQ(outcome, Code::kBusy);
+}
+
+TEST_F(Transactions, LocksStopOthersWritesButNotTheHolders) {
+  Locks locks = *run(ann, &Client::lock, both());
+  std::optional<blocks::Bits> seen;
+  bob.client.element(kRight, op(Kind::kFetchAdd, array, kRight, 1),
+                     [&](const Result<blocks::Bits>& before) { seen = *before; });
+  const Commit alone = patching(bob.client.begin(kLeft), array, {kLeft}, 3);
+  EXPECT_EQ(run(bob, &Client::commit, alone).code(), Code::kBusy);
+  world.run_for(60s);
+  Commit commit = setting_both(7);
+  commit.locks = locks.id;
+  commit.reads = claim(*snapshot(ann, locks.id));
+  EXPECT_THAT(run(ann, &Client::commit, commit), IsOk());
+  EXPECT_EQ(seen, std::nullopt);
+  locks.hold.reset();
+  EXPECT_THAT(run(ann, &Client::drain), IsOk());
+  world.run_for(100ms);
+  EXPECT_EQ(seen, 7);
+}
+
+TEST_F(Transactions, LockersOfDifferentPartsDoNotDeadlock) {
+  const ArrayId other = create(ann, "other");
+  const std::vector<Scope> scopes{{{array, {kLeft, kRight}}, {other, {kRight}}},
+                                  {{array, {kRight, kLeft}}, {other, {GroupId{6}, kRight}}},
+                                  {{array, {GroupId{7}, kRight}}}};
+  int holders = 0;
+  int served = 0;
+  for (std::size_t turn = 0; turn < 12; ++turn) {
+    const Caller caller = connect();
+    caller.client.lock(scopes[turn % scopes.size()], [&, caller](const Result<Locks>& locks) {
+      EXPECT_THAT(locks, IsOk());
+      EXPECT_EQ(++holders, 1);
+      caller.process.after(10ms, [&, locks] {
+        --holders;
+        ++served;
+      });
+    });
+  }
+  EXPECT_TRUE(world.run_until([&] { return served == 12; }, 60s));
+}
+
+blocks::ArrayWrites counting_patch(ArrayId array, const codec::BlockShape& shape,
+                                   std::size_t writes) {
+  blocks::Patch patch{std::vector<std::uint32_t>(writes), std::vector<blocks::Bits>(writes)};
+  std::iota(patch.values.begin(), patch.values.end(), 1);
+  return {array, shape, {}, {{0, std::move(patch)}}};
+}
+
+TEST_F(Transactions, LongWritesAreStagedInOrder) {
+  constexpr std::size_t kWrites = 500'000;
+  Commit commit{ann.client.begin(kLeft)};
+  const auto staged = run(bob, &Client::stage, commit.transaction.id, kLeft,
+                          std::vector{counting_patch(array, kShape, kWrites)});
+  ASSERT_THAT(staged, IsOk());
+  EXPECT_GT(staged->logged_batches, 1);
+  commit.staged[kLeft] = *staged;
+  EXPECT_THAT(run(ann, &Client::commit, commit), IsOk());
+  EXPECT_THAT(get(bob, array, kLeft), Gives(kWrites));
+}
+
+TEST(Staging, BatchesFitAndKeepEveryWrite) {
+  constexpr std::size_t kBatchBytes = 1000;
+  std::vector writes{counting_patch(ArrayId{1}, {}, 700), counting_patch(ArrayId{2}, {}, 3)};
+  writes[0].replaced.resize(50);
+  std::size_t replaced = 0;
+  std::map<ArrayId, std::vector<blocks::Bits>> values;
+  for (const Batch& batch : split_writes(writes, kBatchBytes)) {
+    EXPECT_LE(size_of(wire::encode(batch)), kBatchBytes);
+    for (const blocks::ArrayWrites& part : batch) {
+      replaced += part.replaced.size();
+      for (const auto& [block, patch] : part.patched) {
+        std::ranges::copy(patch.values, std::back_inserter(values[part.array]));
+      }
+    }
+  }
+  EXPECT_EQ(replaced, 50);
+  for (const auto& part : writes) EXPECT_EQ(values[part.array], part.patched[0].second.values);
+}
+
+}  // namespace
+}  // namespace tarn::store
