@@ -62,8 +62,7 @@ bool Audit::run(const char* goal, Routine<> (Audit::*routine)(Caller&)) {
 Routine<> Audit::connect_and(Routine<> (Audit::*routine)(Caller&), Caller& caller) {
   Status status = co_await caller.connect();
   if (status.ok()) status = co_await (this->*routine)(caller);
-  if (!status.ok())
-    ledger_.violate("with no faults left, {} failed: {}", caller.activity(), status.message);
+  if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
   co_return status;
 }
 
@@ -143,8 +142,12 @@ Routine<> Audit::compare_replicas(Caller& caller) {
     const std::vector<NodeId> replicas = catalog::replicas_of(cluster_.map(), block.group);
     std::set<std::pair<blocks::Stamp, BlockValues>> versions;
     for (const NodeId node : replicas) {
-      const auto reply = co_await until<blocks::Read::Reply>(
-          [&](auto done) { net::call(caller.process(), {node}, read, {}, done); });
+      Result<blocks::Read::Reply> reply = blocks::not_leader(block.group, {});
+      // That is what a replica says until it has applied the snapshot's index.
+      while (reply.code() == Code::kNotLeader) {
+        reply = co_await until<blocks::Read::Reply>(
+            [&](auto done) { net::call(caller.process(), {node}, read, {}, done); });
+      }
       if (!reply.ok())
         co_return fault(reply.code(), "node {}: {}", number(node), reply.status().message);
       const auto values = decode(reply->at(0));
@@ -162,10 +165,17 @@ bool Audit::await_blobs_at_most(const std::vector<Block>& blocks) {
     for (const NodeId node : cluster_.nodes()) {
       if (cluster_.server(node) == nullptr || catalog::find_member(cluster_.map(), node) == nullptr)
         continue;
-      const std::uint64_t needed = std::ranges::count_if(blocks, [&](const Block& block) {
-        return std::ranges::count(catalog::replicas_of(cluster_.map(), block.group), node) > 0;
-      });
-      const std::uint64_t held = cluster_.server(node)->status().blobs.blobs_held;
+      const auto holds = [&](GroupId group) {
+        return std::ranges::count(catalog::replicas_of(cluster_.map(), group), node) > 0;
+      };
+      const std::uint64_t needed = std::ranges::count_if(blocks, holds, &Block::group);
+      const blobs::NodeStatus status = cluster_.server(node)->status().blobs;
+      for (const auto& [group, missing] : status.missing) {
+        if (!holds(group))
+          return fmt::format("node {} keeps blobs of group {}, which it has left", number(node),
+                             number(group));
+      }
+      const std::uint64_t held = status.blobs_held;
       if (held > needed)
         return fmt::format("node {} holds {} blobs for {} blocks", number(node), held, needed);
     }

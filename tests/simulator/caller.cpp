@@ -19,9 +19,10 @@ bool excused(Code code, const Plan& plan) {
     case Code::kExpired:
       return plan.lets_sessions_expire();
     case Code::kNoSpace:
-      return plan.has(Fault::kFullDisk);
     case Code::kIo:
-      return plan.has(Fault::kFailedSync) || plan.has(Fault::kCrashInMidWrite);
+      // A leader knows that a follower can't write, and not why.
+      return plan.has(Fault::kFullDisk) || plan.has(Fault::kFailedSync) ||
+             plan.has(Fault::kCrashInMidWrite);
     case Code::kCorrupt:
       return plan.has(Fault::kCorruptSector);
     default:
