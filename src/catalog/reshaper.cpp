@@ -55,13 +55,13 @@ std::optional<MembershipChange> next_change(const ClusterMap& map, const Members
 }
 
 Reshaper::Reshaper(net::Transport& transport, replication::Host& host, NodeId self, MapCache& cache,
-                   blocks::Router& router, std::function<void(GroupId)> on_drop)
+                   blocks::Router& router, const ServiceOptions& options)
     : transport_(transport),
       host_(host),
       self_(self),
       cache_(cache),
       router_(router),
-      on_drop_(std::move(on_drop)) {}
+      options_(options) {}
 
 void Reshaper::reshape(const Reshape& request, const Done<bool>& done) {
   host_.read_index(request.group, [this, request, done](const Result<LogIndex>& applied) {
@@ -148,16 +148,17 @@ std::vector<GroupId> Reshaper::astray() const {
   return groups;
 }
 
-std::vector<GroupId> Reshaper::departed() const {
-  const ClusterMap& map = cache_.map();
-  std::vector<GroupId> groups;
-  for (const replication::ReplicaStatus& replica : host_.status()) {
-    const GroupId group = replica.group;
-    if (has_group(map, group) && !map.moves.contains(group) &&
-        !contains(replicas_of(map, group), self_)) {
-      groups.push_back(group);
-    }
+std::set<GroupId> Reshaper::departed() const {
+  std::set<GroupId> groups;
+  for (const replication::ReplicaStatus& replica : host_.status()) groups.insert(replica.group);
+  if (options_.groups_with_blobs) {
+    for (const GroupId group : options_.groups_with_blobs()) groups.insert(group);
   }
+  const ClusterMap& map = cache_.map();
+  std::erase_if(groups, [&](GroupId group) {
+    return !has_group(map, group) || map.moves.contains(group) ||
+           contains(replicas_of(map, group), self_);
+  });
   return groups;
 }
 
@@ -172,7 +173,7 @@ void Reshaper::drop_departed() {
     cache_.learn(*current);
     for (const GroupId group : departed()) {
       host_.drop(group);
-      if (on_drop_) on_drop_(group);
+      if (options_.on_drop) options_.on_drop(group);
     }
   });
 }

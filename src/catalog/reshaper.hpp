@@ -4,10 +4,12 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "catalog/map_cache.hpp"
 #include "catalog/protocol.hpp"
+#include "catalog/service.hpp"
 #include "replication/host.hpp"
 
 namespace tarn::catalog {
@@ -20,9 +22,8 @@ std::optional<replication::MembershipChange> next_change(const ClusterMap& map,
 
 class Reshaper {
  public:
-  // `on_drop` may be empty.
   Reshaper(net::Transport& transport, replication::Host& host, NodeId self, MapCache& cache,
-           blocks::Router& router, std::function<void(GroupId)> on_drop);
+           blocks::Router& router, const ServiceOptions& options);
 
   // These do what their messages ask.
   void reshape(const Reshape& request, const Done<bool>& done);
@@ -38,14 +39,14 @@ class Reshaper {
   void step(const Reshape& request, LogIndex applied, const Done<bool>& done);
   Status check_current(const Reshape& request) const;
   Status for_caller(GroupId group, const Status& failure) const;
-  std::vector<GroupId> departed() const;
+  std::set<GroupId> departed() const;
 
   net::Transport& transport_;
   replication::Host& host_;
   NodeId self_;
   MapCache& cache_;
   blocks::Router& router_;
-  std::function<void(GroupId)> on_drop_;
+  const ServiceOptions& options_;
   bool dropping_ = false;
 };
 

@@ -13,14 +13,14 @@ constexpr Duration kRouterDeadline = std::chrono::seconds(3);
 
 struct Service::Parts {
   Parts(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
-        ServiceOptions options)
+        ServiceOptions given)
       : transport(transport),
-        repair_after(options.repair_after),
-        cache(std::move(first), std::move(options.on_map)),
+        options(std::move(given)),
+        cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
         replica(host, transport.scheduler(), cache, [this] { on_leadership(); }),
         janitor(transport, replica, cache),
-        reshaper(transport, host, self, cache, router, std::move(options.on_drop)) {
+        reshaper(transport, host, self, cache, router, options) {
     serve_reads();
     serve_edits();
     serve_nodes();
@@ -29,7 +29,8 @@ struct Service::Parts {
   void on_leadership() {
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
-    steward = std::make_shared<Steward>(transport, replica, cache, janitor, router, repair_after);
+    steward =
+        std::make_shared<Steward>(transport, replica, cache, janitor, router, options.repair_after);
     steward->wake();
   }
 
@@ -108,7 +109,7 @@ struct Service::Parts {
   std::uint32_t now_s() const { return transport.scheduler().unix_seconds(); }
 
   net::Transport& transport;
-  Duration repair_after;
+  ServiceOptions options;
   MapCache cache;
   blocks::Router router;
   Replica replica;

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "catalog/records.hpp"
 #include "net/transport.hpp"
@@ -21,6 +22,8 @@ struct ServiceOptions {
   std::function<void(const ClusterMap&)> on_map;
   // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.
   std::function<void(GroupId)> on_drop;
+  // The groups of which this node has blobs, which a crash can leave behind after on_drop.
+  std::function<std::vector<GroupId>()> groups_with_blobs;
 };
 
 // Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes

@@ -27,6 +27,12 @@ struct Server::Parts {
 
   catalog::ServiceOptions with_blob_cleanup(catalog::ServiceOptions options) {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
+    options.groups_with_blobs = [this] {
+      std::vector<GroupId> groups;
+      if (!started) return groups;
+      for (const auto& [group, missing] : blobs.status().missing) groups.push_back(group);
+      return groups;
+    };
     return options;
   }
 
