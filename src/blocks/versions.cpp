@@ -133,9 +133,10 @@ bool Versions::holds(const Claim& claim) const {
     const auto array = arrays_.find(id);
     if (array == arrays_.end()) continue;
     const auto& [blocks, by_change] = array->second;
-    for (auto change = by_change.rbegin(); change != by_change.rend(); ++change) {
-      const auto [index, number] = *change;
-      if (index <= claim.since) break;
+    const auto first =
+        by_change.upper_bound({claim.since, std::numeric_limits<BlockNumber>::max()});
+    for (auto change = first; change != by_change.end(); ++change) {
+      const BlockNumber number = change->second;
       if (!claimed.contains(number)) continue;
       const Block& block = blocks.at(number);
       if (!is_among(claim.own, block.stamp) || block.rests_on > claim.since) return false;
@@ -159,15 +160,15 @@ void Versions::count_patch(BlockKey key, const Block& block) {
 void Versions::discount_patch(BlockKey key, const Block& block) {
   if (block.patch.elements() == 0) return;
   patched_elements_ -= block.patch.elements();
-  by_fullness_.erase({fullness(block), key});
+  by_fullness_.erase(std::pair(fullness(block), key));
 }
 
 std::vector<BlockKey> Versions::to_fold(std::size_t count, std::size_t patch_budget) const {
   const std::size_t least = patched_elements_ > patch_budget ? 0 : kFull;
   std::vector<BlockKey> keys;
-  for (auto next = by_fullness_.rbegin(); next != by_fullness_.rend(); ++next) {
-    if (keys.size() == count || next->first < least) break;
-    keys.push_back(next->second);
+  for (const auto& [how_full, key] : by_fullness_) {
+    if (keys.size() == count || how_full < least) break;
+    keys.push_back(key);
   }
   return keys;
 }

@@ -115,7 +115,8 @@ class Versions {
   std::size_t fold_after_;
   std::map<ArrayId, Array> arrays_;
   absl::btree_map<std::pair<BlockKey, LogIndex>, Superseded> superseded_;  // By block and `since`.
-  absl::btree_set<std::pair<std::size_t, BlockKey>> by_fullness_;  // The blocks that have patches.
+  // The blocks that have patches, the fullest first.
+  absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
   std::size_t patched_elements_ = 0;
 };
 

@@ -66,7 +66,7 @@ class ServiceTest : public testing::Test {
 
   template <class Message>
   Pending<typename Message::Reply> send(const Message& message) {
-    const auto reply = std::make_shared<std::optional<Result<typename Message::Reply>>>();
+    auto reply = std::make_shared<std::optional<Result<typename Message::Reply>>>();
     router.call(message, [reply](auto result) { *reply = std::move(result); });
     return reply;
   }
