@@ -1,0 +1,61 @@
+# The snapshot and commit protocol
+
+## The problem
+
+A loop must read one snapshot across many Raft groups and save its writes in all or none, strictly
+serializable with element operations. No promise may rest on a clock, and nothing central may be on the
+data path. The protocol is in `docs/internals/commit-protocol.md`.
+
+## Options
+
+All of these were reasoned about, not measured.
+
+| option | verdict |
+|---|---|
+| a central timestamp oracle | Rejected: every element write and every snapshot would call it. |
+| Lamport timestamps | Rejected: a snapshot could hold a later write without an earlier one, if the two writers were ordered out of band. |
+| pinning each group lazily, at its first read, and validating at the end | Rejected: bodies would see inconsistent states, and long read-only loops would need locks. |
+| merging increments in the state machine | Rejected: applying an entry would have to read blobs. Replay under locks is needed for a node's death anyway. |
+| two equal rounds of observations, then two-phase commit with validation | Chosen. A snapshot costs two ReadIndex rounds, or one if nothing has changed since the last. |
+
+## Holes in the first version
+
+These were found by reading the protocol against its messages while building it. Each but the last two has
+a test in `tests/blocks`.
+
+| hole | mend |
+|---|---|
+| A block stamped by an own transaction counted as unchanged. An own blind patch on top of a stranger's write hid that write. | Each block keeps the index of the last foreign change that shows through. |
+| An observer waited for a moment with no prepared writer. Transactions on different blocks can overlap for ever. | Later prepares queue behind a request that has waited 50 ms. |
+| A commit decision stayed until its caller reported, so for ever if the caller died. | The decision lists its groups, and the recording group finishes the job. |
+| Asking to abort a forgotten call would have answered "aborted", though it may have committed. | The answer is a fault. Only a group that still holds the transaction may take it as an abort. |
+| Sessions expired by wall clock. One jump forward would forget names, and a named step would be applied twice. One client with a fast clock would raise the birth floor above everybody. | Hours are counted in the log, and a session born in the future is not expired. |
+| Names were global, so one user's step could be skipped because another had used its name. | Names are private to each user. |
+| A one-entry commit that was turned away counted as not applied, but a delayed copy could still commit. | Conflicts are recorded. After any other refusal the caller has an abort decided. |
+| Locks were taken first in "the array's first group", but two scopes may list different groups of one array. | The gate follows from the array's ID. |
+
+Waiting only for the transactions that were prepared when an observation arrived looked like a cheaper
+cure for the second hole, and is enough for two rounds. It is wrong for the single round of a one-group
+snapshot, which could then hold a write without an earlier, decided but unresolved commit.
+
+## Keeping old versions of patches
+
+| option | verdict |
+|---|---|
+| copy the patch for each version | Rejected by reasoning: one element write would cost time and memory in proportion to the patch. |
+| undo records, merged as they are collected | Rejected by reasoning: folds and merges both have to rewrite neighbouring records. |
+| an append-only list, of which a version is a prefix | Chosen. |
+
+Measured on the state machine alone, three runs on one core of a busy AMD EPYC machine, release build:
+
+| what | result |
+|---|---|
+| `fetch_add` on one element, with encoding, decoding and collection | 1.4 to 1.7 µs each |
+| its history, collected every 5,000 writes with a grace of 20,000 (10,000 writes a second) | 5.2 MB at the peak, 1.6 to 1.7 ms a collection |
+| the saved state after a million such writes | 232 bytes |
+| committing 100,000 replaced blocks | 0.44 to 0.53 µs and 243 bytes a block |
+| checking a claim on 60 million blocks, 10 changed since | 0.11 to 0.16 µs |
+| saving a state of 100,000 blocks | 48 to 54 ms, 12.2 MB |
+
+Saving runs on the node's loop. At the target's few thousand blocks a group that is a few milliseconds,
+but a group of a million tiny blocks would stall its node for half a second.
