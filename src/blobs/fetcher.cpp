@@ -6,14 +6,15 @@ namespace tarn::blobs {
 
 struct Fetcher::Search {
   BlobKey key;
-  Done<Blob> done;
+  Fetched done;
   std::vector<NodeId> peers;
   std::size_t asked = 0;
-  Code code = Code::kNotFound;
+  int unheard = 0;
+  bool damaged = false;
   std::string causes;
 };
 
-void Fetcher::fetch(const BlobKey& key, Done<Blob> done) {
+void Fetcher::fetch(const BlobKey& key, Fetched done) {
   std::vector<NodeId> peers = replica_.peers_in(key.group);
   if (!peers.empty()) std::swap(peers.front(), peers[turn_++ % peers.size()]);
   std::stable_partition(peers.begin(), peers.end(),
@@ -24,8 +25,11 @@ void Fetcher::fetch(const BlobKey& key, Done<Blob> done) {
 void Fetcher::ask_next(const std::shared_ptr<Search>& search) {
   if (search->asked == search->peers.size()) {
     return replica_.scheduler().post([this, search] {
-      search->done(fault(search->code, "node{} has no good copy of a block of group {}.{}",
-                         number(replica_.self), number(search->key.group), search->causes));
+      const Code answered = search->damaged ? Code::kCorrupt : Code::kNotFound;
+      search->done(fault(search->unheard > 0 ? Code::kUnreachable : answered,
+                         "node{} has no good copy of a block of group {}.{}", number(replica_.self),
+                         number(search->key.group), search->causes),
+                   search->unheard);
     });
   }
   const NodeId peer = search->peers[search->asked++];
@@ -41,7 +45,7 @@ void Fetcher::ask_next(const std::shared_ptr<Search>& search) {
               replica_.scheduler().offload(
                   [intact, blob = *reply] { *intact = blob.intact(); },
                   [this, search, peer, intact, blob = *reply] {
-                    if (*intact) return search->done(blob);
+                    if (*intact) return search->done(blob, search->unheard);
                     pass_over(search, peer, fault(Code::kUnreachable, "it was damaged on the way"));
                   });
             });
@@ -49,8 +53,11 @@ void Fetcher::ask_next(const std::shared_ptr<Search>& search) {
 
 void Fetcher::pass_over(const std::shared_ptr<Search>& search, NodeId peer, const Status& why) {
   search->causes += fmt::format(" node{}: {}.", number(peer), why.message);
-  if (why.code != Code::kNotFound && search->code != Code::kUnreachable)
-    search->code = why.code == Code::kCorrupt ? Code::kCorrupt : Code::kUnreachable;
+  if (why.code == Code::kCorrupt) {
+    search->damaged = true;
+  } else if (why.code != Code::kNotFound) {
+    ++search->unheard;
+  }
   ask_next(search);
 }
 

@@ -10,11 +10,14 @@ namespace tarn::blobs {
 
 class Fetcher {
  public:
+  // `unheard` counts the peers that were asked, and may have a good copy that they didn't give.
+  using Fetched = std::function<void(Result<Blob> blob, int unheard)>;
+
   explicit Fetcher(const Replica& replica) : replica_(replica) {}
 
   // Asks one peer after another, and verifies what it gets. kNotFound if all say that they have no
   // copy, kCorrupt if all answer and some copy is damaged, and otherwise kUnreachable.
-  void fetch(const BlobKey& key, Done<Blob> done);
+  void fetch(const BlobKey& key, Fetched done);
 
  private:
   struct Search;

@@ -95,17 +95,18 @@ void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {
   const BlobKey key{group, blob};
   parts_->store.get(key, [this, key, done = std::move(done)](const Result<Blob>& own) {
     if (own.ok()) return done(own->bytes);
-    parts_->fetcher.fetch(key, [this, key, done, own = own.status()](const Result<Blob>& other) {
-      if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
-        return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
-                          other.status().message, own.message));
-      }
-      if (!other.ok()) return done(other.status());
-      // If this fails, the blob stays missing and is repaired in the usual way.
-      if (parts_->references.is_missing(key))
-        parts_->replica.keep(key, *other, [](const Result<replication::Membership>&) {});
-      done(other->bytes);
-    });
+    parts_->fetcher.fetch(
+        key, [this, key, done, own = own.status()](const Result<Blob>& other, int) {
+          if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
+            return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
+                              other.status().message, own.message));
+          }
+          if (!other.ok()) return done(other.status());
+          // If this fails, the blob stays missing and is repaired in the usual way.
+          if (parts_->references.is_missing(key))
+            parts_->replica.keep(key, *other, [](const Result<replication::Membership>&) {});
+          done(other->bytes);
+        });
   });
 }
 

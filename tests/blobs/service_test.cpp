@@ -201,6 +201,17 @@ TEST(Repair, ANewReplicaAdoptsUploadsThatTheLogHasNotNamedYet) {
   EXPECT_TRUE(cluster.holds(kD, 1));
 }
 
+TEST(Repair, AnAdoptedBlobThatPeersDeleteIsGivenUpWhileAMemberIsDead) {
+  Cluster cluster;
+  cluster.cut_power(kC);
+  ASSERT_TRUE(cluster.upload(kA, 1).ok());
+  for (auto& [id, node] : cluster.nodes) node.members = {{kA, kB, kC}, {kD}};
+  ASSERT_GT(cluster[kD].missing(kGroup), 0);
+  cluster.world.run_for(100ms);
+  for (const NodeId id : {kA, kB}) cluster[id].erase(kGroup, sample_key(1).id);
+  EXPECT_TRUE(cluster.completes(kD));
+}
+
 TEST(Repair, RefillsAnEmptyDiskAtItsRate) {
   Cluster cluster({.repair_bytes_per_second = 10 * kSize});
   std::vector<BlobId> ids;

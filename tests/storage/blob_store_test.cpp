@@ -204,6 +204,20 @@ TEST(BlobStore, AcknowledgesNothingAfterAFailedSyncAndStillReads) {
   EXPECT_TRUE(rig.holds(0, 100));
 }
 
+TEST(BlobStore, ABlobFoundAfterAKillIsDurableBeforeItIsAcknowledged) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Rig rig(seed);
+    rig.disk.stop_after(seed % 4, [] {});
+    ASSERT_NE(rig.put(1, 100), Code::kOk);
+    rig.process->crash();
+    rig.disk.restart();
+    ASSERT_TRUE(rig.start().ok());
+    ASSERT_EQ(rig.put(1, 100), Code::kOk);
+    ASSERT_TRUE(rig.power_cycle().ok());
+    ASSERT_TRUE(rig.holds(1, 100)) << "seed " << seed;
+  }
+}
+
 // Puts and erases at random, and stops the disk between any two of its changes.
 class CrashTrial {
  public:
