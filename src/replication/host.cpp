@@ -157,7 +157,8 @@ class NodeHost final : public Host {
                              receive(caller.address.node, group, std::move(message));
                            }
                          }));
-    tick_later();
+    // Nodes that start together must not tick together, or their elections would keep colliding.
+    tick_after(options_.tick + Duration(scheduler_.random() % options_.tick.count()));
     advance();
   }
 
@@ -216,10 +217,10 @@ class NodeHost final : public Host {
     log_.append(encode_record(group, Tombstone{}), [] {});
   }
 
-  void tick_later() {
-    scheduler_.after(options_.tick, lifetime_.guard([this] {
+  void tick_after(Duration delay) {
+    scheduler_.after(delay, lifetime_.guard([this] {
       for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
-      tick_later();
+      tick_after(options_.tick);
     }));
   }
 

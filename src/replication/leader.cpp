@@ -46,7 +46,7 @@ void Leader::Follower::probe_after(LogIndex index) {
 }
 
 void Leader::tick() {
-  request_round();
+  round_requested_ = true;
   for (auto& [node, follower] : followers_) tick(follower);
   commit_at_last_tick_ = local_.commit;
   if (!successor_) return choose_successor();
@@ -89,6 +89,7 @@ void Leader::choose_successor() {
 void Leader::hand_over(NodeId to) {
   if (successor_ != to) handover_ticks_ = 0;
   successor_ = to;
+  request_round();
 }
 
 bool Leader::hand_over() {
@@ -200,7 +201,7 @@ void Leader::on(NodeId from, const ChunkReply& reply) {
 
 Round Leader::request_round() {
   round_requested_ = true;
-  return round_ + 1;
+  return awaited_round_ = round_ + 1;
 }
 
 template <class Value>
@@ -276,7 +277,9 @@ void Leader::send(Outbox& outbox) {
     // A follower rejects this if an earlier Append was lost. Every log holds Position{}.
     const Position previous =
         follower.awaits_bulk() ? Position{} : entries.position(follower.next - 1);
-    outbox.push_back({node, {local_.term, Append{round_, previous, local_.commit}}});
+    const bool routine = follower.mode == Mode::kFlowing && follower.round >= awaited_round_ &&
+                         follower.saved == entries.last().index;
+    outbox.push_back({node, {local_.term, Append{round_, previous, local_.commit, {}, routine}}});
     follower.commit_sent = std::min(local_.commit, follower.next - 1);
   }
 }

@@ -110,6 +110,7 @@ class Leader {
 
   Round round_ = 1;
   Round oldest_valid_round_ = 1;
+  Round awaited_round_ = 1;
   bool round_requested_ = false;
   std::uint64_t transfers_ = 0;
   LogIndex commit_at_last_tick_;

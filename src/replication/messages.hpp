@@ -43,7 +43,9 @@ struct Append {
   Position previous;
   LogIndex commit = 0;
   std::vector<Entry> entries;
-  TARN_FIELDS(round, previous, commit, entries)
+  // Nothing waits for the reply, so it may travel with the follower's own next heartbeats.
+  bool routine = false;
+  TARN_FIELDS(round, previous, commit, entries, routine)
 };
 
 struct Rejection {

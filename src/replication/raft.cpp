@@ -26,6 +26,7 @@ void Raft::send(NodeId to, Message::Body body) {
 }
 
 void Raft::tick() {
+  following_.reply_due |= following_.reply_due_at_tick;
   if (recovery_) ask_for_reports();
   leader_ ? leader_->tick() : tick_election();
   settle();
@@ -88,7 +89,8 @@ void Raft::hear_leader(NodeId from) {
 
 void Raft::on(NodeId from, Append& append) {
   hear_leader(from);
-  following_.reply_due |= append.round > following_.round;
+  (append.routine ? following_.reply_due_at_tick : following_.reply_due) |=
+      append.round > following_.round;
   following_.round = std::max(following_.round, append.round);
 
   Entries& entries = local_.entries;
@@ -151,7 +153,7 @@ void Raft::install(const Snapshot& snapshot) {
 }
 
 void Raft::reply_to_leader(NodeId leader, std::optional<Rejection> rejection) {
-  following_.reply_due = false;
+  following_.reply_due = following_.reply_due_at_tick = false;
   send(leader, AppendReply{following_.round, stamp_, following_.received,
                            std::min(following_.received, local_.saved), caught_up(),
                            local_.can_write, rejection});

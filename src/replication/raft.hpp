@@ -94,10 +94,10 @@ class Raft {
     Round round = 0;
     LogIndex received = 0;
     bool reply_due = false;
+    bool reply_due_at_tick = false;
     Chunk incoming;  // The transfer under way, whose bytes so far are in `chunks`.
     Payload chunks;
 
-    bool may_vote = true;
     std::optional<NodeId> voted_for;
     std::optional<Round> vote_owed;  // Granted, and sent once the term is saved.
   };

@@ -117,8 +117,8 @@ void Raft::on_vote(NodeId from, Term term, const VoteRequest& request) {
   // With a stale stamp, the candidate may hold a vote that its giver has since forgotten.
   const bool valid = request.stamp == stamp_;
   if (valid && term > local_.term) enter_term(term);
-  if (!valid || term < local_.term || !following_.may_vote ||
-      following_.voted_for.value_or(from) != from || request.last < standard()) {
+  if (!valid || term < local_.term || following_.voted_for.value_or(from) != from ||
+      request.last < standard()) {
     return send(from, VoteReply{request.round, false, stamp_});
   }
   following_.voted_for = from;

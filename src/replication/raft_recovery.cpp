@@ -65,7 +65,6 @@ void Raft::review_survey() {
   }
   recovery.verdict = verdict;
   enter_term(verdict->term);
-  following_.may_vote = false;
   check_floor();
   if (auto held = std::exchange(recovery.held, std::nullopt)) {
     receive(held->first, std::move(held->second));

@@ -1,5 +1,5 @@
-// A replica's records in the shared log. No vote is stored: a restarted replica never votes in a
-// term that it might have voted in before.
+// A replica's records in the shared log. No vote is stored: a vote needs a pre-vote from the same
+// incarnation, and a restarted replica grants none for a term that it might have voted in.
 #pragma once
 
 #include "replication/entries.hpp"

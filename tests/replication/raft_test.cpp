@@ -49,6 +49,14 @@ class FiveCores : public testing::Test {
     give(to, from, take(to, from));
   }
 
+  void ask_without_entries(Name from, Name to) {
+    for (Message& message : take(from, to)) {
+      if (auto* append = std::get_if<Append>(&message.body)) append->entries.clear();
+      give(from, to, {message});
+    }
+    give(to, from, take(to, from));
+  }
+
   void talk(Names names) {
     for (int pass = 0; pass < 10; ++pass) {
       for (const Name from : names) {
@@ -145,6 +153,38 @@ TEST_F(FiveCores, AnEntryIsNotAcknowledgedBeforeItIsSaved) {
   core(kC).on_saved();
   give(kC, kA, take(kC, kA));
   EXPECT_EQ(core(kA).commit(), *index);
+}
+
+TEST_F(FiveCores, AReplicaThatHasNotCaughtUpConfirmsNoRead) {
+  start_empty(kR);
+  talk({kR, kB, kC, kD});
+  const auto round = core(kA).begin_read();
+  ASSERT_TRUE(round.ok());
+  for (int pass = 0; pass < 4; ++pass) {
+    ask(kA, kB);
+    ask_without_entries(kA, kR);
+  }
+  EXPECT_LT(core(kA).leader()->confirmed_round(), *round);
+  core(kA).tick();
+  talk({kA, kB, kR});
+  EXPECT_GE(core(kA).leader()->confirmed_round(), *round);
+}
+
+TEST_F(FiveCores, AnEntryOfAnEarlierTermIsNotCommittedByCounting) {
+  const auto index = core(kA).propose(Buffer::copy_of("x"));
+  ASSERT_TRUE(index.ok());
+  for (const Name name : {kB, kC, kD}) give(kA, name, take(kA, name));
+  for (const Name name : {kC, kD, kB}) time_out(name);
+  lose_everything_in_flight();
+  core(kB).tick();
+  for (int pass = 0; pass < 6; ++pass) {
+    for (const Name name : {kC, kD}) ask_without_entries(kB, name);
+  }
+  ASSERT_NE(core(kB).leader(), nullptr);
+  EXPECT_LT(core(kB).commit(), *index);
+  core(kB).tick();
+  talk({kB, kC, kD});
+  EXPECT_GT(core(kB).commit(), *index);
 }
 
 // A peer that sends nonsense may spoil the group, but must not stop the process.
