@@ -92,6 +92,7 @@ void Raft::on(NodeId from, Append& append) {
   (append.routine ? following_.reply_due_at_tick : following_.reply_due) |=
       append.round > following_.round;
   following_.round = std::max(following_.round, append.round);
+  following_.commit = std::max(following_.commit, append.commit);
 
   Entries& entries = local_.entries;
   const Position previous = append.previous;
@@ -113,7 +114,7 @@ void Raft::on(NodeId from, Append& append) {
     // New entries are acknowledged when they have been saved, in one reply rather than two.
     following_.reply_due |= append.entries.empty() || index <= local_.saved;
   }
-  local_.commit = std::max(local_.commit, std::min(append.commit, following_.received));
+  local_.commit = std::max(local_.commit, std::min(following_.commit, following_.received));
 }
 
 std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {

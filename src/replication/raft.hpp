@@ -92,6 +92,7 @@ class Raft {
     std::optional<NodeId> leader;
     bool leader_resigned = false;
     Round round = 0;
+    LogIndex commit = 0;  // The leader's, which may arrive before the entries do.
     LogIndex received = 0;
     bool reply_due = false;
     bool reply_due_at_tick = false;
