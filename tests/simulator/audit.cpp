@@ -54,9 +54,12 @@ void Audit::recover_from_lost_node() {
 
 bool Audit::run(const char* goal, Routine<> (Audit::*routine)(Caller&)) {
   Process& process = world_.start_client();
-  auto& caller = process.make<Caller>(workload_, process, true);
+  auto& caller = process.make<Caller>(workload_, process,
+                                      process.make<store::Client>(process, cluster_.nodes()), true);
   caller.start(connect_and(routine, caller));
-  return await(goal, [&] { return caller.idle() ? "" : "stuck in " + caller.activity(); });
+  return await(goal, [&] {
+    return caller.idle() ? "" : "the last thing asked for was " + caller.activity();
+  });
 }
 
 Routine<> Audit::connect_and(Routine<> (Audit::*routine)(Caller&), Caller& caller) {
@@ -139,21 +142,26 @@ Routine<> Audit::compare_replicas(Caller& caller) {
   for (const Block& block : workload_.blocks) {
     const blocks::Read read{
         block.group, snapshot->index.at(block.group), block.array, {{block.number, {}}}};
-    const std::vector<NodeId> replicas = catalog::replicas_of(cluster_.map(), block.group);
-    std::set<std::pair<blocks::Stamp, BlockValues>> versions;
-    for (const NodeId node : replicas) {
-      Result<blocks::Read::Reply> reply = blocks::not_leader(block.group, {});
-      // That is what a replica says until it has applied the snapshot's index.
-      while (reply.code() == Code::kNotLeader) {
-        reply = co_await until<blocks::Read::Reply>(
-            [&](auto done) { net::call(caller.process(), {node}, read, {}, done); });
+    std::map<NodeId, std::pair<blocks::Stamp, BlockValues>> copies;
+    // The map is looked at afresh, as replicas may still be moving to even out the load.
+    const auto unread = [&]() -> std::optional<NodeId> {
+      for (const NodeId node : catalog::replicas_of(cluster_.map(), block.group)) {
+        if (!copies.contains(node)) return node;
       }
-      if (!reply.ok())
-        co_return fault(reply.code(), "node {}: {}", number(node), reply.status().message);
+      return std::nullopt;
+    };
+    while (const auto node = unread()) {
+      const auto reply = co_await until<blocks::Read::Reply>(
+          [&](auto done) { net::call(caller.process(), {*node}, read, {}, done); });
+      // That is what a replica says until it has applied the snapshot's index.
+      if (reply.code() == Code::kNotLeader) continue;
+      if (!reply.ok()) co_return reply.status();
       const auto values = decode(reply->at(0));
       if (!values.ok()) co_return values.status();
-      versions.emplace(reply->at(0).stamp, *values);
+      copies[*node] = {reply->at(0).stamp, *values};
     }
+    std::set<std::pair<blocks::Stamp, BlockValues>> versions;
+    for (const auto& [node, copy] : copies) versions.insert(copy);
     if (versions.size() > 1)
       ledger_.violate("the replicas of the block at cell {} differ", block.cell(0));
   }

@@ -32,14 +32,14 @@ bool excused(Code code, const Plan& plan) {
 
 }  // namespace
 
-Caller::Caller(Workload& workload, Process& process, bool strict)
+Caller::Caller(Workload& workload, Process& process, store::Client& client, bool strict)
     : workload_(workload),
       ledger_(workload.ledger),
       random_(workload.world.random()),
       process_(process),
       strict_(strict),
       number_(workload.callers_made++),
-      client_(process, workload.seeds, strict ? store::ClientOptions{} : workload.plan.client) {}
+      client_(client) {}
 
 void Caller::start(Routine<> routine) {
   routine_.emplace(std::move(routine));
@@ -99,7 +99,7 @@ Routine<> Caller::perform(Work kind) {
       return random_.chance(0.7) ? ask_about_name(recent_name()) : settle_name(recent_name());
     case Work::kCatalog: {
       const auto name = static_cast<std::uint32_t>(random_.below(kScratchNames));
-      if (random_.chance(0.4)) return open_array(name);
+      if (random_.chance(0.4)) return random_.chance(0.7) ? open_array(name) : list_arrays();
       return random_.chance(0.6) ? create_array(name) : remove_array(name);
     }
     default:

@@ -1,4 +1,4 @@
-// A simulated program: a store::Client, driven at random, with all that it sees put in the ledger.
+// Drives a store::Client at random, and puts all that it sees in the ledger.
 #pragma once
 
 #include <initializer_list>
@@ -20,18 +20,19 @@ struct Workload {
   World& world;
   const Plan& plan;
   Ledger& ledger;
-  const std::vector<NodeId>& seeds;
+
   std::vector<Block> blocks;
   std::uint64_t call_names_used = 0;
   int callers_made = 0;
   bool stopping = false;
 };
 
-// It lives in a process of its own. A routine's result is the fault that stopped it, if any.
+// It is one thread of a process, whose callers share a client. A routine's result is the fault that
+// stopped it, if any.
 class Caller {
  public:
   // A `strict` caller always has majorities to talk to, so most faults are violations.
-  Caller(Workload& workload, Process& process, bool strict);
+  Caller(Workload& workload, Process& process, store::Client& client, bool strict);
 
   Process& process() { return process_; }
   store::Client& client() { return client_; }
@@ -59,6 +60,7 @@ class Caller {
   Routine<> create_array(std::uint32_t name);
   Routine<> open_array(std::uint32_t name);
   Routine<> remove_array(std::uint32_t name);
+  Routine<> list_arrays();
 
   // Gives `status` back. It is a violation unless it is ok, `expected`, or excused by the faults.
   Status vet(Status status, std::initializer_list<Code> expected = {});
@@ -106,7 +108,7 @@ class Caller {
   std::string activity_;
   std::map<Block, Cached> cache_;
   std::map<history::Cell, history::Value> last_seen_;
-  store::Client client_;
+  store::Client& client_;
   std::optional<Routine<>> routine_;
 };
 

@@ -7,9 +7,14 @@ namespace tarn::sim {
 
 namespace {
 
-const std::string kToken = "token";
+constexpr const char* kToken = "token";
+constexpr const char* kScratchPrefix = "scratch";
 
-std::string text_of_array_name(std::uint32_t name) { return fmt::format("scratch{}", name); }
+std::string text_of_array_name(std::uint32_t name) { return kScratchPrefix + std::to_string(name); }
+
+history::Value token_of(const catalog::ArrayInfo& array) {
+  return std::stoull(array.attributes.at(kToken));
+}
 
 }  // namespace
 
@@ -83,10 +88,24 @@ Routine<> Caller::open_array(std::uint32_t name) {
   const auto entry = begin("opening");
   const auto array = co_await until<catalog::ArrayInfo>(
       [&](auto done) { client_.open(text_of_array_name(name), done); });
-  const history::Value token = array.ok() ? std::stoull(array->attributes.at(kToken)) : 0;
+  const history::Value token = array.ok() ? token_of(*array) : 0;
   ledger_[entry].accesses.push_back(history::read(array_name_cell(name), token));
   ledger_.end(entry, array.code() == Code::kNotFound ? Status{} : array.status());
   co_return vet(array.status(), {Code::kNotFound});
+}
+
+Routine<> Caller::list_arrays() {
+  const auto entry = begin("listing");
+  const auto arrays = co_await until<std::vector<catalog::ArrayInfo>>(
+      [&](auto done) { client_.list(kScratchPrefix, done); });
+  for (std::uint32_t name = 0; name < kScratchNames && arrays.ok(); ++name) {
+    const auto array =
+        std::ranges::find(*arrays, text_of_array_name(name), &catalog::ArrayInfo::name);
+    ledger_[entry].accesses.push_back(
+        history::read(array_name_cell(name), array == arrays->end() ? 0 : token_of(*array)));
+  }
+  ledger_.end(entry, arrays.status());
+  co_return vet(arrays.status());
 }
 
 Routine<> Caller::remove_array(std::uint32_t name) {

@@ -31,7 +31,7 @@ Nemesis::Nemesis(Workload& workload, Cluster& cluster)
       cluster_(cluster) {}
 
 void Nemesis::start() {
-  while (callers_.size() < plan_.callers) callers_.push_back(start_caller());
+  start_callers();
   if (!plan_.faults.empty()) strike_again();
 }
 
@@ -257,20 +257,26 @@ void Nemesis::pause(Process& process) {
   });
 }
 
-Caller* Nemesis::start_caller() {
-  Process& process = world_.start_client();
-  auto& caller = process.make<Caller>(workload_, process, plan_.gentle);
-  process.post([&caller] { caller.start(caller.work()); });
-  return &caller;
+void Nemesis::start_callers() {
+  while (callers_.size() < plan_.callers) {
+    Process& process = world_.start_client();
+    auto& client = process.make<store::Client>(process, cluster_.nodes(), plan_.client);
+    do {
+      auto& caller = process.make<Caller>(workload_, process, client, plan_.gentle);
+      process.post([&caller] { caller.start(caller.work()); });
+      callers_.push_back(&caller);
+    } while (callers_.size() < plan_.callers && random_.chance(0.3));
+  }
 }
 
-void Nemesis::kill_caller(const Process& process) {
-  for (Caller*& caller : callers_) {
-    if (&caller->process() != &process) continue;
-    spdlog::info("killed during {}", caller->activity());
-    caller->process().crash();
-    caller = start_caller();
-  }
+void Nemesis::kill_caller(Process& process) {
+  const auto killed = std::erase_if(callers_, [&](Caller* caller) {
+    if (&caller->process() == &process) spdlog::info("killed during {}", caller->activity());
+    return &caller->process() == &process;
+  });
+  // A node that finishes a dead caller's commit sends the same messages, and is left alone.
+  if (killed > 0) process.crash();
+  start_callers();
 }
 
 }  // namespace tarn::sim

@@ -40,8 +40,8 @@ class Nemesis {
   void later(Task undo);
   void restart_later(NodeId node);
   void pause(Process& process);
-  Caller* start_caller();
-  void kill_caller(const Process& process);
+  void start_callers();
+  void kill_caller(Process& process);
 
   Workload& workload_;
   World& world_;

@@ -86,7 +86,7 @@ bool Plan::has(Fault fault) const { return std::ranges::count(faults, fault) > 0
 Plan make_plan(Random& random) {
   Plan plan;
   plan.nodes = random.chance(0.5) ? 3 : random.between(4, 5);
-  plan.callers = random.between(2, 5);
+  plan.callers = random.between(2, 6);
   plan.blocks_per_array = random.between(1, 4);
   plan.fragile = static_cast<NodeId>(random.below(plan.nodes));
   plan.gentle = random.chance(0.15);
@@ -95,6 +95,7 @@ Plan make_plan(Random& random) {
     std::erase_if(plan.faults,
                   [](Fault fault) { return std::ranges::count(kGentleFaults, fault) == 0; });
   }
+  if (plan.gentle && random.chance(0.15)) plan.faults.clear();
   plan.work = some_of<Work>(random);
   plan.length = random.between(5s, 20s);
   plan.between_faults = random.between(200ms, 2s);

@@ -68,7 +68,7 @@ class Simulation {
   Plan plan_;
   Ledger ledger_{world_};
   Cluster cluster_{world_, plan_, ledger_};
-  Workload workload_{world_, plan_, ledger_, cluster_.nodes()};
+  Workload workload_{world_, plan_, ledger_};
   Nemesis nemesis_{workload_, cluster_};
   Audit audit_{workload_, cluster_};
   std::map<net::Method, std::uint64_t> requests_;

@@ -56,7 +56,8 @@ Routine<> Caller::read_block(Block block, View& view) {
   const auto reply = co_await until<std::vector<blocks::BlockContents>>(
       [&](auto done) { client_.read(block.group, at, block.array, wanted, done); });
   // A loop starts again from a new snapshot, so its user sees no error.
-  if (!reply.ok()) co_return vet(reply.status(), {Code::kSnapshotLost});
+  const Code tolerated = workload_.plan.faults.empty() ? Code::kOk : Code::kSnapshotLost;
+  if (!reply.ok()) co_return vet(reply.status(), {tolerated});
 
   const blocks::BlockContents& contents = reply->at(0);
   if (contents.stamp != wanted[0].held) {
@@ -183,7 +184,9 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
 
   if (status.ok()) view.own.push_back(id);
   ledger_.reach(status.ok() ? "commit" : "commit refused or unknown");
-  (void)vet(status, {Code::kConflict, Code::kBusy});
+  // Only a fault takes locks away, so without one they keep a loop from starving.
+  const bool may_conflict = !locks || !workload_.plan.faults.empty();
+  (void)(may_conflict ? vet(status, {Code::kConflict, Code::kBusy}) : vet(status));
   if (random_.chance(status.code == Code::kOutcomeUnknown ? 0.7 : 0.03)) {
     Routine<> settling = name ? settle_name(*name) : settle(entry);
     (void)co_await settling;
