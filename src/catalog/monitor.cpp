@@ -31,18 +31,19 @@ void Monitor::probe(Task then) {
 
 void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   Contact& contact = contacts_[node];
-  if (reply.ok()) {
-    contact = {.version = reply->version};
+  // A node that doesn't answer may come back restarted, with the first map.
+  contact.version = reply.ok() ? reply->version : 0;
+  if (contact.version == cache_.map().version) {
+    astray_.insert(reply->astray.begin(), reply->astray.end());
+  }
+  if (reply.ok() && reply->can_write) {
+    contact.silent_since.reset();
     health_.silent.erase(node);
     health_.away.erase(node);
-    if (reply->version == cache_.map().version) {
-      astray_.insert(reply->astray.begin(), reply->astray.end());
-    }
     return;
   }
   const Time now = transport_.scheduler().now();
   if (!contact.silent_since) contact.silent_since = now;
-  contact.version = 0;  // It may come back restarted, with the first map.
   health_.silent.insert(node);
   if (now - *contact.silent_since >= repair_after_) health_.away.insert(node);
 }

@@ -1,11 +1,13 @@
 #include "catalog/outcomes.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace tarn::catalog {
 namespace {
 
-constexpr std::uint64_t kIdleSeconds = std::uint64_t{25} * 60 * 60;
+constexpr std::int64_t kHourSeconds = std::int64_t{60} * 60;
+constexpr std::int64_t kIdleHours = 26;
 
 Outcome expired() {
   return {fault(Code::kExpired,
@@ -15,13 +17,11 @@ Outcome expired() {
 
 }  // namespace
 
-bool Outcomes::Session::idle(std::uint32_t now_s) const { return used_s + kIdleSeconds < now_s; }
-
-Outcome Outcomes::once(const CallId& call, std::uint64_t oldest, std::uint32_t now_s,
+Outcome Outcomes::once(const CallId& call, std::uint64_t oldest,
                        const std::function<Outcome()>& apply) {
   if (!sessions_.contains(call.session) && call.born_s < birth_floor_s_) return expired();
   Session& session = sessions_.try_emplace(call.session, Session{call.born_s}).first->second;
-  session.used_s = std::max({session.used_s, session.born_s, now_s});
+  session.used_hour = hour_;
   session.oldest = std::max(session.oldest, oldest);
   auto& outcomes = session.outcomes;
   outcomes.erase(outcomes.begin(), outcomes.lower_bound(session.oldest));
@@ -30,14 +30,19 @@ Outcome Outcomes::once(const CallId& call, std::uint64_t oldest, std::uint32_t n
   return outcomes.at(call.sequence);
 }
 
-bool Outcomes::any_idle(std::uint32_t now_s) const {
-  return std::ranges::any_of(sessions_, [&](const auto& item) { return item.second.idle(now_s); });
+bool Outcomes::hour_has_passed(std::uint32_t now_s) const {
+  return !sessions_.empty() && std::abs(std::int64_t{now_s} - hour_began_s_) >= kHourSeconds;
 }
 
 void Outcomes::expire(std::uint32_t now_s) {
+  if (!hour_has_passed(now_s)) return;
+  ++hour_;
+  hour_began_s_ = now_s;
   std::erase_if(sessions_, [&](const auto& item) {
     const Session& session = item.second;
-    if (!session.idle(now_s)) return false;
+    if (session.used_hour + kIdleHours > hour_) return false;
+    // A client's fast clock must not raise the floor above the sessions that are born now.
+    if (session.born_s + kIdleHours * kHourSeconds > now_s) return false;
     birth_floor_s_ = std::max(birth_floor_s_, session.born_s + 1);
     return true;
   });

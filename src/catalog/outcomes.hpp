@@ -13,27 +13,27 @@ class Outcomes {
  public:
   // Gives the call's recorded outcome, or else records and gives what `apply` returns. That is
   // kExpired, with nothing applied, if a record may have been dropped.
-  Outcome once(const CallId& call, std::uint64_t oldest, std::uint32_t now_s,
-               const std::function<Outcome()>& apply);
+  Outcome once(const CallId& call, std::uint64_t oldest, const std::function<Outcome()>& apply);
 
-  // Whether expire() would drop a session.
-  bool any_idle(std::uint32_t now_s) const;
+  // Hours are counted one at a time, so a clock that jumps by a year shortens memory by one hour.
+  bool hour_has_passed(std::uint32_t now_s) const;
+  // If one has, counts it, and drops the sessions that have been idle for over a day.
   void expire(std::uint32_t now_s);
 
-  TARN_FIELDS(sessions_, birth_floor_s_)
+  TARN_FIELDS(sessions_, hour_, hour_began_s_, birth_floor_s_)
 
  private:
   struct Session {
     std::uint32_t born_s = 0;
-    std::uint32_t used_s = 0;  // Never before born_s, so a fast clock can't raise the floor.
+    std::uint64_t used_hour = 0;
     std::uint64_t oldest = 0;
     std::map<std::uint64_t, Outcome> outcomes;
-    TARN_FIELDS(born_s, used_s, oldest, outcomes)
-
-    bool idle(std::uint32_t now_s) const;
+    TARN_FIELDS(born_s, used_hour, oldest, outcomes)
   };
 
   std::map<std::uint64_t, Session> sessions_;
+  std::uint64_t hour_ = 0;
+  std::uint32_t hour_began_s_ = 0;
   std::uint32_t birth_floor_s_ = 0;
 };
 

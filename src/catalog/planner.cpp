@@ -28,7 +28,10 @@ class Planner {
       : map_(map), health_(health), topology_(map.members), groups_(all_groups(map)) {
     for (const GroupId group : groups_) count(group, 1);
     for (const auto& [group, replicas] : map.moves) {
-      if (can_progress(group, replicas)) ++active_;
+      // Balancing, however slow, must not hold up a repair.
+      const bool repairs =
+          std::ranges::any_of(replicas_of(map, group), [&](NodeId node) { return unwanted(node); });
+      if (repairs && can_progress(group, replicas)) ++active_;
     }
   }
 

@@ -123,9 +123,10 @@ struct FinishRemoval {
 
 struct ProbeReply {
   std::uint64_t version = 0;  // Of the node's cached map.
+  bool can_write = true;      // A node whose log can't be written counts as silent.
   // The groups that it leads whose members are not those of that map, though they aren't moving.
   std::vector<GroupId> astray;
-  TARN_FIELDS(version, astray)
+  TARN_FIELDS(version, can_write, astray)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.
@@ -138,8 +139,8 @@ struct Probe {
 };
 
 // Takes the group one step towards the replicas that the receiver's map wants for it, and gives
-// whether it has them. kBusy unless that map, and the map of each node involved, is of `version`
-// or newer and wants `replicas`.
+// whether it has them. kBusy unless that map wants `replicas`, and each of them has a map of
+// `version` or newer; and while the step must wait for a replica to catch up.
 struct Reshape {
   static constexpr net::Method kMethod = 411;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -124,9 +124,9 @@ void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
   }
   if (request.index == 0) return done(Nothing{});
   const GroupId group = request.group;
-  const auto on_count = [done](const Result<std::uint64_t>& missing) {
+  const auto on_count = [this, done](const Result<std::uint64_t>& missing) {
     if (!missing.ok() || *missing == 0) return done(result_of(missing.status()));
-    done(fault(Code::kBusy, "{} blobs are still to be copied", *missing));
+    done(fault(Code::kBusy, "node {} has {} blobs to copy", number(self_), *missing));
   };
   host_.await_applied(
       group, request.index, kCatchUpPatience, [=, this](const Result<Nothing>& applied) {

@@ -15,6 +15,7 @@ struct Service::Parts {
   Parts(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
         ServiceOptions given)
       : transport(transport),
+        host(host),
         options(std::move(given)),
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
@@ -69,7 +70,7 @@ struct Service::Parts {
       apply(std::move(change), caller, done);
     });
     net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
-      replica.propose(entry::Settle{request.call, now_s()}, [done](const Result<Outcome>& outcome) {
+      replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {
         if (!outcome.ok()) return done(outcome.status());
         if (outcome->status.code == Code::kExpired) return done(outcome->status);
         done(outcome->status.ok());
@@ -96,7 +97,7 @@ struct Service::Parts {
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
       reshaper.drop_departed();
-      done(ProbeReply{cache.map().version, reshaper.astray()});
+      done(ProbeReply{cache.map().version, host.log_health().ok(), reshaper.astray()});
     });
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);
@@ -109,6 +110,7 @@ struct Service::Parts {
   std::uint32_t now_s() const { return transport.scheduler().unix_seconds(); }
 
   net::Transport& transport;
+  replication::Host& host;
   ServiceOptions options;
   MapCache cache;
   blocks::Router router;

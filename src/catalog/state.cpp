@@ -36,7 +36,7 @@ Payload State::save() const { return encode_stored(*this); }
 Result<State> State::load(Buffer snapshot) { return decode_stored<State>(std::move(snapshot)); }
 
 bool State::needs_sweep(std::uint32_t now_s) const {
-  return outcomes_.any_idle(now_s) || !directory_.abandoned(now_s).empty();
+  return outcomes_.hour_has_passed(now_s) || !directory_.abandoned(now_s).empty();
 }
 
 Outcome State::apply(const Entry& entry) {
@@ -50,13 +50,13 @@ Outcome State::on(const entry::Found& found) {
 
 Outcome State::on(const entry::Apply& apply) {
   const Change& change = apply.change;
-  return outcomes_.once(change.call, change.oldest, apply.origin.now_s, [&] {
+  return outcomes_.once(change.call, change.oldest, [&] {
     return std::visit([&](const auto& wanted) { return edit(wanted, apply.origin); }, change.edit);
   });
 }
 
 Outcome State::on(const entry::Settle& settle) {
-  return outcomes_.once(settle.call, 0, settle.now_s, [] {
+  return outcomes_.once(settle.call, 0, [] {
     return Outcome{fault(Code::kConflict, "the call was settled as not applied")};
   });
 }

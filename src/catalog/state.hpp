@@ -27,8 +27,7 @@ struct Apply {
 // Gives the call's outcome, which is a fault unless it was applied.
 struct Settle {
   CallId call;
-  std::uint32_t now_s = 0;
-  TARN_FIELDS(call, now_s)
+  TARN_FIELDS(call)
 };
 struct Dropped {
   ArrayId array{};

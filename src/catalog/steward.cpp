@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestInterval = 100ms;
 constexpr Duration kLongestInterval = 5s;
 constexpr Duration kStepPause = 100ms;
+constexpr int kRefusalsPerReport = 300;
 
 std::string describe(const std::vector<NodeId>& nodes) {
   std::vector<std::uint32_t> numbers(nodes.size());
@@ -41,7 +42,7 @@ void Steward::wake() {
     self->janitor_.tidy();
     self->plan();
     for (const auto& [group, replicas] : self->replica_.state().map().moves) {
-      if (self->advancing_.insert(group).second) self->advance(group);
+      if (self->advancing_.try_emplace(group).second) self->advance(group);
     }
     self->rest();
   });
@@ -90,7 +91,12 @@ void Steward::advance(GroupId group) {
 void Steward::on_step(GroupId group, const std::vector<NodeId>& replicas,
                       const Result<bool>& arrived) {
   const auto again = [self = shared_from_this(), group] { self->advance(group); };
-  if (!arrived.ok()) return scheduler_.after(kStepPause, again);
+  if (!arrived.ok()) {
+    if (++advancing_[group] % kRefusalsPerReport == 0) {
+      spdlog::info("group {} is still moving: {}", number(group), arrived.status().message);
+    }
+    return scheduler_.after(kStepPause, again);
+  }
   if (!*arrived) return again();
   replica_.propose(entry::FinishMove{group, replicas},
                    [again](const Result<Outcome>&) { again(); });

@@ -1,8 +1,8 @@
 // The work of the catalog's leader, for as long as it leads: probe, tidy, plan, move, and again.
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
 
 #include "catalog/janitor.hpp"
 #include "catalog/monitor.hpp"
@@ -36,7 +36,7 @@ class Steward : public std::enable_shared_from_this<Steward> {
   bool in_round_ = false;
   bool woken_ = false;
   std::uint64_t rounds_ = 0;
-  std::set<GroupId> advancing_;
+  std::map<GroupId, int> advancing_;  // How many steps of each move have been refused.
   // The version and health for which there was last nothing to do.
   std::pair<std::uint64_t, Health> settled_;
 };

@@ -3,22 +3,21 @@
 namespace tarn::store {
 
 void Link::call(net::Request request, net::CallOptions options, Done<Buffer> done) {
-  Done<Buffer> inspected = [this, done = std::move(done)](Result<Buffer> reply) {
+  auto inspected = [this, done = std::move(done)](Result<Buffer> reply) {
     inspect(reply.code());
     done(std::move(reply));
   };
-  transport_.call(std::move(request), options, guard(std::move(inspected)));
+  transport_.call(std::move(request), options, lifetime_.guard(std::move(inspected)));
 }
 
 void Link::call_each(std::vector<net::Request> requests, net::CallOptions options,
                      std::function<void(std::size_t, Result<Buffer>)> done) {
   if (requests.empty()) return;
-  decltype(done) inspected = [this, done = std::move(done)](std::size_t position,
-                                                            Result<Buffer> reply) {
+  auto inspected = [this, done = std::move(done)](std::size_t position, Result<Buffer> reply) {
     inspect(reply.code());
     done(position, std::move(reply));
   };
-  transport_.call_each(std::move(requests), options, guard(std::move(inspected)));
+  transport_.call_each(std::move(requests), options, lifetime_.guard(std::move(inspected)));
 }
 
 void Link::inspect(Code code) const {

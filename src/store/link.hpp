@@ -2,8 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
+#include "base/lifetime.hpp"
 #include "net/transport.hpp"
 
 namespace tarn::store {
@@ -24,38 +24,31 @@ class Link final : public net::Transport, public Scheduler {
                  std::function<void(std::size_t, Result<Buffer>)> done) override;
   // A call whose failure is not reported to `on_misdirected`.
   void call_quietly(net::Request request, Done<Buffer> done) {
-    transport_.call(std::move(request), {}, guard(std::move(done)));
+    transport_.call(std::move(request), {}, lifetime_.guard(std::move(done)));
   }
   void send(net::Request request) override { transport_.send(std::move(request)); }
   void serve(net::Method method, net::Handler handler) override {
-    transport_.serve(method, guard(std::move(handler)));
+    transport_.serve(method, lifetime_.guard(std::move(handler)));
   }
 
   Time now() const override { return scheduler_.now(); }
   std::uint32_t unix_seconds() const override { return scheduler_.unix_seconds(); }
   std::uint64_t random() override { return scheduler_.random(); }
-  void post(Task task) override { scheduler_.post(guard(std::move(task))); }
+  void post(Task task) override { scheduler_.post(lifetime_.guard(std::move(task))); }
   void after(Duration delay, Task task) override {
-    scheduler_.after(delay, guard(std::move(task)));
+    scheduler_.after(delay, lifetime_.guard(std::move(task)));
   }
   void offload(Task work, Task then) override {
-    scheduler_.offload(std::move(work), guard(std::move(then)));
+    scheduler_.offload(std::move(work), lifetime_.guard(std::move(then)));
   }
 
  private:
-  template <class... Arguments>
-  std::function<void(Arguments...)> guard(std::function<void(Arguments...)> callback) const {
-    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](Arguments... arguments) {
-      if (!alive.expired()) callback(std::forward<Arguments>(arguments)...);
-    };
-  }
-
   void inspect(Code code) const;
 
   net::Transport& transport_;
   Scheduler& scheduler_;
   Task on_misdirected_;
-  const std::shared_ptr<void> alive_ = std::make_shared<Nothing>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tarn::store

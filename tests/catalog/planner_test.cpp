@@ -71,6 +71,14 @@ TEST(Planner, RedirectsAMoveWhoseTargetStaysAway) {
   EXPECT_THAT(moves.at(GroupId{0}), ElementsAre(NodeId{0}, NodeId{1}, testing::Ne(NodeId{4})));
 }
 
+TEST(Planner, StartsARepairWhileBalancingIsUnderWay) {
+  Roster roster = roster_of(std::vector(16, 1));
+  ASSERT_TRUE(roster.change({member_on(16, 16)}).ok());
+  roster.start(roster.map().version, plan_moves(roster.map(), {}));
+  ASSERT_EQ(roster.map().moves.size(), kMovesAtOnce);
+  EXPECT_THAT(plan_moves(roster.map(), away(3)), testing::Not(IsEmpty()));
+}
+
 TEST(Planner, GivesANewNodeItsPartOfReplicasAndLeaders) {
   Roster roster = roster_of({1, 1, 1});
   for (const int node : {3, 4, 5}) ASSERT_TRUE(roster.change({member_on(node, node)}).ok());

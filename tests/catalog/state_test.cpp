@@ -66,16 +66,24 @@ TEST_F(CatalogState, ALateCopyOfAnAcknowledgedCallIsRefused) {
 TEST_F(CatalogState, AnExpiredSessionsRetryIsNotTakenForANewCall) {
   apply(1, create("a"));
   apply(2, Remove{"a"});
-  EXPECT_FALSE(state.needs_sweep(kStart + 24 * kHour));
-  ASSERT_TRUE(state.needs_sweep(kStart + 26 * kHour));
-  state.apply(entry::Sweep{kStart + 26 * kHour});
+  for (std::uint32_t hour = 1; hour <= 26; ++hour) {
+    ASSERT_TRUE(state.needs_sweep(kStart + hour * kHour));
+    state.apply(entry::Sweep{kStart + hour * kHour});
+  }
+  EXPECT_FALSE(state.needs_sweep(kStart + 100 * kHour));
   EXPECT_EQ(apply(1, create("a")).status.code, Code::kExpired);
+}
+
+TEST_F(CatalogState, AClockThatJumpsExpiresNothing) {
+  apply(1, create("a"));
+  state.apply(entry::Sweep{kStart + 9000 * kHour});
+  EXPECT_TRUE(state.apply(entry::Settle{call(1)}).status.ok());
 }
 
 TEST_F(CatalogState, SettlingRulesOutACallThatHasNotArrived) {
   apply(1, create("a"));
-  EXPECT_TRUE(state.apply(entry::Settle{call(1), kStart}).status.ok());
-  EXPECT_FALSE(state.apply(entry::Settle{call(2), kStart}).status.ok());
+  EXPECT_TRUE(state.apply(entry::Settle{call(1)}).status.ok());
+  EXPECT_FALSE(state.apply(entry::Settle{call(2)}).status.ok());
   EXPECT_FALSE(apply(2, create("b")).status.ok());
   EXPECT_THAT(names(), ElementsAre("a"));
 }
