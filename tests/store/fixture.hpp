@@ -56,6 +56,7 @@ class StoreTest : public testing::Test {
   catalog::Member start_new_node(int machine);
   void start_node(NodeId node);
   void crash(NodeId node);
+  sim::Disk& disk(NodeId node) { return *disks_[number(node)]; }
   Caller start_caller(const std::string& user = "ann", std::optional<NodeId> near = {});
   Caller connect(const std::string& user = "ann", std::optional<NodeId> near = {});
 

@@ -101,6 +101,14 @@ TEST_F(Membership, ANodeThatStaysAwayIsReplacedAndRefilledOnItsReturn) {
   expect_whole();
 }
 
+TEST_F(Membership, ANodeWhoseDiskHasFailedIsReplaced) {
+  begin({0, 1, 2, 3});
+  disk(NodeId{3}).fail_next_sync();
+  work_until([&] { return !holds_any(NodeId{3}); });
+  crash(NodeId{3});
+  expect_whole();
+}
+
 TEST_F(Membership, ANewNodeTakesReplicas) {
   begin({0, 1, 2});
   const catalog::Member member = start_new_node(3);
