@@ -12,7 +12,7 @@
 namespace tarn::net {
 namespace {
 
-constexpr std::size_t kLeastPooled = std::size_t{32} << 10;
+constexpr std::size_t kLeastPooled = std::size_t{2} << 10;
 constexpr std::size_t kMostPooled = std::size_t{32} << 20;
 constexpr std::size_t kMaxSpareBytes = std::size_t{256} << 20;
 

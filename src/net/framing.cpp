@@ -23,7 +23,7 @@ std::size_t move_bytes(Bytes& from, std::span<std::byte> to) {
 }  // namespace
 
 void Outbox::push(const Header& header, Payload payload) {
-  Entry& entry = frames_.emplace_back(header, std::move(payload));
+  Entry& entry = frames_.emplace_back(Entry{header, std::move(payload)});
   entry.header.payload_bytes = size_of(entry.payload);
   bytes_ += sizeof header + entry.header.payload_bytes;
 }

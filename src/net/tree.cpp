@@ -47,7 +47,7 @@ Result<std::vector<Request>> requests_in(const Branch& branch) {
   std::vector<Request> requests;
   for (const Branch::Leaf& leaf : branch.leaves) {
     if (leaf.method == kBranch || leaf.lane > Lane::kBulk) return malformed;
-    Request& request = requests.emplace_back(leaf.to, leaf.method, leaf.lane);
+    Request& request = requests.emplace_back(Request{leaf.to, leaf.method, leaf.lane});
     for (const std::uint32_t piece : leaf.pieces) {
       if (piece >= branch.buffers.size()) return malformed;
       request.payload.push_back(branch.buffers[piece]);
@@ -124,7 +124,8 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
     for (const Stop& stop : stops) {
       for (const std::size_t position : stop) {
         const Request& request = requests_[position];
-        Branch::Leaf& leaf = branch.leaves.emplace_back(request.to, request.method, request.lane);
+        Branch::Leaf& leaf =
+            branch.leaves.emplace_back(Branch::Leaf{request.to, request.method, request.lane});
         for (const Buffer& piece : request.payload) {
           const auto [entry, is_new] =
               packed.try_emplace(std::pair(piece.data(), piece.size()), branch.buffers.size());
