@@ -20,6 +20,7 @@ constexpr std::int64_t kFormat = 1;
 constexpr std::size_t kReplicas = 3;
 constexpr std::int64_t kMaxThreads = 4096;
 constexpr std::int64_t kMaxNodeId = std::numeric_limits<std::int32_t>::max();
+constexpr std::int64_t kMaxRepairAfterSeconds = std::numeric_limits<std::uint32_t>::max();
 constexpr mode_t kReadableByAll = 0644;
 
 fs::path folder_of(const fs::path& file) {
@@ -84,11 +85,12 @@ class Census {
   std::map<std::string, std::string> racks_;
 };
 
-std::vector<Node> read_nodes(TomlReader& reader) {
-  const toml::node* list = reader.root().get("node");
+std::vector<Node> read_nodes(TomlReader& reader, std::string_view section) {
+  const toml::node* list = reader.root().get(section);
   if (list == nullptr || !list->is_array_of_tables()) {
-    reader.refuse(list != nullptr ? *list : reader.root(),
-                  "a cluster needs at least 3 nodes, each in a [[node]] section");
+    reader.refuse(
+        list != nullptr ? *list : reader.root(),
+        fmt::format("a cluster needs at least 3 nodes, each in a [[{}]] section", section));
     return {};
   }
   std::vector<Node> nodes;
@@ -113,8 +115,8 @@ std::vector<Node> read_nodes(TomlReader& reader) {
 Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   TomlReader reader(file, text, kFormat);
   const toml::table& root = reader.root();
-  reader.allow_only(
-      root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key", "node"});
+  reader.allow_only(root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key",
+                           "repair_after_s", "node", "founder"});
   const auto read_path = [&](std::string_view key, const fs::path& otherwise) {
     return (folder_of(file) / reader.text(root, key, otherwise.string())).lexically_normal();
   };
@@ -125,7 +127,10 @@ Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   cluster.disk_bytes = read_size(reader, "disk");
   cluster.node_key = read_path("node_key", cluster.node_key);
   cluster.client_key = read_path("client_key", cluster.client_key);
-  cluster.nodes = read_nodes(reader);
+  cluster.repair_after_s =
+      reader.integer(root, "repair_after_s", 1, kMaxRepairAfterSeconds, cluster.repair_after_s);
+  cluster.nodes = read_nodes(reader, "node");
+  if (root.contains("founder")) cluster.founders = read_nodes(reader, "founder");
   if (!reader.status().ok()) return reader.status();
   return cluster;
 }
@@ -142,8 +147,19 @@ std::string format_path(const fs::path& file, const fs::path& key) {
   return quote((relative.empty() || *relative.begin() == ".." ? key : relative).string());
 }
 
+std::string format_nodes(std::string_view section, const std::vector<Node>& nodes) {
+  std::string text;
+  for (const Node& node : nodes) {
+    text += fmt::format("\n[[{}]]\nid = {}\nhost = {}\nport = {}\n", section, number(node.id),
+                        quote(node.host), node.port);
+    if (!node.machine.empty()) text += fmt::format("machine = {}\n", quote(node.machine));
+    if (!node.rack.empty()) text += fmt::format("rack = {}\n", quote(node.rack));
+  }
+  return text;
+}
+
 std::string format_cluster(const fs::path& file, const Cluster& cluster) {
-  std::string text = fmt::format(
+  const std::string text = fmt::format(
       "# A Tarn cluster. Point TARN_CLUSTER at this file.\n"
       "format = {}\n"
       "id = \"{:016x}\"\n"
@@ -151,17 +167,12 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
       "memory = \"{}\"  # For each node; 0 means no limit.\n"
       "disk = \"{}\"  # Likewise.\n"
       "node_key = {}\n"
-      "client_key = {}\n",
+      "client_key = {}\n"
+      "repair_after_s = {}  # How long a node may be away before it is replaced.\n",
       kFormat, cluster.id, cluster.threads, format_size(cluster.memory_bytes),
       format_size(cluster.disk_bytes), format_path(file, cluster.node_key),
-      format_path(file, cluster.client_key));
-  for (const Node& node : cluster.nodes) {
-    text += fmt::format("\n[[node]]\nid = {}\nhost = {}\nport = {}\n", number(node.id),
-                        quote(node.host), node.port);
-    if (!node.machine.empty()) text += fmt::format("machine = {}\n", quote(node.machine));
-    if (!node.rack.empty()) text += fmt::format("rack = {}\n", quote(node.rack));
-  }
-  return text;
+      format_path(file, cluster.client_key), cluster.repair_after_s);
+  return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 
 }  // namespace

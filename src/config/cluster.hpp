@@ -31,6 +31,8 @@ struct Cluster {
   std::filesystem::path node_key = "node.key";      // Only nodes and the operator can read it.
   std::filesystem::path client_key = "client.key";  // The key that this file's clients use.
   std::vector<Node> nodes;                          // In order of id.
+  std::vector<Node> founders;  // The nodes with which it began, or empty if those are `nodes`.
+  std::uint32_t repair_after_s = 600;  // How long a node may be away before it is replaced.
 
   bool operator==(const Cluster&) const = default;
 };

@@ -129,6 +129,9 @@ TEST_F(ConfigTest, WritesWhatItReadsAndTheFolderCanMove) {
   Cluster cluster = *read(kGood);
   cluster.nodes[0].rack = "r\"1\\ é";
   cluster.disk_bytes = 1'000'000;
+  cluster.repair_after_s = 5;
+  cluster.founders = cluster.nodes;
+  cluster.nodes.push_back({NodeId{3}, "d", 7000, "d"});
   cluster.client_key = "/elsewhere/ada.key";
   ASSERT_TRUE(write_cluster(file, cluster).ok());
   EXPECT_EQ(*read_cluster(file), cluster);
