@@ -1,0 +1,59 @@
+# Routing, from 3 nodes to 1,000
+
+## The problem
+
+A busy node must keep under 100 connections at 1,000 nodes, and scattered reads make every worker call
+every other. With two lanes, a connection for each pair is 1,998 a node. Killing or pausing any node may
+cost time but must never leave a call hanging.
+
+## Which relays
+
+| option | connections a node at 1,000 | steps | |
+|---|---|---|---|
+| direct | 1,998 | 1 | arithmetic |
+| 32 by 32 grid | 124 | up to 2 | arithmetic; over the limit before any replication |
+| 10 by 10 by 10 grid, a connection each way | 108 | 2.7 on average | arithmetic |
+| the same, both ways on one connection | 54 | 2.7 on average | counted over all routes; chosen |
+| a relay for each rack | depends on the racks | up to 3 | only reasoned about: one node carries a rack's traffic, and a test cluster has no racks |
+
+The grid takes the fewest dimensions that give at most 32 neighbours. With 400 real transports in one
+process, each calling all the others on both lanes, a node ended with 38.1 connections on average and
+none of the 320,000 calls failed. That test was not run at 1,000 nodes, which needs more open files
+than the process was allowed.
+
+Sharing a connection needs a rule for two nodes that dial each other at once (the lower's is kept) and a
+goodbye frame, so that closing the other loses no call.
+
+Replication and blobs go direct, since a relay would double the bytes moved. The cost is that a worker
+which reads blobs from everywhere makes its node connect to everywhere, until those connections fall
+idle. The limit of 100 holds only while blob reads are mostly local.
+
+## How a reply finds its way back
+
+Both options were only reasoned about. Stateless relays would route a reply by its address, but then
+nobody knows which calls a broken connection took with it: the destination still answers pings, and the
+caller would have to ask after each call, racing its own request on the other lane. Instead each node
+forwards a call as a call of its own. That is a table entry for each step, and a broken connection fails
+exactly its own calls. The same entry keeps the request for sending round a silent relay. A 1 KiB call
+costs 1.2 µs of CPU over one step and 3.0 µs over three, so the entries cost little.
+
+## Receive buffers
+
+Microseconds of CPU for a call between two nodes on one core, whose receiver holds 128 requests and then
+frees them, in three runs of `bench-net` on a busy machine:
+
+| request | malloc | pooled from 32 KiB | pooled from 2 KiB (chosen) |
+|---|---|---|---|
+| 16 KiB | 15 to 19 | 19 to 20 | 4.8 to 5.0 |
+| 100 KiB | 114 to 123 | 47 to 61 | 35 to 47 |
+| 512 KiB | 536 to 756 | 211 to 285 | 198 to 279 |
+
+The first guess was that malloc is good enough below 32 KiB. It was wrong by almost four times; the
+likely cause is that glibc trims its heap when a burst is freed, and the next burst faults the pages in
+again.
+
+## Other things found
+
+- Asio does not mark its sockets close-on-exec, and a node starts workers, so sockets are made by hand.
+- toml++ 3.3 aborts on an assertion for some malformed input. A test that puts a stray byte at every
+  position of a good file found it. With its assertions off it refuses those files properly.
