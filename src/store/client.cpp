@@ -90,11 +90,11 @@ void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> don
 }
 
 void Client::settle(std::string call, Done<bool> done) {
-  parts_->calls.settle(std::move(call), std::move(done));
+  parts_->calls.settle(call, std::move(done));
 }
 
 void Client::was_applied(std::string name, Done<bool> done) {
-  parts_->calls.was_applied(std::move(name), std::move(done));
+  parts_->calls.was_applied(name, std::move(done));
 }
 
 void Client::snapshot(Scope scope, std::optional<CallId> locks, Done<Snapshot> done) {
@@ -112,7 +112,7 @@ void Client::read(GroupId group, LogIndex at, ArrayId array,
 }
 
 void Client::validate(Unchanged claim, Done<> done) {
-  parts_->snapshots.validate(std::move(claim), std::move(done));
+  parts_->snapshots.validate(claim, std::move(done));
 }
 
 Transaction Client::begin(GroupId home, std::string name) {

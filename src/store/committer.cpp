@@ -73,8 +73,8 @@ void Committer::commit(Commit commit, Done<> done) {
     return cluster_.give(std::move(done), status);
   }
   const bool insists = commit.locks || !commit.reads.own.empty();
-  const auto attempt = std::make_shared<Attempt>(
-      commit.transaction, groups_of(commit), insists ? kInsistence : Duration{}, std::move(done));
+  const auto attempt = std::make_shared<Attempt>(Attempt{
+      commit.transaction, groups_of(commit), insists ? kInsistence : Duration{}, std::move(done)});
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;

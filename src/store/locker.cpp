@@ -19,7 +19,7 @@ struct Locker::Attempt {
   Scope scope;
   Locks locks;
   Done<Locks> done;
-  Scope::const_iterator next = scope.begin();  // The array whose gate is to be locked next.
+  ArrayId gated{};  // The gates of the arrays up to this one are locked, or being locked.
 };
 
 // Callers may want different parts of one array, so the group at which they all queue first depends
@@ -32,12 +32,14 @@ void Locker::lock(Scope scope, Done<Locks> done) {
   Scope gated = std::move(scope);
   for (auto& [array, groups] : gated) groups.push_back(gate_of(array));
   Locks locks = open(gated);
-  pass_gate(std::make_shared<Attempt>(std::move(gated), std::move(locks), std::move(done)));
+  pass_gate(
+      std::make_shared<Attempt>(Attempt{std::move(gated), std::move(locks), std::move(done)}));
 }
 
 void Locker::pass_gate(const std::shared_ptr<Attempt>& attempt) {
-  if (attempt->next == attempt->scope.end()) return lock_rest(attempt);
-  const ArrayId array = (attempt->next++)->first;
+  const auto next = attempt->scope.upper_bound(attempt->gated);
+  if (next == attempt->scope.end()) return lock_rest(attempt);
+  const ArrayId array = attempt->gated = next->first;
   cluster_.call(request(gate_of(array), attempt->locks.id, {array}),
                 [this, attempt](const Result<Nothing>& locked) {
                   locked.ok() ? pass_gate(attempt) : fail(*attempt, locked.status());

@@ -59,7 +59,7 @@ void Replicas::read(const blocks::Read& request, Done<blocks::Read::Reply> done)
     }
     done(std::move(reply));
   };
-  start_pass(std::make_shared<Call>(request.group, net::request({}, request), true, check));
+  start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, check}));
 }
 
 void Replicas::upload(blobs::BlobKey key, Buffer encoded, Done<> done) {
@@ -81,7 +81,7 @@ void Replicas::start_uploads() {
       done(catalog::result_of(reply.status()));
     };
     const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded)};
-    start_pass(std::make_shared<Call>(group, net::request({}, request), false, finish));
+    start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
   }
 }
 

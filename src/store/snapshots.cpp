@@ -29,7 +29,7 @@ struct Snapshots::Attempt {
 };
 
 void Snapshots::take(Scope scope, std::optional<CallId> locks, Done<Snapshot> done) {
-  const auto attempt = std::make_shared<Attempt>(std::move(scope), locks, std::move(done));
+  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(scope), locks, std::move(done)});
   for (auto& [group, arrays] : by_group(attempt->scope)) {
     attempt->round.push_back({group, std::move(arrays)});
   }

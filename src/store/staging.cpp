@@ -101,8 +101,8 @@ void stage(Cluster& cluster, const CallId& transaction, GroupId group,
   }
   std::vector<Batch> batches = split_writes(writes, kBatchBytes);
   if (batches.empty()) return cluster.give(std::move(done), Staged{});
-  send_next(cluster, std::make_shared<Staging>(blocks::Stage{group, transaction},
-                                               std::move(batches), std::move(done)));
+  send_next(cluster, std::make_shared<Staging>(Staging{blocks::Stage{group, transaction},
+                                                       std::move(batches), std::move(done)}));
 }
 
 Status aborted_by_another() {
