@@ -95,7 +95,7 @@ struct HostOptions {
   std::size_t snapshot_chunk_bytes = std::size_t{1} << 20;
   std::size_t append_bytes = std::size_t{256} << 10;  // Entries in one message.
   std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
-  std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted, in each group.
+  std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted or unsaved, in each group.
   std::size_t segment_bytes = std::size_t{8} << 20;   // Of the shared log.
 };
 

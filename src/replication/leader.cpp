@@ -8,7 +8,8 @@ namespace tarn::replication {
 namespace {
 
 constexpr int kMostDoublings = 4;
-constexpr int kForgivenSilentTicks = 2;
+constexpr int kForgivenTicks = 2;
+constexpr int kStalledTimeouts = 4;
 constexpr int kLongAgoTicks = 1 << 20;
 
 int doubled(int ticks, int times) { return ticks << std::min(times, kMostDoublings); }
@@ -45,7 +46,13 @@ void Leader::Follower::probe_after(LogIndex index) {
   transfer = {};
 }
 
+void Leader::Stall::tick(LogIndex saved_now, LogIndex wanted) {
+  const bool stalled = std::exchange(saved, saved_now) == saved_now && saved_now < wanted;
+  ticks = stalled ? counted_up(ticks) : 0;
+}
+
 void Leader::tick() {
+  own_stall_.tick(local_.saved, local_.commit);
   round_requested_ = true;
   for (auto& [node, follower] : followers_) tick(follower);
   commit_at_last_tick_ = local_.commit;
@@ -58,7 +65,8 @@ void Leader::tick() {
 }
 
 void Leader::tick(Follower& follower) {
-  const bool steady = follower.silent_ticks <= kForgivenSilentTicks && follower.caught_up &&
+  follower.stall.tick(follower.saved, follower.received);
+  const bool steady = std::max(follower.silent_ticks, follower.stall.ticks) <= kForgivenTicks && follower.caught_up &&
                       follower.can_write && follower.received >= commit_at_last_tick_;
   follower.steady_ticks = steady ? counted_up(follower.steady_ticks) : 0;
   follower.silent_ticks = counted_up(follower.silent_ticks);
@@ -75,7 +83,7 @@ void Leader::tick(Follower& follower) {
 }
 
 void Leader::choose_successor() {
-  if (!local_.can_write) {
+  if (!local_.can_write || own_stall_.ticks > kStalledTimeouts * options_.election_ticks) {
     hand_over();
     return;
   }
@@ -116,7 +124,7 @@ std::optional<Resignation> Leader::resignation() const {
   // Waiting for the last commit means that no proposal is left with an unknown outcome.
   const LogIndex last = local_.entries.last().index;
   const Follower& follower = followers_.at(*successor_);
-  const bool ready = local_.commit == last && follower.received == last && follower.caught_up &&
+  const bool ready = local_.commit == last && follower.saved == last && follower.caught_up &&
                      follower.can_write && follower.silent_ticks == 0;
   return ready ? std::optional(Resignation{successor_}) : std::nullopt;
 }
@@ -254,7 +262,7 @@ LogIndex Leader::needless_through() const {
   for (const auto& [node, follower] : followers_) {
     if (!answering(node) || !follower.can_write) continue;
     index =
-        std::min(index, follower.mode == Mode::kFlowing ? follower.received : follower.next - 1);
+        std::min(index, follower.mode == Mode::kFlowing ? follower.saved : follower.next - 1);
   }
   return index;
 }
@@ -286,9 +294,9 @@ void Leader::send(Outbox& outbox) {
 
 void Leader::send_entries(NodeId node, Follower& follower, Outbox& outbox) const {
   const Entries& entries = local_.entries;
-  const LogIndex window_start = std::max(follower.saved, entries.base().index);
+  if (follower.saved < entries.base().index) return;
   while (follower.next <= entries.last().index && follower.can_write && !follower.awaits_bulk() &&
-         entries.bytes_between(window_start, follower.next - 1) < options_.window_bytes) {
+         entries.bytes_between(follower.saved, follower.next - 1) < options_.window_bytes) {
     const LogIndex previous = follower.next - 1;
     Append append{round_, entries.position(previous), local_.commit,
                   entries.copy(follower.next, options_.append_bytes)};

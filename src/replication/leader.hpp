@@ -64,6 +64,14 @@ class Leader {
     bool due = true;
   };
 
+  // Notices a disk that neither fails nor finishes.
+  struct Stall {
+    LogIndex saved = 0;
+    int ticks = 0;
+
+    void tick(LogIndex saved_now, LogIndex wanted);
+  };
+
   struct Follower {
     Mode mode = Mode::kProbing;
     LogIndex next = 0;
@@ -80,6 +88,7 @@ class Leader {
 
     int silent_ticks = 0;
     int steady_ticks = 0;  // For how long it has kept up.
+    Stall stall;
 
     // The bulk lane may be overtaken, so only a timer shows that something sent on it was lost.
     LogIndex bulk_index = 0;
@@ -114,6 +123,7 @@ class Leader {
   bool round_requested_ = false;
   std::uint64_t transfers_ = 0;
   LogIndex commit_at_last_tick_;
+  Stall own_stall_;
 
   std::optional<NodeId> successor_;
   int handover_ticks_ = 0;

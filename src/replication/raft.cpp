@@ -126,6 +126,8 @@ std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
     local_.commit = std::max(local_.commit, position.index);
     return std::nullopt;
   }
+  // Snapshots must not pile up behind a slow disk.
+  if (local_.saved < local_.entries.base().index) return std::nullopt;
   Chunk& incoming = following_.incoming;
   if (chunk.transfer < incoming.transfer) return std::nullopt;
   if (chunk.transfer > incoming.transfer) {
@@ -195,7 +197,8 @@ Result<LogIndex> Raft::append_as_leader(Entry entry) {
                  "most of the group's replicas can't write their logs. Nothing was written; see "
                  "`tarn status` for full or failed disks");
   }
-  if (entries.bytes_between(local_.commit, entries.last().index) >= options_.backlog_bytes) {
+  const LogIndex finished = std::clamp(local_.saved, entries.base().index, local_.commit);
+  if (entries.bytes_between(finished, entries.last().index) >= options_.backlog_bytes) {
     return fault(Code::kBusy, "the group's replicas are too far behind. Nothing was written");
   }
   const bool changes_members = std::holds_alternative<Membership>(entry.content);
@@ -238,7 +241,7 @@ Result<LogIndex> Raft::step_aside() {
   // Otherwise its successor would hand leadership straight back.
   Membership members = local_.entries.members();
   if (members.voters.front() == local_.self) {
-    std::ranges::rotate(members.voters, members.voters.begin() + 1);
+    std::rotate(members.voters.begin(), members.voters.begin() + 1, members.voters.end());
     if (auto index = append_as_leader({local_.term, std::move(members)}); !index.ok()) return index;
   }
   if (leader_->hand_over()) return check_leading();
@@ -298,7 +301,7 @@ Outbox Raft::take_messages() {
 void Raft::trim() {
   Entries& entries = local_.entries;
   const LogIndex needless = leader_ ? leader_->needless_through() : local_.commit;
-  while (entries.base().index < std::min(local_.commit, written_)) {
+  while (entries.base().index < std::min(local_.commit, local_.saved)) {
     const std::size_t limit =
         entries.base().index < needless ? options_.snapshot_after_bytes : options_.backlog_bytes;
     if (entries.bytes_between(entries.base().index, local_.commit) <= limit) break;

@@ -29,7 +29,9 @@ class FiveCores : public testing::Test {
   Raft& core(Name name) { return *cores_[name]; }
 
   void flush(Name name) {
-    while (core(name).take_update()) core(name).on_saved();
+    while (core(name).take_update()) {
+      if (name != hung_disk) core(name).on_saved();
+    }
     for (Outgoing& outgoing : core(name).take_messages()) {
       in_flight_[{name, number(outgoing.to)}].push_back(std::move(outgoing.message));
     }
@@ -71,6 +73,8 @@ class FiveCores : public testing::Test {
   }
 
   void lose_everything_in_flight() { in_flight_.clear(); }
+
+  std::optional<Name> hung_disk;
 
  private:
   HostOptions options_;
@@ -185,6 +189,30 @@ TEST_F(FiveCores, AnEntryOfAnEarlierTermIsNotCommittedByCounting) {
   core(kB).tick();
   talk({kB, kC, kD});
   EXPECT_GT(core(kB).commit(), *index);
+}
+
+TEST_F(FiveCores, AFollowerWhoseDiskHangsIsSentOneWindowAtMost) {
+  hung_disk = kR;
+  const Buffer command = Buffer::adopt(std::string(100'000, 'x'));
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_TRUE(core(kA).propose(command).ok());
+    talk(kAll);
+    core(kA).trim();
+  }
+  EXPECT_GT(core(kA).commit(), 1000);
+  EXPECT_LE(core(kR).entries().last().index, HostOptions{}.window_bytes / command.size() + 2);
+}
+
+TEST_F(FiveCores, ALeaderWhoseDiskHangsHandsOverForGood) {
+  hung_disk = kA;
+  ASSERT_TRUE(core(kA).propose(Buffer::copy_of("x")).ok());
+  const Term term = core(kA).term();
+  for (int tick = 0; tick < 200; ++tick) {
+    for (const Name name : kAll) core(name).tick();
+    talk(kAll);
+  }
+  EXPECT_NE(core(kB).leader(), nullptr);
+  EXPECT_EQ(core(kB).term(), term + 1);
 }
 
 // A peer that sends nonsense may spoil the group, but must not stop the process.
