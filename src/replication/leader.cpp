@@ -66,8 +66,9 @@ void Leader::tick() {
 
 void Leader::tick(Follower& follower) {
   follower.stall.tick(follower.saved, follower.received);
-  const bool steady = std::max(follower.silent_ticks, follower.stall.ticks) <= kForgivenTicks && follower.caught_up &&
-                      follower.can_write && follower.received >= commit_at_last_tick_;
+  const bool steady = std::max(follower.silent_ticks, follower.stall.ticks) <= kForgivenTicks &&
+                      follower.caught_up && follower.can_write &&
+                      follower.received >= commit_at_last_tick_;
   follower.steady_ticks = steady ? counted_up(follower.steady_ticks) : 0;
   follower.silent_ticks = counted_up(follower.silent_ticks);
 
@@ -261,8 +262,7 @@ LogIndex Leader::needless_through() const {
   LogIndex index = local_.commit;
   for (const auto& [node, follower] : followers_) {
     if (!answering(node) || !follower.can_write) continue;
-    index =
-        std::min(index, follower.mode == Mode::kFlowing ? follower.saved : follower.next - 1);
+    index = std::min(index, follower.mode == Mode::kFlowing ? follower.saved : follower.next - 1);
   }
   return index;
 }

@@ -21,6 +21,7 @@ struct Position {
   LogIndex index = 0;
   TARN_FIELDS(term, index)
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it objects to a 0 in code that the compiler generates.
   auto operator<=>(const Position&) const = default;
 };
 
