@@ -1,1 +1,4 @@
-tarn_part(codec tarn_base)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+tarn_part(codec tarn_base tarn_simd PkgConfig::zstd)
+# Several plain loops rely on the vectoriser.
+target_compile_options(tarn_codec PRIVATE -O3)

@@ -1,0 +1,88 @@
+// Measures the block encoding on one core, beside zstd and LZ4.
+//
+//   bench_codec [baseline | avx2] [FILE.nc VARIABLE]...
+#include <lz4.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "inputs.hpp"
+#include "simd/dispatch.hpp"
+
+namespace tarn::bench {
+namespace {
+
+template <class Work>
+double best_ns(Work work) {
+  std::chrono::duration<double, std::nano> best = std::chrono::hours(1);
+  for (int round = 0; round < 40; ++round) {
+    const auto start = std::chrono::steady_clock::now();
+    work();
+    best = std::min<decltype(best)>(best, std::chrono::steady_clock::now() - start);
+  }
+  return best.count();
+}
+
+std::size_t zstd_size(Bytes values) {
+  std::vector<char> out(ZSTD_compressBound(values.size()));
+  return ZSTD_compress(out.data(), out.size(), values.data(), values.size(), 3);
+}
+
+std::size_t lz4_size(std::string_view values) {
+  std::vector<char> out(LZ4_compressBound(static_cast<int>(values.size())));
+  return LZ4_compress_default(values.data(), out.data(), static_cast<int>(values.size()),
+                              static_cast<int>(out.size()));
+}
+
+// Puts the elements' first bytes together, then their second, as HDF5 and Blosc do.
+std::vector<std::byte> shuffled(const Block& block) {
+  const std::size_t size = size_of(block.shape.type);
+  std::vector<std::byte> out(block.values.size());
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    out[i % size * block.shape.elements() + i / size] = block.values.data()[i];
+  }
+  return out;
+}
+
+void report(const Input& input) {
+  double elements = 0, raw = 0, ours = 0, zstd = 0, shuffled_zstd = 0, lz4 = 0;
+  double encoding = 0, decoding = 0;
+  for (const Block& block : input.blocks) {
+    Buffer encoded;
+    std::vector<std::byte> decoded(block.values.size());
+    encoding += best_ns([&] { encoded = codec::encode(block.shape, block.values.bytes()); });
+    decoding +=
+        best_ns([&] { TARN_CHECK(codec::decode(block.shape, encoded.bytes(), decoded).ok()); });
+    TARN_CHECK(std::ranges::equal(decoded, block.values.bytes()));
+    elements += block.shape.elements();
+    raw += block.values.size();
+    ours += encoded.size();
+    zstd += zstd_size(block.values.bytes());
+    shuffled_zstd += zstd_size(shuffled(block));
+    lz4 += lz4_size(block.values.text());
+  }
+  fmt::print("| {:18} | {:7} | {:.3f} | {:5.2f} | {:5.2f} | {:5.2f} | {:.3f} | {:.3f} | {:.3f} |\n",
+             input.name, name_of(input.blocks.front().shape.type), ours / raw, 8 * ours / elements,
+             encoding / elements, decoding / elements, zstd / raw, shuffled_zstd / raw, lz4 / raw);
+}
+
+}  // namespace
+}  // namespace tarn::bench
+
+int main(int count, char** words) {
+  using tarn::simd::Level;
+  std::vector<std::string> arguments(words + 1, words + count);
+  if (arguments.size() % 2 == 1) {
+    const Level wanted = arguments.front() == "avx2" ? Level::kAvx2 : Level::kBaseline;
+    tarn::simd::set_level(std::min(wanted, tarn::simd::level()));
+    arguments.erase(arguments.begin());
+  }
+  fmt::print(
+      "| data | type | size | bits a value | encode, ns | decode, ns | zstd -3 | shuffle, zstd | "
+      "LZ4 |\n|---|---|---|---|---|---|---|---|---|\n");
+  for (const auto& input : tarn::bench::synthetic_inputs()) tarn::bench::report(input);
+  for (std::size_t i = 0; i < arguments.size(); i += 2) {
+    tarn::bench::report(tarn::bench::netcdf_input(arguments[i], arguments[i + 1]));
+  }
+}

@@ -1,0 +1,22 @@
+// Encodes a box of integers: prediction along each axis in turn, then a Rice code.
+#pragma once
+
+#include "codec/predictor.hpp"
+#include "codec/rice.hpp"
+
+namespace tarn::codec {
+
+struct Field {
+  Word centre = 0;  // Taken off the values that no axis predicts.
+  Predictors predictors;
+  RiceStreams residuals;
+  TARN_FIELDS(centre, predictors, residuals)
+};
+
+// `values` is from the workspace, and is overwritten.
+Field encode_field(Word* values, const Extents& extents, Workspace& workspace);
+
+// False if `field` is malformed.
+bool decode_field(const Field& field, const Extents& extents, Word* values, Workspace& workspace);
+
+}  // namespace tarn::codec

@@ -1,0 +1,1 @@
+tarn_test(codec tarn_codec)
