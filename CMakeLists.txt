@@ -30,10 +30,12 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/parts.cmake)
+include(cmake/program.cmake)
 
 tarn_add_folders(src)
 tarn_add_folders(examples)
 tarn_add_folders(bench)
+include(cmake/install.cmake)
 if(TARN_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

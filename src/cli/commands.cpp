@@ -19,9 +19,12 @@ struct Command {
 constexpr std::array kCommands = {
     Command{"up", "Start a cluster on this machine, or restart its nodes that are down", define_up},
     Command{"down", "Stop a cluster on this machine; its data stays", define_down},
+    Command{"init", "Make the keys and cluster.toml for a list of hosts", define_init},
     Command{"node", "Run one node in the foreground", define_node},
     Command{"status", "Show nodes, replicas and running programs", define_status},
     Command{"cancel", "Stop a running program", define_cancel},
+    Command{"add", "Add a node to a running cluster, or replace one", define_add},
+    Command{"drain", "Move a node's replicas away, and remove it", define_drain},
     Command{"recover", "Resume groups that wait for a node that will not return", define_recover},
     Command{"c++", "Compile and link a program", define_compile},
 };

@@ -10,6 +10,7 @@
 namespace tarn::cli {
 
 inline constexpr const char* kVersion = "tarn " TARN_VERSION;
+inline constexpr std::uint16_t kDefaultPort = 7400;  // For nodes on real machines.
 
 // The whole of `tarn`. Gives its exit code.
 int run(int argc, char** argv);
@@ -20,9 +21,12 @@ using Action = std::function<Status()>;
 // Each declares its options on `command`.
 Action define_up(CLI::App& command);
 Action define_down(CLI::App& command);
+Action define_init(CLI::App& command);
 Action define_node(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_cancel(CLI::App& command);
+Action define_add(CLI::App& command);
+Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);
 Action define_compile(CLI::App& command);
 

@@ -36,8 +36,9 @@ std::vector<std::uint16_t> candidate_ports() {
   std::vector<std::uint16_t> ports(kHighestPort - kLowestPort + 1);
   std::iota(ports.begin(), ports.end(), kLowestPort);
   std::ranges::shuffle(ports, std::mt19937(std::random_device()()));
-  std::ranges::stable_partition(
-      ports, [&](unsigned port) { return port < first_ephemeral || port > last_ephemeral; });
+  std::stable_partition(ports.begin(), ports.end(), [&](unsigned port) {
+    return port < first_ephemeral || port > last_ephemeral;
+  });
   return ports;
 }
 

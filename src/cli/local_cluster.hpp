@@ -15,6 +15,9 @@ namespace tarn::cli {
 class LocalCluster {
  public:
   explicit LocalCluster(const os::Path& folder);
+  static LocalCluster around(const os::Path& cluster_file) {
+    return LocalCluster(cluster_file.parent_path());
+  }
 
   const os::Path& folder() const { return folder_; }
   os::Path config_file() const { return folder_ / "cluster.toml"; }

@@ -16,14 +16,17 @@ using namespace std::chrono_literals;
 struct RecoverOptions {
   os::Path cluster_file;
   bool confirmed = false;
+  bool accept_loss = false;
 };
 
-// The nodes whose word would let a group resume. A group that lacks no node resumes by itself.
-std::vector<NodeId> nodes_to_trust(const Survey& survey) {
+// The nodes whose word would let a group resume. One that lacks no node resumes by itself, unless
+// most of its replicas are damaged or empty.
+std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
   std::set<NodeId> nodes;
   for (const GroupSurvey& group : survey.groups) {
     const std::size_t silent = group.silent().size();
-    if (group.leader || silent == 0 || 2 * silent > group.replicas.size()) continue;
+    if (group.leader || (silent == 0 && !accept_loss) || 2 * silent > group.replicas.size())
+      continue;
     for (const NodeId node : group.recovering()) nodes.insert(node);
   }
   return {nodes.begin(), nodes.end()};
@@ -64,13 +67,14 @@ Status recover(const RecoverOptions& options) {
     fmt::print("Every group serves: there is nothing to recover.\n");
     return {};
   }
-  const std::vector<NodeId> nodes = nodes_to_trust(*state);
+  const std::vector<NodeId> nodes = nodes_to_trust(*state, options.accept_loss);
   if (nodes.empty()) {
     return fault(Code::kNoMajority, "nothing can be recovered on two replicas: {}", outage);
   }
   if (Status agreed = options.confirmed ? Status{} : confirm(nodes); !agreed.ok()) return agreed;
 
-  for (const auto& [node, reply] : (*connection)->ask_each(nodes, server::ForceRecovery{})) {
+  for (const auto& [node, reply] :
+       (*connection)->ask_each(nodes, server::ForceRecovery{options.accept_loss})) {
     if (!reply.ok()) return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
   }
   Status serving = await_service(**connection);
@@ -83,8 +87,14 @@ Status recover(const RecoverOptions& options) {
 Action define_recover(CLI::App& command) {
   const auto options = std::make_shared<RecoverOptions>();
   add_cluster_options(command, options->cluster_file);
-  command.add_flag("--yes", options->confirmed,
-                   "Your word that no running node's disk was emptied or restored from a copy");
+  auto* yes =
+      command.add_flag("--yes", options->confirmed,
+                       "Your word that no running node's disk was emptied or restored from a copy");
+  command
+      .add_flag(
+          "--accept-loss", options->accept_loss,
+          "If two replicas are damaged or empty, resume on the third, which may lack saved writes")
+      ->needs(yes);
   return [options] { return recover(*options); };
 }
 

@@ -99,6 +99,8 @@ void print_json(const Survey& survey) {
   Json json = {{"version", TARN_VERSION},
                {"serving", describe_outage(survey).empty()},
                {"one_machine", catalog::on_one_machine(survey.map)},
+               {"groups_moving", survey.map.moves.size()},
+               {"nodes_leaving", survey.map.leaving},
                {"nodes", Json::array()},
                {"groups", Json::array()},
                {"programs", Json::array()}};
@@ -132,6 +134,7 @@ void print_nodes(const Survey& survey) {
       }
       if (!status->confines_workers) details += "  workers are not confined";
     }
+    if (survey.map.leaving.contains(member.id)) details += "  leaving";
     if (const Status problem = problem_of(status); !problem.ok()) details += "  " + problem.message;
     fmt::print("{:<5} {:<22} {:<11} {}\n", number(member.id),
                fmt::format("{}:{}", member.host, member.port), state_of(status), details);
@@ -150,6 +153,9 @@ void print_groups(const Survey& survey) {
                degraded);
   } else {
     fmt::print("\nAll {} groups serve, with all their replicas.\n", survey.groups.size());
+  }
+  if (const std::size_t moving = survey.map.moves.size(); moving > 0) {
+    fmt::print("The replicas of {} groups are being moved.\n", moving);
   }
   if (catalog::on_one_machine(survey.map)) {
     fmt::print("All nodes are on one machine: the data survives a node's loss, not its disk's.\n");

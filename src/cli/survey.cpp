@@ -154,7 +154,11 @@ std::string describe_outage(const Survey& survey) {
   }
   if (stalled == 0) return {};
   const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
-  if (silent.empty()) return count + " have no leader yet";
+  if (silent.empty()) {
+    return count +
+           " have no leader. If that lasts, most of their replicas are damaged or empty: see `tarn "
+           "recover --help`";
+  }
   return fmt::format("{} don't serve, as they wait for {}. No saved data is lost by waiting{}",
                      count, name_of(silent),
                      recoverable ? "; if a node will not return, see `tarn recover`" : "");

@@ -139,12 +139,10 @@ Action define_up(CLI::App& command) {
       ->check(CLI::Range(0U, kMaxNodes).description(""));
   command.add_option("--threads", options->threads, "Each node's threads for bodies")
       ->check(CLI::Range(1, 4096).description(""));
-  command.add_option("--memory", options->memory_bytes, "Memory for a program on each node, as 4G")
-      ->type_name("SIZE")
-      ->transform(node::as_bytes());
-  command.add_option("--disk", options->disk_bytes, "The most block data that each node stores")
-      ->type_name("SIZE")
-      ->transform(node::as_bytes());
+  node::add_size_option(command, "--memory", options->memory_bytes,
+                        "Memory for a program on each node, as 4G");
+  node::add_size_option(command, "--disk", options->disk_bytes,
+                        "The most block data that each node stores");
   command.add_option("--only", options->only, "Start just these nodes, and don't wait for groups")
       ->type_name("K");
   command.add_flag("--while-used", options->while_used,

@@ -9,9 +9,10 @@
 namespace tarn::node {
 
 inline Result<catalog::ClusterMap> first_map_of(const config::Cluster& cluster) {
+  const auto& founders = cluster.founders.empty() ? cluster.nodes : cluster.founders;
   std::vector<catalog::Member> members;
-  members.reserve(cluster.nodes.size());
-  for (const config::Node& node : cluster.nodes) {
+  members.reserve(founders.size());
+  for (const config::Node& node : founders) {
     members.push_back({node.id, node.host, node.port, node.machine, node.rack});
   }
   return catalog::first_map(std::move(members));

@@ -134,9 +134,8 @@ class Node {
   Status start_store() {
     server::ServerOptions settings;
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
-    settings.catalog.on_map = [this](const catalog::ClusterMap& map) {
-      transport_->set_nodes(nodes_of(map));
-    };
+    settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
+    settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
     server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
     server_->start([this](Result<Nothing> started) {
       serving_ = started.ok();
@@ -146,6 +145,15 @@ class Node {
                    transport_->port());
     });
     return {};
+  }
+
+  // A node that replays its log passes through maps that are older than its cluster.toml.
+  void follow(const catalog::ClusterMap& map) {
+    std::vector<config::Node> nodes = nodes_of(map);
+    for (const config::Node& listed : cluster_.nodes) {
+      if (listed.id > nodes.back().id) nodes.push_back(listed);
+    }
+    transport_->set_nodes(std::move(nodes));
   }
 
   Status start_supervisor() {

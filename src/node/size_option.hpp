@@ -1,4 +1,4 @@
-// For command-line options that take a size.
+// Command-line options that take a size, such as 4G.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -7,14 +7,14 @@
 
 namespace tarn::node {
 
-// Turns text such as "4G" into bytes.
-inline CLI::Validator as_bytes() {
+template <class Number>
+CLI::Option* add_size_option(CLI::App& command, const char* name, Number& bytes, const char* help) {
   const auto convert = [](std::string& text) -> std::string {
-    const auto bytes = config::parse_size(text);
-    if (bytes.ok()) text = std::to_string(*bytes);
-    return bytes.status().message;
+    const auto parsed = config::parse_size(text);
+    if (parsed.ok()) text = std::to_string(*parsed);
+    return parsed.status().message;
   };
-  return {convert, ""};
+  return command.add_option(name, bytes, help)->type_name("SIZE")->transform({convert, ""});
 }
 
 }  // namespace tarn::node

@@ -1,1 +1,1 @@
-tarn_test(cli tarn_commands tarn_store tarn_test_support)
+tarn_test(cli tarn_commands tarn_test_support)

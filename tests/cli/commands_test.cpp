@@ -1,6 +1,8 @@
 #include <csignal>
+#include <deque>
 
 #include "cli/checks.hpp"
+#include "cli/local_cluster.hpp"
 
 namespace tarn::testing {
 namespace {
@@ -11,7 +13,8 @@ using ::testing::Not;
 
 TEST(CommandsTest, AllHaveHelp) {
   EXPECT_EQ(tarn({"--version"}).out, "tarn " TARN_VERSION "\n");
-  for (const std::string command : {"up", "down", "node", "status", "cancel", "recover", "c++"}) {
+  for (const std::string command :
+       {"up", "down", "init", "node", "status", "cancel", "add", "drain", "recover", "c++"}) {
     EXPECT_THAT(tarn({"--help"}).out, HasSubstr("  " + command + " "));
     EXPECT_THAT(tarn({command, "--help"}).out, HasSubstr("Usage: tarn " + command));
     EXPECT_EQ(tarn({command, "--version"}).out, "tarn " TARN_VERSION "\n");
@@ -55,6 +58,34 @@ TEST(NodeTest, RunsInTheForegroundUntilItIsSignalled) {
   EXPECT_EQ(status_of(cluster.folder())["nodes"][2]["threads"], 7);
   node.signal(SIGTERM);
   EXPECT_THAT(node.wait(), succeeds());
+}
+
+TEST(InitTest, MakesAClusterThatSpreadsReplicasOverMachines) {
+  const Scratch scratch;
+  const auto ports = cli::reserve_ports(1);
+  const auto init = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(),
+                     {"init", "--dir", scratch.path(), "--threads", "1", "--memory", "1G", "--port",
+                      std::to_string(ports->front().port)});
+    return tarn(arguments);
+  };
+  EXPECT_THAT(init({"127.0.0.1", "127.0.0.2", "--nodes-per-host", "2"}),
+              fails_saying("two machines"));
+  ASSERT_THAT(init({"127.0.0.1@east", "127.0.0.2@east", "127.0.0.3@west"}), succeeds());
+  std::deque<Process> nodes;
+  for (const std::string id : {"0", "1", "2"}) {
+    nodes.emplace_back(Command{{built("tarn"), "node", "--cluster", "cluster.toml", "--id", id,
+                                "--dir", "node-" + id, "--one-user"},
+                               {},
+                               scratch.path()});
+  }
+  ASSERT_TRUE(eventually([&] {
+    return tarn({"status", "--dir", scratch.path()}).out.find("with all their") !=
+           std::string::npos;
+  }));
+  const auto status = status_of(scratch.path());
+  EXPECT_EQ(status["one_machine"], false);
+  EXPECT_EQ(status["nodes"][2]["rack"], "west");
 }
 
 TEST(CompileTest, RefusesFlagsThatChangeResults) {

@@ -120,5 +120,46 @@ TEST(DurabilityTest, ResumesOnTwoNodesOnlyOnTheOperatorsWord) {
   EXPECT_THAT(Counters(cluster).read_all(), all_are(1));
 }
 
+TEST(DurabilityTest, ResumesOnOneReplicaOnlyIfLossIsAccepted) {
+  const LocalCluster cluster;
+  Counters(cluster).increment_all();
+  cluster.kill(2);
+  cluster.restart();  // Node 2 has every write once it has caught up.
+  kill_all(cluster);
+  std::filesystem::remove_all(cluster.node_folder(0));
+  std::filesystem::remove_all(cluster.node_folder(1));
+  for (int node = 0; node < cluster.size(); ++node) cluster.restart(node);
+  EXPECT_THAT(cluster.tarn({"recover", "--yes"}), fails_saying("damaged or empty"));
+  ASSERT_THAT(cluster.tarn({"recover", "--yes", "--accept-loss"}), succeeds());
+  EXPECT_THAT(Counters(cluster).read_all(), all_are(1));
+}
+
+TEST(MembershipTest, WritesOutliveEveryFoundingNode) {
+  const LocalCluster cluster;
+  Counters(cluster).increment_all();
+  EXPECT_THAT(cluster.tarn({"drain", "0"}), fails_saying("three or more"));
+  ASSERT_THAT(cluster.tarn({"add"}), succeeds());
+  const pid_t drained = cluster.pid(0);
+  ASSERT_THAT(cluster.tarn({"drain", "0"}), succeeds());
+  EXPECT_TRUE(eventually([&] { return !is_running(drained); }));
+  cluster.kill(1);
+  ASSERT_THAT(cluster.tarn({"add", "--replace", "1"}), succeeds());
+  ASSERT_THAT(cluster.tarn({"add", "--replace", "2"}), succeeds());
+  Counters(cluster).increment_all();
+
+  ASSERT_THAT(tarn({"down", "--dir", cluster.folder()}), succeeds());
+  cluster.restart();
+  EXPECT_EQ(states_of(cluster.folder()), "up up up");
+  EXPECT_EQ(status_of(cluster.folder())["nodes"][0]["id"], 3);
+  EXPECT_THAT(Counters(cluster).read_all(), all_are(2));
+}
+
+TEST(MembershipTest, NeverReusesAnId) {
+  const LocalCluster cluster(4);
+  ASSERT_THAT(cluster.tarn({"drain", "3"}), succeeds());
+  EXPECT_THAT(cluster.tarn({"drain", "3"}), fails_saying("not a member"));
+  EXPECT_EQ(cluster.tarn({"add"}).out, "Added node 4.\n");
+}
+
 }  // namespace
 }  // namespace tarn::testing

@@ -25,13 +25,11 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
       ->type_name("DIR")
       ->required();
   app.add_option("--threads", options.threads, "Threads for bodies, instead of the file's")
-      ->check(CLI::Range(1, 4096));
-  app.add_option("--memory", options.memory_bytes, "Memory for a worker, instead of the file's")
-      ->type_name("SIZE")
-      ->transform(as_bytes());
-  app.add_option("--disk", options.disk_bytes, "The most block data that this node may store")
-      ->type_name("SIZE")
-      ->transform(as_bytes());
+      ->check(CLI::Range(1, 4096).description(""));
+  add_size_option(app, "--memory", options.memory_bytes,
+                  "Memory for a worker, instead of the file's");
+  add_size_option(app, "--disk", options.disk_bytes,
+                  "The most block data that this node may store");
   app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
       ->check(CLI::ExistingPath);
   app.add_flag("--one-user", options.one_user, "Trust the operator's programs with their files");

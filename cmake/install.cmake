@@ -1,0 +1,20 @@
+# `cmake --install build --prefix DIR`. Programs find each other and the libraries relative to their
+# own paths, so the folders are always bin, lib and include.
+include(CMakePackageConfigHelpers)
+
+set(package_folder ${PROJECT_BINARY_DIR}/lib/cmake/tarn)
+file(READ ${CMAKE_CURRENT_LIST_DIR}/tarn-config.cmake.in package)
+string(CONFIGURE "${package}" package @ONLY)
+file(GENERATE OUTPUT ${package_folder}/tarn-config.cmake CONTENT "${package}")
+write_basic_package_version_file(${package_folder}/tarn-config-version.cmake
+                                 COMPATIBILITY SameMinorVersion)
+
+foreach(target tarn_cli tarn-node tarn-confine tarn-worker nightly tarn tarn_main)
+  if(TARGET ${target})
+    set_target_properties(${target} PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+    install(TARGETS ${target} RUNTIME DESTINATION bin LIBRARY DESTINATION lib
+                              ARCHIVE DESTINATION lib)
+  endif()
+endforeach()
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tarn DESTINATION include)
+install(DIRECTORY ${package_folder} DESTINATION lib/cmake)

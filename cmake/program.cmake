@@ -1,0 +1,15 @@
+# The options that a user's program is built with. tarn::tarn, `tarn c++` and find_package(tarn) all
+# take them from here.
+add_library(tarn_program_options INTERFACE)
+target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format)
+target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main)
+target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
+if(TARN_SANITIZE)
+  target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
+  target_link_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
+endif()
+
+# Generator expressions for them. Only a build with sanitizers adds sources.
+set(TARN_PROGRAM_COMPILE_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_COMPILE_OPTIONS>)
+set(TARN_PROGRAM_LINK_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_LINK_OPTIONS>)
+set(TARN_PROGRAM_SOURCES $<TARGET_PROPERTY:tarn_program_options,INTERFACE_SOURCES>)

@@ -1,0 +1,41 @@
+# Confining and starting workers
+
+## The problem
+
+A worker runs a user's code under the node's user ID. It must not reach the node's files or keys. Nodes
+may run without root, under Slurm, and a program's first loop should start within 100 ms.
+
+## Options
+
+Each figure is the time to start `/bin/true` that way and wait for it, over 200 runs, on a 32-core AMD
+EPYC virtual machine with a load average of about 10.
+
+| option | median | 99th percentile | notes |
+|---|---|---|---|
+| no confinement, started directly | 1.6 ms | 2.1 ms | |
+| through `tarn-confine`, with no walls | 5.8 ms | 6.8 ms | the cost of the extra program and its libraries |
+| Landlock and seccomp, system folders only | 8.1 ms | 9.3 ms | chosen for shared clusters |
+| the same, reading all but the cluster's folder | 8.9 ms | 9.6 ms | chosen for one user |
+| user, mount, PID, network and IPC namespaces (`unshare -Urmpnif --mount-proc`) | 32 ms | 80 ms | before any mounts are set up |
+| a user ID for each user | not measured | | needs root |
+
+A first, single run of `unshare` took 8 ms, which suggested that namespaces were cheap. Started back to
+back they take four times as long and have a long tail.
+Sites also often forbid unprivileged user namespaces (reasoned, not surveyed).
+
+A node can't run code between `fork` and `exec`, either. From a process with 2 GiB in use, `fork` held
+the caller for 52 ms and `posix_spawn` for 0.44 ms (medians of 20). The node's loop would be stalled for
+that long, so it spawns a small program that confines itself.
+
+## The choice
+
+Landlock for paths, and a seccomp allow-list for the rest. Landlock alone is not enough: it doesn't
+govern `chmod`, and Debian 12's version doesn't govern truncation, signals or sockets. A list of denied
+calls would miss the next one that the kernel gains.
+
+Landlock can't say "everything except". For a one-user cluster, whose programs may load libraries from
+anywhere, each folder above a hidden one is allowed entry by entry. That cost 0.8 ms here.
+
+Memory is capped by watching the resident size rather than with `RLIMIT_AS` or `RLIMIT_DATA`, which
+would count fiber stacks that are reserved but never touched. Control groups would be exact, but need
+delegation from root. Both were only reasoned about.

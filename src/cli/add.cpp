@@ -1,0 +1,71 @@
+// tarn add
+
+#include "cli/commands.hpp"
+#include "cli/membership.hpp"
+#include "cli/startup.hpp"
+
+namespace tarn::cli {
+namespace {
+
+struct AddOptions {
+  os::Path cluster_file;
+  catalog::Member member{.port = kDefaultPort};
+  std::optional<NodeId> replaced;
+};
+
+Status add_remote(Membership& membership, AddOptions options) {
+  if (options.member.machine.empty()) options.member.machine = options.member.host;
+  const auto id = membership.add(options.member, options.replaced);
+  if (!id.ok()) return id.status();
+  fmt::print(
+      "Added node {0}. Copy the new {1} and the node key to {2}, and there run:\n"
+      "  tarn node --cluster cluster.toml --id {0} --dir DIR\n",
+      number(*id), options.cluster_file.string(), options.member.host);
+  return {};
+}
+
+Result<NodeId> start_local_node(Membership& membership, const AddOptions& options) {
+  const LocalCluster local = LocalCluster::around(options.cluster_file);
+  if (local.nodes_present().empty()) {
+    return fault(Code::kInvalid, "this is not a local cluster, so give the new node's --host");
+  }
+  const auto lock = local.lock();
+  if (!lock.ok()) return lock.status();
+  const auto ports = reserve_ports(1);
+  if (!ports.ok()) return ports.status();
+  catalog::Member member = membership.map().members.front();
+  member.port = ports->front().port;
+  auto id = membership.add(member, options.replaced);
+  if (!id.ok()) return id;
+  const auto started = start_until_answering(local, membership.connection(), {*id});
+  if (!started.ok()) return started.status();
+  return id;
+}
+
+Status add(const AddOptions& options) {
+  const auto membership = Membership::open(options.cluster_file);
+  if (!membership.ok()) return membership.status();
+  if (!options.member.host.empty()) return add_remote(**membership, options);
+  const auto id = start_local_node(**membership, options);
+  if (!id.ok()) return id.status();
+  Status moved = options.replaced ? (*membership)->await_departures() : Status{};
+  if (moved.ok()) fmt::print("Added node {}.\n", number(*id));
+  return moved;
+}
+
+}  // namespace
+
+Action define_add(CLI::App& command) {
+  const auto options = std::make_shared<AddOptions>();
+  add_cluster_options(command, options->cluster_file);
+  catalog::Member& member = options->member;
+  auto* host = command.add_option("--host", member.host, "Leave it out for a local cluster");
+  command.add_option("--port", member.port)->capture_default_str()->needs(host);
+  command.add_option("--machine", member.machine, "If not the host")->needs(host);
+  command.add_option("--rack", member.rack)->needs(host);
+  command.add_option("--replace", options->replaced, "A node to drain, which may be dead")
+      ->type_name("K");
+  return [options] { return add(*options); };
+}
+
+}  // namespace tarn::cli

@@ -1,0 +1,94 @@
+#include "cli/membership.hpp"
+
+#include <algorithm>
+
+#include "cli/local_cluster.hpp"
+#include "node/members.hpp"
+
+namespace tarn::cli {
+namespace {
+
+std::size_t replicas_leaving(const catalog::ClusterMap& map) {
+  const auto is_leaving = [&](NodeId node) { return map.leaving.contains(node); };
+  std::size_t count = std::ranges::count_if(map.catalog, is_leaving);
+  for (const auto& replicas : map.groups) count += std::ranges::count_if(replicas, is_leaving);
+  return count;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Membership>> Membership::open(const os::Path& cluster_file) {
+  auto connection = Connection::open(cluster_file);
+  if (!connection.ok()) return connection.status();
+  auto membership = std::make_unique<Membership>(std::move(*connection));
+  const auto connected =
+      membership->connection().await([&](auto done) { membership->client_.connect(done); });
+  if (!connected.ok()) return connected.status();
+  if (Status refreshed = membership->refresh(); !refreshed.ok()) return refreshed;
+  return membership;
+}
+
+Membership::Membership(std::unique_ptr<Connection> connection)
+    : connection_(std::move(connection)),
+      file_(connection_->cluster()),
+      client_(connection_->transport(), connection_->node_ids(),
+              {.on_map = [this](const catalog::ClusterMap& map) {
+                connection_->set_nodes(node::nodes_of(map));
+              }}) {}
+
+Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> replaced) {
+  for (const catalog::Member& other : map().members) {
+    if (other.host != member.host || other.port != member.port) continue;
+    return fault(Code::kExists, "node {} has the address {}:{} already. Nothing changed",
+                 number(other.id), other.host, other.port);
+  }
+  // The map doesn't show the IDs of nodes that have left, and those are never reused.
+  member.id = map().members.back().id;
+  Status status;
+  do {
+    member.id = NodeId{number(member.id) + 1};
+    status = change(member, replaced);
+  } while (status.code == Code::kExists);
+  if (!status.ok()) return status;
+  return member.id;
+}
+
+Status Membership::drain(NodeId node) { return change(std::nullopt, node); }
+
+Status Membership::await_departures() {
+  std::size_t reported = 0;
+  while (!map().leaving.empty()) {
+    if (const std::size_t left = replicas_leaving(map()); std::exchange(reported, left) != left) {
+      fmt::print(stderr, "Replicas left to move: {}\n", left);
+    }
+    connection_->sleep(std::chrono::milliseconds(250));
+    if (Status refreshed = refresh(); !refreshed.ok()) return refreshed;
+  }
+  return stop_former_members();
+}
+
+Status Membership::change(const std::optional<catalog::Member>& added,
+                          std::optional<NodeId> drained) {
+  const auto changed =
+      connection_->await([&](auto done) { client_.change_members(added, drained, done); });
+  return changed.ok() ? refresh() : changed.status();
+}
+
+Status Membership::refresh() {
+  const auto refreshed = connection_->await([&](auto done) { client_.refresh_map(done); });
+  if (!refreshed.ok()) return refreshed.status();
+  std::vector<config::Node> members = node::nodes_of(map());
+  if (members == file_.nodes) return {};
+  if (file_.founders.empty()) file_.founders = file_.nodes;
+  file_.nodes = std::move(members);
+  return config::write_cluster(connection_->cluster_file(), file_);
+}
+
+Status Membership::stop_former_members() const {
+  const LocalCluster local = LocalCluster::around(connection_->cluster_file());
+  std::vector<NodeId> former = local.nodes_present();
+  std::erase_if(former, [&](NodeId node) { return catalog::find_member(map(), node) != nullptr; });
+  return local.stop(former).status();
+}
+
+}  // namespace tarn::cli

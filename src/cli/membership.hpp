@@ -1,0 +1,41 @@
+// Changes a running cluster's members, and keeps cluster.toml in step with the catalog.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cli/connection.hpp"
+#include "store/client.hpp"
+
+namespace tarn::cli {
+
+class Membership {
+ public:
+  // Needs a majority of the catalog.
+  static Result<std::unique_ptr<Membership>> open(const os::Path& cluster_file);
+
+  explicit Membership(std::unique_ptr<Connection> connection);
+
+  Connection& connection() { return *connection_; }
+  const catalog::ClusterMap& map() const { return client_.map(); }
+
+  // Each returns once the catalog has recorded the change. add() chooses the member's ID.
+  Result<NodeId> add(catalog::Member member, std::optional<NodeId> replaced);
+  Status drain(NodeId node);
+
+  // Returns once no node is leaving, however long that takes. A local
+  // cluster's nodes that have left are then stopped.
+  Status await_departures();
+
+ private:
+  Status change(const std::optional<catalog::Member>& added, std::optional<NodeId> drained);
+  // Reads the map anew, and rewrites the file if it lists other nodes.
+  Status refresh();
+  Status stop_former_members() const;
+
+  std::unique_ptr<Connection> connection_;
+  config::Cluster file_;
+  store::Client client_;
+};
+
+}  // namespace tarn::cli
