@@ -15,6 +15,7 @@ class RangeSet {
   void add(std::uint64_t begin, std::uint64_t end);
   void add(std::uint64_t value) { add(value, value + 1); }
   void add(const RangeSet& other);
+  RangeSet without(const RangeSet& other) const;
 
   bool empty() const { return runs_.empty(); }
   bool contains(std::uint64_t value) const { return intersects(value, value + 1); }

@@ -1,0 +1,128 @@
+// Named arrays, which outlive the program.
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tarn/domain.hpp"
+#include "tarn/element.hpp"
+
+namespace tarn {
+
+// Free text kept with an array, such as its units.
+using Attributes = std::map<std::string, std::string>;
+
+struct Description {
+  std::string name;
+  ElementType type = ElementType::float64;
+  std::vector<Index> extents;
+  Attributes attributes;
+};
+
+namespace detail {
+
+struct AnyArray {
+  Slot slot = kNoSlot;
+  AnyDomain domain;
+  std::array<Axis, kMaxRank> axes{};
+};
+
+AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
+                const Attributes& attributes);
+AnyArray open(const std::string& name, ElementType type, int rank);
+std::size_t count_in(Slot slot, const Box<kMaxRank>& box);
+void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values);
+void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values);
+
+}  // namespace detail
+
+// A handle: copying it copies no elements, and a body captures it by value. It is valid only in the
+// program that created or opened it.
+template <ElementValue T, int Rank>
+class Array {
+ public:
+  using Value = T;
+
+  Array() = default;
+  explicit Array(const detail::AnyArray& array)
+      : slot_(array.slot),
+        domain_(
+            Domain<Rank>(detail::narrow<Rank>(array.domain.extents))
+                .distributed(array.domain.distribution, detail::narrow<Rank>(array.domain.block))) {
+    std::copy_n(array.axes.end() - Rank, Rank, axes_.begin());
+  }
+
+  template <class... Indices>
+  requires(sizeof...(Indices) == Rank && (std::convertible_to<Indices, Index> && ...))
+      [[gnu::always_inline]] Element<T, Rank>
+      operator()(Indices&&... index) const {
+    static_assert(!(std::is_floating_point_v<std::remove_cvref_t<Indices>> || ...),
+                  "an index must be an integer");
+    return {slot_, axes_, {static_cast<Index>(std::forward<Indices>(index))...}};
+  }
+  [[gnu::always_inline]] Element<T, Rank> operator[](const Point<Rank>& index) const {
+    return {slot_, axes_, index};
+  }
+
+  const Domain<Rank>& domain() const { return domain_; }
+
+  // Copy a box out or in, in row-major order. A get sees one snapshot, and a put is saved all or
+  // nothing. Both may be part of a step, but not of a body.
+  void get(const Box<Rank>& box, std::span<T> values) const {
+    detail::get(slot_, widened(box), std::as_writable_bytes(values));
+  }
+  std::vector<T> get(const Box<Rank>& box) const {
+    std::vector<T> values(detail::count_in(slot_, widened(box)));
+    get(box, values);
+    return values;
+  }
+  std::vector<T> get() const { return get({{}, domain_.extents()}); }
+  void put(const Box<Rank>& box, std::span<const T> values) const {
+    detail::put(slot_, widened(box), std::as_bytes(values));
+  }
+  void put(std::span<const T> values) const { put({{}, domain_.extents()}, values); }
+
+  detail::Slot slot() const { return slot_; }
+
+ private:
+  static Box<kMaxRank> widened(const Box<Rank>& box) {
+    return {detail::widen<Rank>(box.first, 0), detail::widen<Rank>(box.extents, 1)};
+  }
+
+  detail::Slot slot_ = detail::kNoSlot;
+  std::array<detail::Axis, Rank> axes_{};
+  Domain<Rank> domain_;
+};
+
+// The functions below take effect at once, not with a step, and may not be used in a body.
+
+// Makes an array of zeros, which takes no space until it is written. Throws if the name is taken.
+template <ElementValue T, int Rank>
+Array<T, Rank> create(const std::string& name, const Domain<Rank>& domain,
+                      const Attributes& attributes = {}) {
+  return Array<T, Rank>(detail::create(name, element_type_of<T>, domain.erased(), attributes));
+}
+
+// Throws if there is no such array, or it has another type or rank.
+template <ElementValue T, int Rank>
+Array<T, Rank> open(const std::string& name) {
+  return Array<T, Rank>(detail::open(name, element_type_of<T>, Rank));
+}
+
+// Deletes an array, and returns whether there was one. Its handles throw from then on. Not for use
+// in a step.
+bool remove(const std::string& name);
+
+// Throws if there is no array `from`, or there is one `to`. Handles stay valid.
+void rename(const std::string& from, const std::string& to);
+
+Description describe(const std::string& name);
+
+// The arrays whose names begin with `prefix`, in order.
+std::vector<Description> list(const std::string& prefix = "");
+
+}  // namespace tarn

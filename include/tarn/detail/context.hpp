@@ -1,0 +1,90 @@
+// What an element access needs in order to be inlined, and the calls that it falls back on.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+
+#include "tarn/domain.hpp"
+
+namespace tarn::detail {
+
+// An array's number among those that this program has opened.
+using Slot = std::uint32_t;
+inline constexpr Slot kNoSlot = 0;
+
+// An element's bytes, extended with zeros.
+using Bits = std::uint64_t;
+
+template <class T>
+Bits to_bits(T value) {
+  Bits bits = 0;
+  std::memcpy(&bits, &value, sizeof value);
+  return bits;
+}
+
+template <class T>
+T from_bits(Bits bits) {
+  T value;
+  std::memcpy(&value, &bits, sizeof value);
+  return value;
+}
+
+// Divides an index by a block's extent with one multiplication. Exact while their product fits in
+// 64 bits.
+struct Divisor {
+  std::uint64_t reciprocal = 0;
+
+  static constexpr Divisor of(Index extent) {
+    return {~std::uint64_t{0} / static_cast<std::uint64_t>(extent)};
+  }
+  constexpr std::uint64_t divide(Index index) const {
+    const __uint128_t next = static_cast<std::uint64_t>(index) + 1;
+    return static_cast<std::uint64_t>((next * reciprocal) >> 64);
+  }
+};
+
+// How one axis of an index contributes to a block's number and to a place in it.
+struct Axis {
+  std::uint64_t limit = 0;  // Indices from here up take the slow path.
+  Divisor block_extent;
+  std::uint32_t block_stride = 0;
+  std::uint32_t element_stride = 0;
+};
+
+enum class Mark : std::uint8_t { kUnwritten, kWritten };
+
+// Where the running iteration may write its own element of an array. Like the addresses in
+// Context::tables, these are shifted so that an array's indices, not a block's, apply to them.
+struct Target {
+  std::uintptr_t values = 0;
+  std::uintptr_t marks = 0;
+};
+
+// The running iteration.
+struct Context {
+  // One bit for each slot, modulo 64, set once the iteration has written that array. Outside a body
+  // all are set, which sends every access down the slow path.
+  std::uint64_t written = ~std::uint64_t{0};
+  const std::uintptr_t* const* tables = nullptr;  // By slot and block: its address here, or 0.
+  const Target* targets = nullptr;                // By slot.
+  Point4 index{};
+  bool attention = false;  // end_iteration() must be called.
+  bool in_body = false;
+};
+
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Context context;
+
+// These take the index in registers, which keeps a body's frame small.
+Bits read(Slot slot, Index i, Index j, Index k, Index l);
+void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value);
+void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment);
+
+// Each returns the value that it found.
+Bits fetch_add(Slot slot, const Point4& index, Bits increment);
+Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desired);
+
+// Passes on the iteration's writes. It does not return if the iteration was ever suspended, because
+// the rest of its row has then been run by another fiber.
+void end_iteration();
+
+}  // namespace tarn::detail

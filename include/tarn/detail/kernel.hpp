@@ -1,0 +1,184 @@
+// A user's compiled body, as the runtime sees it, and the runtime's entry points for loops.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <new>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "tarn/detail/context.hpp"
+#include "tarn/detail/pack.hpp"
+#include "tarn/element.hpp"
+
+namespace tarn::detail {
+
+struct SourceLine {
+  const char* file = "";
+  int line = 0;
+};
+
+// Evenly spaced indices along each axis.
+struct Lattice {
+  Point4 first{};
+  Point4 count{1, 1, 1, 1};
+  Point4 step{1, 1, 1, 1};
+
+  Index size() const { return count[0] * count[1] * count[2] * count[3]; }
+  // The index at a row-major position.
+  Point4 at(Index position) const {
+    Point4 index{};
+    for (int axis = kMaxRank - 1; axis >= 0; --axis) {
+      index[axis] = first[axis] + position % count[axis] * step[axis];
+      position /= count[axis];
+    }
+    return index;
+  }
+};
+
+// Some consecutive positions of a lattice.
+struct Stretch {
+  Lattice lattice;
+  Index begin = 0;
+  Index count = 0;
+};
+
+// Iterations along the last axis. Context::index holds the other axes.
+struct Row {
+  Index first = 0;
+  Index count = 0;
+  Index step = 1;
+  std::byte* results = nullptr;
+};
+
+// A kernel is a constant in the executable, so its address names it in every worker. `state` is
+// what `load` made of the packed body and arguments.
+struct Kernel {
+  const void* (*load)(const std::byte* packed) = nullptr;
+  void (*unload)(const void* state) = nullptr;
+  void (*run_row)(const void* state, const Row& row) = nullptr;
+
+  // For reductions. `fold` makes a partial result of a stretch's values, and `merge` appends one
+  // partial result to another. Unless `ordered`, any order gives the same bits.
+  std::size_t value_size = 0;
+  std::size_t partial_size = 0;
+  bool ordered = false;
+  void (*fold)(const void* state, const void* values, const Stretch& stretch,
+               std::byte* partial) = nullptr;
+  void (*merge)(const void* state, std::byte* partial, const std::byte* next) = nullptr;
+
+  // For `on`. It ends by packing its result into result_space().
+  void (*call)(const std::byte* packed) = nullptr;
+};
+
+// Runs a loop, and returns a reduction's packed partial result: none for an empty domain.
+std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
+                                const AnyDomain& domain, std::vector<std::byte> packed);
+
+// The element that an `on` call is about.
+struct Anchor {
+  template <class T, int Rank>
+  Anchor(Element<T, Rank>&& element, const char* file = __builtin_FILE(),
+         int line = __builtin_LINE())
+      : slot(element.slot()), index(element.index()), source{file, line} {}
+
+  Slot slot;
+  Point4 index;
+  SourceLine source;
+};
+
+// `on` outside a body. Returns the packed result.
+std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
+                                std::vector<std::byte> packed);
+
+// `on` inside a body. If place_call() returns space, the caller packs the call into it, and
+// ship_call() returns the packed result. If it returns null, the caller runs the body and then
+// calls end_call(), and, if the body threw, fail_call() from a handler.
+std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size);
+const std::byte* ship_call();
+void end_call();
+void fail_call();
+std::byte* result_space(std::size_t size);
+
+// A domain, and the line of the loop that runs over it.
+template <int Rank>
+struct LoopOver {
+  LoopOver(const Domain<Rank>& domain, const char* file = __builtin_FILE(),
+           int line = __builtin_LINE())
+      : domain(domain), source{file, line} {}
+
+  Domain<Rank> domain;
+  SourceLine source;
+};
+
+template <class T>
+inline constexpr bool kIsElement = false;
+template <class T, int Rank>
+inline constexpr bool kIsElement<Element<T, Rank>> = true;
+
+// Calls a body, and reads the element that it returns, if it returns one.
+template <class Body, class... Arguments>
+[[gnu::always_inline]] inline auto value_of(const Body& body, const Arguments&... arguments) {
+  using Returned = decltype(body(arguments...));
+  if constexpr (kIsElement<Returned>) {
+    return static_cast<typename Returned::Value>(body(arguments...));
+  } else {
+    return body(arguments...);
+  }
+}
+
+// A body with its arguments, ready to be called with an index.
+template <int Rank, class Body, class... Arguments>
+struct Bound {
+  Body body;
+  std::tuple<Arguments...> arguments;
+
+  static Bound unpacked(const std::byte*& in) {
+    return {unpack<Body>(in), unpack<std::tuple<Arguments...>>(in)};
+  }
+
+  [[gnu::always_inline]] auto operator()(const Point<Rank>& index) const {
+    return call(index, std::make_index_sequence<Rank>{}, std::index_sequence_for<Arguments...>{});
+  }
+
+  template <std::size_t... Axis, std::size_t... Argument>
+  [[gnu::always_inline]] auto call(const Point<Rank>& index, std::index_sequence<Axis...> /*axes*/,
+                                   std::index_sequence<Argument...> /*arguments*/) const {
+    return value_of(body, index[Axis]..., std::get<Argument>(arguments)...);
+  }
+};
+
+template <class State>
+const void* load(const std::byte* packed) {
+  return new State(State::unpacked(packed));
+}
+
+template <class State>
+void unload(const void* state) {
+  delete static_cast<const State*>(state);
+}
+
+// Stores each iteration's value as a `Result`, unless that is void.
+template <int Rank, class State, class Result>
+void run_row(const void* state, const Row& row) {
+  const State& bound = *static_cast<const State*>(state);
+  Context& current = context;
+  Point<Rank> index = narrow<Rank>(current.index);
+  const Index step = row.step;
+  const Index end = row.first + row.count * step;
+  [[maybe_unused]] auto* result = reinterpret_cast<Result*>(row.results);
+  for (index[Rank - 1] = row.first; index[Rank - 1] != end; index[Rank - 1] += step) {
+    current.index[kMaxRank - 1] = index[Rank - 1];
+    current.written = 0;
+    if constexpr (std::is_void_v<Result>) {
+      bound(index);
+    } else {
+      new (result++) Result(bound(index));
+    }
+    if (current.attention) [[unlikely]]
+      end_iteration();
+  }
+}
+
+}  // namespace tarn::detail

@@ -1,0 +1,144 @@
+// One element of an array, as named by `a(i, j)`.
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+#include <utility>
+
+#include "tarn/detail/context.hpp"
+
+namespace tarn {
+
+// In a body, reads see the loop's snapshot and the iteration's own writes. In a step they see the
+// step's writes so far. Elsewhere each operation is linearizable, saved on return, and safe from
+// any thread.
+//
+// An element can be used only where it is named, so `auto t = a(i)` can't become a silent alias: a
+// later use of `t` does not compile. Write `double t = a(i)`.
+template <ElementValue T, int Rank>
+class Element {
+ public:
+  using Value = T;
+
+  [[gnu::always_inline]] Element(detail::Slot slot, const std::array<detail::Axis, Rank>& axes,
+                                 const Point<Rank>& index)
+      : slot_(slot), index_(detail::widen<Rank>(index, 0)) {
+#pragma GCC unroll 4
+    for (int a = 0; a < Rank; ++a) {
+      const bool last = a == Rank - 1;
+      inside_ = inside_ && static_cast<std::uint64_t>(index[a]) < axes[a].limit;
+      block_ += axes[a].block_extent.divide(index[a]) * (last ? 1 : axes[a].block_stride);
+      place_ += static_cast<std::uint64_t>(index[a]) * (last ? 1 : axes[a].element_stride);
+    }
+  }
+  Element(const Element&) = delete;
+  ~Element() = default;
+
+  [[gnu::always_inline]] operator T() && { return read(); }  // NOLINT(google-explicit-constructor)
+  operator T() const& = delete;  // Use `double t = a(i)`, not `auto t = a(i)`.
+
+  // NOLINTBEGIN(misc-unconventional-assign-operator): an element must not become an lvalue.
+  [[gnu::always_inline]] T operator=(T value) && { return assign(value); }
+  [[gnu::always_inline]] T operator=(Element&& other) && {
+    return assign(other.read());
+  }  // NOLINT(*-noexcept-move-*)
+  // NOLINTEND(misc-unconventional-assign-operator)
+
+  // In a loop, increments from all iterations count. Integers wrap, and floats are summed exactly.
+  [[gnu::always_inline]] void operator+=(T increment) && { add(increment); }
+  [[gnu::always_inline]] void operator-=(T decrement) && { add(negated(decrement)); }
+  void operator++() && { add(1); }
+  void operator++(int) && { add(1); }
+  void operator--() && { add(negated(1)); }
+  void operator--(int) && { add(negated(1)); }
+
+  // In a loop, these are a read and an assignment.
+  template <class Factor>
+  void operator*=(Factor&& factor) && {
+    update([by = +std::forward<Factor>(factor)](T value) { return static_cast<T>(value * by); });
+  }
+  template <class Factor>
+  void operator/=(Factor&& divisor) && {
+    update([by = +std::forward<Factor>(divisor)](T value) { return static_cast<T>(value / by); });
+  }
+
+  // As for std::atomic. Neither may be used in a body.
+  T fetch_add(T increment) && {
+    return detail::from_bits<T>(detail::fetch_add(slot_, index_, detail::to_bits(increment)));
+  }
+  bool compare_exchange(T& expected, T desired) && { return exchange(expected, desired); }
+
+  detail::Slot slot() const { return slot_; }
+  const detail::Point4& index() const { return index_; }
+
+ private:
+  [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
+
+  // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
+  // indexed.
+  [[gnu::always_inline]] T read() const {
+    const detail::Context& context = detail::context;
+    if (inside_ && (context.written & bit()) == 0) [[likely]] {
+      const std::uintptr_t base = context.tables[slot_][block_];
+      if (base != 0) [[likely]]
+        return *reinterpret_cast<const T*>(base + place_ * sizeof(T));
+    }
+    return detail::from_bits<T>(detail::read(slot_, index_[0], index_[1], index_[2], index_[3]));
+  }
+
+  [[gnu::always_inline]] T assign(T value) const {
+    detail::Context& context = detail::context;
+    bool own = (context.written & bit()) == 0;
+#pragma GCC unroll 4
+    for (int a = kMaxRank - Rank; a < kMaxRank; ++a) own = own && index_[a] == context.index[a];
+    if (own && context.targets[slot_].values != 0) [[likely]] {
+      const detail::Target target = context.targets[slot_];
+      *reinterpret_cast<T*>(target.values + place_ * sizeof(T)) = value;
+      *reinterpret_cast<detail::Mark*>(target.marks + place_) = detail::Mark::kWritten;
+      context.written |= bit();
+    } else {
+      detail::assign(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(value));
+    }
+    return value;
+  }
+  // NOLINTEND(performance-no-int-to-ptr)
+
+  [[gnu::always_inline]] void add(T increment) const {
+    detail::add(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(increment));
+  }
+
+  static T negated(T value) {
+    if constexpr (std::is_integral_v<T>) {
+      return static_cast<T>(0 - static_cast<std::uint64_t>(value));
+    } else {
+      return -value;
+    }
+  }
+
+  bool exchange(T& expected, T desired) const {
+    const detail::Bits wanted = detail::to_bits(expected);
+    const detail::Bits found =
+        detail::compare_exchange(slot_, index_, wanted, detail::to_bits(desired));
+    expected = detail::from_bits<T>(found);
+    return found == wanted;
+  }
+
+  template <class Function>
+  [[gnu::always_inline]] void update(Function function) const {
+    T value = read();
+    if (detail::context.in_body) {
+      assign(function(value));
+      return;
+    }
+    while (!exchange(value, function(value))) {
+    }
+  }
+
+  detail::Slot slot_;
+  bool inside_ = true;
+  std::uint64_t block_ = 0;
+  std::uint64_t place_ = 0;
+  detail::Point4 index_;
+};
+
+}  // namespace tarn

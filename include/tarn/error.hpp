@@ -1,0 +1,39 @@
+// What the library throws.
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+namespace tarn {
+
+// Unless it is an OutcomeUnknown, the operation that threw has written nothing.
+class Error : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Another program changed something that a step had read. Run the step again, or use exclusive().
+class Conflict : public Error {
+ public:
+  using Error::Error;
+};
+
+// Names a write. It is plain text, so it can be logged and settled by another program.
+using CallName = std::string;
+
+// The write may still take effect, all of it or none. settle(id()) tells which.
+class OutcomeUnknown : public Error {
+ public:
+  OutcomeUnknown(const std::string& message, CallName id) : Error(message), id_(std::move(id)) {}
+  const CallName& id() const { return id_; }
+
+ private:
+  CallName id_;
+};
+
+// Returns true if the call was applied, and false if it was not and now never will be. `id` comes
+// from an OutcomeUnknown, or is a name given to named(). The answer is kept for at least 24 hours.
+bool settle(const CallName& id);
+
+}  // namespace tarn

@@ -1,0 +1,110 @@
+// Parallel loops, and calls that go to their data.
+#pragma once
+
+#include <tuple>
+#include <type_traits>
+
+#include "tarn/detail/kernel.hpp"
+#include "tarn/domain.hpp"
+
+namespace tarn {
+namespace detail {
+
+template <int Rank, class State>
+inline constexpr Kernel kLoopKernel{
+    .load = load<State>, .unload = unload<State>, .run_row = run_row<Rank, State, void>};
+
+template <int Rank, class Body, class... Arguments>
+void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... arguments) {
+  check_captures<Body>();
+  run_loop("forall", loop.source, kLoopKernel<Rank, Bound<Rank, Body, Arguments...>>,
+           loop.domain.erased(), packed(body, arguments...));
+}
+
+// Every `on` runs this one copy of its body, shipped or not. The body's copy is local, so the
+// compiler may keep what it captured in registers.
+template <class Body, class... Arguments>
+[[gnu::noinline]] auto call_here(const Body& body, const Arguments&... arguments) {
+  const Body local = body;
+  return value_of(local, arguments...);
+}
+
+template <class Body, class... Arguments>
+void call_packed(const std::byte* in) {
+  const auto body = unpack<Body>(in);
+  const auto call = [&](const Arguments&... arguments) { return call_here(body, arguments...); };
+  const auto arguments = unpack<std::tuple<Arguments...>>(in);
+  if constexpr (std::is_void_v<decltype(std::apply(call, arguments))>) {
+    std::apply(call, arguments);
+    result_space(0);
+  } else {
+    const auto result = std::apply(call, arguments);
+    pack_into(result_space(packed_size(result)), result);
+  }
+}
+
+template <class Body, class... Arguments>
+inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>};
+
+template <class Result>
+Result unpack_result([[maybe_unused]] const std::byte* in) {
+  if constexpr (!std::is_void_v<Result>) return unpack<Result>(in);
+}
+
+struct LocalCall {
+  ~LocalCall() { end_call(); }
+};
+
+}  // namespace detail
+
+// Runs `body(index..., arguments...)` for every index, in parallel across the cluster.
+//
+// Reads see one snapshot, and the iteration's own writes. When forall returns all writes are saved,
+// and when it throws none are (but see OutcomeUnknown). Of two iterations that assign one element,
+// the later in row-major order wins. The body captures by value and may run more than once.
+template <class Body, class... Arguments>
+void forall(const detail::LoopOver<1>& domain, Body body, const Arguments&... arguments) {
+  detail::forall(domain, body, arguments...);
+}
+template <class Body, class... Arguments>
+void forall(const detail::LoopOver<2>& domain, Body body, const Arguments&... arguments) {
+  detail::forall(domain, body, arguments...);
+}
+template <class Body, class... Arguments>
+void forall(const detail::LoopOver<3>& domain, Body body, const Arguments&... arguments) {
+  detail::forall(domain, body, arguments...);
+}
+template <class Body, class... Arguments>
+void forall(const detail::LoopOver<4>& domain, Body body, const Arguments&... arguments) {
+  detail::forall(domain, body, arguments...);
+}
+
+// Returns `body(arguments...)`. `element` names the data that the call is about, and the runtime
+// either ships the call there or fetches the data; the result is the same.
+//
+// Outside a body it is a loop of one iteration: atomic, and applied exactly once. Inside one it is
+// a plain call, except that an exception which leaves it fails the loop.
+template <class Body, class... Arguments>
+auto on(const detail::Anchor& element, Body body, const Arguments&... arguments) {
+  detail::check_captures<Body>();
+  using Result = decltype(detail::value_of(body, arguments...));
+  const detail::Kernel& kernel = detail::kCallKernel<Body, Arguments...>;
+  if (!detail::context.in_body) [[unlikely]]
+    return detail::unpack_result<Result>(
+        detail::run_call(kernel, element, detail::packed(body, arguments...)).data());
+
+  if (std::byte* space =
+          detail::place_call(kernel, element, detail::packed_size(body, arguments...))) {
+    detail::pack_into(space, body, arguments...);
+    return detail::unpack_result<Result>(detail::ship_call());
+  }
+  try {
+    const detail::LocalCall call;
+    return detail::call_here(body, arguments...);
+  } catch (...) {
+    detail::fail_call();
+    throw;
+  }
+}
+
+}  // namespace tarn

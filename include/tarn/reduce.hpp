@@ -1,0 +1,196 @@
+// Reductions over a whole domain, or along some of its axes.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <concepts>
+#include <optional>
+
+#include "tarn/array.hpp"
+#include "tarn/loops.hpp"
+#include "tarn/reducers.hpp"
+
+namespace tarn {
+namespace detail {
+
+template <int Rank, class AnyReducer, class BoundBody>
+struct Reduction {
+  using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
+  using Partial = typename AnyReducer::template Partial<Value>;
+  static_assert(std::is_trivially_destructible_v<Value>,
+                "the body must return numbers, or a tuple or plain struct of them");
+
+  AnyReducer reducer;
+  BoundBody body;
+
+  static Reduction unpacked(const std::byte*& in) {
+    return {unpack<AnyReducer>(in), BoundBody::unpacked(in)};
+  }
+  [[gnu::always_inline]] Value operator()(const Point<Rank>& index) const { return body(index); }
+
+  static void fold(const void* state, const void* values, const Stretch& stretch, std::byte* out) {
+    const Partial partial = static_cast<const Reduction*>(state)->reducer.fold(
+        static_cast<const Value*>(values), stretch);
+    std::memcpy(out, &partial, sizeof partial);
+  }
+
+  static Partial partial_at(const std::byte* in) {
+    BytesOf<Partial> bytes;
+    std::memcpy(bytes.data(), in, sizeof bytes);
+    return std::bit_cast<Partial>(bytes);
+  }
+
+  static void merge(const void* state, std::byte* into, const std::byte* next) {
+    Partial partial = partial_at(into);
+    static_cast<const Reduction*>(state)->reducer.template merge<Value>(partial, partial_at(next));
+    std::memcpy(into, &partial, sizeof partial);
+  }
+
+  static constexpr Kernel kKernel{.load = load<Reduction>,
+                                  .unload = unload<Reduction>,
+                                  .run_row = run_row<Rank, Reduction, Value>,
+                                  .value_size = sizeof(Value),
+                                  .partial_size = sizeof(Partial),
+                                  .ordered = AnyReducer::kOrdered,
+                                  .fold = fold,
+                                  .merge = merge};
+};
+
+template <class AnyReducer, class Value, int Rank>
+auto answer(const typename AnyReducer::template Partial<Value>* partial) {
+  if (partial == nullptr) {
+    if constexpr (std::is_void_v<decltype(AnyReducer::template empty<Value, Rank>())>) {
+      AnyReducer::template empty<Value, Rank>();
+    } else {
+      return AnyReducer::template empty<Value, Rank>();
+    }
+  }
+  return AnyReducer::template finish<Value, Rank>(*partial);
+}
+
+template <int Count, class T>
+struct Along {
+  std::array<int, Count> axes;
+  T into;
+};
+
+template <class T>
+inline constexpr bool kIsAlong = false;
+template <int Count, class T>
+inline constexpr bool kIsAlong<Along<Count, T>> = true;
+
+template <int Rank, class Operator, class Body, class... Arguments>
+requires(!kIsAlong<Operator>) auto reduce(const LoopOver<Rank>& loop, const Operator& given,
+                                          const Body& body, const Arguments&... arguments) {
+  check_captures<Body>();
+  const auto reducer = reducer_for(given);
+  using AnyReducer = std::remove_const_t<decltype(reducer)>;
+  using State = Reduction<Rank, AnyReducer, Bound<Rank, Body, Arguments...>>;
+  const auto bytes = run_loop("reduce", loop.source, State::kKernel, loop.domain.erased(),
+                              packed(reducer, body, arguments...));
+  if (bytes.empty()) return answer<AnyReducer, typename State::Value, Rank>(nullptr);
+  const auto partial = State::partial_at(bytes.data());
+  return answer<AnyReducer, typename State::Value, Rank>(&partial);
+}
+
+// Which axes of rank 4 are kept, in order. Throws unless the axes and the result's extents fit the
+// domain.
+Point4 kept_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result);
+
+// Reduces a lattice within one iteration, in row-major order.
+template <int Rank, class AnyReducer, class Function>
+auto reduce_serially(const Lattice& lattice, const AnyReducer& reducer, const Function& function) {
+  using Value = decltype(function(Point<Rank>{}));
+  constexpr Index kChunk = 32;  // Small, because a suspended iteration's stack is copied.
+  std::optional<typename AnyReducer::template Partial<Value>> total;
+  std::array<Value, kChunk> values;
+  Point4 index = lattice.first;
+  for (Index begin = 0; begin < lattice.size(); begin += kChunk) {
+    const Stretch stretch{lattice, begin, std::min(kChunk, lattice.size() - begin)};
+    for (Index k = 0; k < stretch.count; ++k) {
+      values[k] = function(narrow<Rank>(index));
+      for (int a = kMaxRank - 1; a >= 0 && ++index[a] == lattice.first[a] + lattice.count[a]; --a)
+        index[a] = lattice.first[a];
+    }
+    const auto partial = reducer.fold(values.data(), stretch);
+    total ? reducer.template merge<Value>(*total, partial) : void(total = partial);
+  }
+  return answer<AnyReducer, Value, Rank>(total ? &*total : nullptr);
+}
+
+// A loop over the results, each of which reduces its own part of the domain.
+template <int Rank, class T, int Kept, class AnyReducer, class BoundBody>
+struct AxisReduction {
+  Point4 extents;
+  Point4 kept;
+  Array<T, Kept> into;
+  AnyReducer reducer;
+  BoundBody body;
+
+  static AxisReduction unpacked(const std::byte*& in) {
+    return {unpack<Point4>(in), unpack<Point4>(in), unpack<Array<T, Kept>>(in),
+            unpack<AnyReducer>(in), BoundBody::unpacked(in)};
+  }
+
+  void operator()(const Point<Kept>& index) const {
+    Lattice lattice{.count = extents};
+    for (int a = 0; a < Kept; ++a) {
+      lattice.first[kept[a]] = index[a];
+      lattice.count[kept[a]] = 1;
+    }
+    into[index] = static_cast<T>(reduce_serially<Rank>(lattice, reducer, body));
+  }
+};
+
+template <int Rank, int Count, class T, int Kept, class Operator, class Body, class... Arguments>
+void reduce(const LoopOver<Rank>& loop, const Along<Count, Array<T, Kept>>& along,
+            const Operator& given, const Body& body, const Arguments&... arguments) {
+  static_assert(Count + Kept == Rank, "the result must have one axis for each that is not reduced");
+  check_captures<Body>();
+  const Point4 kept = kept_axes(loop.domain.erased(), along.axes, along.into.domain().erased());
+  const auto reducer = reducer_for(given);
+  using State = AxisReduction<Rank, T, Kept, std::remove_const_t<decltype(reducer)>,
+                              Bound<Rank, Body, Arguments...>>;
+  run_loop("reduce", loop.source, kLoopKernel<Kept, State>, along.into.domain().erased(),
+           packed(loop.domain.erased().extents, kept, along.into, reducer, body, arguments...));
+}
+
+}  // namespace detail
+
+// Names the axes to reduce, counted from 0, and the array that takes the results. Its extents are
+// those of the other axes, in order.
+template <class T, int Kept, std::integral... Axes>
+detail::Along<sizeof...(Axes), Array<T, Kept>> along(const Array<T, Kept>& into, Axes... axes) {
+  return {{static_cast<int>(axes)...}, into};
+}
+
+// reduce(domain, operator, body, arguments...) combines `body(index..., arguments...)` over every
+// index, and gives the same bits in every run. In other ways it is a forall. The operator is one of
+// these:
+//   - one from reducers.hpp, such as tarn::sum;
+//   - an associative function of two values, which is applied in a row-major order fixed by index
+//   alone;
+//   - a std::tuple of operators, which gives a tuple of answers in one pass. The body returns a
+//   tuple
+//     with a value for each, or a single value for all.
+//
+// reduce(domain, along(result, axes...), operator, body, arguments...) combines along those axes
+// only.
+template <class... Rest>
+auto reduce(const detail::LoopOver<1>& domain, const Rest&... rest) {
+  return detail::reduce(domain, rest...);
+}
+template <class... Rest>
+auto reduce(const detail::LoopOver<2>& domain, const Rest&... rest) {
+  return detail::reduce(domain, rest...);
+}
+template <class... Rest>
+auto reduce(const detail::LoopOver<3>& domain, const Rest&... rest) {
+  return detail::reduce(domain, rest...);
+}
+template <class... Rest>
+auto reduce(const detail::LoopOver<4>& domain, const Rest&... rest) {
+  return detail::reduce(domain, rest...);
+}
+
+}  // namespace tarn

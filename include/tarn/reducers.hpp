@@ -1,0 +1,296 @@
+// The operators that reduce() takes. Each gives the same bits in every run.
+//
+// A reducer makes a plain partial result from a stretch of values (`fold`), appends one to another
+// (`merge`), and turns the last into the answer (`finish`), or answers for an empty domain
+// (`empty`).
+#pragma once
+
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <tuple>
+#include <type_traits>
+#include <vector>
+
+#include "tarn/detail/exact_sum.hpp"
+#include "tarn/detail/kernel.hpp"
+#include "tarn/error.hpp"
+
+namespace tarn {
+
+// A value, and the lowest index at which it occurs.
+template <class T, int Rank>
+struct Located {
+  T value;
+  Point<Rank> index;
+};
+
+namespace detail {
+
+struct Reducer {
+  static constexpr bool kOrdered = false;
+
+  template <class T, int Rank>
+  [[noreturn]] static void empty() {
+    throw Error(
+        "cannot reduce an empty domain with this operator, which has no answer for no values");
+  }
+};
+
+template <class T>
+bool is_nan(T value) {
+  return value != value;  // NOLINT(misc-redundant-expression)
+}
+
+enum class Total { kSum, kMean, kCount };
+
+template <Total kWanted, bool kSkipNan>
+struct Totals : Reducer {
+  // Integers are summed in 128 bits, so that their mean is right even where their sum wraps.
+  template <class T>
+  struct Partial {
+    std::conditional_t<std::is_floating_point_v<T>, ExactSum, __int128_t> sum{};
+    Index count = 0;
+  };
+
+  template <class T>
+  static Partial<T> fold(const T* values, const Stretch& stretch) {
+    static_assert(ElementValue<T>, "the body must return a float, a double or an integer");
+    Partial<T> partial{.count = stretch.count};
+    if constexpr (std::is_integral_v<T>) {
+      std::conditional_t<kWanted == Total::kSum, std::uint64_t, __int128_t> sum = 0;
+      for (Index k = 0; k < stretch.count; ++k) sum += values[k];
+      partial.sum = sum;
+    } else if constexpr (kSkipNan) {
+      std::vector<T> kept(stretch.count);
+      partial.count = 0;
+      for (Index k = 0; k < stretch.count; ++k) {
+        kept[partial.count] = values[k];
+        partial.count += !is_nan(values[k]);
+      }
+      partial.sum.add(kept.data(), partial.count);
+    } else {
+      partial.sum.add(values, stretch.count);
+    }
+    return partial;
+  }
+
+  template <class T>
+  static void merge(Partial<T>& partial, const Partial<T>& next) {
+    partial.count += next.count;
+    if constexpr (std::is_integral_v<T>) {
+      partial.sum += next.sum;
+    } else {
+      partial.sum.merge(next.sum);
+    }
+  }
+
+  template <class T, int Rank>
+  static auto finish(const Partial<T>& partial) {
+    if constexpr (kWanted == Total::kCount) {
+      return partial.count;
+    } else if constexpr (kWanted == Total::kMean) {
+      return partial.count == 0 ? std::numeric_limits<double>::quiet_NaN()
+                                : rounded<double>(partial.sum) / static_cast<double>(partial.count);
+    } else {
+      return rounded<T>(partial.sum);
+    }
+  }
+
+  template <class T, int Rank>
+  static auto empty() {
+    return finish<T, Rank>({});
+  }
+
+  template <class T>
+  static T rounded(__int128_t sum) {
+    return static_cast<T>(sum);
+  }
+  template <class T>
+  static T rounded(const ExactSum& sum) {
+    if constexpr (std::is_same_v<T, float>) {
+      return sum.to_float();
+    } else {
+      return sum.to_double();
+    }
+  }
+};
+
+// The position of the first least or greatest value. -0 is less than +0, and a NaN beats every
+// number or, if skipped, loses to every number.
+Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
+                       bool skip_nan);
+
+template <bool kGreatest, bool kSkipNan, bool kLocated>
+struct Extreme : Reducer {
+  template <class T>
+  using Partial = Located<T, kMaxRank>;
+
+  template <class T>
+  static Partial<T> fold(const T* values, const Stretch& stretch) {
+    static_assert(ElementValue<T>, "the body must return a float, a double or an integer");
+    const Index position =
+        extreme_position(element_type_of<T>, values, stretch.count, kGreatest, kSkipNan);
+    return {values[position], stretch.lattice.at(stretch.begin + position)};
+  }
+
+  template <class T>
+  static void merge(Partial<T>& partial, const Partial<T>& next) {
+    const auto both =
+        partial.index < next.index ? std::array{partial, next} : std::array{next, partial};
+    const std::array values{both[0].value, both[1].value};
+    partial = both[extreme_position(element_type_of<T>, values.data(), 2, kGreatest, kSkipNan)];
+  }
+
+  template <class T, int Rank>
+  static auto finish(const Partial<T>& partial) {
+    if constexpr (kLocated) {
+      return Located<T, Rank>{partial.value, narrow<Rank>(partial.index)};
+    } else {
+      return partial.value;
+    }
+  }
+};
+
+// A user's associative operator.
+template <class Operator>
+struct Custom : Reducer {
+  static constexpr bool kOrdered = true;
+  Operator combine;
+
+  template <class T>
+  using Partial = T;
+
+  template <class T>
+  T fold(const T* values, const Stretch& stretch) const {
+    static_assert(Plain<T>, "the body must return numbers, or a plain struct of them");
+    T partial = values[0];
+    for (Index k = 1; k < stretch.count; ++k) merge(partial, values[k]);
+    return partial;
+  }
+
+  template <class T>
+  void merge(T& partial, const T& next) const {
+    partial = combine(static_cast<const T&>(partial), next);
+  }
+
+  template <class T, int Rank>
+  static T finish(const T& partial) {
+    return partial;
+  }
+};
+
+// Like std::tuple, but plain, so that it can travel.
+template <class... T>
+struct List {};
+template <class Head, class... Tail>
+struct List<Head, Tail...> {
+  Head head;
+  List<Tail...> tail;
+};
+
+inline List<> list_of() { return {}; }
+template <class Head, class... Tail>
+List<Head, Tail...> list_of(const Head& head, const Tail&... tail) {
+  return {head, list_of(tail...)};
+}
+
+template <std::size_t I, class AnyList>
+auto& item(AnyList& list) {
+  if constexpr (I == 0) {
+    return list.head;
+  } else {
+    return item<I - 1>(list.tail);
+  }
+}
+
+// Several reducers in one pass. Each takes its own part of a tuple, or all take a single value.
+template <class Indices, class... Reducers>
+struct Several;
+
+template <std::size_t... I, class... Reducers>
+struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
+  static constexpr bool kOrdered = (Reducers::kOrdered || ...);
+  List<Reducers...> reducers;
+
+  template <std::size_t K, class T>
+  static auto part(const T& value) {
+    if constexpr (Product<T>) {
+      static_assert(std::tuple_size_v<T> == sizeof...(I),
+                    "the body must return one value for each operator");
+      return std::get<K>(value);
+    } else {
+      return value;
+    }
+  }
+  template <std::size_t K, class T>
+  using Part = decltype(part<K>(std::declval<T>()));
+  template <class T>
+  using Partial = List<typename Reducers::template Partial<Part<I, T>>...>;
+
+  template <std::size_t K, class T>
+  auto fold_part(const T* values, const Stretch& stretch) const {
+    if constexpr (Product<T>) {
+      std::vector<Part<K, T>> parts(stretch.count);
+      for (Index k = 0; k < stretch.count; ++k) parts[k] = part<K>(values[k]);
+      return item<K>(reducers).fold(parts.data(), stretch);
+    } else {
+      return item<K>(reducers).fold(values, stretch);
+    }
+  }
+
+  template <class T>
+  Partial<T> fold(const T* values, const Stretch& stretch) const {
+    return list_of(fold_part<I>(values, stretch)...);
+  }
+
+  template <class T>
+  void merge(Partial<T>& partial, const Partial<T>& next) const {
+    (item<I>(reducers).template merge<Part<I, T>>(item<I>(partial), item<I>(next)), ...);
+  }
+
+  template <class T, int Rank>
+  static auto finish(const Partial<T>& partial) {
+    return std::make_tuple(Reducers::template finish<Part<I, T>, Rank>(item<I>(partial))...);
+  }
+};
+
+template <class Operator>
+auto reducer_for(const Operator& given) {
+  if constexpr (std::is_base_of_v<Reducer, Operator>) {
+    return given;
+  } else if constexpr (Product<Operator>) {
+    return std::apply(
+        [](const auto&... each) {
+          return Several<std::index_sequence_for<decltype(each)...>,
+                         decltype(reducer_for(each))...>{{}, list_of(reducer_for(each)...)};
+        },
+        given);
+  } else {
+    check_captures<Operator>();
+    return Custom<Operator>{{}, given};
+  }
+}
+
+}  // namespace detail
+
+// A sum has the body's type. Integers wrap, and a floating-point sum is exact, rounded once. A mean
+// is a double: that sum divided by the count. Any NaN among the values makes the answer NaN.
+inline constexpr detail::Totals<detail::Total::kSum, false> sum;
+inline constexpr detail::Totals<detail::Total::kMean, false> mean;
+inline constexpr detail::Extreme<false, false, false> min;
+inline constexpr detail::Extreme<true, false, false> max;
+inline constexpr detail::Extreme<false, false, true> minloc;  // Gives a Located.
+inline constexpr detail::Extreme<true, false, true> maxloc;
+
+// The same, skipping NaN. If every value is NaN, nansum and nancount give 0 and the others NaN.
+inline constexpr detail::Totals<detail::Total::kSum, true> nansum;
+inline constexpr detail::Totals<detail::Total::kMean, true> nanmean;
+inline constexpr detail::Totals<detail::Total::kCount, true> nancount;
+inline constexpr detail::Extreme<false, true, false> nanmin;
+inline constexpr detail::Extreme<true, true, false> nanmax;
+inline constexpr detail::Extreme<false, true, true> nanminloc;
+inline constexpr detail::Extreme<true, true, true> nanmaxloc;
+
+}  // namespace tarn

@@ -1,0 +1,72 @@
+// Steps: several loops and element writes, saved as one.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "tarn/array.hpp"
+#include "tarn/error.hpp"
+
+namespace tarn {
+
+// Made by exclusive() and named(), and combined with `|`.
+struct StepOptions {
+  std::vector<detail::Slot> locked;
+  CallName name;
+
+  friend StepOptions operator|(StepOptions options, const StepOptions& more) {
+    options.locked.insert(options.locked.end(), more.locked.begin(), more.locked.end());
+    if (!more.name.empty()) options.name = more.name;
+    return options;
+  }
+};
+
+// Locks these arrays against other writers before the step begins, so that reading them can't
+// conflict.
+template <class... Arrays>
+StepOptions exclusive(const Arrays&... arrays) {
+  return {{arrays.slot()...}, {}};
+}
+
+// Gives the step the caller's own call ID. A step of this name is saved at most once, by any
+// program, so a program that is run again skips those that were saved. Names are kept for at least
+// 24 hours.
+inline StepOptions named(CallName name) { return {{}, std::move(name)}; }
+
+// Runs `closure` once, here, and saves all that it wrote on this thread, or nothing if it throws.
+// Each loop and element operation sees those before it, and nobody else sees any until the step
+// returns. A step inside a step is part of the outer one, and takes no options.
+//
+// Throws Conflict if another program changed a block that the step read. Returns false if a step of
+// this name had been saved already, in which case this one wrote nothing.
+bool step(const StepOptions& options, const std::function<void()>& closure);
+inline void step(const std::function<void()>& closure) { step({}, closure); }
+
+// A step whose save may still be going on.
+class Saving {
+ public:
+  struct State;
+  Saving() = default;
+  explicit Saving(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  // Waits for the save, and returns or throws what step() would have. Any thread may call it.
+  bool wait() const;
+  bool is_done() const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// Like step(), but returns when the closure does, while the save goes on.
+//
+// This thread's next step starts at once from the unsaved state, and fails if this one does. Steps
+// that overlap like this share the first one's snapshot, so a change by another program since then
+// is a conflict. Anything else that the thread does with arrays waits for the saves first, and
+// throws if one failed and wait() has not said so.
+Saving step_async(const StepOptions& options, const std::function<void()>& closure);
+inline Saving step_async(const std::function<void()>& closure) { return step_async({}, closure); }
+
+}  // namespace tarn

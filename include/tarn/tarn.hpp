@@ -1,0 +1,9 @@
+// All of Tarn's library. docs/program/ is its manual.
+#pragma once
+
+#include "tarn/array.hpp"
+#include "tarn/domain.hpp"
+#include "tarn/error.hpp"
+#include "tarn/loops.hpp"
+#include "tarn/reduce.hpp"
+#include "tarn/step.hpp"

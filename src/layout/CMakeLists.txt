@@ -1,0 +1,1 @@
+tarn_part(layout tarn_base)
