@@ -1,0 +1,1 @@
+tarn_part(cost tarn_base)

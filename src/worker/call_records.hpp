@@ -1,0 +1,95 @@
+// The bytes of shipped calls and their results. Only copies of one executable exchange them.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <memory>
+
+#include "workspace/own_writes.hpp"
+#include "workspace/snapshot.hpp"
+
+namespace tarn::worker {
+
+// Followed by `size` bytes, and then by the writes that the iteration has made so far.
+struct CallHeader {
+  enum class State : std::uint32_t { kOk, kFailed, kCrashed };
+  State state = State::kOk;  // In a result. Unless kOk, the bytes are the cause.
+  std::uint32_t size = 0;
+  std::uint32_t writes = 0;
+  detail::Slot copy_slot = detail::kNoSlot;  // In a call: a block to copy before running it.
+  std::uint32_t copy_block = 0;
+};
+
+struct CallRecord {
+  explicit CallRecord(const std::byte* start) : bytes(start + sizeof header) {
+    std::memcpy(&header, start, sizeof header);
+  }
+
+  // Calls `visit(slot, place, is_term, bits)` for each write, in order.
+  template <class Visit>
+  void for_each_write(Visit visit) const {
+    for (std::uint32_t k = 0; k < header.writes; ++k) {
+      const std::byte* in = bytes + header.size + k * sizeof(Write);
+      const auto write = detail::unpack<Write>(in);
+      visit(write.slot, layout::Place{write.block, write.offset}, write.is_term != 0, write.bits);
+    }
+  }
+  const std::byte* end() const { return bytes + header.size + header.writes * sizeof(Write); }
+
+  struct Write {
+    detail::Slot slot;
+    std::uint32_t block;
+    std::uint32_t offset;
+    std::uint32_t is_term;
+    detail::Bits bits;
+  };
+
+  CallHeader header;
+  const std::byte* bytes;
+};
+
+class CallRecords {
+ public:
+  std::size_t size() const { return size_; }
+
+  // Begins a record, and returns the space for its bytes.
+  std::byte* begin(const CallHeader& header) {
+    last_ = size_;
+    std::byte* start = grow(sizeof header + header.size);
+    std::memcpy(start, &header, sizeof header);
+    return start + sizeof header;
+  }
+
+  // Adds to the last record.
+  void add(const workspace::OwnWrites::Entry& entry) {
+    const auto block = static_cast<std::uint32_t>(entry.place.block);
+    if (entry.assigned) add({entry.slot, block, entry.place.offset, 0, *entry.assigned});
+    for (const detail::Bits term : entry.terms)
+      add({entry.slot, block, entry.place.offset, 1, term});
+  }
+
+  Buffer take() { return std::exchange(bytes_, MutableBuffer(0)).freeze(std::exchange(size_, 0)); }
+
+ private:
+  void add(const CallRecord::Write& write) {
+    std::memcpy(grow(sizeof write), &write, sizeof write);
+    CallHeader header = CallRecord(bytes_.data() + last_).header;
+    ++header.writes;
+    std::memcpy(bytes_.data() + last_, &header, sizeof header);
+  }
+
+  std::byte* grow(std::size_t more) {
+    if (size_ + more > bytes_.size()) {
+      const MutableBuffer larger(std::max<std::size_t>(2 * (size_ + more), 32 << 10));
+      std::copy_n(bytes_.data(), size_, larger.data());
+      bytes_ = larger;
+    }
+    return bytes_.data() + std::exchange(size_, size_ + more);
+  }
+
+  MutableBuffer bytes_{0};
+  std::size_t size_ = 0;
+  std::size_t last_ = 0;
+};
+
+}  // namespace tarn::worker

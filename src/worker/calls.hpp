@@ -1,0 +1,59 @@
+// One thread's `on` calls: where each runs, and the batches of those that are shipped.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "cost/model.hpp"
+#include "worker/call_records.hpp"
+#include "worker/fiber.hpp"
+#include "worker/launch.hpp"
+
+namespace tarn::worker {
+
+class Run;
+
+class Calls {
+ public:
+  explicit Calls(Run& run) : run_(run) {}
+  ~Calls();
+
+  // From a fiber, as detail::place_call() and detail::ship_call().
+  std::byte* place(const detail::Kernel& kernel, const detail::Anchor& anchor, std::size_t size);
+  const std::byte* ship();
+
+  // From the scheduler.
+  void send_full() {
+    if (full_ != nullptr) send(*std::exchange(full_, nullptr));
+  }
+  bool send_all();
+  void report(Outcome& outcome) const;
+
+ private:
+  struct Site;
+  struct Batch {
+    Site* site = nullptr;
+    NodeId node{};
+    CallRecords records;
+    Parked fibers;
+    double load_ns = 0;
+  };
+  struct Site {
+    const detail::Kernel* kernel = nullptr;
+    CodeAddress address;
+    detail::SourceLine source;
+    cost::Site* estimates = nullptr;
+    SiteReport report;
+    absl::node_hash_map<NodeId, Batch> batches;
+  };
+
+  Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source);
+  void send(Batch& batch);
+
+  Run& run_;
+  absl::node_hash_map<const detail::Kernel*, Site> sites_;
+  Site* last_site_ = nullptr;
+  Batch* shipping_ = nullptr;
+  Batch* full_ = nullptr;
+};
+
+}  // namespace tarn::worker

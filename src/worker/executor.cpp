@@ -1,0 +1,62 @@
+#include "worker/executor.hpp"
+
+#include <algorithm>
+
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+
+Executor::Executor(NodeId node, std::uint64_t seed) : model_(node, seed) {
+  std::thread([this] { work(); }).detach();
+}
+
+void Executor::start(std::shared_ptr<Launch> launch, bool first) {
+  enqueue([this, launch = std::move(launch), first] {
+    runs_.push_back(std::make_shared<Run>(*this, launch, first));
+  });
+}
+
+void Executor::post(std::shared_ptr<Launch> launch, std::function<void(Run&)> task) {
+  enqueue([this, launch = std::move(launch), task = std::move(task)] {
+    const auto found = std::ranges::find_if(
+        runs_, [&](const auto& run) { return &run->launch() == launch.get(); });
+    if (found != runs_.end() && !launch->is_over()) task(**found);
+  });
+}
+
+void Executor::wake() {
+  enqueue([] {});
+}
+
+void Executor::enqueue(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    has_tasks_ = true;
+  }
+  posted_.notify_one();
+}
+
+void Executor::work() {
+  pthread_setname_np(pthread_self(), "tarn-bodies");
+  Fibers fibers;
+  fibers_ = &fibers;
+  bool busy = false;
+  while (true) {
+    if (!busy || has_tasks_) run_tasks(!busy);
+    std::erase_if(runs_, [](const auto& run) { return run->launch().is_over(); });
+    busy = false;
+    for (const auto& run : runs_) busy |= run->advance();
+  }
+}
+
+void Executor::run_tasks(bool wait) {
+  std::unique_lock lock(mutex_);
+  if (wait) posted_.wait(lock, [this] { return !tasks_.empty(); });
+  const std::vector<Task> tasks = std::exchange(tasks_, {});
+  has_tasks_ = false;
+  lock.unlock();
+  for (const Task& task : tasks) task();
+}
+
+}  // namespace tarn::worker

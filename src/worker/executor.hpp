@@ -1,0 +1,54 @@
+// One thread that runs bodies. It takes turns among launches, so that none waits for another to
+// end.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "cost/model.hpp"
+#include "worker/fiber.hpp"
+#include "worker/launch.hpp"
+
+namespace tarn::worker {
+
+class Run;
+
+// It lasts as long as the process.
+class Executor {
+ public:
+  Executor(NodeId node, std::uint64_t seed);
+
+  // Any thread may call these. `task` is given this thread's part of the launch, unless that is
+  // over.
+  void start(std::shared_ptr<Launch> launch, bool first);
+  void post(std::shared_ptr<Launch> launch, std::function<void(Run&)> task);
+  void wake();
+
+  // For its own thread.
+  Fibers& fibers() const { return *fibers_; }
+  cost::Model& model() { return model_; }
+  cost::Site& site(const detail::Kernel& kernel) { return sites_[&kernel]; }
+
+ private:
+  void enqueue(Task task);
+  [[noreturn]] void work();
+  void run_tasks(bool wait);
+
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::vector<Task> tasks_;
+  std::atomic<bool> has_tasks_ = false;
+
+  Fibers* fibers_ = nullptr;
+  cost::Model model_;
+  absl::node_hash_map<const detail::Kernel*, cost::Site> sites_;
+  std::vector<std::shared_ptr<Run>> runs_;
+};
+
+}  // namespace tarn::worker

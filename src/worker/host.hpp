@@ -1,0 +1,23 @@
+// What the parts of one worker process share.
+#pragma once
+
+#include <atomic>
+
+#include "net/transport.hpp"
+#include "store/client.hpp"
+#include "workspace/block_cache.hpp"
+
+namespace tarn::worker {
+
+struct Host {
+  net::Address self;
+  std::uint32_t threads = 1;
+  Scheduler& loop;
+  net::Transport& transport;  // Only for the loop's thread, as is the store.
+  store::Client& store;
+  workspace::BlockCache& cache;
+  Task wake_threads;  // Makes those that run bodies look at their launches again.
+  std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,56 @@
+#include "worker/incoming.hpp"
+
+namespace tarn::worker {
+
+Incoming::Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel,
+                   std::uint32_t count, Buffer records, std::function<void(RunCalls::Reply)> reply)
+    : launch_(std::move(launch)),
+      kernel_(kernel),
+      records_(std::move(records)),
+      arrived_(launch_->host().loop.now()),
+      reply_(std::move(reply)),
+      next_(records_.data()),
+      offsets_(count) {}
+
+Incoming::~Incoming() {
+  launch_->host().backlog_ns -= expected_ns_;
+  if (reply_) reply_({.given_up = launch_->why_over()});
+}
+
+void Incoming::expect(double body_ns) {
+  expected_ns_ = static_cast<std::int64_t>(body_ns * static_cast<double>(offsets_.size()));
+  launch_->host().backlog_ns += expected_ns_;
+}
+
+std::pair<std::uint32_t, CallRecord> Incoming::start_next() {
+  const CallRecord record(next_);
+  next_ = record.end();
+  return {started_++, record};
+}
+
+std::byte* Incoming::begin_result(std::uint32_t position, std::size_t size) {
+  offsets_[position] = results_.size();
+  return results_.begin({.size = static_cast<std::uint32_t>(size)});
+}
+
+bool Incoming::end(std::uint32_t position) {
+  if (const auto failed = failures_.empty() ? failures_.end() : failures_.find(position);
+      failed != failures_.end()) {
+    const Failure& failure = failed->second;
+    offsets_[position] = results_.size();
+    std::byte* cause = results_.begin(
+        {.state = failure.crashed ? CallHeader::State::kCrashed : CallHeader::State::kFailed,
+         .size = static_cast<std::uint32_t>(failure.cause.size())});
+    std::memcpy(cause, failure.cause.data(), failure.cause.size());
+  }
+  return ++ended_ == offsets_.size();
+}
+
+void Incoming::reply(float body_ns, std::vector<workspace::BlockKey> read) {
+  Host& host = launch_->host();
+  const Load load{static_cast<float>((host.loop.now() - arrived_).count()),
+                  static_cast<float>(host.backlog_ns - expected_ns_)};
+  std::exchange(reply_, nullptr)({load, body_ns, offsets_, results_.take(), std::move(read)});
+}
+
+}  // namespace tarn::worker

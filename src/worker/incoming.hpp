@@ -1,0 +1,55 @@
+// A batch of calls that was shipped here, and its results so far.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "worker/call_records.hpp"
+#include "worker/launch.hpp"
+
+namespace tarn::worker {
+
+class Incoming {
+ public:
+  // `reply` is called once, on any thread. If the batch is dropped, it says why the launch was
+  // given up.
+  Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel, std::uint32_t count,
+           Buffer records, std::function<void(RunCalls::Reply)> reply);
+  Incoming(const Incoming&) = delete;
+  ~Incoming();
+
+  const detail::Kernel& kernel() const { return kernel_; }
+  // Counts the calls towards this worker's backlog.
+  void expect(double body_ns);
+
+  bool all_started() const { return started_ == offsets_.size(); }
+  // The next call's position in the batch, and its record.
+  std::pair<std::uint32_t, CallRecord> start_next();
+
+  std::byte* begin_result(std::uint32_t position, std::size_t size);
+  CallRecords& results() { return results_; }
+  // Only a call's first cause is kept.
+  void fail(std::uint32_t position, const Failure& failure) {
+    failures_.try_emplace(position, failure).first->second.crashed |= failure.crashed;
+  }
+  // Returns whether it was the last.
+  bool end(std::uint32_t position);
+  void reply(float body_ns, std::vector<workspace::BlockKey> read);
+
+ private:
+  const std::shared_ptr<Launch> launch_;
+  const detail::Kernel& kernel_;
+  const Buffer records_;
+  const Time arrived_;
+  std::function<void(RunCalls::Reply)> reply_;
+  const std::byte* next_;
+  std::uint32_t started_ = 0;
+  std::uint32_t ended_ = 0;
+  std::int64_t expected_ns_ = 0;
+  std::vector<std::uint32_t> offsets_;
+  CallRecords results_;
+  absl::flat_hash_map<std::uint32_t, Failure> failures_;
+};
+
+}  // namespace tarn::worker

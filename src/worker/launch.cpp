@@ -1,0 +1,193 @@
+#include "worker/launch.hpp"
+
+namespace tarn::worker {
+
+using workspace::BlockKey;
+
+Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
+               const detail::Kernel* kernel)
+    : host_(host),
+      workspace_(std::move(workspace)),
+      message_(std::move(message)),
+      kernel_(kernel),
+      views_(message_.slots),
+      no_blocks_(message_.most_blocks),
+      tables_(message_.slots, no_blocks_.data()),
+      reports_due_(kernel == nullptr ? 0 : host.threads) {
+  for (Slot slot = 0; slot < views_.size(); ++slot) {
+    View& view = views_[slot];
+    view.array = workspace_->array(slot);
+    if (view.array == nullptr) continue;
+    view.blocks = decltype(view.blocks)(view.array->layout.block_count());
+    view.shifted = decltype(view.shifted)(view.array->layout.block_count());
+    tables_[slot] = view.shifted.data();
+  }
+  if (const auto* loop = std::get_if<Loop>(&message_.kind)) {
+    pieces_ = std::make_unique<Pieces>(*loop, kernel_->ordered, host.self.node);
+    state_ = kernel_->load(message_.job.packed.data());
+  }
+  if (reports_due_ == 0) final_.emplace();
+}
+
+Launch::~Launch() {
+  if (state_ != nullptr) kernel_->unload(state_);
+}
+
+const workspace::Home* Launch::home_of(const BlockKey& key) {
+  const GroupId group = views_[key.first].array->layout.group_of(key.second);
+  const workspace::Home* home = workspace_->home_of(group);
+  if (home == nullptr)
+    report({.status = fault(Code::kNotFound, "a read lies outside the snapshot"), .needed = group});
+  return home;
+}
+
+Status Launch::load(const BlockKey& key) {
+  Result<Buffer> contents = workspace_->read(key, message_.turn.launch);
+  if (contents.ok()) {
+    install(key, std::move(*contents));
+  } else {
+    give_up(contents.status());
+  }
+  return contents.status();
+}
+
+void Launch::install(const BlockKey& key, Buffer contents) {
+  const std::byte* data = contents.data();
+  const std::lock_guard lock(mutex_);
+  if (!at_hand_.emplace(key, std::move(contents)).second) return;
+  const View& view = views_[key.first];
+  const std::uintptr_t shift = view.array->layout.shift_of(key.second) * view.array->element_size;
+  view.blocks[key.second].store(data, std::memory_order_release);
+  std::atomic_ref(view.shifted[key.second])
+      .store(reinterpret_cast<std::uintptr_t>(data) - shift, std::memory_order_release);
+}
+
+Buffer Launch::contents(const BlockKey& key) {
+  const std::lock_guard lock(mutex_);
+  return at_hand_.at(key);
+}
+
+Result<workspace::DenseWrites> Launch::dense_writes(const BlockKey& key) {
+  Result<workspace::DenseWrites> dense = workspace_->dense_writes(key, message_.turn);
+  if (!dense.ok()) give_up(dense.status());
+  const std::lock_guard lock(mutex_);
+  written_densely_.insert(key);
+  return dense;
+}
+
+void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<> done) {
+  if (views_[key.first].find(key.second) != nullptr) return done(Nothing{});
+  const workspace::Home* home = home_of(key);
+  if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
+  auto& waiting = obtaining_[key];
+  waiting.push_back(std::move(done));
+  if (waiting.size() > 1) return;
+  if (home->node != host_.self.node) return fetch(key, source.value_or(home->node));
+  const auto status = std::make_shared<Status>();
+  host_.loop.offload([self = shared_from_this(), key, status] { *status = self->load(key); },
+                     [self = shared_from_this(), key, status] { self->obtained(key, *status); });
+}
+
+void Launch::fetch(const BlockKey& key, NodeId source) {
+  call<FetchBlock>(source, {ref(), key.first, key.second},
+                   [this, key](const FetchBlock::Reply& reply, Duration) {
+                     const std::size_t size = views_[key.first].array->shape.bytes();
+                     if (reply.contents.size() == size) {
+                       const workspace::BlockMemory aligned(size);
+                       std::ranges::copy(reply.contents.bytes(), aligned.data());
+                       install(key, aligned.freeze());
+                     } else {
+                       install(key, workspace::zero_block(size));
+                     }
+                     obtained(key, {});
+                   });
+}
+
+void Launch::obtained(const BlockKey& key, const Status& status) {
+  auto waiting = obtaining_.extract(key);
+  if (waiting.empty()) return;
+  for (const Done<>& done : waiting.mapped()) status.ok() ? done(Nothing{}) : done(status);
+}
+
+void Launch::send(net::Request request, std::function<Status(Buffer, Duration)> done) {
+  host_.loop.post([self = shared_from_this(), request = std::move(request),
+                   done = std::move(done)]() mutable {
+    const NodeId node = request.to.node;
+    const Time sent = self->host_.loop.now();
+    const net::CallOptions options{.patience =
+                                       std::chrono::milliseconds(self->message_.patience_ms)};
+    self->host_.transport.call(
+        std::move(request), options,
+        [self, node, sent, done = std::move(done)](Result<Buffer> reply) {
+          const Status status =
+              reply.ok() ? done(std::move(*reply), self->host_.loop.now() - sent) : reply.status();
+          if (!status.ok()) self->give_up(status, node);
+        });
+  });
+}
+
+Status Launch::accept(Deliver delivery) {
+  if (!deliveries_.insert(delivery.id).second) return {};
+  for (workspace::BlockWrites& writes : delivery.writes) {
+    const View* target = view(writes.slot);
+    if (target == nullptr || !writes.fit(*target->array))
+      return fault(Code::kInvalid, "a worker was sent writes that fit no block");
+    workspace_->add_writes(std::move(writes), message_.turn);
+  }
+  return {};
+}
+
+void Launch::reply_to(Done<Outcome> done) {
+  if (final_) return done(*final_);
+  askers_.push_back(std::move(done));
+}
+
+void Launch::note_failure(Index iteration) {
+  Index lowest = lowest_failure();
+  while (iteration < lowest && !lowest_failure_.compare_exchange_weak(lowest, iteration)) {
+  }
+}
+
+void Launch::report(Outcome outcome) {
+  const std::lock_guard lock(mutex_);
+  if (over_) return;
+  if (outcome.status.ok()) {
+    outcome_.add(std::move(outcome));
+    if (--reports_due_ > 0) return;
+    note_dense_writes();
+    outcome = std::move(outcome_);
+  } else {
+    outcome_ = outcome;
+    over_ = true;
+    host_.wake_threads();
+  }
+  host_.loop.post([self = shared_from_this(), outcome = std::move(outcome)]() mutable {
+    self->finish(std::move(outcome));
+  });
+}
+
+Outcome Launch::why_over() {
+  const std::lock_guard lock(mutex_);
+  return outcome_;
+}
+
+void Launch::note_dense_writes() {
+  for (const BlockKey& key : written_densely_) {
+    const workspace::OpenArray& array = *views_[key.first].array;
+    outcome_.groups_written.insert(array.layout.group_of(key.second));
+    outcome_.arrays_written.insert(array.spec.id);
+    if (workspace_->is_covered(key, message_.turn.launch))
+      outcome_.overwritten[array.spec.id].add(key.second);
+  }
+}
+
+// A launch may be given up after it has replied, while it serves others. They hear of it from their
+// calls.
+void Launch::finish(Outcome outcome) {
+  final_ = std::move(outcome);
+  for (const Done<Outcome>& done : std::exchange(askers_, {})) done(*final_);
+  if (final_->status.ok()) return;
+  while (!obtaining_.empty()) obtained(BlockKey(obtaining_.begin()->first), final_->status);
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,126 @@
+// One launch on one worker: what its threads share, and what it serves to other workers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <limits>
+#include <memory>
+#include <mutex>
+
+#include "worker/host.hpp"
+#include "worker/pieces.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// The blocks of one array that a launch has at hand.
+struct View {
+  const workspace::OpenArray* array = nullptr;
+  workspace::BlockTable<std::atomic<const std::byte*>> blocks;
+  workspace::BlockTable<std::uintptr_t> shifted;  // For Context::tables.
+
+  const std::byte* find(BlockNumber block) const {
+    return blocks[block].load(std::memory_order_acquire);
+  }
+};
+
+// Any thread may call it, except where a member says otherwise.
+class Launch : public std::enable_shared_from_this<Launch> {
+ public:
+  // `kernel` is null for an idle launch.
+  Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
+         const detail::Kernel* kernel);
+  ~Launch();
+
+  Host& host() const { return host_; }
+  workspace::Workspace& workspace() const { return *workspace_; }
+  const StartLaunch& message() const { return message_; }
+  LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
+  const detail::Kernel& kernel() const { return *kernel_; }
+  const void* state() const { return state_; }
+  Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
+
+  // Null for a slot that is not in the snapshot.
+  const View* view(Slot slot) const {
+    return slot < views_.size() && views_[slot].array != nullptr ? &views_[slot] : nullptr;
+  }
+  const std::uintptr_t* const* tables() const { return tables_.data(); }
+
+  // Null, once the launch has been given up, if the block's group is not in the snapshot.
+  const workspace::Home* home_of(const workspace::BlockKey& key);
+  // Brings a block of this home to hand. It may wait for the store, so it is not for the loop's
+  // thread.
+  Status load(const workspace::BlockKey& key);
+  // On the loop's thread: brings any block to hand, from `source` if this is not its home.
+  void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<> done);
+  Buffer contents(const workspace::BlockKey& key);  // Of a block at hand.
+  // Space for this launch's own elements of a block of this home. It may wait, like load().
+  Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
+
+  // Calls another worker. `done` runs on the loop's thread; after a fault it doesn't, and the
+  // launch is given up.
+  template <class Message>
+  void call(NodeId node, const Message& message,
+            std::function<void(typename Message::Reply, Duration)> done) {
+    send(net::request({node, host_.self.program}, message),
+         [done = std::move(done)](Buffer bytes, Duration taken) {
+           auto reply = net::parse<typename Message::Reply>(std::move(bytes));
+           if (reply.ok()) done(std::move(*reply), taken);
+           return reply.status();
+         });
+  }
+
+  // On the loop's thread.
+  Status accept(Deliver delivery);
+  void reply_to(Done<Outcome> done);
+
+  // Iterations above this need not run.
+  Index lowest_failure() const { return lowest_failure_.load(std::memory_order_relaxed); }
+  bool has_failed() const { return lowest_failure() != std::numeric_limits<Index>::max(); }
+  void note_failure(Index iteration);
+
+  // Each of the worker's threads reports once. An outcome that is not ok gives the launch up at
+  // once.
+  void report(Outcome outcome);
+  void give_up(Status status, std::optional<NodeId> suspect = {}) {
+    report({.status = std::move(status), .suspect = suspect});
+  }
+  bool is_over() const { return over_.load(std::memory_order_relaxed); }
+  Outcome why_over();
+
+ private:
+  void send(net::Request request, std::function<Status(Buffer, Duration)> done);
+  void install(const workspace::BlockKey& key, Buffer contents);
+  void fetch(const workspace::BlockKey& key, NodeId source);
+  void obtained(const workspace::BlockKey& key, const Status& status);
+  void note_dense_writes();
+  void finish(Outcome outcome);
+
+  Host& host_;
+  const std::shared_ptr<workspace::Workspace> workspace_;
+  const StartLaunch message_;
+  const detail::Kernel* kernel_;
+  const void* state_ = nullptr;
+  std::unique_ptr<Pieces> pieces_;
+  std::vector<View> views_;
+  workspace::BlockTable<std::uintptr_t> no_blocks_;
+  std::vector<const std::uintptr_t*> tables_;
+  std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
+  std::atomic<bool> over_ = false;
+
+  std::mutex mutex_;
+  absl::flat_hash_map<workspace::BlockKey, Buffer> at_hand_;
+  absl::flat_hash_set<workspace::BlockKey> written_densely_;
+  Outcome outcome_;
+  std::uint32_t reports_due_;
+
+  // The loop's thread owns the rest.
+  absl::flat_hash_map<workspace::BlockKey, std::vector<Done<>>> obtaining_;
+  absl::flat_hash_set<std::uint64_t> deliveries_;
+  std::optional<Outcome> final_;
+  std::vector<Done<Outcome>> askers_;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,38 @@
+#include "worker/partials.hpp"
+
+namespace tarn::worker {
+
+void Partials::add(Partial partial) {
+  if (!kernel_.ordered && !held_.empty())
+    return kernel_.merge(state_, held_.begin()->second.bytes.data(), partial.bytes.data());
+  while (true) {
+    const auto sibling = held_.find(partial.first_chunk ^ partial.chunks);
+    if (sibling == held_.end() || sibling->second.chunks != partial.chunks) break;
+    Partial next = std::move(held_.extract(sibling).mapped());
+    if (next.first_chunk < partial.first_chunk) std::swap(next, partial);
+    kernel_.merge(state_, partial.bytes.data(), next.bytes.data());
+    partial.chunks *= 2;
+  }
+  const std::uint64_t first = partial.first_chunk;
+  held_.emplace(first, std::move(partial));
+}
+
+std::vector<Partial> Partials::take() {
+  std::vector<Partial> all;
+  for (auto& [first, partial] : std::exchange(held_, {})) all.push_back(std::move(partial));
+  return all;
+}
+
+std::vector<std::byte> Partials::total() {
+  std::vector<std::byte> total;
+  for (Partial& next : take()) {
+    if (total.empty()) {
+      total = std::move(next.bytes);
+    } else {
+      kernel_.merge(state_, total.data(), next.bytes.data());
+    }
+  }
+  return total;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,31 @@
+// Combines a reduction's partial results, in an order that depends on their indices alone.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// An ordered reduction cuts the domain into row-major chunks of this many iterations, folds each
+// from the left, and combines them in a binary tree. Changing this changes users' answers.
+inline constexpr Index kOrderedChunk = 2048;
+
+// Its members run the user's operator, and pass on what that throws.
+class Partials {
+ public:
+  Partials(const detail::Kernel& kernel, const void* state) : kernel_(kernel), state_(state) {}
+
+  void add(Partial partial);
+  std::vector<Partial> take();
+  // Once all have been added. Empty if there were none.
+  std::vector<std::byte> total();
+
+ private:
+  const detail::Kernel& kernel_;
+  const void* state_;
+  std::map<std::uint64_t, Partial> held_;  // By first chunk.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,64 @@
+#include "worker/pieces.hpp"
+
+#include <algorithm>
+
+#include "worker/partials.hpp"
+
+namespace tarn::worker {
+namespace {
+
+// Small enough that a reduction's values stay in cache, and that threads end together.
+constexpr Index kPieceIterations = 2048;
+
+}  // namespace
+
+Pieces::Pieces(const Loop& loop, bool ordered, NodeId self)
+    : layout_(loop.layout), ordered_(ordered) {
+  std::set<NodeId> runners;
+  for (const auto& [group, runner] : loop.runners) {
+    runners.insert(runner);
+    if (runner != self) continue;
+    blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
+    total_ += blocks_.front().count * layout_.block_elements();
+  }
+  if (!ordered || !runners.contains(self)) return;
+  const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
+  const Index position = std::distance(runners.begin(), runners.find(self));
+  next_chunk_ = chunks * position / std::ssize(runners);
+  end_chunk_ = chunks * (position + 1) / std::ssize(runners);
+  total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;
+}
+
+std::optional<Piece> Pieces::next() {
+  const std::lock_guard lock(mutex_);
+  std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks();
+  handed_out_ = piece ? handed_out_ + piece->iterations.count : total_;
+  return piece;
+}
+
+std::optional<Piece> Pieces::next_chunk() {
+  if (next_chunk_ == end_chunk_) return std::nullopt;
+  const Index begin = next_chunk_ * kOrderedChunk;
+  return Piece{
+      {{.count = layout_.spec().extents}, begin, std::min(kOrderedChunk, layout_.size() - begin)},
+      std::nullopt,
+      static_cast<std::uint64_t>(next_chunk_++)};
+}
+
+std::optional<Piece> Pieces::next_in_blocks() {
+  while (rest_.iterations.count == 0) {
+    if (blocks_.empty()) return std::nullopt;
+    detail::Stretch& group = blocks_.back();
+    rest_.block = layout_.block_at(group.lattice.at(group.begin++));
+    if (--group.count == 0) blocks_.pop_back();
+    const detail::Lattice indices = layout_.indices_of(*rest_.block);
+    rest_.iterations = {indices, 0, indices.size()};
+  }
+  Piece piece = rest_;
+  piece.iterations.count = std::min(kPieceIterations, rest_.iterations.count);
+  rest_.iterations.begin += piece.iterations.count;
+  rest_.iterations.count -= piece.iterations.count;
+  return piece;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,86 @@
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kDeliveryBytes = std::size_t{2} << 20;
+
+std::size_t bytes_in(const workspace::BlockWrites& writes) {
+  return 64 + 20 * writes.assignments.offsets.size() + 12 * writes.increments.offsets.size() +
+         (writes.box ? writes.box->values.size() : 0);
+}
+
+}  // namespace
+
+void SiteReport::add(const SiteReport& other) {
+  here += other.here;
+  fetched += other.fetched;
+  shipped += other.shipped;
+  shipped_to_copy += other.shipped_to_copy;
+  bytes_shipped += other.bytes_shipped;
+  body_ns = other.body_ns;
+  misses = other.misses;
+}
+
+void Outcome::add(Outcome other) {
+  if (status.ok() && !other.status.ok()) {
+    status = std::move(other.status);
+    suspect = other.suspect;
+    needed = other.needed;
+  }
+  if (other.failure) {
+    const bool crashed = other.failure->crashed || (failure && failure->crashed);
+    if (!failure || other.failure->iteration < failure->iteration)
+      failure = std::move(other.failure);
+    failure->crashed = crashed;
+  }
+  std::move(other.partials.begin(), other.partials.end(), std::back_inserter(partials));
+  add_to(read, other.read);
+  add_to(overwritten, other.overwritten);
+  groups_written.merge(other.groups_written);
+  arrays_written.merge(other.arrays_written);
+  for (const auto& [source, report] : other.sites) sites[source].add(report);
+}
+
+void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more) {
+  for (const auto& [array, blocks] : more) sets[array].add(blocks);
+}
+
+std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::BlockWrites> writes,
+                                                       const workspace::Snapshot& snapshot,
+                                                       LaunchRef launch, Outcome& outcome) {
+  struct Filling {
+    std::size_t position = 0;
+    std::size_t bytes = kDeliveryBytes;
+  };
+  std::vector<std::pair<NodeId, Deliver>> messages;
+  std::map<NodeId, Filling> filling;
+  for (workspace::BlockWrites& block : writes) {
+    if (snapshot.array(block.slot) == nullptr) {
+      outcome.add({.status = fault(Code::kInvalid, workspace::kDeadHandle)});
+      return {};
+    }
+    const workspace::OpenArray& array = *snapshot.array(block.slot);
+    const GroupId group = array.layout.group_of(block.block);
+    const workspace::Home* home = snapshot.home_of(group);
+    if (home == nullptr) {
+      outcome.add(
+          {.status = fault(Code::kNotFound, "a write lies outside the snapshot"), .needed = group});
+      return {};
+    }
+    outcome.groups_written.insert(group);
+    outcome.arrays_written.insert(array.spec.id);
+    if (block.box && block.box->count == array.layout.indices_of(block.block).count)
+      outcome.overwritten[array.spec.id].add(block.block);
+    Filling& open = filling[home->node];
+    if (open.bytes >= kDeliveryBytes) {
+      open = {messages.size(), 0};
+      messages.emplace_back(home->node, Deliver{.launch = launch});
+    }
+    open.bytes += bytes_in(block);
+    messages[open.position].second.writes.push_back(std::move(block));
+  }
+  return messages;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,233 @@
+// What a program's caller and its workers say to each other.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cost/policy.hpp"
+#include "net/transport.hpp"
+#include "worker/code_address.hpp"
+#include "workspace/workspace.hpp"
+
+namespace tarn::worker {
+
+using detail::Bits;
+using detail::Point4;
+using detail::Slot;
+
+// The most bytes in a body with its arguments, or in a result.
+inline constexpr std::size_t kMaxPackedBytes = std::size_t{512} << 20;
+
+struct LaunchRef {
+  std::uint64_t workspace = 0;
+  std::uint32_t number = 0;
+  TARN_FIELDS(workspace, number)
+
+  auto operator<=>(const LaunchRef&) const = default;
+};
+
+// Runs nothing. It gives the caller a turn in which to read or write blocks itself.
+struct Idle {
+  TARN_FIELDS()
+};
+
+struct Loop {
+  catalog::LayoutSpec layout;
+  std::map<GroupId, NodeId> runners;  // Where each group's iterations start.
+  TARN_FIELDS(layout, runners)
+};
+
+// `on` outside a body.
+struct SingleCall {
+  NodeId runner{};
+  TARN_FIELDS(runner)
+};
+
+// What to run: all that the caller needs to keep in order to run it again.
+struct Job {
+  CodeAddress kernel;
+  Buffer packed;
+  Buffer globals;
+  TARN_FIELDS(kernel, packed, globals)
+};
+
+struct Failure {
+  Index iteration = 0;  // Its row-major position.
+  std::string cause;
+  bool crashed = false;  // The worker can't be trusted any more.
+  TARN_FIELDS(iteration, cause, crashed)
+};
+
+// A reduction's partial results. Those of an ordered one are nodes of a binary tree over its
+// chunks.
+struct Partial {
+  std::uint64_t first_chunk = 0;
+  std::uint64_t chunks = 1;
+  std::vector<std::byte> bytes;
+  TARN_FIELDS(first_chunk, chunks, bytes)
+};
+
+// What became of the calls made by one `on` in the source.
+struct SiteReport {
+  std::uint64_t here = 0;
+  std::uint64_t fetched = 0;
+  std::uint64_t shipped = 0;
+  std::uint64_t shipped_to_copy = 0;
+  std::uint64_t bytes_shipped = 0;
+  double body_ns = 0;  // The model's estimates at the end.
+  double misses = 0;
+  TARN_FIELDS(here, fetched, shipped, shipped_to_copy, bytes_shipped, body_ns, misses)
+
+  void add(const SiteReport& other);
+};
+
+// What running a launch came to, on one thread, on one worker or on all.
+struct Outcome {
+  // Not ok if the launch was given up, and is to be run again in another workspace.
+  Status status;
+  std::optional<NodeId> suspect;  // The node that failed to answer.
+  std::optional<GroupId> needed;  // A group that was touched, and is not in the snapshot.
+
+  std::optional<Failure> failure;  // The lowest iteration's.
+  std::vector<Partial> partials;   // For a single call, its result.
+  blocks::BlockSets read;
+  blocks::BlockSets overwritten;  // In full.
+  std::set<GroupId> groups_written;
+  std::set<ArrayId> arrays_written;
+  std::map<std::string, SiteReport> sites;  // By file and line.
+  TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
+              arrays_written, sites)
+
+  void add(Outcome other);
+};
+
+// Goes to every home of the workspace, and every runner. A worker replies once its own iterations
+// have ended and their writes have reached their homes, and goes on serving the others.
+struct StartLaunch {
+  static constexpr net::Method kMethod = 600;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  workspace::WorkspaceSpec workspace;
+  workspace::Turn turn;
+  Slot slots = 1;                 // More than any handle's slot.
+  std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
+  std::vector<NodeId> nodes;      // All that get this launch.
+  cost::Policy policy;
+  std::int64_t patience_ms = 0;  // For calls between workers.
+  std::variant<Idle, Loop, SingleCall> kind;
+  Job job;
+  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, policy, patience_ms, kind, job)
+  using Reply = Outcome;
+};
+
+// Replies between workers carry what the cost model needs.
+struct Load {
+  float held_ns = 0;     // From the request's arrival to its reply.
+  float backlog_ns = 0;  // The work waiting at the worker.
+  TARN_FIELDS(held_ns, backlog_ns)
+};
+
+// An element's block and offset in one word.
+inline constexpr int kOffsetBits = 21;
+inline std::uint64_t address_of(layout::Place place) {
+  return place.block << kOffsetBits | place.offset;
+}
+inline layout::Place place_at(std::uint64_t address) {
+  return {address >> kOffsetBits, static_cast<std::uint32_t>(address & ((1U << kOffsetBits) - 1))};
+}
+
+struct Gather {
+  static constexpr net::Method kMethod = 601;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  Slot slot = 0;
+  Buffer addresses;
+  TARN_FIELDS(launch, slot, addresses)
+  struct Reply {
+    Load load;
+    Buffer values;  // One Bits for each address.
+    TARN_FIELDS(load, values)
+  };
+};
+
+// A worker that is not the block's home takes a copy first, and passes it on.
+struct FetchBlock {
+  static constexpr net::Method kMethod = 602;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  Slot slot = 0;
+  BlockNumber block = 0;
+  TARN_FIELDS(launch, slot, block)
+  struct Reply {
+    Load load;
+    Buffer contents;  // Empty for zeros.
+    TARN_FIELDS(load, contents)
+  };
+};
+
+// Shipped `on` calls of one kernel, in the form that call_records.hpp gives.
+struct RunCalls {
+  static constexpr net::Method kMethod = 603;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  CodeAddress kernel;
+  std::uint32_t count = 0;
+  Buffer records;
+  TARN_FIELDS(launch, kernel, count, records)
+  struct Reply {
+    Load load;
+    float body_ns = 0;                   // The latest estimate.
+    std::vector<std::uint32_t> offsets;  // Of each call's record.
+    Buffer records;
+    // Blocks that this worker has read and not yet reported. Its own report may have gone already.
+    std::vector<workspace::BlockKey> read;
+    std::optional<Outcome> given_up;  // Set instead of the rest.
+    TARN_FIELDS(load, body_ns, offsets, records, read, given_up)
+  };
+};
+
+struct Deliver {
+  static constexpr net::Method kMethod = 604;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  std::uint64_t id = 0;  // Random, so that a duplicate is known.
+  std::vector<workspace::BlockWrites> writes;
+  TARN_FIELDS(launch, id, writes)
+  using Reply = Nothing;
+};
+
+// Uploads and stages what a step wrote to this home's blocks.
+struct SaveStep {
+  static constexpr net::Method kMethod = 605;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef after;  // Above the step's launches, and not above any later step's.
+  std::uint32_t step = 0;
+  CallId transaction;
+  bool depends_on_all = false;  // Even a blind patch makes its block a dependency.
+  TARN_FIELDS(after, step, transaction, depends_on_all)
+  struct Reply {
+    std::map<GroupId, store::Staged> staged;
+    blocks::BlockSets depends_on;
+    TARN_FIELDS(staged, depends_on)
+  };
+};
+
+struct CloseWorkspace {
+  static constexpr net::Method kMethod = 606;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::uint64_t workspace = 0;
+  TARN_FIELDS(workspace)
+  using Reply = Nothing;
+};
+
+void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more);
+
+// Sorts writes into messages of bounded size for their homes, and notes in `outcome` what they
+// touch. If one has no home, it says so there and gives no messages.
+std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::BlockWrites> writes,
+                                                       const workspace::Snapshot& snapshot,
+                                                       LaunchRef launch, Outcome& outcome);
+
+}  // namespace tarn::worker

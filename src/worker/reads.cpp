@@ -1,0 +1,113 @@
+#include "worker/reads.hpp"
+
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kBatchReads = 1024;
+// A block's reads so far are projected over the rest of the loop, but by no more than this factor.
+constexpr double kMostProjection = 8;
+
+}  // namespace
+
+Reads::Reads(Run& run)
+    : run_(run), routes_(run.launch().message().slots), copy_after_ns_(routes_.size()) {}
+
+void Reads::begin_slice() {
+  const Launch& launch = run_.launch();
+  miss_ns_ = static_cast<float>(run_.model().miss_ns(run_.suspended()));
+  const double progress = launch.pieces() != nullptr ? launch.pieces()->progress() : 1;
+  for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
+    const double copy_ns = run_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
+    copy_after_ns_[spec.slot] =
+        static_cast<float>(copy_ns * std::max(progress, 1 / kMostProjection));
+  }
+}
+
+Bits Reads::read(const View& view, layout::Place place) {
+  if (const std::byte* block = view.find(place.block)) return view.array->load(block, place.offset);
+  Route& known = route(view, place.block);
+  known.spent_ns += miss_ns_;
+  if (known.batch == nullptr || !known.noted ||
+      known.spent_ns > copy_after_ns_[view.array->spec.slot]) [[unlikely]] {
+    if (!std::exchange(known.noted, true))
+      unreported_.emplace_back(view.array->spec.slot, place.block);
+    if (known.batch == nullptr || known.spent_ns > copy_after_ns_[view.array->spec.slot])
+      return read_whole(view, place);
+  }
+  Batch& batch = *known.batch;
+  batch.addresses.push_back(address_of(place));
+  if (batch.addresses.size() == kBatchReads) full_ = &batch;
+  return run_.await_bits(batch.fibers);
+}
+
+[[gnu::noinline]] Bits Reads::read_whole(const View& view, layout::Place place) {
+  copy(view, place.block);
+  return view.array->load(view.find(place.block), place.offset);
+}
+
+void Reads::copy(const View& view, BlockNumber block) {
+  if (view.find(block) != nullptr) return;
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  Route& known = route(view, block);
+  if (!std::exchange(known.noted, true)) unreported_.push_back(key);
+  Launch& launch = run_.launch();
+  if (known.batch == nullptr) {
+    if (!launch.load(key).ok()) run_.abandon();
+    return;
+  }
+  run_.note_copy();
+  const auto [waiting, first] = copying_.try_emplace(key);
+  if (first) {
+    const NodeId source = run_.model().copy_source(run_.loop(), known.home, key_of(view, block));
+    const auto wake = run_.later(
+        [this, key](Run& run) { run.wake(std::move(copying_.extract(key).mapped()), {}); });
+    launch.host().loop.post([launch = launch.shared_from_this(), key, source, wake] {
+      launch->obtain(key, source, [wake](const Result<Nothing>&) { wake(); });
+    });
+  }
+  run_.suspend(waiting->second);
+}
+
+Reads::Route& Reads::locate(const View& view, BlockNumber block) {
+  const Slot slot = view.array->spec.slot;
+  if (routes_[slot].data() == nullptr)
+    routes_[slot] = workspace::BlockTable<Route>(view.array->layout.block_count());
+  const workspace::Home* home = run_.launch().home_of({slot, block});
+  if (home == nullptr) run_.abandon();
+  Route& known = routes_[slot][block];
+  known.located = true;
+  known.home = home->node;
+  if (home->node == run_.launch().host().self.node) return known;
+  known.batch = &batches_[{home->node, slot}];
+  known.batch->node = home->node;
+  known.batch->slot = slot;
+  return known;
+}
+
+bool Reads::send_all() {
+  bool sent = false;
+  for (auto& [key, batch] : batches_) {
+    if (batch.addresses.empty()) continue;
+    send(batch);
+    sent = true;
+  }
+  return sent;
+}
+
+void Reads::send(Batch& batch) {
+  const std::size_t count = batch.addresses.size();
+  const Gather gather{run_.launch().ref(), batch.slot,
+                      Buffer::copy_of(std::as_bytes(std::span(batch.addresses)))};
+  batch.addresses.clear();
+  const double load_ns = static_cast<double>(count) * run_.model().miss_ns(SIZE_MAX / 2);
+  run_.model().add_load(batch.node, load_ns);
+  run_.exchange<Gather>(batch.node, gather,
+                        {std::move(batch.fibers), load_ns, gather.addresses.size()},
+                        [](Gather::Reply& reply) {
+                          return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
+                        });
+}
+
+}  // namespace tarn::worker

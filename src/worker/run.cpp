@@ -1,0 +1,197 @@
+#include "worker/run.hpp"
+
+#include <cxxabi.h>
+
+#include <cerrno>
+#include <random>
+
+namespace tarn::worker {
+namespace {
+
+// No iteration starts while this much is suspended, or on its way to other workers.
+constexpr std::size_t kMostParkedBytes = std::size_t{6} << 20;
+constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
+constexpr std::size_t kMostDeliveries = 16;
+constexpr std::ptrdiff_t kWritesPerFlush = 1 << 18;
+
+// How many fibers run before the thread looks at its other work.
+constexpr int kSlice = 256;
+
+std::uint64_t random_id() {
+  thread_local std::mt19937_64 random(std::random_device{}() * (std::uint64_t{1} << 32) +
+                                      std::random_device{}());
+  return random();
+}
+
+}  // namespace
+
+Run::Run(Executor& executor, std::shared_ptr<Launch> launch, bool first)
+    : executor_(executor),
+      fibers_(executor.fibers()),
+      launch_(std::move(launch)),
+      loop_{launch_->message().policy, launch_->message().nodes,
+            static_cast<std::uint32_t>(launch_->message().nodes.size() * launch_->host().threads)},
+      no_targets_(std::nullopt, launch_->message().slots),
+      errno_(&errno),
+      exceptions_(abi::__cxa_get_globals()),
+      cursor_(*launch_),
+      partials_(launch_->kernel(), launch_->state()),
+      delivery_id_(random_id()) {
+  const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
+  if (first && single != nullptr && single->runner == launch_->host().self.node)
+    start_single_call();
+}
+
+Run::~Run() {
+  making_single_call_ = false;
+  for (const auto& [ticket, awaiting] : awaiting_)
+    model().add_load(awaiting.node, -awaiting.load_ns);
+}
+
+// It is a call shipped from the caller, whose writes are then passed on like an iteration's.
+void Run::start_single_call() {
+  const Buffer& packed = launch_->message().job.packed;
+  CallRecords call;
+  std::ranges::copy(packed.bytes(),
+                    call.begin({.size = static_cast<std::uint32_t>(packed.size())}));
+  making_single_call_ = true;
+  serve(std::make_shared<Incoming>(
+      launch_, launch_->kernel(), 1, call.take(), [this](RunCalls::Reply reply) {
+        if (reply.given_up) return;
+        making_single_call_ = false;
+        reads_.unreported() = std::move(reply.read);
+        const CallRecord result(reply.records.data() + reply.offsets.front());
+        if (result.header.state != CallHeader::State::kOk) {
+          outcome_.failure = {0,
+                              {reinterpret_cast<const char*>(result.bytes), result.header.size},
+                              result.header.state == CallHeader::State::kCrashed};
+          return;
+        }
+        outcome_.partials.push_back({.bytes = {result.bytes, result.bytes + result.header.size}});
+        import_writes(result);
+        pass_on_writes(0);
+      }));
+}
+
+bool Run::advance() {
+  running = this;
+  detail::context.tables = launch_->tables();
+  detail::context.in_body = true;
+  reads_.begin_slice();
+  if (fold_ended() || resume_ready()) return true;
+  // Both get a turn, or a node in demand would start its own iterations only after everybody
+  // else's.
+  const bool served = start_calls();
+  if (start_iterations() || served) return true;
+  const bool sent = reads_.send_all();
+  return calls_.send_all() || sent || report_if_done();
+}
+
+void Run::serve(std::shared_ptr<Incoming> batch) {
+  batch->expect(executor_.site(batch->kernel()).body_ns.value());
+  unstarted_.push_back(batch.get());
+  incoming_.emplace(unstarted_.back(), std::move(batch));
+}
+
+std::uint64_t Run::await(NodeId node, Awaiting awaiting) {
+  awaiting.node = node;
+  bytes_awaited_ += awaiting.bytes;
+  awaiting_.emplace(++tickets_, std::move(awaiting));
+  return tickets_;
+}
+
+void Run::answered(std::uint64_t ticket, Load load, Duration taken, Answers answers) {
+  Awaiting awaiting = std::move(awaiting_.extract(ticket).mapped());
+  bytes_awaited_ -= awaiting.bytes;
+  model().add_load(awaiting.node, -awaiting.load_ns);
+  model().reported_backlog(awaiting.node, load.backlog_ns);
+  model().measured_exchange(awaiting.node, awaiting.bytes + answers.values.size(),
+                            static_cast<double>(taken.count()) - load.held_ns);
+  wake(std::move(awaiting.fibers), std::move(answers));
+}
+
+bool Run::resume_ready() {
+  if (ready_.empty()) return false;
+  Ready& ready = ready_.front();
+  const Answers& answers = ready.answers;
+  for (int turn = 0; turn < kSlice && ready.fibers.count() > 0 && !launch_->is_over();
+       ++turn, ++ready.next) {
+    const std::size_t offset =
+        answers.offsets.empty() ? ready.next * answers.stride : answers.offsets[ready.next];
+    --suspended_;
+    stopped(fibers_.resume(ready.fibers, answers.values.data() + offset));
+  }
+  if (ready.fibers.count() == 0) ready_.pop_front();
+  return true;
+}
+
+bool Run::start_calls() {
+  if (unstarted_.empty()) return false;
+  Incoming* batch = unstarted_.front();
+  unstarted_.pop_front();
+  const std::shared_ptr<Incoming> held = incoming_.at(batch);
+  while (!batch->all_started() && !launch_->is_over())
+    start({.kind = Strand::Kind::kCall, .batch = batch});
+  return true;
+}
+
+bool Run::start_iterations() {
+  if (outbox_.count() >= kWritesPerFlush) deliver_writes();
+  // The first test lets one iteration run however much other launches on this thread have parked.
+  if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) ||
+      bytes_awaited_ >= kMostBytesAwaited || deliveries_ >= kMostDeliveries)
+    return false;
+  if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
+  for (int turn = 0; turn < kSlice && cursor_.piece() != nullptr &&
+                     bytes_awaited_ < kMostBytesAwaited && !launch_->is_over();
+       ++turn)
+    start({.kind = Strand::Kind::kRows, .piece = cursor_.piece()});
+  return true;
+}
+
+bool Run::fold_ended() {
+  OpenPiece* piece = cursor_.take_ended();
+  if (piece == nullptr) return false;
+  if (launch_->kernel().fold != nullptr && !launch_->has_failed())
+    start({.kind = Strand::Kind::kFold, .piece = piece});
+  return true;
+}
+
+bool Run::deliver_writes() {
+  Outcome touched;
+  auto messages = address_writes(outbox_.take(), launch_->workspace(), launch_->ref(), touched);
+  if (!touched.status.ok()) {
+    launch_->report(std::move(touched));
+    return true;
+  }
+  outcome_.add(std::move(touched));
+  for (auto& [node, delivery] : messages) {
+    if (node == launch_->host().self.node) {
+      for (workspace::BlockWrites& writes : delivery.writes)
+        launch_->workspace().add_writes(std::move(writes), launch_->message().turn);
+      continue;
+    }
+    ++deliveries_;
+    delivery.id = ++delivery_id_;
+    launch_->call<Deliver>(node, delivery, [delivered = later([](Run& run) {
+                                              --run.deliveries_;
+                                            })](Nothing, Duration) { delivered(); });
+  }
+  return !messages.empty();
+}
+
+bool Run::report_if_done() {
+  if (reported_ || making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces())
+    return false;
+  if (!launch_->has_failed() && deliver_writes()) return true;
+  if (deliveries_ > 0) return false;
+  reported_ = true;
+  for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
+    outcome_.read[launch_->view(slot)->array->spec.id].add(block);
+  for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
+  calls_.report(outcome_);
+  launch_->report(std::move(outcome_));
+  return true;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,239 @@
+// One thread's part of a launch. It starts iterations and shipped calls on fibers, and resumes them
+// when what they wait for arrives.
+//
+// run.cpp schedules. run_strands.cpp starts, suspends and ends fibers. run_elements.cpp reads and
+// writes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "worker/calls.hpp"
+#include "worker/cursor.hpp"
+#include "worker/executor.hpp"
+#include "worker/incoming.hpp"
+#include "worker/partials.hpp"
+#include "worker/reads.hpp"
+#include "workspace/outbox.hpp"
+
+namespace tarn::worker {
+
+// What each of some suspended fibers is resumed with: a place in `values`.
+struct Answers {
+  Buffer values;
+  std::size_t stride = 0;
+  std::vector<std::uint32_t> offsets;  // If not empty, instead of the stride.
+};
+
+// Objects that are borrowed often and briefly.
+template <class T>
+class Pool {
+ public:
+  T* take() {
+    if (spare_.empty()) return &all_.emplace_back();
+    T* object = spare_.back();
+    spare_.pop_back();
+    return object;
+  }
+  void give(T* object) { spare_.push_back(object); }
+
+ private:
+  std::deque<T> all_;
+  std::vector<T*> spare_;
+};
+
+class Run {
+ public:
+  // The first thread's Run is the one that makes a single call.
+  Run(Executor& executor, std::shared_ptr<Launch> launch, bool first);
+  Run(const Run&) = delete;
+  ~Run();
+
+  // The one whose fiber is running on this thread.
+  static Run& current() { return *running; }
+
+  Executor& executor() const { return executor_; }
+  Launch& launch() const { return *launch_; }
+  cost::Model& model() const { return executor_.model(); }
+  const cost::Model::Loop& loop() const { return loop_; }
+  Reads& reads() { return reads_; }
+  Calls& calls() { return calls_; }
+  std::size_t suspended() const { return suspended_; }
+
+  // From the scheduler.
+
+  // Does a little of what can be done now, and returns whether there was any.
+  bool advance();
+  void serve(std::shared_ptr<Incoming> batch);
+  void wake(Parked fibers, Answers answers) {
+    ready_.push_back({std::move(fibers), std::move(answers)});
+  }
+  // A function that any thread may call in order to run `task` here.
+  Task later(std::function<void(Run&)> task) {
+    return [executor = &executor_, launch = launch_, task = std::move(task)] {
+      executor->post(launch, task);
+    };
+  }
+
+  struct Awaiting {
+    Parked fibers;
+    double load_ns = 0;  // As the model has counted it.
+    std::size_t bytes = 0;
+    NodeId node{};
+  };
+  // Calls another worker, and wakes the fibers with what `answers` makes of the reply, on this
+  // thread.
+  template <class Message>
+  void exchange(NodeId node, const Message& message, Awaiting awaiting,
+                std::function<Answers(typename Message::Reply&)> answers) {
+    launch_->call<Message>(
+        node, message,
+        [executor = &executor_, launch = launch_, ticket = await(node, std::move(awaiting)),
+         answers](auto reply, Duration taken) {
+          executor->post(launch,
+                         [reply = std::move(reply), ticket, taken, answers](Run& run) mutable {
+                           run.answered(ticket, reply.load, taken, answers(reply));
+                         });
+        });
+  }
+
+  // From a fiber.
+
+  Bits read(Slot slot, Index i, Index j, Index k, Index l);
+  void assign(Slot slot, const Point4& index, Bits value);
+  void add(Slot slot, const Point4& index, Bits increment);
+  void end_iteration();
+
+  const View& checked_view(Slot slot, const Point4& index) {
+    const View* view = launch_->view(slot);
+    if (view == nullptr || !view->array->layout.contains(index)) [[unlikely]]
+      refuse_index(view, index[0], index[1], index[2], index[3]);
+    return *view;
+  }
+  void check_size(const char* what, std::size_t size);
+  // Fails the loop, and throws so that the body unwinds.
+  [[noreturn]] void refuse(std::string cause, bool crashed = false);
+  void fail_with_current_exception();
+  // Ends the fiber of a launch that has been given up.
+  [[noreturn]] void abandon() { fibers_.finish(); }
+
+  const void* suspend(Parked& into);
+  Bits await_bits(Parked& into);
+
+  // Around a call that runs here, to measure some of them.
+  void begin_call(cost::Site& site, bool fetching);
+  void end_call();
+  void note_copy();
+  std::byte* result_space(std::size_t size);
+  // The iteration's writes go with a shipped call, and come back with its result.
+  void export_writes(CallRecords& records);
+  const std::byte* take_result(const CallRecord& result);
+
+ private:
+  // The measurement of one call.
+  struct Sample {
+    cost::Site* site = nullptr;
+    std::uint16_t depth = 0;
+    bool fetching = false;
+    double misses = 0;
+    Time started;  // Moved on by the time that it is suspended.
+  };
+
+  // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
+  struct Strand {
+    enum class Kind : std::uint8_t {
+      kRows,       // Runs the cursor's iterations.
+      kIteration,  // Was suspended, and only finishes one.
+      kCall,
+      kFold,
+    };
+    Kind kind = Kind::kRows;
+    std::uint16_t depth = 0;     // Of calls.
+    std::uint32_t position = 0;  // A call's, in its batch.
+    union {
+      OpenPiece* piece = nullptr;
+      Incoming* batch;
+    };
+    workspace::OwnWrites* writes = nullptr;
+    Sample* sample = nullptr;
+  };
+
+  struct Ready {
+    Parked fibers;
+    Answers answers;
+    std::size_t next = 0;
+  };
+
+  static std::uint64_t bit_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
+
+  // run.cpp
+  void start_single_call();
+  std::uint64_t await(NodeId node, Awaiting awaiting);
+  void answered(std::uint64_t ticket, Load load, Duration taken, Answers answers);
+  bool resume_ready();
+  bool start_calls();
+  bool start_iterations();
+  bool fold_ended();
+  bool deliver_writes();
+  bool report_if_done();
+
+  // run_strands.cpp
+  template <void (Run::*kBody)()>
+  static void enter(void* run);
+  void start(Strand strand);
+  void run_rows();
+  void run_call();
+  void run_fold();
+  void stopped(Fibers::Ending ending);
+  void end_strand();
+  void fail(std::string cause, bool crashed);
+
+  // run_elements.cpp
+  [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
+  Bits read_own(const View& view, layout::Place place);
+  workspace::OwnWrites& own_writes(Slot slot);
+  const workspace::DenseWrites* own_element(const View& view, layout::Place place, bool create);
+  void assign(const View& view, layout::Place place, Bits value);
+  void import_writes(const CallRecord& record);
+  void pass_on_writes(Index iteration);
+  void drop_writes();
+
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Run* running = nullptr;
+
+  Executor& executor_;
+  Fibers& fibers_;
+  const std::shared_ptr<Launch> launch_;
+  const cost::Model::Loop loop_;
+  const BlockTargets no_targets_;
+  int* const errno_;
+  void* const exceptions_;  // This thread's C++ exception state.
+
+  Strand strand_;
+  std::size_t suspended_ = 0;
+  Cursor cursor_;
+  Reads reads_{*this};
+  Calls calls_{*this};
+  workspace::Outbox outbox_;
+  Partials partials_;
+  Pool<workspace::OwnWrites> own_writes_;
+  Pool<Sample> samples_;
+  std::uint32_t calls_since_sample_ = 0;
+
+  std::deque<Ready> ready_;
+  absl::flat_hash_map<std::uint64_t, Awaiting> awaiting_;
+  std::uint64_t tickets_ = 0;
+  std::size_t bytes_awaited_ = 0;
+  std::deque<Incoming*> unstarted_;
+  absl::flat_hash_map<Incoming*, std::shared_ptr<Incoming>> incoming_;
+  std::size_t deliveries_ = 0;
+  std::uint64_t delivery_id_;
+
+  bool making_single_call_ = false;
+  bool reported_ = false;
+  Outcome outcome_;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,133 @@
+// Element accesses that the inlined code could not finish, and an iteration's own writes.
+//
+// An iteration assigns its own element of an array that is laid out like the loop in place, in the
+// block's DenseWrites. All its other writes wait in its OwnWrites until it ends.
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+
+using detail::context;
+using layout::Place;
+
+[[gnu::noinline]] void Run::refuse_index(const View* view, Index i, Index j, Index k, Index l) {
+  refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
+}
+
+// It ends in a tail call, so that its frame is not part of a suspended stack.
+[[gnu::flatten]] Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
+  const View* view = nullptr;
+  Place place;
+  {
+    const Point4 index{i, j, k, l};
+    view = &checked_view(slot, index);
+    place = view->array->layout.place_of(index);
+  }
+  return (context.written & bit_of(slot)) == 0 ? reads_.read(*view, place) : read_own(*view, place);
+}
+
+[[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
+  if (strand_.kind == Strand::Kind::kFold) refuse("a reduction's operator may not use arrays");
+  const auto unlogged = [&] {
+    const workspace::DenseWrites* dense = own_element(view, place, false);
+    return dense != nullptr && dense->is_marked(place.offset)
+               ? view.array->load(dense->values(), place.offset)
+               : reads_.read(view, place);
+  };
+  return strand_.writes != nullptr ? strand_.writes->read(*view.array, place, unlogged)
+                                   : unlogged();
+}
+
+void Run::assign(Slot slot, const Point4& index, Bits value) {
+  const View& view = checked_view(slot, index);
+  const Place place = view.array->layout.place_of(index);
+  if (index == context.index) return assign(view, place, value);
+  own_writes(slot).assign(slot, place, value);
+}
+
+void Run::assign(const View& view, Place place, Bits value) {
+  const Slot slot = view.array->spec.slot;
+  const bool logged = strand_.writes != nullptr && strand_.writes->find(slot, place) != nullptr;
+  const workspace::DenseWrites* dense = logged ? nullptr : own_element(view, place, true);
+  if (dense == nullptr) return own_writes(slot).assign(slot, place, value);
+  view.array->store(dense->values(), place.offset, value);
+  dense->marks()[place.offset] = detail::Mark::kWritten;
+  context.written |= bit_of(slot);
+}
+
+void Run::add(Slot slot, const Point4& index, Bits increment) {
+  const workspace::OpenArray& array = *checked_view(slot, index).array;
+  own_writes(slot).add(array, array.layout.place_of(index),
+                       workspace::term_of(array.spec.type, increment));
+}
+
+workspace::OwnWrites& Run::own_writes(Slot slot) {
+  if (strand_.kind == Strand::Kind::kFold) refuse("a reduction's operator may not use arrays");
+  context.written |= bit_of(slot);
+  context.attention = true;
+  if (strand_.writes == nullptr) strand_.writes = own_writes_.take();
+  return *strand_.writes;
+}
+
+// The dense writes that hold `place`, if it is the running iteration's own element.
+const workspace::DenseWrites* Run::own_element(const View& view, Place place, bool create) {
+  if (strand_.kind != Strand::Kind::kRows && strand_.kind != Strand::Kind::kIteration)
+    return nullptr;
+  const workspace::OpenArray& array = *view.array;
+  BlockTargets& targets = *strand_.piece->targets;
+  std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
+  if (targets.block != place.block) return nullptr;
+  if (!dense && (!create || array.spec.layout != launch_->pieces()->layout().spec()))
+    return nullptr;
+  if (array.layout.place_of(context.index).offset != place.offset) return nullptr;
+  if (dense) return &*dense;
+
+  if (reads_.route(view, place.block).home != launch_->host().self.node) return nullptr;
+  Result<workspace::DenseWrites> space = launch_->dense_writes({array.spec.slot, place.block});
+  if (!space.ok()) abandon();
+  dense = std::move(*space);
+  if (!array.layout.is_cyclic()) {
+    const std::uint64_t shift = array.layout.shift_of(place.block);
+    targets.inlined[array.spec.slot] = {
+        reinterpret_cast<std::uintptr_t>(dense->values()) - shift * array.element_size,
+        reinterpret_cast<std::uintptr_t>(dense->marks()) - shift};
+  }
+  return &*dense;
+}
+
+void Run::export_writes(CallRecords& records) {
+  if (context.written == 0) return;
+  if (strand_.kind != Strand::Kind::kCall) {
+    const auto& all_dense = strand_.piece->targets->dense;
+    for (Slot slot = 0; slot < all_dense.size(); ++slot) {
+      if (!all_dense[slot]) continue;
+      const workspace::OpenArray& array = *launch_->view(slot)->array;
+      const Place place = array.layout.place_of(context.index);
+      if (all_dense[slot]->is_marked(place.offset))
+        records.add({slot, place, array.load(all_dense[slot]->values(), place.offset)});
+    }
+  }
+  if (strand_.writes == nullptr) return;
+  for (const auto& entry : strand_.writes->entries()) records.add(entry);
+}
+
+void Run::import_writes(const CallRecord& record) {
+  record.for_each_write([this](Slot slot, Place place, bool is_term, Bits bits) {
+    const View& view = *launch_->view(slot);
+    is_term ? own_writes(slot).add(*view.array, place, bits) : assign(view, place, bits);
+  });
+}
+
+void Run::pass_on_writes(Index iteration) {
+  if (strand_.writes == nullptr) return;
+  for (const auto& entry : strand_.writes->entries())
+    outbox_.add(*launch_->view(entry.slot)->array, entry, iteration);
+  drop_writes();
+}
+
+void Run::drop_writes() {
+  if (strand_.writes == nullptr) return;
+  strand_.writes->clear();
+  own_writes_.give(std::exchange(strand_.writes, nullptr));
+}
+
+}  // namespace tarn::worker

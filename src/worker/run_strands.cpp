@@ -1,0 +1,250 @@
+// The life of a fiber: how it starts, is suspended, ends and fails.
+#include <cxxabi.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "globals/globals.hpp"
+#include "tarn/error.hpp"
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+
+constexpr std::uint32_t kCallsPerSample = 16;
+constexpr double kMissesInACopy =
+    1e4;  // A call that made the runtime copy a block has a large footprint.
+constexpr unsigned kRecoverySeconds = 5;
+
+// The Itanium C++ ABI's __cxa_eh_globals.
+struct ExceptionState {
+  void* caught = nullptr;
+  unsigned uncaught = 0;
+};
+
+std::string cause_of(const Fibers::Crash& crash) {
+  if (crash.stack_overflow)
+    return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
+                       kBodyStackBytes >> 20);
+  if (crash.signal == SIGSEGV && globals::is_callers_address(crash.address))
+    return "the body used a global that main made to point into its own memory. Pass that data as "
+           "an argument";
+  std::string cause =
+      fmt::format("the body crashed with signal {} ({})", crash.signal, sigdescr_np(crash.signal));
+  if (crash.signal == SIGSEGV)
+    cause += fmt::format(" at address {}. Pointers into the caller's memory mean nothing in a body",
+                         crash.address);
+  return cause;
+}
+
+}  // namespace
+
+template <void (Run::*kBody)()>
+void Run::enter(void* run) {
+  try {
+    (static_cast<Run*>(run)->*kBody)();
+  } catch (...) {
+    current().fail_with_current_exception();
+  }
+  current().fibers_.finish();
+}
+
+void Run::start(Strand strand) {
+  strand_ = strand;
+  context.written = 0;
+  context.attention = false;
+  const bool in_rows = strand.kind == Strand::Kind::kRows;
+  context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
+  const auto entry = in_rows                              ? enter<&Run::run_rows>
+                     : strand.kind == Strand::Kind::kCall ? enter<&Run::run_call>
+                                                          : enter<&Run::run_fold>;
+  stopped(fibers_.start(entry, this));
+}
+
+void Run::run_rows() {
+  while (cursor_.find_row()) {
+    launch_->kernel().run_row(launch_->state(), cursor_.row());
+    cursor_.finish_row();
+  }
+}
+
+void Run::run_call() {
+  Incoming& batch = *strand_.batch;
+  const auto [position, call] = batch.start_next();
+  strand_.position = position;
+  import_writes(call);
+  if (call.header.copy_slot != detail::kNoSlot)
+    reads_.copy(*launch_->view(call.header.copy_slot), call.header.copy_block);
+  begin_call(executor_.site(batch.kernel()), false);
+  batch.kernel().call(call.bytes);
+  end_call();
+  export_writes(batch.results());
+}
+
+void Run::run_fold() {
+  const OpenPiece& piece = *strand_.piece;
+  const detail::Kernel& kernel = launch_->kernel();
+  context.index = piece.piece.iterations.lattice.at(piece.piece.iterations.begin);
+  context.written = ~std::uint64_t{0};
+  Partial partial{.first_chunk = piece.piece.chunk,
+                  .bytes = std::vector<std::byte>(kernel.partial_size)};
+  kernel.fold(launch_->state(), piece.results.data(), piece.piece.iterations, partial.bytes.data());
+  partials_.add(std::move(partial));
+}
+
+void Run::end_iteration() {
+  context.attention = false;
+  if (strand_.writes != nullptr)
+    pass_on_writes(launch_->pieces()->layout().position_of(context.index));
+  if (strand_.kind == Strand::Kind::kIteration) fibers_.finish();
+}
+
+const void* Run::suspend(Parked& into) {
+  if (strand_.kind == Strand::Kind::kRows) {
+    strand_.kind = Strand::Kind::kIteration;
+    ++strand_.piece->holders;
+    cursor_.finish_iteration();
+  }
+  if (strand_.sample != nullptr) [[unlikely]] {
+    strand_.sample->misses += 1;
+    strand_.sample->started -= launch_->host().loop.now().time_since_epoch();
+  }
+  auto& exceptions = *static_cast<ExceptionState*>(exceptions_);
+  const struct {
+    Strand strand;
+    Point4 index;
+    std::uint64_t written;
+    void* caught;
+    unsigned uncaught;
+    int error;
+  } saved{strand_,
+          context.index,
+          context.written,
+          std::exchange(exceptions.caught, nullptr),
+          std::exchange(exceptions.uncaught, 0),
+          *errno_};
+
+  const void* value = fibers_.suspend(into);
+
+  strand_ = saved.strand;
+  context.index = saved.index;
+  context.written = saved.written;
+  context.attention = true;
+  context.targets =
+      (strand_.kind == Strand::Kind::kIteration ? *strand_.piece->targets : no_targets_)
+          .inlined.data();
+  exceptions = {saved.caught, saved.uncaught};
+  *errno_ = saved.error;
+  if (strand_.sample != nullptr) [[unlikely]]
+    strand_.sample->started += launch_->host().loop.now().time_since_epoch();
+  return value;
+}
+
+Bits Run::await_bits(Parked& into) {
+  Bits bits = 0;
+  std::memcpy(&bits, suspend(into), sizeof bits);
+  return bits;
+}
+
+void Run::stopped(Fibers::Ending ending) {
+  if (ending == Fibers::Ending::kSuspended) {
+    ++suspended_;
+    reads_.send_full();
+    calls_.send_full();
+    return;
+  }
+  if (ending == Fibers::Ending::kCrashed) {
+    // If the body died holding the allocator's lock, this ends the worker rather than hang it.
+    alarm(kRecoverySeconds);
+    *static_cast<ExceptionState*>(exceptions_) = {};
+    fail(cause_of(fibers_.last_crash()), true);
+    alarm(0);
+  }
+  if (!launch_->is_over()) end_strand();
+}
+
+// Fibers that ran rows end at their piece's end, or at a failure, which makes the rest needless.
+void Run::end_strand() {
+  drop_writes();
+  if (strand_.sample != nullptr) samples_.give(std::exchange(strand_.sample, nullptr));
+  if (strand_.kind == Strand::Kind::kRows) return cursor_.leave_piece();
+  if (strand_.kind == Strand::Kind::kIteration) return cursor_.release(*strand_.piece);
+  if (strand_.kind != Strand::Kind::kCall || !strand_.batch->end(strand_.position)) return;
+  const std::shared_ptr<Incoming> batch = std::move(incoming_.extract(strand_.batch).mapped());
+  const cost::Average& body_ns = executor_.site(batch->kernel()).body_ns;
+  batch->reply(body_ns.measured() ? static_cast<float>(body_ns.value()) : 0,
+               std::exchange(reads_.unreported(), {}));
+}
+
+void Run::fail(std::string cause, bool crashed) {
+  if (strand_.kind == Strand::Kind::kCall)
+    return strand_.batch->fail(strand_.position, {0, std::move(cause), crashed});
+  const Index iteration = launch_->pieces()->layout().position_of(context.index);
+  launch_->note_failure(iteration);
+  outcome_.add({.failure = Failure{iteration, std::move(cause), crashed}});
+}
+
+void Run::refuse(std::string cause, bool crashed) {
+  fail(cause, crashed);
+  throw Error(cause);
+}
+
+void Run::fail_with_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    fail(fmt::format("the body threw: {}", error.what()), false);
+  } catch (...) {
+    fail("the body threw something that is not a std::exception", false);
+  }
+}
+
+void Run::check_size(const char* what, std::size_t size) {
+  if (size > kMaxPackedBytes) [[unlikely]]
+    refuse(fmt::format("{} take {} bytes, and the limit is {} MiB. Keep large data in an array",
+                       what, size, kMaxPackedBytes >> 20));
+}
+
+void Run::begin_call(cost::Site& site, bool fetching) {
+  ++strand_.depth;
+  const bool unknown = !(fetching ? site.misses : site.body_ns).measured();
+  if (strand_.sample != nullptr || (++calls_since_sample_ < kCallsPerSample && !unknown)) return;
+  calls_since_sample_ = 0;
+  strand_.sample = samples_.take();
+  *strand_.sample = {&site, strand_.depth, fetching, 0, launch_->host().loop.now()};
+}
+
+void Run::end_call() {
+  Sample* sample = strand_.sample;
+  if (sample != nullptr && sample->depth == strand_.depth) {
+    if (sample->fetching) sample->site->misses.add(sample->misses);
+    if (!sample->fetching || sample->misses == 0)
+      sample->site->body_ns.add(
+          static_cast<double>((launch_->host().loop.now() - sample->started).count()));
+    samples_.give(std::exchange(strand_.sample, nullptr));
+  }
+  --strand_.depth;
+}
+
+void Run::note_copy() {
+  if (strand_.sample != nullptr) strand_.sample->misses += kMissesInACopy;
+}
+
+std::byte* Run::result_space(std::size_t size) {
+  check_size("a call's results", size);
+  return strand_.batch->begin_result(strand_.position, size);
+}
+
+const std::byte* Run::take_result(const CallRecord& result) {
+  if (result.header.state != CallHeader::State::kOk) [[unlikely]]
+    refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
+           result.header.state == CallHeader::State::kCrashed);
+  drop_writes();
+  import_writes(result);
+  return result.bytes;
+}
+
+}  // namespace tarn::worker

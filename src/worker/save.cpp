@@ -1,0 +1,144 @@
+#include "worker/save.hpp"
+
+#include <algorithm>
+
+namespace tarn::worker {
+namespace {
+
+using workspace::BlockKey;
+
+constexpr std::size_t kMostBytesUploading = std::size_t{16} << 20;
+constexpr std::size_t kBytesPerTask = std::size_t{256} << 10;  // Small blocks are encoded together.
+
+// What is stored for one block.
+struct Encoded {
+  BlockKey key;
+  Status status;
+  bool uses_old = false;
+  Buffer blob;  // Empty for a patch.
+  blocks::Patch patch;
+};
+
+class Save : public std::enable_shared_from_this<Save> {
+ public:
+  Save(Host& host, std::shared_ptr<workspace::Workspace> workspace, const SaveStep& request,
+       Done<SaveStep::Reply> done)
+      : host_(host),
+        workspace_(std::move(workspace)),
+        request_(request),
+        done_(std::move(done)),
+        keys_(workspace_->written_in(request.step)) {}
+
+  void advance() {
+    while (done_ && next_ < keys_.size() && encoding_ < host_.threads &&
+           bytes_uploading_ < kMostBytesUploading)
+      encode_some();
+    if (!done_ || next_ < keys_.size() || encoding_ > 0 || calls_ > 0) return;
+    if (writes_.empty()) return std::exchange(done_, nullptr)(std::move(reply_));
+    for (auto& [group, arrays] : std::exchange(writes_, {})) stage(group, std::move(arrays));
+  }
+
+ private:
+  void encode_some() {
+    const auto batch = std::make_shared<std::vector<Encoded>>();
+    for (std::size_t bytes = 0; next_ < keys_.size() && bytes < kBytesPerTask; ++next_) {
+      batch->push_back({keys_[next_]});
+      bytes += workspace_->array(keys_[next_].first)->shape.bytes();
+    }
+    ++encoding_;
+    host_.loop.offload(
+        [self = shared_from_this(), batch] {
+          std::ranges::for_each(*batch, [&](Encoded& block) { self->encode(block); });
+        },
+        [self = shared_from_this(), batch] {
+          --self->encoding_;
+          for (Encoded& block : *batch) self->add(std::move(block));
+          self->advance();
+        });
+  }
+
+  // Off the loop's thread.
+  void encode(Encoded& block) const {
+    const workspace::OpenArray& array = *workspace_->array(block.key.first);
+    const Result<workspace::Change> change =
+        workspace_->take_change(block.key, request_.step, request_.after.number);
+    block.status = change.status();
+    if (!change.ok()) return;
+    block.uses_old = change->uses_old || (request_.depends_on_all && change->whole.empty());
+    for (const auto& [offset, value] : change->overlay) {
+      block.patch.offsets.push_back(offset);
+      block.patch.values.push_back(value);
+    }
+    if (change->whole.empty()) return;
+    block.blob = codec::encode(array.shape, change->whole.bytes());
+    host_.cache.remember(array.spec.id, block.key.second, request_.transaction, change->whole);
+  }
+
+  void add(Encoded block) {
+    if (!block.status.ok()) return fail(block.status);
+    const workspace::OpenArray& array = *workspace_->array(block.key.first);
+    const BlockNumber number = block.key.second;
+    const GroupId group = array.layout.group_of(number);
+    if (block.uses_old) reply_.depends_on[array.spec.id].add(number);
+    blocks::ArrayWrites& writes =
+        writes_[group]
+            .try_emplace(array.spec.id, blocks::ArrayWrites{array.spec.id, array.shape})
+            .first->second;
+    if (block.blob.empty()) {
+      writes.patched.emplace_back(number, std::move(block.patch));
+      return;
+    }
+    const BlobId blob{request_.transaction, std::uint64_t{block.key.first} << 32 | number};
+    writes.replaced.emplace_back(number, blob);
+    ++calls_;
+    bytes_uploading_ += block.blob.size();
+    host_.store.upload(
+        group, blob, block.blob,
+        [self = shared_from_this(), size = block.blob.size()](const Result<Nothing>& result) {
+          self->bytes_uploading_ -= size;
+          self->answered(result.status());
+        });
+  }
+
+  void stage(GroupId group, std::map<ArrayId, blocks::ArrayWrites> arrays) {
+    std::vector<blocks::ArrayWrites> writes;
+    for (auto& [array, part] : arrays) writes.push_back(std::move(part));
+    ++calls_;
+    host_.store.stage(
+        request_.transaction, group, std::move(writes),
+        [self = shared_from_this(), group](Result<store::Staged> staged) {
+          if (staged.ok()) self->reply_.staged[group] = std::move(*staged);
+          self->host_.loop.post([self, status = staged.status()] { self->answered(status); });
+        });
+  }
+
+  void answered(const Status& status) {
+    --calls_;
+    status.ok() ? advance() : fail(status);
+  }
+
+  void fail(const Status& status) {
+    if (done_) std::exchange(done_, nullptr)(status);
+  }
+
+  Host& host_;
+  const std::shared_ptr<workspace::Workspace> workspace_;
+  const SaveStep request_;
+  Done<SaveStep::Reply> done_;
+  const std::vector<BlockKey> keys_;
+  std::size_t next_ = 0;
+  std::uint32_t encoding_ = 0;
+  std::size_t calls_ = 0;
+  std::size_t bytes_uploading_ = 0;
+  std::map<GroupId, std::map<ArrayId, blocks::ArrayWrites>> writes_;
+  SaveStep::Reply reply_;
+};
+
+}  // namespace
+
+void save_step(Host& host, std::shared_ptr<workspace::Workspace> workspace, const SaveStep& request,
+               Done<SaveStep::Reply> done) {
+  std::make_shared<Save>(host, std::move(workspace), request, std::move(done))->advance();
+}
+
+}  // namespace tarn::worker

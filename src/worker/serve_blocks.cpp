@@ -1,0 +1,79 @@
+#include "worker/serve_blocks.hpp"
+
+namespace tarn::worker {
+namespace {
+
+Status no_such_element() {
+  return fault(Code::kInvalid, "a worker was asked for elements that no array has");
+}
+
+Load load_since(const Launch& launch, Time arrived) {
+  return {static_cast<float>((launch.host().loop.now() - arrived).count()),
+          static_cast<float>(launch.host().backlog_ns)};
+}
+
+// Gives the values, or else the blocks that must be brought to hand first.
+Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& missing) {
+  const workspace::OpenArray& array = *view.array;
+  const std::size_t count = addresses.size() / sizeof(std::uint64_t);
+  const MutableBuffer values(count * sizeof(Bits));
+  auto* out = reinterpret_cast<Bits*>(values.data());
+  const std::uint64_t blocks = array.layout.block_count();
+  const std::size_t elements = array.shape.elements();
+  // Finding every address first leaves the second loop free to have many cache misses in flight.
+  const std::byte* in = addresses.data();
+  for (std::size_t k = 0; k < count; ++k) {
+    const layout::Place place = place_at(detail::unpack<std::uint64_t>(in));
+    if (place.block >= blocks || place.offset >= elements) return no_such_element();
+    const std::byte* block = view.find(place.block);
+    if (block == nullptr) missing.insert(place.block);
+    out[k] = reinterpret_cast<std::uintptr_t>(block) + place.offset * array.element_size;
+  }
+  if (!missing.empty()) return Buffer();
+  for (std::size_t k = 0; k < count; ++k)
+    out[k] = array.load(reinterpret_cast<const std::byte*>(out[k]), 0);
+  return values.freeze();
+}
+
+void answer(const std::shared_ptr<Launch>& launch, const Gather& request, Time arrived,
+            Done<Gather::Reply> done) {
+  std::set<BlockNumber> missing;
+  Result<Buffer> values = gather(*launch->view(request.slot), request.addresses.bytes(), missing);
+  if (!values.ok()) return done(values.status());
+  if (missing.empty()) return done(Gather::Reply{load_since(*launch, arrived), std::move(*values)});
+
+  const auto waiting = std::make_shared<std::pair<std::size_t, Status>>(missing.size(), Status{});
+  for (const BlockNumber block : missing) {
+    launch->obtain({request.slot, block}, std::nullopt, [=](const Result<Nothing>& result) {
+      if (!result.ok()) waiting->second = result.status();
+      if (--waiting->first > 0) return;
+      waiting->second.ok() ? answer(launch, request, arrived, done) : done(waiting->second);
+    });
+  }
+}
+
+}  // namespace
+
+void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
+  if (launch->view(request.slot) == nullptr) return done(no_such_element());
+  answer(launch, request, launch->host().loop.now(), std::move(done));
+}
+
+void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
+           Done<FetchBlock::Reply> done) {
+  const View* view = launch->view(request.slot);
+  if (view == nullptr || request.block >= view->array->layout.block_count())
+    return done(no_such_element());
+  const workspace::BlockKey key{request.slot, request.block};
+  launch->obtain(
+      key, std::nullopt,
+      [launch, key, done = std::move(done),
+       arrived = launch->host().loop.now()](const Result<Nothing>& result) {
+        if (!result.ok()) return done(result.status());
+        const Buffer contents = launch->contents(key);
+        done(FetchBlock::Reply{load_since(*launch, arrived),
+                               workspace::is_zero_block(contents) ? Buffer() : contents});
+      });
+}
+
+}  // namespace tarn::worker

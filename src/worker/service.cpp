@@ -1,0 +1,161 @@
+#include "worker/service.hpp"
+
+#include "globals/globals.hpp"
+#include "worker/run.hpp"
+#include "worker/save.hpp"
+#include "worker/serve_blocks.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr auto kLongestWaitForLaunch = std::chrono::seconds(10);
+
+Status over() {
+  return fault(Code::kBusy, "a worker no longer has the loop that it was asked about");
+}
+
+}  // namespace
+
+Service::Service(Host& host) : host_(host) {
+  for (std::uint32_t k = 0; k < host.threads; ++k)
+    executors_.push_back(std::make_unique<Executor>(host.self.node, host.loop.random()));
+  host.wake_threads = [this] {
+    for (const auto& executor : executors_) executor->wake();
+  };
+  net::Transport& transport = host.transport;
+  net::serve<StartLaunch>(transport,
+                          [this](const net::Caller&, StartLaunch message, Done<Outcome> done) {
+                            start(std::move(message), std::move(done));
+                          });
+  net::serve<SaveStep>(transport, [this](const net::Caller&, const SaveStep& request, auto done) {
+    save(request, std::move(done));
+  });
+  net::serve<CloseWorkspace>(
+      transport, [this](const net::Caller&, const CloseWorkspace& request, const Done<>& done) {
+        close(request.workspace);
+        done(Nothing{});
+      });
+  const auto serve_blocks = [](const auto& launch, const auto& request, auto done) {
+    serve(launch, request, std::move(done));
+  };
+  serve_in_launch<Gather>(serve_blocks);
+  serve_in_launch<FetchBlock>(serve_blocks);
+  serve_in_launch<RunCalls>([this](const auto& launch, RunCalls calls, auto done) {
+    run_calls(launch, std::move(calls), std::move(done));
+  });
+  serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, const Done<>& done) {
+    const Status status = launch->accept(std::move(delivery));
+    status.ok() ? done(Nothing{}) : done(status);
+  });
+  connect();
+}
+
+void Service::connect() {
+  connection_.reset();
+  host_.store.connect([this](const Result<Nothing>& result) {
+    connection_ = result.status();
+    for (const Task& task : std::exchange(awaiting_connection_, {})) task();
+    if (!result.ok()) host_.loop.after(std::chrono::milliseconds(100), [this] { connect(); });
+  });
+}
+
+void Service::start(StartLaunch message, Done<Outcome> done) {
+  if (!connection_)
+    return awaiting_connection_.push_back([this, message, done] { start(message, done); });
+  if (!connection_->ok()) return done(fault(Code::kUnreachable, "{}", connection_->message));
+  const LaunchRef ref{message.workspace.id, message.turn.launch};
+  if (closed_.contains(ref.workspace)) return done(over());
+  Open& open = open_[ref.workspace];
+  if (open.launch && open.launch->ref() >= ref)
+    return open.launch->ref() == ref ? open.launch->reply_to(std::move(done)) : done(over());
+
+  const Result<const detail::Kernel*> kernel = prepare(message);
+  if (!kernel.ok()) return done(kernel.status());
+  if (!open.workspace)
+    open.workspace =
+        std::make_shared<workspace::Workspace>(std::move(message.workspace), host_.cache);
+  if (open.launch) open.launch->give_up(over());
+  open.launch = std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel);
+  open.launch->reply_to(std::move(done));
+  for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
+    executors_[k]->start(open.launch, k == 0);
+  release_early(ref);
+}
+
+// The caller never runs launches with different globals at once.
+Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
+  if (std::holds_alternative<Idle>(message.kind)) return nullptr;
+  if (open_.size() == 1 || globals_ != message.job.globals) {
+    globals_.reset();
+    if (Status status = globals::apply(message.job.globals); !status.ok())
+      return fault(Code::kInvalid, "{}", status.message);
+    globals_ = message.job.globals;
+  }
+  return kernel_at(message.job.kernel);
+}
+
+void Service::find(LaunchRef ref, WithLaunch then) {
+  const auto open = open_.find(ref.workspace);
+  if (open != open_.end() && open->second.launch && open->second.launch->ref() >= ref)
+    return open->second.launch->ref() == ref ? then(open->second.launch) : then(over());
+  if (closed_.contains(ref.workspace)) return then(over());
+  auto& waiting = early_[ref];
+  waiting.push_back(std::move(then));
+  if (waiting.size() > 1) return;
+  host_.loop.after(kLongestWaitForLaunch, [this, ref] {
+    auto late = early_.extract(ref);
+    for (std::size_t k = 0; late && k < late.mapped().size(); ++k) late.mapped()[k](over());
+  });
+}
+
+void Service::release_early(LaunchRef ref) {
+  auto waiting = early_.extract(ref);
+  for (std::size_t k = 0; waiting && k < waiting.mapped().size(); ++k)
+    find(ref, std::move(waiting.mapped()[k]));
+}
+
+template <class Message, class Handler>
+void Service::serve_in_launch(Handler handler) {
+  net::serve<Message>(host_.transport, [this, handler](const net::Caller&, Message message,
+                                                       Done<typename Message::Reply> done) {
+    const LaunchRef ref = message.launch;
+    find(ref, [handler, message = std::move(message),
+               done = std::move(done)](Result<std::shared_ptr<Launch>> launch) mutable {
+      launch.ok() ? handler(*launch, std::move(message), std::move(done)) : done(launch.status());
+    });
+  });
+}
+
+void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
+                        Done<RunCalls::Reply> done) {
+  const Result<const detail::Kernel*> kernel = kernel_at(calls.kernel);
+  if (!kernel.ok()) return done(kernel.status());
+  // The transport's callbacks must be called, and dropped, on the loop's thread.
+  auto reply = [&loop = host_.loop, done = std::move(done)](RunCalls::Reply answer) mutable {
+    loop.post([done = std::move(done), answer = std::move(answer)]() mutable {
+      done(std::move(answer));
+    });
+  };
+  auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),
+                                          std::move(reply));
+  executors_[next_executor_++ % executors_.size()]->post(
+      launch, [batch = std::move(batch)](Run& run) { run.serve(batch); });
+}
+
+// A step's changes can be taken only once, so a repeated request fails, and the caller starts
+// again.
+void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {
+  const auto open = open_.find(request.after.workspace);
+  if (open == open_.end() || !open->second.workspace ||
+      !open->second.saved_steps.insert(request.step).second)
+    return done(over());
+  save_step(host_, open->second.workspace, request, std::move(done));
+}
+
+void Service::close(std::uint64_t workspace) {
+  closed_.add(workspace);
+  const auto open = open_.extract(workspace);
+  if (open && open.mapped().launch) open.mapped().launch->give_up(over());
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,51 @@
+// A worker's requests, and the workspaces and launches that they refer to.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "worker/executor.hpp"
+#include "worker/launch.hpp"
+
+namespace tarn::worker {
+
+// It lives on the loop's thread, for as long as the process.
+class Service {
+ public:
+  explicit Service(Host& host);
+
+ private:
+  // One workspace.
+  struct Open {
+    std::shared_ptr<workspace::Workspace> workspace;
+    std::shared_ptr<Launch> launch;  // The latest.
+    std::set<std::uint32_t> saved_steps;
+  };
+  using WithLaunch = Done<std::shared_ptr<Launch>>;
+
+  void connect();
+  void start(StartLaunch message, Done<Outcome> done);
+  Result<const detail::Kernel*> prepare(const StartLaunch& message);
+  // Another worker's request may arrive before the launch itself does.
+  void find(LaunchRef ref, WithLaunch then);
+  void release_early(LaunchRef ref);
+  template <class Message, class Handler>
+  void serve_in_launch(Handler handler);
+  void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
+  void save(const SaveStep& request, Done<SaveStep::Reply> done);
+  void close(std::uint64_t workspace);
+
+  Host& host_;
+  std::vector<std::unique_ptr<Executor>> executors_;
+  std::size_t next_executor_ = 0;
+  std::optional<Status> connection_;  // Set once the store's client has tried to connect.
+  std::vector<Task> awaiting_connection_;
+  std::map<std::uint64_t, Open> open_;
+  RangeSet closed_;
+  std::map<LaunchRef, std::vector<WithLaunch>> early_;
+  std::optional<Buffer> globals_;  // As last applied.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,45 @@
+#include "worker/worker.hpp"
+
+#include <absl/strings/escaping.h>
+#include <malloc.h>
+
+#include <cstdlib>
+
+#include "net/sockets.hpp"
+#include "node/worker_protocol.hpp"
+#include "worker/service.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kCacheBytesWithoutLimit = std::size_t{4} << 30;
+
+[[noreturn]] void serve(const node::WorkerSetup& setup) {
+  // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+
+  // Its offloaded work waits for the store, so it needs more threads than there are cores.
+  net::EventLoop loop(setup.threads + 3);
+  const auto transport = net::make_worker_transport(loop, setup.control_socket, setup.bulk_socket,
+                                                    [] { std::_Exit(EXIT_FAILURE); });
+  store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
+  workspace::BlockCache cache(
+      loop, store, setup.memory_bytes > 0 ? setup.memory_bytes / 2 : kCacheBytesWithoutLimit);
+  Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store, cache};
+  const Service service(host);
+  loop.run();
+  std::_Exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+
+void serve_if_worker() {
+  const char* text = std::getenv(node::kWorkerVariable);
+  if (text == nullptr) return;
+  const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));
+  TARN_CHECK(setup.has_value());
+  serve(*setup);
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,122 @@
+#include "workspace/increments.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+
+#include "tarn/detail/exact_sum.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+using detail::from_bits;
+using detail::to_bits;
+
+// Adds `term` to `sum` and returns what rounding dropped, or changes nothing and returns the whole
+// term if the sum would not be finite.
+double add_exactly(double& sum, double term) {
+  const double rounded = sum + term;
+  const double from_term = rounded - sum;
+  const double dropped = (sum - (rounded - from_term)) + (term - from_term);
+  if (!std::isfinite(dropped)) return term;
+  sum = rounded;
+  return dropped;
+}
+
+}  // namespace
+
+Bits add_terms(ElementType type, Bits value, std::span<const Bits> terms) {
+  if (!is_float(type))
+    return std::accumulate(terms.begin(), terms.end(), value) &
+           (~Bits{0} >> (64 - 8 * size_of(type)));
+  absl::InlinedVector<double, 8> all{from_bits<double>(term_of(type, value))};
+  for (const Bits term : terms) all.push_back(from_bits<double>(term));
+  return type == ElementType::float32 ? to_bits(detail::exact_sum_to_float(all.data(), all.size()))
+                                      : to_bits(detail::exact_sum(all.data(), all.size()));
+}
+
+void merge_term(ElementType type, Terms& terms, Bits term) {
+  if (!terms.empty() && !is_float(type)) {
+    terms.front() += term;
+    return;
+  }
+  for (Bits& held : terms) {
+    auto sum = from_bits<double>(held);
+    const double dropped = add_exactly(sum, from_bits<double>(term));
+    if (!std::isfinite(sum) && to_bits(sum) == term) return;
+    held = to_bits(sum);
+    if (dropped == 0 && std::isfinite(sum)) return;
+    term = to_bits(dropped);
+  }
+  terms.push_back(term);
+}
+
+void Increments::add(TermList more) {
+  if (count() == 0) {
+    listed_ = std::move(more);
+    return;
+  }
+  for (std::size_t k = 0; k < more.terms.size(); ++k) add(more.offsets[k], more.terms[k]);
+}
+
+// Adding -0 to a float changes nothing, not even the sign of a zero.
+Bits Increments::nothing() const { return is_float(type_) ? to_bits(-0.0) : 0; }
+
+std::ptrdiff_t Increments::add_merged(std::uint32_t offset, Bits term) {
+  if (!is_float(type_)) {
+    high_[offset] += term;
+    return 0;
+  }
+  auto high = from_bits<double>(high_[offset]);
+  double dropped = add_exactly(high, from_bits<double>(term));
+  high_[offset] = to_bits(high);
+  if (dropped != 0) dropped = add_exactly(low_[offset], dropped);
+  if (dropped == 0) return 0;
+  list(offset, to_bits(dropped));
+  return 1;
+}
+
+std::ptrdiff_t Increments::merge_listed() {
+  const TermList listed = std::exchange(listed_, {});
+  high_.assign(elements_, nothing());
+  if (is_float(type_)) low_.assign(elements_, 0);
+  for (std::size_t k = 0; k < listed.terms.size(); ++k)
+    add_merged(listed.offsets[k], listed.terms[k]);
+  // Merged sums stay as they are until the loop ends, so they don't count towards a flush.
+  return std::ssize(listed_.terms) - std::ssize(listed.terms);
+}
+
+TermList Increments::take() {
+  for (std::uint32_t offset = 0; offset < high_.size(); ++offset) {
+    if (high_[offset] != nothing()) list(offset, high_[offset]);
+    if (!low_.empty() && low_[offset] != 0) list(offset, to_bits(low_[offset]));
+  }
+  high_ = {};
+  low_ = {};
+  return std::exchange(listed_, {});
+}
+
+void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
+                       absl::FunctionRef<void(std::uint32_t, Bits)> store) {
+  const TermList all = take();
+  if (!is_float(type_)) {
+    for (std::size_t k = 0; k < all.terms.size(); ++k)
+      store(all.offsets[k], add_terms(type_, load(all.offsets[k]), {&all.terms[k], 1}));
+    return;
+  }
+  std::vector<std::pair<std::uint32_t, Bits>> sorted(all.terms.size());
+  for (std::size_t k = 0; k < sorted.size(); ++k) sorted[k] = {all.offsets[k], all.terms[k]};
+  const auto by_offset = [](const auto& a, const auto& b) { return a.first < b.first; };
+  if (!std::is_sorted(sorted.begin(), sorted.end(), by_offset))
+    std::sort(sorted.begin(), sorted.end(), by_offset);
+  std::vector<Bits> terms;
+  for (auto next = sorted.begin(); next != sorted.end();) {
+    const std::uint32_t offset = next->first;
+    terms.clear();
+    for (; next != sorted.end() && next->first == offset; ++next) terms.push_back(next->second);
+    store(offset, add_terms(type_, load(offset), terms));
+  }
+}
+
+}  // namespace tarn::workspace

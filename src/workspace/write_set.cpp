@@ -1,0 +1,131 @@
+#include "workspace/write_set.hpp"
+
+#include <algorithm>
+
+namespace tarn::workspace {
+
+bool BlockWrites::fit(const OpenArray& array) const {
+  const auto inside = [&](const std::vector<std::uint32_t>& offsets) {
+    return offsets.empty() ||
+           *std::max_element(offsets.begin(), offsets.end()) < array.shape.elements();
+  };
+  bool fits = block < array.layout.block_count() && inside(assignments.offsets) &&
+              inside(increments.offsets) &&
+              assignments.values.size() == assignments.offsets.size() &&
+              assignments.iterations.size() == assignments.offsets.size() &&
+              increments.terms.size() == increments.offsets.size();
+  for (int a = 0; box && a < kMaxRank; ++a)
+    fits = fits && box->first[a] >= 0 && box->count[a] >= 0 &&
+           box->count[a] <= array.spec.layout.block[a] - box->first[a];
+  return fits && (!box || box->values.size() ==
+                              detail::Lattice{.count = box->count}.size() * array.element_size);
+}
+
+DenseWrites::DenseWrites(const OpenArray& array, BlockNumber block)
+    : values_(array.shape.bytes()), marks_(array.shape.elements()) {
+  std::ranges::fill(marks_.bytes(), std::byte{0});
+  const bool padded = array.layout.indices_of(block).count != array.spec.layout.block;
+  if (padded) std::ranges::fill(values_.bytes(), std::byte{0});
+}
+
+std::size_t DenseWrites::count_marks() const {
+  const auto bytes = marks_.bytes();
+  if (std::memchr(bytes.data(), 0, bytes.size()) == nullptr) return bytes.size();
+  return std::count(bytes.begin(), bytes.end(), std::byte{1});
+}
+
+void DenseWrites::mark(const layout::Selection& box) const {
+  layout::for_each_row(box, [&](Index offset) {
+    std::fill_n(marks() + offset, box.elements.count[3], detail::Mark::kWritten);
+  });
+}
+
+DenseWrites& WriteSet::dense() {
+  if (!dense_) dense_.emplace(*array_, block_);
+  return *dense_;
+}
+
+void WriteSet::add(BlockWrites writes) {
+  if (!writes.assignments.offsets.empty()) assignments_.push_back(std::move(writes.assignments));
+  increments_.add(std::move(writes.increments));
+  if (!writes.box) return;
+  const layout::Selection box{array_->spec.layout.block, {writes.box->first, writes.box->count}};
+  layout::copy(writes.box->values.data(), layout::Selection::packed(writes.box->count),
+               dense().values(), box, array_->element_size);
+  dense_->mark(box);
+}
+
+bool WriteSet::covers_block() const {
+  return dense_ &&
+         static_cast<Index>(dense_->count_marks()) == array_->layout.indices_of(block_).size();
+}
+
+Change WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
+                         absl::FunctionRef<Buffer()> old_block) {
+  if (covers_block()) return resolve_many(true, old_block);
+  std::size_t count = increments_.count() + (dense_ ? dense_->count_marks() : 0);
+  for (const Assignments& batch : assignments_) count += batch.offsets.size();
+  return count <= overlay_limit(*array_) ? resolve_few(old_element)
+                                         : resolve_many(false, old_block);
+}
+
+template <class Latest, class Store>
+void WriteSet::play_assignments(Latest& latest, Store store) const {
+  const layout::Layout& layout = array_->layout;
+  for (const Assignments& batch : assignments_) {
+    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
+      const std::uint32_t offset = batch.offsets[k];
+      Index& winner = latest[offset];
+      if (winner == 0 && dense_ && dense_->is_marked(offset))
+        winner = layout.position_of(layout.index_of({block_, offset}));
+      if (batch.iterations[k] < winner) continue;
+      winner = batch.iterations[k];
+      store(offset, batch.values[k]);
+    }
+  }
+}
+
+Change WriteSet::resolve_few(absl::FunctionRef<Bits(std::uint32_t)> old_element) {
+  Change change;
+  const auto store = [&](std::uint32_t offset, Bits value) { change.overlay[offset] = value; };
+  for (std::uint32_t offset = 0; dense_ && offset < array_->shape.elements(); ++offset)
+    if (dense_->is_marked(offset)) store(offset, array_->load(dense_->values(), offset));
+  absl::flat_hash_map<std::uint32_t, Index> latest;
+  play_assignments(latest, store);
+  const auto load = [&](std::uint32_t offset) {
+    if (const auto found = change.overlay.find(offset); found != change.overlay.end())
+      return found->second;
+    change.uses_old = true;
+    return old_element(offset);
+  };
+  increments_.apply(load, store);
+  return change;
+}
+
+Change WriteSet::resolve_many(bool covered, absl::FunctionRef<Buffer()> old_block) {
+  const OpenArray& array = *array_;
+  const BlockMemory block = dense_ ? dense_->memory() : BlockMemory(array.shape.bytes());
+  const auto store = [&](std::uint32_t offset, Bits value) {
+    array.store(block.data(), offset, value);
+  };
+  if (!covered) {
+    const Buffer old = old_block();
+    if (!dense_) std::ranges::copy(old.bytes(), block.data());
+    for (std::uint32_t offset = 0; dense_ && offset < array.shape.elements(); ++offset)
+      if (!dense_->is_marked(offset)) store(offset, array.load(old.data(), offset));
+  }
+  std::vector<Index> latest(assignments_.empty() ? 0 : array.shape.elements());
+  play_assignments(latest, store);
+  increments_.apply([&](std::uint32_t offset) { return array.load(block.data(), offset); }, store);
+  return {.whole = block.freeze(), .uses_old = !covered};
+}
+
+Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay) {
+  if (overlay.empty()) return block;
+  const BlockMemory copy(block.size());
+  std::ranges::copy(block.bytes(), copy.data());
+  for (const auto& [offset, value] : overlay) array.store(copy.data(), offset, value);
+  return copy.freeze();
+}
+
+}  // namespace tarn::workspace
