@@ -1,0 +1,23 @@
+# libtarn.so. As a shared library, it keeps its own globals apart from the program's.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(tarn SHARED ${sources})
+target_include_directories(tarn PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                       $<INSTALL_INTERFACE:include>)
+target_link_libraries(tarn PRIVATE tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
+target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
+set_source_files_properties(extremes.cpp PROPERTIES COMPILE_OPTIONS -O3)
+
+add_library(tarn_main STATIC programs/wrap_main.cpp)
+target_link_libraries(tarn_main PUBLIC tarn)
+
+# What a user's program links.
+add_library(tarn_program INTERFACE)
+add_library(tarn::tarn ALIAS tarn_program)
+set_target_properties(tarn_program PROPERTIES EXPORT_NAME tarn)
+target_link_libraries(tarn_program INTERFACE tarn_main tarn_globals_link)
+target_compile_features(tarn_program INTERFACE cxx_std_20)
+target_compile_options(tarn_program INTERFACE -ffp-contract=off -Werror=format)
+target_link_options(tarn_program INTERFACE LINKER:--wrap=main)
+
+add_executable(tarn-worker programs/stock_worker.cpp)
+target_link_libraries(tarn-worker PRIVATE tarn::tarn)

@@ -1,0 +1,115 @@
+// The entry points of forall, reduce and on.
+#include "library/report.hpp"
+#include "library/runtime.hpp"
+#include "library/steps.hpp"
+#include "tarn/reduce.hpp"
+#include "worker/run.hpp"
+
+namespace tarn::detail {
+namespace {
+
+using library::checked;
+
+// Runs an operation, and returns its partial results. `iterations` is null for a single call.
+std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
+                                 const loops::Reach& reach, const loops::Operation& operation,
+                                 const layout::Layout* iterations) {
+  if (operation.job.packed.size() > worker::kMaxPackedBytes) {
+    library::raise(
+        what,
+        fault(Code::kLimit,
+              "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
+              operation.job.packed.size(), worker::kMaxPackedBytes >> 20));
+  }
+  const Time start = program.connection->loop().now();
+  program.workers.set_activity(library::describe_activity(what));
+  const std::shared_ptr<void> at_end(nullptr, [&](void*) { program.workers.set_activity(""); });
+  worker::Outcome outcome;
+  library::in_step(what, reach, [&](loops::OpenStep& step) {
+    Result<worker::Outcome> result = step.run(operation);
+    if (!result.ok()) return result.status();
+    outcome = std::move(*result);
+    if (!outcome.failure) return Status{};
+    const std::string where =
+        iterations == nullptr
+            ? ""
+            : fmt::format("at index {}, ",
+                          iterations->text_of(Lattice{.count = iterations->spec().extents}.at(
+                              outcome.failure->iteration)));
+    return fault(Code::kBodyFailed, "{}{}. It has written nothing", where, outcome.failure->cause);
+  });
+  library::note_loop(what, program.connection->loop().now() - start, outcome);
+  return std::move(outcome.partials);
+}
+
+worker::Job job_for(const Kernel& kernel, std::vector<std::byte> packed) {
+  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), library::capture_globals()};
+}
+
+std::vector<std::byte> combine(const std::string& what, const Kernel& kernel, const Buffer& packed,
+                               std::vector<worker::Partial> partials) {
+  const std::shared_ptr<const void> state(kernel.load(packed.data()), kernel.unload);
+  worker::Partials all(kernel, state.get());
+  try {
+    for (worker::Partial& partial : partials) all.add(std::move(partial));
+    return all.total();
+  } catch (const std::exception& error) {
+    library::raise(what, fault(Code::kBodyFailed, "its operator threw: {}", error.what()));
+  }
+}
+
+}  // namespace
+
+std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
+                                const AnyDomain& domain, std::vector<std::byte> packed) {
+  const std::string what = fmt::format("{} at {}:{}", verb, source.file, source.line);
+  loops::Program& program = library::program(what);
+  const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
+  if (layout.size() == 0) return {};
+  const loops::Operation operation{loops::Operation::Loop{layout.spec()},
+                                   job_for(kernel, std::move(packed))};
+  std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
+  return partials.empty() ? std::vector<std::byte>{}
+                          : combine(what, kernel, operation.job.packed, std::move(partials));
+}
+
+std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
+                                std::vector<std::byte> packed) {
+  const std::string what = fmt::format("on at {}:{}", anchor.source.file, anchor.source.line);
+  loops::Program& program = library::program(what);
+  const loops::Arrays::Pointer array = library::array_in(program, anchor.slot);
+  if (!array->layout.contains(anchor.index))
+    library::raise(what, {Code::kInvalid, array->out_of_bounds(anchor.index)});
+  const GroupId group = array->layout.group_of(array->layout.place_of(anchor.index).block);
+  const loops::Operation operation{loops::Operation::Call{group, array->shape.bytes()},
+                                   job_for(kernel, std::move(packed))};
+  return std::move(run(what, program, {.groups = std::set{group}}, operation, nullptr).at(0).bytes);
+}
+
+std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
+  return worker::Run::current().calls().place(kernel, anchor, packed_size);
+}
+const std::byte* ship_call() { return worker::Run::current().calls().ship(); }
+void end_call() { worker::Run::current().end_call(); }
+void fail_call() { worker::Run::current().fail_with_current_exception(); }
+std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }
+
+Point4 kept_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result) {
+  Point4 kept{};
+  int count = 0;
+  bool fits = true;
+  for (int axis = 0; axis < domain.rank; ++axis) {
+    if (std::ranges::count(reduced, axis) > 0) continue;
+    kept.at(count) = kMaxRank - domain.rank + axis;
+    fits = fits && count < result.rank &&
+           result.extents.at(kMaxRank - result.rank + count) == domain.extents.at(kept.at(count));
+    ++count;
+  }
+  if (!fits)
+    throw Error(
+        "reduce along axes needs different axes from 0 up to the domain's rank, and a result whose "
+        "extents are those of the other axes");
+  return kept;
+}
+
+}  // namespace tarn::detail

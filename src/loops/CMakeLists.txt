@@ -1,0 +1,1 @@
+tarn_part(loops tarn_worker tarn_config OpenSSL::Crypto)

@@ -1,0 +1,293 @@
+#include "loops/chain.hpp"
+
+#include <algorithm>
+
+namespace tarn::loops {
+namespace {
+
+using namespace std::chrono_literals;
+using worker::Outcome;
+
+constexpr Duration kLongestPatience = 8s;
+constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbacks.
+constexpr int kFewestTries = 8;
+constexpr int kMostWorkerDeaths = 6;
+constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
+constexpr int kMostUnlockedConflicts = 20;
+
+Status conflict() {
+  return fault(Code::kConflict,
+               "another program changed data that the step had read. Nothing was written. Run the "
+               "step again, or lock the arrays first with tarn::exclusive");
+}
+
+}  // namespace
+
+struct Chain::Setbacks {
+  std::optional<Time> first;
+  int faults = 0;
+  int worker_deaths = 0;
+  int widenings = 0;
+  int conflicts = 0;
+};
+
+Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
+    : program_(program),
+      exclusive_(!exclusive.empty()),
+      reach_(std::move(reach)),
+      locked_(std::move(exclusive)),
+      patience_(500ms + 5ms * program.connection->map()->members.size()) {}
+
+Result<std::shared_ptr<Step>> Chain::begin(Step step) {
+  const Lock lock(mutex_);
+  if (!broken_.ok()) return broken_;
+  step.number = steps_++;
+  step.follows = !basis_is_stale_ || !unsaved_.empty();
+  if (!step.follows) {
+    if (Status status = renew_basis(); !status.ok()) return status;
+  }
+  return unsaved_.emplace_back(std::make_shared<Step>(std::move(step)));
+}
+
+Result<Outcome> Chain::run(Step& step, Operation operation) {
+  Lock lock(mutex_);
+  Result<Outcome> outcome =
+      persist(lock, step, running_, [&](Crew& crew) { return crew.run(operation, step.number); });
+  if (!outcome.ok()) return outcome;
+  if (outcome->failure) {
+    record(step, {.read = outcome->read});
+    crew_ = nullptr;
+    if (outcome->failure->crashed) program_.workers.stop();
+    return outcome;
+  }
+  record(step, *outcome);
+  if (!outcome->groups_written.empty()) step.operations.push_back(std::move(operation));
+  if (crew_) step.after = crew_->next_launch();
+  return outcome;
+}
+
+Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
+                   const Crew::TakeBlock& take) {
+  Lock lock(mutex_);
+  const Result<Outcome> outcome = persist(
+      lock, step, running_, [&](Crew& crew) { return crew.read(slot, blocks, step.number, take); });
+  if (outcome.ok()) record(step, *outcome);
+  return outcome.status();
+}
+
+// What the step has overwritten in full owes nothing to the snapshot.
+void Chain::record(Step& step, const Outcome& outcome) {
+  Outcome& effects = step.effects;
+  for (const auto& [array, blocks] : outcome.read) {
+    const auto own = effects.overwritten.find(array);
+    effects.read[array].add(own == effects.overwritten.end() ? blocks
+                                                             : blocks.without(own->second));
+  }
+  effects.add({.overwritten = outcome.overwritten,
+               .groups_written = outcome.groups_written,
+               .arrays_written = outcome.arrays_written});
+}
+
+Status Chain::save(Step& step) {
+  Lock lock(mutex_);
+  CallId committed;
+  Status status = step.fate;
+  if (!step.operations.empty() || !step.name.empty() || step.follows)
+    status = persist(lock, step, saving_, [&](Crew& crew) {
+               return commit(crew, step, committed);
+             }).status();
+  if (!status.ok()) doom_from(step, status);
+  if (committed != CallId{}) basis_->own.push_back(committed);
+  unsaved_.pop_front();
+  if (status.ok() && !exclusive_ && basis_) {
+    basis_->locks.reset();
+    locked_.clear();
+  }
+  return status;
+}
+
+void Chain::abandon(Step& step) {
+  const Lock lock(mutex_);
+  if (!step.operations.empty()) crew_ = nullptr;
+  basis_is_stale_ |= step.rerunnable;
+  unsaved_.pop_back();
+}
+
+Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
+  Lock lock(mutex_);
+  const Basis basis = *basis_;
+  const std::uint32_t after = step.after;
+  lock.unlock();
+
+  Connection& connection = *program_.connection;
+  const std::set<GroupId>& groups = step.effects.groups_written;
+  if (groups.empty() && step.name.empty())
+    return {.status = connection
+                          .ask([&](store::Client& store, auto done) {
+                            store.validate(basis.claim(step.effects.read), std::move(done));
+                          })
+                          .status()};
+
+  const GroupId home =
+      groups.empty() ? GroupId{}
+                     : *std::next(groups.begin(),
+                                  static_cast<std::ptrdiff_t>(step.number + basis.arrays.slots) %
+                                      std::ssize(groups));
+  const store::Transaction transaction = *connection.ask<store::Transaction>(
+      [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
+  worker::SaveStep::Reply saved{.depends_on = step.effects.read};
+  Outcome outcome =
+      crew.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
+  if (!outcome.status.ok()) return outcome;
+
+  store::Commit commit{transaction, std::move(saved.staged),
+                       basis.claim(std::move(saved.depends_on)), basis.lock_id()};
+  outcome.status = connection
+                       .ask([&](store::Client& store, auto done) {
+                         store.commit(std::move(commit), std::move(done));
+                       })
+                       .status();
+  if (outcome.status.code == Code::kBusy) outcome.status.code = Code::kConflict;
+  if (outcome.status.ok()) committed = transaction.id;
+  return outcome;
+}
+
+Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
+                               const std::function<Outcome(Crew&)>& attempt) {
+  Setbacks setbacks;
+  while (step.fate.ok()) {
+    if (&busy == &running_ && !reach_.array && program_.arrays.slots() > basis_->arrays.slots) {
+      basis_is_stale_ = true;
+      crew_ = nullptr;
+    }
+    Outcome outcome;
+    if (const std::shared_ptr<Crew> crew = crew_) {
+      busy = true;
+      lock.unlock();
+      outcome = attempt(*crew);
+      lock.lock();
+      busy = false;
+      idle_.notify_all();
+      if (outcome.status.ok()) return outcome;
+    } else if (running_ || saving_) {
+      idle_.wait(lock);
+    } else {
+      outcome = rebuild();
+    }
+    if (outcome.status.ok()) continue;
+    crew_ = nullptr;
+    if (Status status = recover(outcome, step, setbacks); !status.ok()) return status;
+  }
+  return step.fate;
+}
+
+// Prepares for another try, or gives the reason not to make one.
+Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
+  if (outcome.needed && reach_.groups) {
+    reach_.groups->insert(*outcome.needed);
+    if (++setbacks.widenings > kMostWidenings) reach_.groups.reset();
+    basis_is_stale_ = locks_are_stale_ = true;
+    return {};
+  }
+  const Status& status = outcome.status;
+  switch (status.code) {
+    case Code::kConflict:
+      basis_is_stale_ = true;
+      // Letting go of exclusive locks in order to take more would let other writers in.
+      if (exclusive_) return ++setbacks.conflicts < kMostUnlockedConflicts ? Status{} : conflict();
+      locks_are_stale_ = true;
+      locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
+      for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
+      return step.rerunnable ? conflict() : Status{};
+    case Code::kNoWorker:
+      if (++setbacks.worker_deaths < kMostWorkerDeaths) return {};
+      return fault(Code::kBodyFailed, "its workers keep ending: {}", status.message);
+    case Code::kUnreachable:
+      patience_ = std::min(2 * patience_, kLongestPatience);
+      break;
+    case Code::kSnapshotLost:
+    case Code::kExpired:
+      basis_is_stale_ = true;
+      break;
+    case Code::kBusy:
+      break;
+    default:
+      return status;
+  }
+  const Time now = program_.connection->loop().now();
+  if (!setbacks.first) setbacks.first = now;
+  if (++setbacks.faults > kFewestTries) std::this_thread::sleep_for(100ms);
+  if (setbacks.faults <= kFewestTries || now < *setbacks.first + kLongestStruggle) return {};
+  return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults, status.message);
+}
+
+Outcome Chain::rebuild() {
+  // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
+  if (basis_is_stale_ || !basis_->own.empty()) {
+    if (Status status = renew_basis(); !status.ok()) return {.status = status};
+  }
+  auto leaders =
+      program_.connection->ask<std::vector<NodeId>>([](store::Client& store, const auto& done) {
+        std::vector<NodeId> nodes(store.map().groups.size());
+        for (std::uint32_t group = 0; group < nodes.size(); ++group)
+          nodes[group] = store.leader_of(GroupId{group});
+        done(std::move(nodes));
+      });
+  const auto crew = std::make_shared<Crew>(program_, basis_->arrays, basis_->snapshot,
+                                           std::move(*leaders), patience_);
+  for (const std::shared_ptr<Step>& step : unsaved_) {
+    if (!step->fate.ok()) break;
+    for (const Operation& operation : step->operations) {
+      Outcome outcome = crew->run(operation, step->number);
+      if (outcome.failure)
+        outcome.status =
+            fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
+                  outcome.failure->cause);
+      if (!outcome.status.ok()) return outcome;
+      // Only a body that reads a clock, or the like, can touch anything new.
+      step->effects.add({.groups_written = std::move(outcome.groups_written)});
+    }
+    step->after = crew->next_launch();
+  }
+  crew_ = crew;
+  return {};
+}
+
+Status Chain::renew_basis() {
+  if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
+  Result<Basis> fresh =
+      take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt);
+  if (!fresh.ok()) return fresh.status();
+  for (const std::shared_ptr<Step>& step : unsaved_) {
+    if (!step->fate.ok() || step->effects.read.empty()) continue;
+    const Status status = program_.connection
+                              ->ask([&](store::Client& store, auto done) {
+                                store.validate(basis_->claim(step->effects.read), std::move(done));
+                              })
+                              .status();
+    if (status.code == Code::kConflict) {
+      doom_from(*step, conflict());
+    } else if (!status.ok()) {
+      return status;
+    }
+  }
+  basis_ = std::move(*fresh);
+  basis_is_stale_ = false;
+  crew_ = nullptr;
+  return {};
+}
+
+void Chain::doom_from(const Step& first, const Status& cause) {
+  const bool retry_helps = cause.code == Code::kConflict || cause.code == Code::kExists;
+  const Status inherited =
+      fault(retry_helps ? Code::kConflict : Code::kInvalid,
+            "this step wrote nothing, because it follows one that failed: {}", cause.message);
+  for (const std::shared_ptr<Step>& step : unsaved_)
+    if (step->number >= first.number && step->fate.ok())
+      step->fate = step.get() == &first ? cause : inherited;
+  if (first.overlapped) broken_ = inherited;
+  if (first.rerunnable) basis_is_stale_ = true;
+  crew_ = nullptr;
+}
+
+}  // namespace tarn::loops

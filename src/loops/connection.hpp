@@ -1,0 +1,63 @@
+// A program's link to its cluster: an event loop on a thread of its own, and the store's client on
+// it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/await.hpp"
+#include "net/sockets.hpp"
+#include "store/client.hpp"
+
+namespace tarn::loops {
+
+// Any thread but the loop's may call it. Members that return a Result wait for it.
+class Connection {
+ public:
+  static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
+  ~Connection();
+
+  Scheduler& loop() { return loop_; }
+  net::Transport& transport() { return *transport_; }  // For use on the loop.
+  std::shared_ptr<const catalog::ClusterMap> map() const;
+
+  // Runs `start(store, done)` on the loop.
+  template <class T = Nothing, class Start>
+  Result<T> ask(Start start) {
+    return await<T>(loop_, [&](Done<T> done) { start(*store_, std::move(done)); });
+  }
+
+  // Makes the calls, and gives each reply to `take` on the loop, until that returns false or all
+  // are in.
+  void call_each(std::vector<net::Request> requests, net::CallOptions options,
+                 std::function<bool(std::size_t, Result<Buffer>)> take);
+  // Makes the calls, and doesn't wait.
+  void tell_each(std::vector<net::Request> requests);
+
+ private:
+  Connection(const config::Cluster& cluster, const config::ClientKey& key);
+  void learn(const catalog::ClusterMap& map);
+
+  net::EventLoop loop_;
+  std::unique_ptr<net::ClientTransport> transport_;
+  std::unique_ptr<store::Client> store_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const catalog::ClusterMap> map_;
+  std::thread thread_;
+};
+
+// One request for each node's worker, or for each node if `program` is 0. They share their bytes.
+template <class Message, class Nodes>
+std::vector<net::Request> requests_for(const Nodes& nodes, ProgramId program,
+                                       const Message& message) {
+  const net::Request common = net::request({}, message);
+  std::vector<net::Request> requests;
+  for (const NodeId node : nodes) requests.emplace_back(common).to = {node, program};
+  return requests;
+}
+
+}  // namespace tarn::loops

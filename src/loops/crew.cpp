@@ -1,0 +1,233 @@
+#include "loops/crew.hpp"
+
+#include <absl/strings/match.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+namespace tarn::loops {
+namespace {
+
+using worker::Outcome;
+
+constexpr std::size_t kBytesPerRound = std::size_t{64}
+                                       << 20;  // Of blocks read or written by the caller.
+
+std::atomic<std::uint64_t> workspaces = 0;
+
+// The leader, which has the group's blobs and usually a warm worker; or else the nearest thing to
+// it.
+std::vector<NodeId> avoiding_suspects(std::vector<NodeId> leaders, const catalog::ClusterMap& map,
+                                      const Workers& workers) {
+  const auto is_sound = [&](NodeId node) { return !workers.is_suspect(node); };
+  for (std::size_t group = 0; group < leaders.size(); ++group) {
+    if (is_sound(leaders[group])) continue;
+    std::vector<NodeId> others = map.groups[group];
+    for (std::size_t k = 0; k < map.members.size(); ++k)
+      others.push_back(map.members[(group + k) % map.members.size()].id);
+    if (const auto found = std::ranges::find_if(others, is_sound); found != others.end())
+      leaders[group] = *found;
+  }
+  return leaders;
+}
+
+workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
+                                  const std::vector<NodeId>& nodes_by_group) {
+  workspace::WorkspaceSpec spec{.id = ++workspaces};
+  for (const auto& [slot, array] : arrays.live) spec.arrays.push_back(array->spec);
+  for (const auto& [group, index] : snapshot.index)
+    spec.homes[group] = {nodes_by_group.at(number(group)), index};
+  return spec;
+}
+
+bool is_on_this_machine(const catalog::Member& member) {
+  static const std::string kName = [] {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    return std::string(name.data());
+  }();
+  return member.host == kName || member.machine == kName || member.host == "localhost" ||
+         absl::StartsWith(member.host, "127.");
+}
+
+}  // namespace
+
+Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+           std::vector<NodeId> leaders, Duration patience)
+    : program_(program),
+      map_(program.connection->map()),
+      nodes_by_group_(avoiding_suspects(std::move(leaders), *map_, program.workers)),
+      snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
+      slots_(arrays.slots),
+      most_blocks_(arrays.most_blocks),
+      patience_(patience) {}
+
+Crew::~Crew() {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, start] : roll_.starts) nodes.push_back(node);
+  program_.connection->tell_each(
+      requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
+}
+
+Outcome Crew::run(const Operation& operation, std::uint32_t step) {
+  if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
+    return write(*writes, step);
+  const std::shared_ptr<void> turn = program_.workers.wait_for_globals(operation.job.globals);
+  if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
+    const NodeId runner = runner_for(*call, operation.job.packed.size());
+    return launch(worker::SingleCall{runner}, {runner}, operation.job, step);
+  }
+  worker::Loop loop{std::get<Operation::Loop>(operation.kind).layout};
+  std::set<NodeId> runners;
+  for (const GroupId group : layout::Layout(loop.layout).groups())
+    runners.insert(loop.runners[group] = node_for(group));
+  return launch(std::move(loop), runners, operation.job, step);
+}
+
+NodeId Crew::node_for(GroupId group) const {
+  return nodes_by_group_[number(group) % nodes_by_group_.size()];
+}
+
+// A call that fetches runs on the caller's machine, where there is a node on it.
+NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) const {
+  const NodeId owner = node_for(call.group);
+  std::vector<NodeId> near;
+  std::vector<NodeId> far;
+  for (const catalog::Member& member : map_->members)
+    if (!program_.workers.is_suspect(member.id))
+      (is_on_this_machine(member) ? near : far).push_back(member.id);
+
+  thread_local std::minstd_rand random(std::random_device{}());
+  const cost::Policy& policy = program_.policy;
+  const bool adaptive = policy.kind == cost::Policy::Kind::kAdaptive;
+  const bool ship =
+      adaptive
+          ? packed_size <= call.block_bytes || near.empty() || std::ranges::count(near, owner) > 0
+          : std::bernoulli_distribution(
+                policy.kind == cost::Policy::Kind::kRandom ? 0.5 : policy.shipped)(random);
+  const std::vector<NodeId>& choices = near.empty() ? far : near;
+  return ship || choices.empty() ? owner
+                                 : choices[static_cast<std::size_t>(getpid()) % choices.size()];
+}
+
+Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+                     const worker::Job& job, std::uint32_t step) {
+  std::set<NodeId> nodes = runners;
+  for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(home.node);
+  Roll enrolled = roll();
+  Outcome started = program_.workers.enrol(nodes, enrolled);
+  {
+    const std::lock_guard lock(mutex_);
+    roll_ = enrolled;
+  }
+  if (!started.status.ok()) return started;
+
+  reading_ = std::holds_alternative<worker::Idle>(kind);
+  const bool single = std::holds_alternative<worker::SingleCall>(kind);
+  worker::StartLaunch message{
+      snapshot_.spec(),
+      {launches_++, step},
+      slots_,
+      most_blocks_,
+      {nodes.begin(), nodes.end()},
+      program_.policy,
+      std::chrono::duration_cast<std::chrono::milliseconds>(patience_).count(),
+      std::move(kind),
+      job};
+  std::vector<net::Request> requests;
+  if (single) {  // Only its runner needs the arguments.
+    requests = requests_for(runners, enrolled.program, message);
+    nodes.erase(*runners.begin());
+    message.job.packed = {};
+  }
+  std::ranges::move(requests_for(nodes, enrolled.program, message), std::back_inserter(requests));
+  return call_each<Outcome>(std::move(requests), [](std::size_t, Outcome reply, Outcome& all) {
+    all.add(std::move(reply));
+  });
+}
+
+Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
+  Outcome outcome = launch(worker::Idle{}, {}, {}, step);
+  reading_ = false;
+  auto messages =
+      address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
+  const ProgramId program = roll().program;
+  for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
+    std::vector<net::Request> requests;
+    for (std::size_t bytes = 0; next < messages.size() && bytes < kBytesPerRound; ++next) {
+      messages[next].second.id = next;
+      requests.push_back(net::request({messages[next].first, program}, messages[next].second));
+      bytes += size_of(requests.back().payload);
+    }
+    outcome.add(call_each<Nothing>(std::move(requests), [](std::size_t, Nothing, Outcome&) {}));
+  }
+  return outcome;
+}
+
+Outcome Crew::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
+                   const TakeBlock& take) {
+  const workspace::OpenArray* array = snapshot_.array(slot);
+  if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
+  Outcome outcome = reading_ ? Outcome{} : launch(worker::Idle{}, {}, {}, step);
+  const ProgramId program = roll().program;
+  const std::size_t round = std::clamp<std::size_t>(kBytesPerRound / array->shape.bytes(), 1, 1024);
+  for (std::size_t first = 0; first < blocks.size() && outcome.status.ok(); first += round) {
+    std::vector<net::Request> requests;
+    for (std::size_t k = first; k < std::min(first + round, blocks.size()); ++k) {
+      const worker::FetchBlock fetch{{snapshot_.spec().id, launches_ - 1}, slot, blocks[k]};
+      requests.push_back(
+          net::request({node_for(array->layout.group_of(blocks[k])), program}, fetch));
+      outcome.read[array->spec.id].add(blocks[k]);
+    }
+    outcome.add(call_each<worker::FetchBlock::Reply>(std::move(requests), [&](std::size_t position,
+                                                                              const auto& reply,
+                                                                              Outcome&) {
+      const std::size_t size = array->shape.bytes();
+      take(blocks[first + position],
+           (reply.contents.size() == size ? reply.contents : workspace::zero_block(size)).bytes());
+    }));
+  }
+  return outcome;
+}
+
+Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
+                   worker::SaveStep::Reply& gathered) {
+  std::set<NodeId> homes;
+  for (const GroupId group : groups) homes.insert(node_for(group));
+  request.after.workspace = snapshot_.spec().id;
+  return call_each<worker::SaveStep::Reply>(requests_for(homes, roll().program, request),
+                                            [&](std::size_t, auto reply, Outcome&) {
+                                              gathered.staged.merge(reply.staged);
+                                              worker::add_to(gathered.depends_on, reply.depends_on);
+                                            });
+}
+
+template <class Reply>
+Outcome Crew::call_each(std::vector<net::Request> requests,
+                        std::function<void(std::size_t, Reply, Outcome&)> take) {
+  if (requests.empty()) return {};
+  std::vector<NodeId> nodes;
+  nodes.reserve(requests.size());
+  for (const net::Request& request : requests) nodes.push_back(request.to.node);
+  Outcome outcome;
+  program_.connection->call_each(
+      std::move(requests), {.patience = patience_},
+      [&](std::size_t position, Result<Buffer> bytes) {
+        Result<Reply> reply = net::parse<Reply>(std::move(bytes));
+        reply.ok() ? take(position, std::move(*reply), outcome)
+                   : outcome.add({.status = reply.status(), .suspect = nodes[position]});
+        return outcome.status.ok();
+      });
+  if (outcome.suspect) program_.workers.note_fault(outcome.status, *outcome.suspect);
+  if (outcome.status.ok() && !program_.workers.are_still(roll()))
+    outcome.status = fault(Code::kBusy, "a worker has ended");
+  return outcome;
+}
+
+Roll Crew::roll() const {
+  const std::lock_guard lock(mutex_);
+  return roll_;
+}
+
+}  // namespace tarn::loops

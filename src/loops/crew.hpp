@@ -1,0 +1,64 @@
+// The caller's side of one workspace: its workers, and one try at each thing that is asked of them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "loops/operation.hpp"
+#include "loops/program.hpp"
+
+namespace tarn::loops {
+
+// After an outcome that is not ok, or has a failure, the workspace is of no further use. save() may
+// be called while another thread uses the rest.
+class Crew {
+ public:
+  // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
+  Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+       std::vector<NodeId> leaders, Duration patience);
+  Crew(const Crew&) = delete;
+  ~Crew();
+
+  // Above every launch so far.
+  std::uint32_t next_launch() const { return launches_; }
+
+  worker::Outcome run(const Operation& operation, std::uint32_t step);
+
+  // Gives each block's contents to `take`, on the loop's thread and in any order.
+  using TakeBlock = std::function<void(BlockNumber, Bytes)>;
+  worker::Outcome read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
+                       const TakeBlock& take);
+
+  // Has the homes of `groups` upload their writes, and gathers their replies.
+  worker::Outcome save(worker::SaveStep request, const std::set<GroupId>& groups,
+                       worker::SaveStep::Reply& gathered);
+
+ private:
+  NodeId node_for(GroupId group) const;
+  NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
+  worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+                         const worker::Job& job, std::uint32_t step);
+  worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
+  // Stops at the first fault, its own or one that `take` adds to the outcome.
+  template <class Reply>
+  worker::Outcome call_each(std::vector<net::Request> requests,
+                            std::function<void(std::size_t, Reply, worker::Outcome&)> take);
+  Roll roll() const;
+
+  Program& program_;
+  const std::shared_ptr<const catalog::ClusterMap> map_;
+  std::vector<NodeId> nodes_by_group_;
+  const workspace::Snapshot snapshot_;
+  const Slot slots_;
+  const std::uint64_t most_blocks_;
+  const Duration patience_;
+  std::atomic<std::uint32_t> launches_ = 0;
+  bool reading_ = false;  // The last launch was an idle one, and wrote nothing.
+
+  mutable std::mutex mutex_;
+  Roll roll_;
+};
+
+}  // namespace tarn::loops

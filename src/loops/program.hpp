@@ -1,0 +1,25 @@
+// What all of a program's loops share.
+#pragma once
+
+#include "cost/policy.hpp"
+#include "loops/arrays.hpp"
+#include "loops/connection.hpp"
+#include "loops/workers.hpp"
+
+namespace tarn::loops {
+
+struct Program {
+  Program(std::unique_ptr<Connection> opened, cost::Policy chosen, bool own_executable)
+      : connection(std::move(opened)), policy(chosen), workers(*connection, own_executable) {}
+
+  const std::unique_ptr<Connection> connection;
+  const cost::Policy policy;
+  Arrays arrays;
+  Workers workers;
+};
+
+// The layout of an open array over this domain, which may date from a smaller cluster; or else a
+// new one.
+Result<catalog::LayoutSpec> layout_for(const Program& program, const detail::AnyDomain& domain);
+
+}  // namespace tarn::loops

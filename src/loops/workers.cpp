@@ -1,0 +1,161 @@
+#include "loops/workers.hpp"
+
+#include <openssl/sha.h>
+
+#include <cerrno>
+#include <fstream>
+#include <sstream>
+
+#include "config/keys.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kKeepEvery = 500ms;
+constexpr auto kSuspectFor = 2s;
+
+ProgramId new_program_id() {
+  std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
+  config::fill_random(bytes);
+  return ProgramId{std::bit_cast<std::uint64_t>(bytes) | 1};
+}
+
+std::vector<NodeId> nodes_in(const std::map<NodeId, std::uint64_t>& running) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(running.size());
+  for (const auto& [node, start] : running) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace
+
+Workers::Workers(Connection& connection, bool own_executable)
+    : connection_(connection),
+      own_executable_(own_executable),
+      message_{.label = program_invocation_short_name},
+      program_(new_program_id()) {
+  connection_.loop().post([this] { keep_alive(); });
+}
+
+worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Roll& roll) {
+  const std::lock_guard starting(starting_);
+  std::vector<NodeId> missing;
+  {
+    const std::lock_guard lock(mutex_);
+    if (roll.starts.empty()) roll.program = program_;
+    std::ranges::copy_if(nodes, std::back_inserter(missing),
+                         [&](NodeId node) { return !running_.contains(node); });
+  }
+  if (worker::Outcome outcome = are_still(roll) ? start(missing, roll.program) : worker::Outcome{};
+      !outcome.status.ok())
+    return outcome;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const NodeId node : nodes)
+      roll.starts.emplace(node, running_.contains(node) ? running_.at(node) : 0);
+  }
+  return {.status = are_still(roll) ? Status{} : fault(Code::kBusy, "a worker has ended")};
+}
+
+worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
+  worker::Outcome outcome;
+  if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
+  node::StartWorker message = message_;
+  message.program = program;
+  for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
+       message.executable = executable_) {
+    std::vector<NodeId> lacking;
+    const net::CallOptions options{.patience = 500ms + 10ms * nodes.size()};
+    connection_.call_each(
+        requests_for(asked, {}, message), options,
+        [&](std::size_t position, const Result<Buffer>& reply) {
+          const NodeId node = asked[position];
+          if (reply.ok()) {
+            const std::lock_guard lock(mutex_);
+            running_[node] = ++starts_;
+          } else if (reply.code() == Code::kNotFound && message.executable.empty()) {
+            lacking.push_back(node);
+          } else {
+            note_fault(reply.status(), node);
+            outcome.add({.status = reply.status(), .suspect = node});
+          }
+          return true;
+        });
+    asked = std::move(lacking);
+  }
+  return outcome;
+}
+
+Status Workers::read_executable() {
+  if (!own_executable_ || message_.digest) return {};
+  std::ostringstream contents;
+  if (!(contents << std::ifstream("/proc/self/exe", std::ios::binary).rdbuf()))
+    return fault(Code::kIo,
+                 "cannot read this program's executable, in order to send it to the nodes. Make it "
+                 "readable");
+  executable_ = Buffer::adopt(std::move(contents).str());
+  SHA256(reinterpret_cast<const unsigned char*>(executable_.data()), executable_.size(),
+         message_.digest.emplace().data());
+  return {};
+}
+
+bool Workers::are_still(const Roll& roll) const {
+  const std::lock_guard lock(mutex_);
+  return roll.program == program_ &&
+         std::includes(running_.begin(), running_.end(), roll.starts.begin(), roll.starts.end());
+}
+
+void Workers::note_fault(const Status& status, NodeId node) {
+  const std::lock_guard lock(mutex_);
+  if (status.code == Code::kNoWorker) running_.erase(node);
+  if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now();
+}
+
+bool Workers::is_suspect(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = suspected_.find(node);
+  return found != suspected_.end() && connection_.loop().now() < found->second + kSuspectFor;
+}
+
+void Workers::stop() {
+  const std::lock_guard starting(starting_);
+  const std::lock_guard lock(mutex_);
+  connection_.tell_each(
+      requests_for(nodes_in(std::exchange(running_, {})), {}, node::StopWorker{program_}));
+  program_ = new_program_id();
+}
+
+void Workers::set_activity(std::string activity) {
+  const std::lock_guard lock(mutex_);
+  activity_ = std::move(activity);
+}
+
+void Workers::keep_alive() {
+  connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
+  const std::lock_guard lock(mutex_);
+  if (running_.empty()) return;
+  const std::vector<NodeId> nodes = nodes_in(running_);
+  connection_.transport().call_each(
+      requests_for(nodes, {}, node::KeepWorker{program_, activity_}), {},
+      [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
+        const std::lock_guard relock(mutex_);
+        const auto found = running_.find(nodes[position]);
+        const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
+        if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
+      });
+}
+
+std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals) {
+  std::unique_lock lock(mutex_);
+  globals_free_.wait(lock, [&] { return globals_users_ == 0 || globals_ == globals; });
+  globals_ = globals;
+  ++globals_users_;
+  return {nullptr, [this](void*) {
+            const std::lock_guard relock(mutex_);
+            if (--globals_users_ == 0) globals_free_.notify_all();
+          }};
+}
+
+}  // namespace tarn::loops
