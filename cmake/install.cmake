@@ -9,8 +9,10 @@ file(GENERATE OUTPUT ${package_folder}/tarn-config.cmake CONTENT "${package}")
 write_basic_package_version_file(${package_folder}/tarn-config-version.cmake
                                  COMPATIBILITY SameMinorVersion)
 
+add_custom_target(product)  # All that is installed.
 foreach(target tarn_cli tarn-node tarn-confine tarn-worker nightly tarn tarn_main)
   if(TARGET ${target})
+    add_dependencies(product ${target})
     set_target_properties(${target} PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
     install(TARGETS ${target} RUNTIME DESTINATION bin LIBRARY DESTINATION lib
                               ARCHIVE DESTINATION lib)

@@ -8,7 +8,7 @@ delete as fast as it writes, and not delay the log's syncs for long enough to st
 
 ## Layouts
 
-`bench_blobs FOLDER --rounds 6` with `--layout` and `--buffered`: 16 nodes, 9.5 GB in all, two rounds
+`./run bench blobs FOLDER --rounds 6` with `--layout` and `--buffered`: 16 nodes, 9.5 GB in all, two rounds
 kept. The disk is virtio with ext4, mounted with `discard`. Other builds were running, so each cell
 gives the range of at least two runs.
 

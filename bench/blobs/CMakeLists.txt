@@ -1,2 +1,1 @@
-add_executable(bench_blobs main.cpp)
-target_link_libraries(bench_blobs PRIVATE tarn_storage tarn_net)
+tarn_bench(blobs tarn_storage tarn_net)

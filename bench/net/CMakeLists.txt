@@ -1,2 +1,1 @@
-add_executable(bench-net main.cpp)
-target_link_libraries(bench-net PRIVATE tarn_net)
+tarn_bench(net tarn_net)

@@ -1,6 +1,7 @@
 #include "cli/commands.hpp"
 
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <map>
 
@@ -49,6 +50,7 @@ int run(int argc, char** argv) {
   }
 
   os::allow_many_files();
+  std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, we could not wait for children.
   const CLI::App* chosen = app.get_subcommands().front();
   const Status status = actions.at(chosen)();
   if (status.ok()) return 0;

@@ -40,6 +40,7 @@ Status check_node_count(const LocalCluster& local, const UpOptions& options) {
 
 // Gives the holds on the new nodes' ports.
 Result<std::vector<ReservedPort>> create(const LocalCluster& local, const UpOptions& options) {
+  if (Status count = check_node_count(local, options); !count.ok()) return count;
   if (!local.nodes_present().empty()) {
     return fault(Code::kExists,
                  "{} has nodes' data but no cluster.toml. Nothing changed; put that file back, or "

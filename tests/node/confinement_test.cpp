@@ -1,6 +1,9 @@
 #include "node/confinement.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <seccomp.h>
+
+#include <thread>
 
 #include "node/program.hpp"
 
@@ -68,6 +71,38 @@ INSTANTIATE_TEST_SUITE_P(Users, ConfinementTest, ::testing::Values("", "alice"),
                          [](const auto& test) {
                            return test.param.empty() ? "operator" : test.param;
                          });
+
+// Runs `tarn` as on a kernel without Landlock. The filter binds one thread and what it starts.
+testing::Outcome tarn_without_landlock(const testing::LocalCluster& cluster,
+                                       const std::vector<std::string>& arguments) {
+  testing::Outcome outcome;
+  std::thread([&] {
+    scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+    EXPECT_EQ(
+        seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(landlock_create_ruleset), 0), 0);
+    EXPECT_EQ(seccomp_load(filter), 0);
+    seccomp_release(filter);
+    outcome = cluster.tarn(arguments);
+  }).join();
+  return outcome;
+}
+
+TEST(WithoutLandlockTest, OnlyTheOneUsersProgramsRun) {
+  using ::testing::HasSubstr;
+  const testing::LocalCluster cluster;
+  cluster.kill(0);
+  const auto shared =
+      tarn_without_landlock(cluster, {"node", "--id", "0", "--dir", cluster.node_folder(0)});
+  EXPECT_EQ(shared.exit_code, 1);
+  EXPECT_THAT(shared.err, HasSubstr("no Landlock"));
+
+  ASSERT_EQ(tarn_without_landlock(cluster, {"up", "--dir", cluster.folder()}).err, "");
+  EXPECT_THAT(cluster.tarn({"status"}).out, HasSubstr("workers are not confined"));
+  EXPECT_THAT(Program(cluster, "alice").start().message, HasSubstr("no Landlock"));
+  Program own(cluster);
+  ASSERT_EQ(own.start().message, "");
+  EXPECT_EQ(own.probe("thread"), "ok");
+}
 
 }  // namespace
 }  // namespace tarn::node
