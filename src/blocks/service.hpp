@@ -22,8 +22,8 @@ namespace tarn::blocks {
 // in either order.
 class Service {
  public:
-  // Make it after `blobs` has started and before `host` starts. `replicas_of` reads the newest
-  // cluster map.
+  // It answers kNotLeader until `host` starts, which must be after `blobs` has. `replicas_of` reads
+  // the newest cluster map.
   Service(NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
           ReplicasOf replicas_of, ServiceOptions options = {});
   ~Service();
