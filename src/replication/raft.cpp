@@ -27,7 +27,7 @@ void Raft::send(NodeId to, Message::Body body) {
 
 void Raft::tick() {
   following_.reply_due |= following_.reply_due_at_tick;
-  if (recovery_) ask_for_reports();
+  if (recovery_) tick_recovery();
   leader_ ? leader_->tick() : tick_election();
   settle();
 }
@@ -323,7 +323,7 @@ ReplicaStatus Raft::status() const {
                        .members = local_.entries.members()};
   if (recovery_) {
     status.role = Role::kRecovering;
-    if (!recovery_->verdict) status.waiting_for = recovery_->survey.waiting_for();
+    if (!recovery_->reached_floor) status.waiting_for = recovery_->survey.waiting_for();
   } else if (leader_) {
     status.role = Role::kLeader;
     status.waiting_for = leader_->lagging();

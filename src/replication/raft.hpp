@@ -134,6 +134,7 @@ class Raft {
 
   // raft_recovery.cpp
   Report report(Incarnation asker) const;
+  void tick_recovery();
   void ask_for_reports();
   void note_incarnation(NodeId node, Incarnation incarnation);
   void on(NodeId from, const Query& query);

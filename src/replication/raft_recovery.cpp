@@ -11,6 +11,12 @@ Report Raft::report(Incarnation asker) const {
   return {asker, incarnation_, condition_, entries.position(last), entries.members_at(last)};
 }
 
+void Raft::tick_recovery() {
+  recovery_->survey.age_reports();
+  recovery_->survey.record(local_.self, local_.term, report(incarnation_));
+  ask_for_reports();
+}
+
 // It goes on asking after the verdict: the floor may be an entry that its only holder then loses.
 void Raft::ask_for_reports() {
   if (recovery_->reached_floor) return;

@@ -3,9 +3,18 @@
 #include "replication/membership.hpp"
 
 namespace tarn::replication {
+namespace {
+
+constexpr int kSilentTicks = 8;
+
+}  // namespace
 
 void Survey::record(NodeId from, Term term, Report report) {
   answers_[from] = {term, std::move(report)};
+}
+
+void Survey::age_reports() {
+  for (auto& [node, answer] : answers_) answer.ticks = std::min(answer.ticks + 1, kSilentTicks);
 }
 
 const Report& Survey::best_report() const {
@@ -35,20 +44,31 @@ std::vector<NodeId> Survey::waiting_for() const {
   std::vector<NodeId> silent;
   std::vector<NodeId> damaged;
   for (const NodeId voter : best_report().members.voters) {
-    if (!heard_from(voter)) silent.push_back(voter);
+    if (!heard_from(voter) || answers_.at(voter).ticks == kSilentTicks) silent.push_back(voter);
     if (!at_least(voter, Condition::kIntact)) damaged.push_back(voter);
   }
   return silent.empty() ? damaged : silent;
 }
 
-bool Survey::suffices() const {
+// Any majority of trusted voters will do. The lowest is taken, as the others may never return.
+std::optional<Position> Survey::trusted_floor() const {
+  const Membership& members = best_report().members;
+  std::vector<Position> ends;
+  for (const NodeId voter : members.voters) {
+    if (at_least(voter, Condition::kTrusted)) ends.push_back(answers_.at(voter).report.last);
+  }
+  if (ends.size() < majority(members)) return std::nullopt;
+  std::ranges::sort(ends);
+  return ends[majority(members) - 1];
+}
+
+bool Survey::best_of_all_suffices() const {
   const Report& best = best_report();
   const Membership& members = best.members;
   const auto count = [&](Condition condition) {
     return count_voters(members, [&](NodeId voter) { return at_least(voter, condition); });
   };
   const std::size_t all = members.voters.size();
-  if (count(Condition::kTrusted) >= majority(members)) return true;
   if (all == 0 || count(Condition::kDamaged) < all) return false;
   const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
   const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
@@ -56,9 +76,10 @@ bool Survey::suffices() const {
 }
 
 std::optional<Survey::Verdict> Survey::verdict() const {
-  if (!suffices()) return std::nullopt;
+  const std::optional<Position> floor = trusted_floor();
+  if (!floor && !best_of_all_suffices()) return std::nullopt;
   const Report& best = best_report();
-  Verdict verdict{.floor = best.last};
+  Verdict verdict{.floor = floor.value_or(best.last)};
   for (const auto& [node, answer] : answers_) verdict.term = std::max(verdict.term, answer.term);
   const auto holder = std::ranges::find_if(best.members.voters, [&](NodeId voter) {
     return heard_from(voter) && answers_.at(voter).report.last == best.last;

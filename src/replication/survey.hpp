@@ -13,7 +13,7 @@ class Survey {
   struct Verdict {
     Term term = 0;               // The replica has helped elect no leader in a later term,
     Position floor;              // and has helped commit no entry that a log ending here lacks.
-    std::optional<NodeId> best;  // The first voter whose log ends at the floor.
+    std::optional<NodeId> best;  // The first voter with the most up-to-date log.
   };
 
   // Takes a report that was made after the replica started. Its own is one of them.
@@ -23,9 +23,11 @@ class Survey {
   // The operator's word that the best of all reports will do, however many are damaged.
   void accept_loss() { accepts_loss_ = true; }
 
-  bool heard_from(NodeId node) const { return answers_.contains(node); }
+  // Call it at each tick.
+  void age_reports();
+
   std::set<NodeId> nodes_to_ask() const;
-  // The voters that have not reported or, if all have, those that are damaged.
+  // The voters that have not reported lately or, if all have, those that are damaged.
   std::vector<NodeId> waiting_for() const;
 
   // Empty for as long as all the sources could be stale.
@@ -35,11 +37,14 @@ class Survey {
   struct Answer {
     Term term = 0;
     Report report;
+    int ticks = 0;  // An old report is still true, but its sender may be gone.
   };
 
+  bool heard_from(NodeId node) const { return answers_.contains(node); }
   const Report& best_report() const;
   bool at_least(NodeId node, Condition condition) const;
-  bool suffices() const;
+  std::optional<Position> trusted_floor() const;
+  bool best_of_all_suffices() const;
 
   std::map<NodeId, Answer> answers_;
   std::set<NodeId> others_;

@@ -101,6 +101,25 @@ TEST(Recovery, TwoResumeOnlyOnTheOperatorsWordForBoth) {
   EXPECT_TRUE(cluster.settle());
 }
 
+TEST(Recovery, TheOperatorsWordOverridesTheLongerLogOfANodeThatLeftAgain) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  cluster.isolate(0);
+  cluster.propose(0, kGroup, 0, [](const Result<Nothing>&) {});
+  cluster.world().run_for(std::chrono::milliseconds(100));
+  cut_all_power(cluster, 3);
+  cluster.network().heal();
+  cluster.start(0);
+  cluster.start(1);
+  cluster.world().run_for(seconds(1));
+  cluster.kill(0);
+  cluster.start(2);
+  EXPECT_FALSE(cluster.write_within(seconds(2)));
+  EXPECT_THAT(cluster.status(1).value_or(ReplicaStatus{}).waiting_for, ElementsAre(NodeId{0}));
+  for (const std::uint32_t node : {1, 2}) cluster.host(node).force_recovery();
+  EXPECT_TRUE(cluster.write_within(seconds(2)));
+}
+
 TEST(Recovery, TheOperatorCannotVouchForAnEmptyDisk) {
   Cluster cluster;
   lose_a_write_on_node_1(cluster, true);
