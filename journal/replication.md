@@ -1,0 +1,96 @@
+# Replication and the shared log
+
+Real times are from one 32-core virtual machine that other builds were using (load about 16), so they
+are rough. Simulated times use 0.2 ms a message and 0.4 ms a sync. The protocol and its argument are in
+`docs/internals/replication.md`.
+
+## How a restarted replica returns
+
+A rolled-back disk looks valid and has forgotten votes and acknowledgements. These options were
+reasoned about, not measured.
+
+| option | why not, or why |
+|---|---|
+| rejoin under a new identity | every restart becomes two changes of members, and needs a live majority, so a power cut needs a second mechanism |
+| ask the leader | it may have been deposed |
+| ask a majority that includes the leader | enough for three voters. With five, a forgotten vote can still complete an election that none of those asked has heard of |
+| always wait for every voter | safe, but a catalog of five could not take a restart while one node is down |
+| crash vectors | need ordered incarnation numbers, which a rolled-back disk can't supply without a further round |
+| survey, floor and stamps | chosen: one path for new groups, empty disks, corruption, new learners and power cuts |
+
+Stamps cost a new leader a round trip or two. The design asked that a replica not vote before it has
+caught up. After a power cut somebody must name the best replica, and we use the ordinary vote for that,
+held to the floor, rather than write a second way to copy logs. Such a replica refuses every candidate
+that it would refuse after catching up.
+
+We first barred a restarted replica from voting in the surveyed term. Removing the bar failed no test,
+and on a second look stamps and pre-votes make it needless, so it went.
+
+## What the seeded runs found
+
+None was a wrong answer. All but the third stopped a group for good.
+
+- The floor included a learner's uncommitted entries, which no electable replica could reach.
+- A recovering replica's timer did not run, so it stayed loyal to a dead leader.
+- Removing a voter raised the commit index after entries were applied and before they were trimmed. An
+  invariant stopped the node.
+- The floor included the log of a node that reported and then left for good, which defeated
+  `tarn recover`. The whole-store simulator found this one.
+
+Nine bugs were planted by hand, and each fails a test: acknowledging before the sync (on a follower, and
+on the leader), reading without a round, ignoring the floor, trusting an intact log, trusting one
+source, never changing stamps, committing an old term's entry by counting, and counting a replica that
+is recovering. The last two passed until scripted tests were added. The 200 default seeds miss the last
+three, so random faults alone would not have been enough.
+
+## Elections
+
+Simulated time from the fault to the next acknowledged write, over 1,000 seeds each, in ms:
+
+| fault | voters | ticks in step: median, worst | out of step: median, worst |
+|---|---|---|---|
+| leader killed | 3 | 661, 1,171 | 621, 861 |
+| leader killed | 5 | 661, 1,741 | 622, 882 |
+| leader can send but not receive | 3 | 821, 1,191 | 808, 1,101 |
+| leader can send but not receive | 5 | 821, 1,641 | 791, 1,151 |
+
+We expected ranks alone to prevent split votes. They don't once two voters are retrying on the same
+tick, so each node now starts its timer at a random phase. A new cluster, or one that lost power, serves
+within 31 ms.
+
+## The log
+
+One 4 KiB write and `fdatasync`, median of 400, interleaved:
+
+| where | µs |
+|---|---|
+| appended, direct | 317 |
+| into `fallocate`d space, direct | 243 |
+| over written zeros, buffered | 209 |
+| over written zeros, direct | 162 |
+
+So the log overwrites, with direct writes. Filling whole segments ahead would cost 1,000 idle nodes
+8 GiB, so a file grows by zeros in doubling steps and is then reused. Snapshots are records of the log
+rather than files of their own (reasoned only): there is one thing to sync, check and reclaim, and any
+prefix of the log is a past state. The price is that a large snapshot delays the commits behind it.
+
+`./run bench replication`, with three replicas sharing one disk:
+
+| operation | in flight | a second | median µs |
+|---|---|---|---|
+| commit 100 B | 1 | 1,792 | 506 |
+| commit 100 B | 64 | 98,368 | 612 |
+| commit 100 B | 4,096 | 309,868 | 11,959 |
+| commit 64 KiB | 64 | 2,735 | 16,891 |
+| read | 1 | 19,150 | 45 |
+| read | 1,024 | 2,373,651 | 400 |
+
+In a run at load 68, while others were using the disk too, a lone commit took 13.6 ms.
+
+## Idling
+
+An idle node with 12 replicas and two peers used 0.2 to 0.4% of a core. Sending replies with the
+follower's own heartbeats halved the messages, but the saving was lost in the noise (0.32% before, 0.25
+and 0.32% after). The profile is flat and half in the kernel: the cost is that of waking up, which takes
+a bare sleeping process 80 µs here. Only a longer tick or letting idle groups fall silent would lower
+it, and both delay the first failover, so neither is done.
