@@ -85,6 +85,10 @@ void Nemesis::strike_node(Fault fault, NodeId node) {
     case Fault::kPause:
       if (process != nullptr) pause(*process);
       return;
+    case Fault::kSlowDisk:
+      if (process == nullptr) return;
+      process->slow_down(random_.between(10ms, 1s));
+      return later([process] { process->slow_down({}); });
     case Fault::kSteadyClockJump: {
       Process* const target = random_.chance(0.7) ? process : &random_.pick(callers_)->process();
       if (target != nullptr)
@@ -143,42 +147,23 @@ void Nemesis::strike_disk(Fault fault, NodeId node) {
 
 void Nemesis::strike_network(Fault fault, NodeId node) {
   Network& network = world_.network();
-  const auto cut = [&](std::vector<std::pair<Site, Site>> links) {
-    for (const auto& [from, to] : links) network.cut(from, to);
-    later([&network, links] {
-      for (const auto& [from, to] : links) network.mend(from, to);
-    });
-  };
   switch (fault) {
     case Fault::kIsolate:
       network.isolate(site_of(node));
       return later([&network, node] { network.rejoin(site_of(node)); });
     case Fault::kCutOneWay: {
       const bool outward = random_.chance(0.5);
-      std::vector<std::pair<Site, Site>> links(random_.between(1, 6));
+      Links links(random_.between(1, 6));
       for (auto& link : links) {
         link = {site_of(node), choose_site()};
         if (!outward) std::swap(link.first, link.second);
       }
-      return cut(links);
+      return later(cut(links));
     }
-    case Fault::kPartition: {
-      // The callers on neither side reach both, and so can ask a deposed leader.
-      std::vector<Site> near{site_of(node)};
-      std::vector<Site> far;
-      for (const NodeId other : cluster_.nodes()) {
-        if (other != node) (random_.chance(0.15) ? near : far).push_back(site_of(other));
-      }
-      for (Caller* caller : callers_) {
-        if (random_.chance(0.7))
-          (random_.chance(0.5) ? near : far).push_back(caller->process().site());
-      }
-      std::vector<std::pair<Site, Site>> links;
-      for (const Site a : near) {
-        for (const Site b : far) links.insert(links.end(), {{a, b}, {b, a}});
-      }
-      return cut(links);
-    }
+    case Fault::kPartition:
+      return later(cut(partition_round(node)));
+    case Fault::kSleepingLeader:
+      return put_to_sleep(node);
     case Fault::kLossyNetwork:
       network.loss = 0.3 * random_.fraction();
       network.duplication = 0.3 * random_.fraction();
@@ -187,6 +172,45 @@ void Nemesis::strike_network(Fault fault, NodeId node) {
     default:
       return;
   }
+}
+
+Task Nemesis::cut(const Links& links) {
+  for (const auto& [from, to] : links) world_.network().cut(from, to);
+  return [this, links] {
+    for (const auto& [from, to] : links) world_.network().mend(from, to);
+  };
+}
+
+// The callers on neither side reach both, and so can ask a deposed leader.
+Nemesis::Links Nemesis::partition_round(NodeId node) {
+  std::vector<Site> near{site_of(node)};
+  std::vector<Site> far;
+  for (const NodeId other : cluster_.nodes()) {
+    if (other != node) (random_.chance(0.15) ? near : far).push_back(site_of(other));
+  }
+  for (Caller* caller : callers_) {
+    if (random_.chance(0.7)) (random_.chance(0.5) ? near : far).push_back(caller->process().site());
+  }
+  Links links;
+  for (const Site a : near) {
+    for (const Site b : far) links.insert(links.end(), {{a, b}, {b, a}});
+  }
+  return links;
+}
+
+// One caller sleeps too, so that it doesn't learn of the new leader.
+void Nemesis::put_to_sleep(NodeId node) {
+  Process* const leader = world_.node(node);
+  if (leader == nullptr) return;
+  Process& caller = random_.pick(callers_)->process();
+  Links links;
+  for (const NodeId other : cluster_.nodes()) links.emplace_back(site_of(other), site_of(node));
+  const Duration sleep = random_.between(1s, 3s);
+  for (Process* const process : {leader, &caller}) {
+    process->pause();
+    later([process] { process->resume(); }, sleep);
+  }
+  later(cut(links), sleep + 1s);
 }
 
 void Nemesis::strike_caller(Fault fault) {
@@ -237,10 +261,14 @@ Site Nemesis::choose_site() {
 }
 
 void Nemesis::later(Task undo) {
+  const Duration longest = random_.chance(0.3) ? 100ms : random_.chance(0.7) ? 2s : 8s;
+  later(std::move(undo), random_.between(0s, longest));
+}
+
+void Nemesis::later(Task undo, Duration delay) {
   const std::uint64_t key = undos_made_++;
   undos_[key] = std::move(undo);
-  const Duration longest = random_.chance(0.3) ? 100ms : random_.chance(0.7) ? 2s : 8s;
-  world_.after(random_.between(0s, longest), [this, key] {
+  world_.after(delay, [this, key] {
     if (auto due = undos_.extract(key)) due.mapped()();
   });
 }

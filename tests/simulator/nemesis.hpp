@@ -26,6 +26,8 @@ class Nemesis {
   void on_request(Process& sender, const net::Request& request);
 
  private:
+  using Links = std::vector<std::pair<Site, Site>>;
+
   void strike_again();
   void strike(Fault fault);
   void strike_node(Fault fault, NodeId node);
@@ -33,11 +35,16 @@ class Nemesis {
   void strike_network(Fault fault, NodeId node);
   void strike_caller(Fault fault);
   void change_members();
+  void put_to_sleep(NodeId node);
+  // Gives the task that mends them.
+  Task cut(const Links& links);
+  Links partition_round(NodeId node);
 
   NodeId choose_victim();
   Site choose_site();
   // Calls `undo` after a random while, or on healing if that comes first.
   void later(Task undo);
+  void later(Task undo, Duration delay);
   void restart_later(NodeId node);
   void pause(Process& process);
   void start_callers();

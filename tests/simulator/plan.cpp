@@ -14,10 +14,10 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::array kGentleFaults{
-    Fault::kCrash,      Fault::kCrashInMidWrite,      Fault::kPause,
-    Fault::kIsolate,    Fault::kFailedSync,           Fault::kCorruptSector,
-    Fault::kEmptyDisk,  Fault::kRolledBackDisk,       Fault::kChangeMembers,
-    Fault::kKillCaller, Fault::kKillCallerInMidCommit};
+    Fault::kCrash,         Fault::kCrashInMidWrite, Fault::kPause,
+    Fault::kIsolate,       Fault::kSlowDisk,        Fault::kFailedSync,
+    Fault::kCorruptSector, Fault::kEmptyDisk,       Fault::kRolledBackDisk,
+    Fault::kChangeMembers, Fault::kKillCaller,      Fault::kKillCallerInMidCommit};
 
 // About half of the kinds, each from one to three times.
 template <class Kind>
@@ -64,9 +64,11 @@ std::string name_of(Fault fault) {
                               "isolation",
                               "one-way cut",
                               "partition",
+                              "sleeping leader",
                               "lossy network",
                               "steady clock jump",
                               "wall clock jump",
+                              "slow disk",
                               "full disk",
                               "failed sync",
                               "corrupt sector",

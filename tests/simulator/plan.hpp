@@ -20,9 +20,11 @@ enum class Fault : std::uint8_t {
   kIsolate,
   kCutOneWay,
   kPartition,
+  kSleepingLeader,  // It wakes, cut off with some callers, and still believes that it leads.
   kLossyNetwork,
   kSteadyClockJump,
   kWallClockJump,
+  kSlowDisk,
   kFullDisk,
   kFailedSync,
   kCorruptSector,

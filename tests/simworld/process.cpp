@@ -47,7 +47,9 @@ void Process::after(Duration delay, Task task) {
 }
 
 void Process::offload(Task work, Task then) {
-  after(world_.random().delay(world_.offload_delay),
+  const Duration slowness =
+      slowness_ == Duration{} ? slowness_ : world_.random().between(0s, slowness_);
+  after(world_.random().delay(world_.offload_delay) + slowness,
         [this, work = std::move(work), then = std::move(then)]() mutable {
           work();
           after(world_.random().delay(world_.offload_delay / 4), std::move(then));

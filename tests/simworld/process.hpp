@@ -39,6 +39,9 @@ class Process final : public Scheduler, public net::Transport {
   // Its tasks and incoming messages wait, and to its callers it is silent.
   void pause() { owner_.paused = true; }
   void resume();
+  // Adds up to this much to the wait of all work that is offloaded from now on, as a slow disk
+  // does.
+  void slow_down(Duration by) { slowness_ = by; }
   // Moves now() forward, so that timers fire early.
   void jump_steady_clock(Duration forward);
   // Moves unix_seconds() either way.
@@ -88,6 +91,7 @@ class Process final : public Scheduler, public net::Transport {
   bool alive_ = true;
   Timeline::Owner owner_;
   Duration steady_offset_;
+  Duration slowness_{};
   std::chrono::seconds wall_offset_{};
   std::vector<std::shared_ptr<void>> objects_;
   std::map<net::Method, net::Handler> handlers_;
