@@ -1,7 +1,6 @@
 #include "server/server.hpp"
 
 #include <algorithm>
-#include <optional>
 
 #include "blobs/service.hpp"
 #include "blocks/service.hpp"
@@ -23,7 +22,9 @@ struct Server::Parts {
             options.replication)),
         catalog(transport, *host, self, std::move(first),
                 with_blob_cleanup(std::move(options.catalog))),
-        blocks_options(options.blocks) {}
+        blocks(
+            self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
+            options.blocks) {}
 
   catalog::ServiceOptions with_blob_cleanup(catalog::ServiceOptions options) {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
@@ -37,8 +38,7 @@ struct Server::Parts {
   }
 
   std::unique_ptr<replication::StateMachine> make_state_machine(GroupId group) {
-    return group == kCatalogGroup ? catalog.make_state_machine()
-                                  : blocks->make_state_machine(group);
+    return group == kCatalogGroup ? catalog.make_state_machine() : blocks.make_state_machine(group);
   }
 
   std::vector<NodeId> replicas_of(GroupId group) const {
@@ -66,8 +66,7 @@ struct Server::Parts {
   blobs::Service blobs;
   std::unique_ptr<replication::Host> host;
   catalog::Service catalog;
-  blocks::ServiceOptions blocks_options;
-  std::optional<blocks::Service> blocks;  // Once the blob service has started.
+  blocks::Service blocks;
   bool started = false;
 };
 
@@ -95,9 +94,6 @@ void Server::start(Done<> done) {
   if (const Status status = parts.blobs.start(); !status.ok()) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
-  parts.blocks.emplace(
-      parts.self, parts.transport, *parts.host, parts.blobs,
-      [&parts](GroupId group) { return parts.replicas_of(group); }, parts.blocks_options);
   parts.bootstrap_first_groups();
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.started = started.ok();

@@ -84,11 +84,10 @@ void Cluster::on_started(NodeId node, server::Server& server, const Status& stat
   // It exits, and its supervisor tries again.
   Process* const process = world_.node(node);
   process->pause();
-  world_.after(std::chrono::milliseconds(500), [this, node, process] {
-    if (!process->alive()) return;
-    crash(node, false);
-    start(node);
+  world_.after({}, [this, node, process] {
+    if (process->alive()) crash(node, false);
   });
+  world_.after(std::chrono::milliseconds(500), [this, node] { start(node); });
 }
 
 void Cluster::crash(NodeId node, bool power_lost) {
