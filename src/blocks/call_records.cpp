@@ -8,7 +8,7 @@ std::optional<Record> CallRecords::find(const CallId& call) const {
   constexpr Record kForgotten{Fate::kForgotten};
   const auto found = sessions_.find(call.session);
   if (found == sessions_.end()) {
-    return call.born_s < birth_floor_s_ ? std::optional(kForgotten) : std::nullopt;
+    return expired_.contains(call.born_s) ? std::optional(kForgotten) : std::nullopt;
   }
   const Session& session = found->second;
   if (call.sequence < session.oldest) return kForgotten;
@@ -17,7 +17,7 @@ std::optional<Record> CallRecords::find(const CallId& call) const {
 }
 
 CallRecords::Session* CallRecords::touch(const CallId& call) {
-  if (call.born_s < birth_floor_s_ && !sessions_.contains(call.session)) return nullptr;
+  if (expired_.contains(call.born_s) && !sessions_.contains(call.session)) return nullptr;
   Session& session = sessions_[call.session];
   session.born_s = std::max(session.born_s, call.born_s);
   session.active_hour = hour_;
@@ -53,11 +53,11 @@ void CallRecords::end_hour(const EndHour& entry) {
   std::erase_if(names_, [this](const auto& item) { return hour_ - item.second.hour > kNameHours; });
   std::erase_if(sessions_, [&](const auto& item) {
     const Session& session = item.second;
-    // A session from a clock that is far ahead stays, or its floor would shut everybody out.
+    // A session from a clock that is far ahead stays, or it would shut out others born then.
     if (hour_ - session.active_hour <= kSessionHours || session.born_s >= entry.born_before_s) {
       return false;
     }
-    birth_floor_s_ = std::max(birth_floor_s_, session.born_s + 1);
+    expired_.add(session.born_s);
     return true;
   });
 }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "blocks/entries.hpp"
+#include "blocks/expired_births.hpp"
 
 namespace tarn::blocks {
 
@@ -50,7 +51,7 @@ class CallRecords {
   void end_hour(const EndHour& entry);
   bool empty() const { return sessions_.empty() && names_.empty(); }
 
-  TARN_FIELDS(sessions_, names_, hour_, birth_floor_s_)
+  TARN_FIELDS(sessions_, names_, hour_, expired_)
 
  private:
   struct Session {
@@ -72,7 +73,7 @@ class CallRecords {
   std::map<std::uint64_t, Session> sessions_;
   std::map<std::string, Name> names_;
   std::uint32_t hour_ = 0;
-  std::uint32_t birth_floor_s_ = 0;  // Every session that has expired was born before this.
+  ExpiredBirths expired_;
 };
 
 }  // namespace tarn::blocks

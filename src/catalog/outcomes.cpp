@@ -19,7 +19,7 @@ Outcome expired() {
 
 Outcome Outcomes::once(const CallId& call, std::uint64_t oldest,
                        const std::function<Outcome()>& apply) {
-  if (!sessions_.contains(call.session) && call.born_s < birth_floor_s_) return expired();
+  if (!sessions_.contains(call.session) && expired_.contains(call.born_s)) return expired();
   Session& session = sessions_.try_emplace(call.session, Session{call.born_s}).first->second;
   session.used_hour = hour_;
   session.oldest = std::max(session.oldest, oldest);
@@ -41,9 +41,9 @@ void Outcomes::expire(std::uint32_t now_s) {
   std::erase_if(sessions_, [&](const auto& item) {
     const Session& session = item.second;
     if (session.used_hour + kIdleHours > hour_) return false;
-    // A client's fast clock must not raise the floor above the sessions that are born now.
+    // A client's fast clock must not shut out the sessions that are yet to be born.
     if (session.born_s + kIdleHours * kHourSeconds > now_s) return false;
-    birth_floor_s_ = std::max(birth_floor_s_, session.born_s + 1);
+    expired_.add(session.born_s);
     return true;
   });
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "blocks/expired_births.hpp"
 #include "catalog/protocol.hpp"
 
 namespace tarn::catalog {
@@ -20,7 +21,7 @@ class Outcomes {
   // If one has, counts it, and drops the sessions that have been idle for over a day.
   void expire(std::uint32_t now_s);
 
-  TARN_FIELDS(sessions_, hour_, hour_began_s_, birth_floor_s_)
+  TARN_FIELDS(sessions_, hour_, hour_began_s_, expired_)
 
  private:
   struct Session {
@@ -34,7 +35,7 @@ class Outcomes {
   std::map<std::uint64_t, Session> sessions_;
   std::uint64_t hour_ = 0;
   std::uint32_t hour_began_s_ = 0;
-  std::uint32_t birth_floor_s_ = 0;
+  blocks::ExpiredBirths expired_;
 };
 
 }  // namespace tarn::catalog
