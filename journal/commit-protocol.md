@@ -38,6 +38,11 @@ Waiting only for the transactions that were prepared when an observation arrived
 cure for the second hole, and is enough for two rounds. It is wrong for the single round of a one-group
 snapshot, which could then hold a write without an earlier, decided but unresolved commit.
 
+The mend for expiry was not enough, as the simulator showed. With both a client's and the leader's
+clocks far ahead, one expired session still raised the floor into the future, and new clients were
+refused long after the clocks were corrected. A group now keeps a small set of the times at which
+expired sessions were born, in place of one floor.
+
 ## Keeping old versions of patches
 
 | option | verdict |
