@@ -1,6 +1,6 @@
 // Measures the block encoding on one core, beside zstd and LZ4.
 //
-//   bench_codec [baseline | avx2] [FILE.nc VARIABLE]...
+//   bench-codec [baseline | avx2] [FILE.nc VARIABLE]...
 #include <lz4.h>
 #include <zstd.h>
 

@@ -1,2 +1,2 @@
-add_executable(bench_exact main.cpp)
-target_link_libraries(bench_exact PRIVATE tarn_exact fmt::fmt)
+add_executable(bench-exact main.cpp)
+target_link_libraries(bench-exact PRIVATE tarn_exact fmt::fmt)

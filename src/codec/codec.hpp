@@ -29,10 +29,12 @@ struct BlockShape {
 // Whether the type is a known one, and the block has from 1 to kMaxBlockElements elements.
 bool is_valid(const BlockShape& shape);
 
-// `values` holds shape.bytes(). Any thread may call these.
+// `values` holds shape.bytes(). Any thread may call these. The result is at most 27 bytes longer
+// than `values`. It decodes alike on every machine, but another machine may encode other bytes.
 Buffer encode(const BlockShape& shape, Bytes values);
 
 // Fills `values`, which holds shape.bytes(). kCorrupt if `encoded` is not a block of that shape.
+// There is no checksum, so damaged bytes may also give other values.
 Status decode(const BlockShape& shape, Bytes encoded, std::span<std::byte> values);
 
 }  // namespace tarn::codec

@@ -17,7 +17,8 @@ std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
 // Moves axes of extent 1 to the front, so that the last axis is a real one.
 Extents squeeze(Extents extents) {
-  std::ranges::stable_partition(extents, [](std::uint32_t extent) { return extent == 1; });
+  std::stable_partition(extents.begin(), extents.end(),
+                        [](std::uint32_t extent) { return extent == 1; });
   return extents;
 }
 

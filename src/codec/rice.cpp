@@ -1,5 +1,7 @@
 #include "codec/rice.hpp"
 
+#include <utility>
+
 #include "simd/dispatch.hpp"
 
 // Highway compiles this file once for each instruction set.
@@ -200,7 +202,7 @@ void write_units(RiceWriter& writer, const Word* residuals, std::size_t count) {
   RiceWriter out = writer;  // A copy, which stores through pointers can't alias.
   std::array<Widths, kBatch> widths;
   alignas(64) std::array<std::uint8_t, kBatch * kRiceUnit> highs;
-  for (; count > 0; residuals += kBatch * kRiceUnit) {
+  while (count > 0) {
     const std::size_t units = std::min(count / kRiceUnit, kBatch);
     for (std::size_t i = 0; i < units; ++i) {
       const Word* unit = residuals + i * kRiceUnit;
@@ -217,7 +219,7 @@ void write_units(RiceWriter& writer, const Word* residuals, std::size_t count) {
       put_unary(out.unary, &highs[i * kRiceUnit], residuals_with_bits(widths[i]));
     }
     count -= units * kRiceUnit;
-    if (count == 0) break;
+    residuals += units * kRiceUnit;
   }
   writer = out;
 }

@@ -10,13 +10,13 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace tarn::codec::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr std::size_t kSide = 4;
 using Square = std::array<Word*, kSide>;
 
 HWY_INLINE void transpose_square(const Square& from, const Square& to) {
 #if HWY_CAP_GE256
+  namespace hn = hwy::HWY_NAMESPACE;
   const hn::FixedTag<Word, kSide> d;
   const auto first = hn::LoadU(d, from[0]);
   const auto second = hn::LoadU(d, from[1]);

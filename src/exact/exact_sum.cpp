@@ -1,7 +1,5 @@
 #include "tarn/detail/exact_sum.hpp"
 
-#include <span>
-
 #include "exact/terms.hpp"
 #include "exact/window.hpp"
 
@@ -9,7 +7,6 @@ namespace tarn::detail {
 namespace {
 
 using exact::Format;
-using exact::Int128;
 using exact::Term;
 using exact::Uint128;
 
@@ -29,43 +26,6 @@ enum Seen : std::uint32_t {
   kMinusInfinity = 8,
   kNan = kPlusInfinity | kMinusInfinity,
 };
-
-template <class Float>
-Float sum_of_few(std::span<const double> terms) {
-  // 53 bits of significand, this much spread and the carries of this many terms fit in 127 bits.
-  constexpr int kMaxSpread = 68;
-  constexpr std::size_t kMaxTerms = 32;
-
-  int lowest = Format<double>::kSpecialField;
-  int highest = 0;
-  if (terms.size() <= kMaxTerms) {
-    for (const double value : terms) {
-      const int field = std::max(exact::exponent_field(value), 1);
-      const bool zero = std::bit_cast<std::uint64_t>(value) << 1 == 0;
-      lowest = std::min(lowest, zero ? lowest : field);
-      highest = std::max(highest, field);
-    }
-  }
-  if (lowest <= highest && highest - lowest <= kMaxSpread &&
-      highest != Format<double>::kSpecialField) {
-    const int base = lowest - Format<double>::kBias;
-    Int128 total = 0;
-    for (const double value : terms) {
-      const Term term = exact::term_of(value);
-      total += Int128{term.significand} << std::max(term.exponent - base, 0);
-    }
-    if (total == 0) return 0;
-    const Int128 sign = total >> 127;
-    return exact::nearest<Float>(sign != 0, static_cast<Uint128>((total ^ sign) - sign), base);
-  }
-  ExactSum sum;
-  sum.add(terms.data(), terms.size());
-  if constexpr (std::is_same_v<Float, double>) {
-    return sum.to_double();
-  } else {
-    return sum.to_float();
-  }
-}
 
 }  // namespace
 
@@ -171,13 +131,5 @@ void ExactSum::merge(const ExactSum& other) {
 
 double ExactSum::to_double() const { return rounded<double>(); }
 float ExactSum::to_float() const { return rounded<float>(); }
-
-double exact_sum(const double* terms, std::size_t count) {
-  return sum_of_few<double>({terms, count});
-}
-
-float exact_sum_to_float(const double* terms, std::size_t count) {
-  return sum_of_few<float>({terms, count});
-}
 
 }  // namespace tarn::detail

@@ -10,7 +10,6 @@
 
 namespace tarn::exact {
 
-using Int128 = __int128_t;
 using Uint128 = __uint128_t;
 
 template <class Float>

@@ -1,6 +1,7 @@
 #include "globals/start.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <dlfcn.h>
 #include <xxhash.h>
 
 #include "globals/globals.hpp"
@@ -18,6 +19,8 @@ Start* state = nullptr;  // Never destroyed, since destructors of globals may la
 [[gnu::constructor]] void mark_load() {
   state = new Start{.loaded = Snapshot(global_areas())};
   heap::enter(heap::Phase::kBeforeMain);
+  // An interpreter that opens the library later has no start to wait for.
+  if (dlsym(dlopen(nullptr, RTLD_LAZY), "__wrap_malloc") == nullptr) heap::enter(heap::Phase::kOff);
 }
 
 // A block's id comes from the path to it, so it doesn't depend on what else was allocated.

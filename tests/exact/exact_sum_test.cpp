@@ -12,6 +12,10 @@
 
 #include "simd/dispatch.hpp"
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
 namespace tarn::detail {
 namespace {
 
@@ -151,6 +155,7 @@ TEST(ExactSum, RoundsOnce) {
   expect_padded_sum({1, 0x1p-53}, {1, 1});
   expect_padded_sum({1, 0x1p-53, Limits::denorm_min()}, {1 + 0x1p-52, 1});
   expect_padded_sum({1, 0x1p-24, 0x1p-60}, {1 + 0x1p-24, 1 + 0x1p-23F});
+  expect_padded_sum({1, 0x3p-24, -0x1p-60}, {1 + 0x3p-24, 1 + 0x1p-23F});
 }
 
 TEST(ExactSum, OnlyTheResultCanOverflow) {
@@ -162,6 +167,7 @@ TEST(ExactSum, OnlyTheResultCanOverflow) {
 
 TEST(ExactSum, InfinitiesAndNans) {
   const Rounded nan{Limits::quiet_NaN(), std::numeric_limits<float>::quiet_NaN()};
+  expect_padded_sum({-std::bit_cast<double>(0x7ff8000000000001)}, nan);
   expect_padded_sum({1, -kInfinity}, {-kInfinity, -std::numeric_limits<float>::infinity()});
   expect_padded_sum({kInfinity, 1, -kInfinity}, nan);
   expect_padded_sum({1, std::bit_cast<double>(0xfff0000000000123)}, nan);
@@ -180,6 +186,19 @@ TEST(ExactSum, IgnoresTheRoundingMode) {
   expect_padded_sum({1, 0x1p-60}, {1, 1});
   std::fesetround(FE_TONEAREST);
 }
+
+#ifdef __x86_64__
+TEST(ExactSum, IgnoresFlushingToZero) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 3000 && !HasFailure(); ++round) {
+    const auto terms = random_terms<double>(random, 1 + random() % 40);
+    const Rounded wanted = reference(terms);
+    _mm_setcsr(_mm_getcsr() | 0x8040);  // As linking with -ffast-math does.
+    expect_sum(terms, wanted);
+    std::fesetenv(FE_DFL_ENV);
+  }
+}
+#endif
 
 TEST(ExactSum, CarriesSurviveHugeCounts) {
   ExactSum sum;

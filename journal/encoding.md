@@ -1,0 +1,82 @@
+# Encoding blocks
+
+## The problem
+
+The nightly run writes every encoded byte three times to one 2 GB/s disk, while 16 cores share the
+encoding. A bit saved on each value is therefore worth about 3 ns of one core, for as long as cores
+are idle. First differences along three axes leave 0.61 of the field. The aim was the best size at 2
+to 4 ns a value, from a codec that knows nothing of this workload.
+
+## Options
+
+Bits a value for one 32 x 64 x 64 block of the field. These are NumPy models with bit-packing in
+groups of 16 along rows, so they give sizes but no times.
+
+| option | 20 sweeps | 40 | 60 | 80 | mean |
+|---|---|---|---|---|---|
+| first differences on three axes | 41.2 | 39.0 | 37.7 | 36.8 | 38.7 |
+| fitted predictor on each axis, order 4 | 35.8 | 30.2 | 26.9 | 24.5 | 29.4 |
+| order 6 | 33.9 | 26.5 | 21.9 | 19.2 | 25.4 |
+| order 8 | 32.7 | 23.9 | 20.4 | 18.8 | 24.0 |
+| order 12 | 31.6 | 23.2 | 20.7 | 19.0 | 23.6 |
+| order 12, each axis fitted only once | 32.4 | 24.2 | 22.6 | 21.3 | 25.1 |
+| Slepian transform of 16^3 boxes, plus corrections | 42.8 | 38.0 | 34.4 | 31.7 | 36.7 |
+| of 32^3 boxes | 40.5 | 33.0 | 27.1 | 22.8 | 30.8 |
+| of the whole block | 35.8 | 25.0 | 18.2 | 14.3 | 23.3 |
+
+I expected the transform to win by 8 bits. Predictors along separate axes multiply each other's gain
+on rounding noise, which sets a floor near 15 bits, and a transform has no such floor. But it pays
+heavily for the block's faces and 3 bits for the corrections that make it lossless. It would also
+need about 80 floating-point multiplications a value, twice when encoding, and identical rounding on
+every machine. It was not built.
+
+A further predictor across axes, on the residuals, gained 0.4 to 1.2 bits in the block's interior
+with 13 taps and 1.0 to 2.6 with 62. Only about half of a block is interior, and its decoding is serial
+along rows. It was not built either.
+
+## The choice
+
+Fitted predictors, in integers, with a Rice code. Two things take it from the model's 23.6 bits to
+about 22. Groups hold residuals of like size, where a group along a row mixes the large residuals at
+a face with small ones. And the Rice code is within about 0.2 bits of a normal distribution's
+entropy. It is laid out so that both its parts use vectors, and takes under 1 ns each way.
+
+Settings of the real codec, as the mean over the four fields:
+
+| setting | bits a value |
+|---|---|
+| order up to 12, one round of fitting | 22.55 |
+| two rounds | 22.02 |
+| three rounds | 21.75 |
+| two rounds, order up to 8 | 22.15 |
+| two rounds, order up to 16 on twice the sample | 22.31 |
+| two rounds, the first held to order 7 | 21.39 |
+| the same, six rounds | 21.29 |
+| the same, two rounds, order up to 10 | 21.60 |
+| the same, order up to 9 on half the sample | 21.75 |
+
+The chosen one is two rounds with the first held to 7. With slightly fewer equations and a higher
+price on order it gives 21.44 bits, or 0.335 of the raw size. The present figures, for real files
+too, are in [the encoding's page](../docs/internals/encoding.md).
+
+## Wrong guesses and failures
+
+- Higher orders made things worse until the first round was held back. The first axis took a high
+  order as if noise didn't matter, and later rounds only crept away from that.
+- A pure sine wave took 23.7 bits. The fit saw nothing left after one axis, because it used exact
+  weights where the codec uses 16 fraction bits. It now rounds them first.
+- I expected masked elements to do best left in place, keeping their neighbours on all axes. Packing
+  the others into a row was smaller for all three masked files: 10.65 bits against 11.46, 9.53
+  against 12.00, and 16.27 against 17.48. In place should still win for a smooth block with padding,
+  so where either might, both are tried.
+- Rewriting the conditions in the first pass over a block as masks, for the vectoriser, saved about
+  1 ns a value. That pass still takes 1.5 to 2 ns when the block is not in cache and the machine is
+  busy, and prefetching gained nothing there.
+- Highway's library costs every process that loads it 7 ms (8.3 ms to start an empty program, against
+  1.3 ms). Tarn uses only its headers.
+
+## Left on the table
+
+Where a block straddles a power of two, fixed point wastes a bit on each larger value: about 0.4 bits
+a value here, by reasoning. The faces cost 1.1 to 1.8 bits a value, so larger blocks would encode
+smaller.
