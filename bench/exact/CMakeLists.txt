@@ -1,2 +1,1 @@
-add_executable(bench-exact main.cpp)
-target_link_libraries(bench-exact PRIVATE tarn_exact fmt::fmt)
+tarn_bench(exact tarn_exact fmt::fmt)

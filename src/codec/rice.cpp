@@ -72,7 +72,7 @@ HWY_INLINE int choose_width(const Word* group) {
     sum = hn::Add(sum, load_zigzag(group + i));
     any = hn::Or(any, load_zigzag(group + i));
   }
-  if (HWY_LIKELY(hn::AllTrue(d, hn::Eq(hn::ShiftRight<59>(any), hn::Zero(d))))) {
+  if (HWY_LIKELY(hn::AllTrue(d, hn::Eq(hn::ShiftRight<58>(any), hn::Zero(d))))) {
     const Word total = hn::GetLane(hn::SumOfLanes(d, sum));
     return total == 0 ? kZeroGroup : bit_count(total / kGroup | 1) - 1;
   }

@@ -20,7 +20,7 @@ struct Range {
   Area area() const { return area_at(begin, size()); }
   // A pointer may be one past the end.
   bool holds(Address pointer) const { return begin <= pointer && pointer <= end; }
-  auto operator<=>(const Range&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm.
+  auto operator<=>(const Range&) const = default;
 };
 
 // The element of `sorted` that holds `pointer`, or null.
