@@ -4,6 +4,8 @@
 #include "tarn/array.hpp"
 #include "tarn/domain.hpp"
 #include "tarn/error.hpp"
+#include "tarn/lanes.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/reduce.hpp"
+#include "tarn/stencil.hpp"
 #include "tarn/step.hpp"

@@ -1,7 +1,6 @@
 // The entry points of forall, reduce and on.
-#include "library/report.hpp"
+#include "library/launches.hpp"
 #include "library/runtime.hpp"
-#include "library/steps.hpp"
 #include "tarn/reduce.hpp"
 #include "worker/run.hpp"
 
@@ -9,42 +8,8 @@ namespace tarn::detail {
 namespace {
 
 using library::checked;
-
-// Runs an operation, and returns its partial results. `iterations` is null for a single call.
-std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
-                                 const loops::Reach& reach, const loops::Operation& operation,
-                                 const layout::Layout* iterations) {
-  if (operation.job.packed.size() > worker::kMaxPackedBytes) {
-    library::raise(
-        what,
-        fault(Code::kLimit,
-              "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
-              operation.job.packed.size(), worker::kMaxPackedBytes >> 20));
-  }
-  const Time start = program.connection->loop().now();
-  program.workers.set_activity(library::describe_activity(what));
-  const std::shared_ptr<void> at_end(nullptr, [&](void*) { program.workers.set_activity(""); });
-  worker::Outcome outcome;
-  library::in_step(what, reach, [&](loops::OpenStep& step) {
-    Result<worker::Outcome> result = step.run(operation);
-    if (!result.ok()) return result.status();
-    outcome = std::move(*result);
-    if (!outcome.failure) return Status{};
-    const std::string where =
-        iterations == nullptr
-            ? ""
-            : fmt::format("at index {}, ",
-                          iterations->text_of(Lattice{.count = iterations->spec().extents}.at(
-                              outcome.failure->iteration)));
-    return fault(Code::kBodyFailed, "{}{}. It has written nothing", where, outcome.failure->cause);
-  });
-  library::note_loop(what, program.connection->loop().now() - start, outcome);
-  return std::move(outcome.partials);
-}
-
-worker::Job job_for(const Kernel& kernel, std::vector<std::byte> packed) {
-  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), library::capture_globals()};
-}
+using library::job_for;
+using library::run;
 
 std::vector<std::byte> combine(const std::string& what, const Kernel& kernel, const Buffer& packed,
                                std::vector<worker::Partial> partials) {

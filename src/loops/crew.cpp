@@ -78,11 +78,19 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
     const NodeId runner = runner_for(*call, operation.job.packed.size());
     return launch(worker::SingleCall{runner}, {runner}, operation.job, step);
   }
-  worker::Loop loop{std::get<Operation::Loop>(operation.kind).layout};
+  const auto& given = std::get<Operation::Loop>(operation.kind);
+  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
   std::set<NodeId> runners;
   for (const GroupId group : layout::Layout(loop.layout).groups())
     runners.insert(loop.runners[group] = node_for(group));
-  return launch(std::move(loop), runners, operation.job, step);
+  if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step);
+  Outcome outcome;
+  for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
+       left -= loop.stencil->depth) {
+    loop.stencil->depth = std::min(loop.stencil->depth, left);
+    outcome.add(launch(loop, runners, operation.job, step));
+  }
+  return outcome;
 }
 
 NodeId Crew::node_for(GroupId group) const {

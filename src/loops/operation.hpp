@@ -12,6 +12,8 @@ namespace tarn::loops {
 struct Operation {
   struct Loop {
     catalog::LayoutSpec layout;
+    std::optional<stencil_form::Pass> stencil;  // Repeated until the sweeps are made.
+    Index sweeps = 0;
   };
   struct Call {
     GroupId group{};  // Of the element that it names.

@@ -1,2 +1,2 @@
 find_package(Boost REQUIRED COMPONENTS context)
-tarn_part(worker tarn_workspace tarn_cost tarn_net tarn_globals Boost::context absl::strings)
+tarn_part(worker tarn_workspace tarn_stencil tarn_cost tarn_net tarn_globals Boost::context absl::strings)

@@ -18,6 +18,7 @@ Calls::~Calls() {
 
 std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anchor,
                         std::size_t size) {
+  run_.check_may_wait();
   const View& view = run_.checked_view(anchor.slot, anchor.index);
   run_.check_size("a call's arguments", size);
   const BlockNumber block = view.array->layout.place_of(anchor.index).block;

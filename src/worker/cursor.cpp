@@ -6,7 +6,9 @@ namespace tarn::worker {
 
 bool Cursor::open_next_piece() {
   const std::optional<Piece> next =
-      exhausted_ || launch_.pieces() == nullptr ? std::nullopt : launch_.pieces()->next();
+      exhausted_ || launch_.pieces() == nullptr || launch_.sweeps() != nullptr
+          ? std::nullopt
+          : launch_.pieces()->next();
   exhausted_ = !next;
   if (!next) return false;
 

@@ -33,6 +33,13 @@ Launch::~Launch() {
   if (state_ != nullptr) kernel_->unload(state_);
 }
 
+void Launch::begin() {
+  const auto* loop = std::get_if<Loop>(&message_.kind);
+  if (loop == nullptr || !loop->stencil) return;
+  sweeps_ = std::make_unique<Sweeps>(*this, *loop);
+  sweeps_->fetch_halos();
+}
+
 const workspace::Home* Launch::home_of(const BlockKey& key) {
   const GroupId group = views_[key.first].array->layout.group_of(key.second);
   const workspace::Home* home = workspace_->home_of(group);
@@ -155,6 +162,7 @@ void Launch::report(Outcome outcome) {
     outcome_.add(std::move(outcome));
     if (--reports_due_ > 0) return;
     note_dense_writes();
+    if (sweeps_) add_to(outcome_.read, sweeps_->read());
     outcome = std::move(outcome_);
   } else {
     outcome_ = outcome;

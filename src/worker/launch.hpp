@@ -12,6 +12,7 @@
 #include "worker/host.hpp"
 #include "worker/pieces.hpp"
 #include "worker/protocol.hpp"
+#include "worker/sweeps.hpp"
 
 namespace tarn::worker {
 
@@ -41,6 +42,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const detail::Kernel& kernel() const { return *kernel_; }
   const void* state() const { return state_; }
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
+  Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
   // Null for a slot that is not in the snapshot.
   const View* view(Slot slot) const {
@@ -73,6 +75,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   }
 
   // On the loop's thread.
+  void begin();
   Status accept(Deliver delivery);
   void reply_to(Done<Outcome> done);
 
@@ -104,6 +107,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const detail::Kernel* kernel_;
   const void* state_ = nullptr;
   std::unique_ptr<Pieces> pieces_;
+  std::unique_ptr<Sweeps> sweeps_;
   std::vector<View> views_;
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<const std::uintptr_t*> tables_;

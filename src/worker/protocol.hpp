@@ -9,6 +9,7 @@
 
 #include "cost/policy.hpp"
 #include "net/transport.hpp"
+#include "stencil/plan.hpp"
 #include "worker/code_address.hpp"
 #include "workspace/workspace.hpp"
 
@@ -37,7 +38,8 @@ struct Idle {
 struct Loop {
   catalog::LayoutSpec layout;
   std::map<GroupId, NodeId> runners;  // Where each group's iterations start.
-  TARN_FIELDS(layout, runners)
+  std::optional<stencil_form::Pass> stencil;
+  TARN_FIELDS(layout, runners, stencil)
 };
 
 // `on` outside a body.
@@ -159,7 +161,8 @@ struct FetchBlock {
   LaunchRef launch;
   Slot slot = 0;
   BlockNumber block = 0;
-  TARN_FIELDS(launch, slot, block)
+  std::optional<std::pair<Point4, Point4>> box;  // The first and count of a part to send, packed.
+  TARN_FIELDS(launch, slot, block, box)
   struct Reply {
     Load load;
     Buffer contents;  // Empty for zeros.

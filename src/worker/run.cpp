@@ -82,9 +82,9 @@ bool Run::advance() {
   // Both get a turn, or a node in demand would start its own iterations only after everybody
   // else's.
   const bool served = start_calls();
-  if (start_iterations() || served) return true;
+  if (start_tile() || start_iterations() || served) return true;
   const bool sent = reads_.send_all();
-  return calls_.send_all() || sent || report_if_done();
+  return calls_.send_all() || lanes_.run_all() || sent || report_if_done();
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {
@@ -149,6 +149,14 @@ bool Run::start_iterations() {
   return true;
 }
 
+bool Run::start_tile() {
+  Sweeps* sweeps = launch_->sweeps();
+  const stencil_form::Tile* tile =
+      sweeps != nullptr && sweeps->has_halos() ? sweeps->next_tile() : nullptr;
+  if (tile != nullptr) start({.kind = Strand::Kind::kTile, .tile = tile});
+  return tile != nullptr;
+}
+
 bool Run::fold_ended() {
   OpenPiece* piece = cursor_.take_ended();
   if (piece == nullptr) return false;
@@ -183,6 +191,7 @@ bool Run::deliver_writes() {
 bool Run::report_if_done() {
   if (reported_ || making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces())
     return false;
+  if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   if (!launch_->has_failed() && deliver_writes()) return true;
   if (deliveries_ > 0) return false;
   reported_ = true;

@@ -15,6 +15,7 @@
 #include "worker/cursor.hpp"
 #include "worker/executor.hpp"
 #include "worker/incoming.hpp"
+#include "worker/lanes.hpp"
 #include "worker/partials.hpp"
 #include "worker/reads.hpp"
 #include "workspace/outbox.hpp"
@@ -61,6 +62,7 @@ class Run {
   const cost::Model::Loop& loop() const { return loop_; }
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
+  Lanes& lanes() { return lanes_; }
   std::size_t suspended() const { return suspended_; }
 
   // From the scheduler.
@@ -113,6 +115,12 @@ class Run {
       refuse_index(view, index[0], index[1], index[2], index[3]);
     return *view;
   }
+  void check_may_wait() {
+    if (strand_.kind >= Strand::Kind::kFold) [[unlikely]]
+      refuse(
+          "a stencil's body or a reduction's operator may do only arithmetic: it can't use arrays, "
+          "tarn::on or tarn::lanes");
+  }
   void check_size(const char* what, std::size_t size);
   // Fails the loop, and throws so that the body unwinds.
   [[noreturn]] void refuse(std::string cause, bool crashed = false);
@@ -127,6 +135,7 @@ class Run {
   void begin_call(cost::Site& site, bool fetching);
   void end_call();
   void note_copy();
+  void note_shared_work(double ns);
   std::byte* result_space(std::size_t size);
   // The iteration's writes go with a shipped call, and come back with its result.
   void export_writes(CallRecords& records);
@@ -149,6 +158,7 @@ class Run {
       kIteration,  // Was suspended, and only finishes one.
       kCall,
       kFold,
+      kTile,
     };
     Kind kind = Kind::kRows;
     std::uint16_t depth = 0;     // Of calls.
@@ -156,6 +166,7 @@ class Run {
     union {
       OpenPiece* piece = nullptr;
       Incoming* batch;
+      const stencil_form::Tile* tile;
     };
     workspace::OwnWrites* writes = nullptr;
     Sample* sample = nullptr;
@@ -176,6 +187,7 @@ class Run {
   bool resume_ready();
   bool start_calls();
   bool start_iterations();
+  bool start_tile();
   bool fold_ended();
   bool deliver_writes();
   bool report_if_done();
@@ -187,6 +199,7 @@ class Run {
   void run_rows();
   void run_call();
   void run_fold();
+  void run_tile();
   void stopped(Fibers::Ending ending);
   void end_strand();
   void fail(std::string cause, bool crashed);
@@ -216,6 +229,7 @@ class Run {
   Cursor cursor_;
   Reads reads_{*this};
   Calls calls_{*this};
+  Lanes lanes_{*this};
   workspace::Outbox outbox_;
   Partials partials_;
   Pool<workspace::OwnWrites> own_writes_;

@@ -26,7 +26,7 @@ using layout::Place;
 }
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
-  if (strand_.kind == Strand::Kind::kFold) refuse("a reduction's operator may not use arrays");
+  check_may_wait();
   const auto unlogged = [&] {
     const workspace::DenseWrites* dense = own_element(view, place, false);
     return dense != nullptr && dense->is_marked(place.offset)
@@ -61,7 +61,7 @@ void Run::add(Slot slot, const Point4& index, Bits increment) {
 }
 
 workspace::OwnWrites& Run::own_writes(Slot slot) {
-  if (strand_.kind == Strand::Kind::kFold) refuse("a reduction's operator may not use arrays");
+  check_may_wait();
   context.written |= bit_of(slot);
   context.attention = true;
   if (strand_.writes == nullptr) strand_.writes = own_writes_.take();

@@ -58,10 +58,10 @@ void Run::start(Strand strand) {
   context.attention = false;
   const bool in_rows = strand.kind == Strand::Kind::kRows;
   context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
-  const auto entry = in_rows                              ? enter<&Run::run_rows>
-                     : strand.kind == Strand::Kind::kCall ? enter<&Run::run_call>
-                                                          : enter<&Run::run_fold>;
-  stopped(fibers_.start(entry, this));
+  static constexpr std::array<void (*)(void*), 5> kEntries{
+      enter<&Run::run_rows>, nullptr, enter<&Run::run_call>, enter<&Run::run_fold>,
+      enter<&Run::run_tile>};
+  stopped(fibers_.start(kEntries[static_cast<std::size_t>(strand.kind)], this));
 }
 
 void Run::run_rows() {
@@ -93,6 +93,13 @@ void Run::run_fold() {
                   .bytes = std::vector<std::byte>(kernel.partial_size)};
   kernel.fold(launch_->state(), piece.results.data(), piece.piece.iterations, partial.bytes.data());
   partials_.add(std::move(partial));
+}
+
+void Run::run_tile() {
+  context.index = strand_.tile->region.first;
+  context.written = ~std::uint64_t{0};
+  if (launch_->sweeps()->sweep(*strand_.tile) == Sweeps::Result::kBeyondRadius)
+    fail("the body reached beyond the stencil's radius", false);
 }
 
 void Run::end_iteration() {
@@ -154,6 +161,7 @@ void Run::stopped(Fibers::Ending ending) {
     ++suspended_;
     reads_.send_full();
     calls_.send_full();
+    lanes_.run_full();
     return;
   }
   if (ending == Fibers::Ending::kCrashed) {
@@ -231,6 +239,13 @@ void Run::end_call() {
 
 void Run::note_copy() {
   if (strand_.sample != nullptr) strand_.sample->misses += kMissesInACopy;
+}
+
+// The suspension that the fiber has just come back from was no remote read.
+void Run::note_shared_work(double ns) {
+  if (strand_.sample == nullptr) return;
+  strand_.sample->misses -= 1;
+  strand_.sample->started -= Duration(static_cast<std::int64_t>(ns));
 }
 
 std::byte* Run::result_space(std::size_t size) {

@@ -12,6 +12,13 @@ Load load_since(const Launch& launch, Time arrived) {
           static_cast<float>(launch.host().backlog_ns)};
 }
 
+Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
+  const MutableBuffer part(box.size() * array.element_size);
+  layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
+               layout::Selection::packed(box.count), array.element_size);
+  return part.freeze();
+}
+
 // Gives the values, or else the blocks that must be brought to hand first.
 Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& missing) {
   const workspace::OpenArray& array = *view.array;
@@ -62,17 +69,22 @@ void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Ga
 void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
            Done<FetchBlock::Reply> done) {
   const View* view = launch->view(request.slot);
-  if (view == nullptr || request.block >= view->array->layout.block_count())
+  if (view == nullptr || request.block >= view->array->layout.block_count() ||
+      (request.box && !view->array->has_box(request.box->first, request.box->second)))
     return done(no_such_element());
   const workspace::BlockKey key{request.slot, request.block};
   launch->obtain(
       key, std::nullopt,
-      [launch, key, done = std::move(done),
+      [launch, key, box = request.box, done = std::move(done),
        arrived = launch->host().loop.now()](const Result<Nothing>& result) {
         if (!result.ok()) return done(result.status());
-        const Buffer contents = launch->contents(key);
-        done(FetchBlock::Reply{load_since(*launch, arrived),
-                               workspace::is_zero_block(contents) ? Buffer() : contents});
+        Buffer contents = launch->contents(key);
+        if (workspace::is_zero_block(contents)) {
+          contents = {};
+        } else if (box) {
+          contents = part_of(*launch->view(key.first)->array, contents, {box->first, box->second});
+        }
+        done(FetchBlock::Reply{load_since(*launch, arrived), std::move(contents)});
       });
 }
 

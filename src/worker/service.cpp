@@ -77,6 +77,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (open.launch) open.launch->give_up(over());
   open.launch = std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel);
   open.launch->reply_to(std::move(done));
+  open.launch->begin();
   for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
     executors_[k]->start(open.launch, k == 0);
   release_early(ref);

@@ -36,6 +36,12 @@ struct OpenArray {
                        layout.text_of(index), spec.name, layout.text_of(spec.layout.extents));
   }
 
+  bool has_box(const Point4& first, const Point4& count) const {
+    for (int a = 0; a < kMaxRank; ++a)
+      if (first[a] < 0 || count[a] < 0 || count[a] > spec.layout.block[a] - first[a]) return false;
+    return true;
+  }
+
   Bits load(const std::byte* block, std::uint32_t offset) const {
     Bits bits = 0;
     with_size([&](auto size) { std::memcpy(&bits, block + std::size_t{offset} * size, size); });

@@ -9,16 +9,14 @@ bool BlockWrites::fit(const OpenArray& array) const {
     return offsets.empty() ||
            *std::max_element(offsets.begin(), offsets.end()) < array.shape.elements();
   };
-  bool fits = block < array.layout.block_count() && inside(assignments.offsets) &&
-              inside(increments.offsets) &&
-              assignments.values.size() == assignments.offsets.size() &&
-              assignments.iterations.size() == assignments.offsets.size() &&
-              increments.terms.size() == increments.offsets.size();
-  for (int a = 0; box && a < kMaxRank; ++a)
-    fits = fits && box->first[a] >= 0 && box->count[a] >= 0 &&
-           box->count[a] <= array.spec.layout.block[a] - box->first[a];
-  return fits && (!box || box->values.size() ==
-                              detail::Lattice{.count = box->count}.size() * array.element_size);
+  const bool fits = block < array.layout.block_count() && inside(assignments.offsets) &&
+                    inside(increments.offsets) &&
+                    assignments.values.size() == assignments.offsets.size() &&
+                    assignments.iterations.size() == assignments.offsets.size() &&
+                    increments.terms.size() == increments.offsets.size();
+  return fits && (!box || (array.has_box(box->first, box->count) &&
+                           box->values.size() ==
+                               detail::Lattice{.count = box->count}.size() * array.element_size));
 }
 
 DenseWrites::DenseWrites(const OpenArray& array, BlockNumber block)

@@ -52,6 +52,8 @@ struct Row {
   std::byte* results = nullptr;
 };
 
+struct SweepRow;
+
 // A kernel is a constant in the executable, so its address names it in every worker. `state` is
 // what `load` made of the packed body and arguments.
 struct Kernel {
@@ -70,6 +72,9 @@ struct Kernel {
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;
+
+  // For stencils, by vector level.
+  void (*const* sweep)(SweepRow& row) = nullptr;
 };
 
 // Runs a loop, and returns a reduction's packed partial result: none for an empty domain.

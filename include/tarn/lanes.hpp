@@ -1,0 +1,229 @@
+// Heavy arithmetic on a few numbers, which the runtime gathers from many iterations into vector
+// lanes.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <concepts>
+#include <cstddef>
+#include <cstring>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+
+#include "tarn/detail/context.hpp"
+#include "tarn/detail/vectors.hpp"
+
+namespace tarn {
+namespace detail {
+
+// Several vectors, so that a chain of dependent operations has others to overlap with.
+inline constexpr int kVectorsInPack = 4;
+
+template <class T, int Bytes>
+struct VectorOf {
+  typedef T Type __attribute__((
+      vector_size(Bytes)));  // NOLINT(modernize-use-using): an alias would drop the size.
+};
+
+// One number from each of many calls. Each operation rounds every lane as it would the number
+// alone.
+template <class T, int Bytes>
+struct Pack {
+  using Vector = typename VectorOf<T, Bytes>::Type;
+  static constexpr int kPerVector = Bytes / sizeof(T);
+  static constexpr int kLanes = kVectorsInPack * kPerVector;
+  struct Mask {
+    decltype(Vector{} < Vector{}) parts[kVectorsInPack];
+  };
+
+  Pack() = default;
+  // A double would widen the arithmetic of a lone float, so it can't be mixed with a pack of
+  // floats.
+  template <class Number>
+  requires std::integral<Number> ||(std::floating_point<Number> && sizeof(Number) <= sizeof(T))
+      Pack(Number number) {  // NOLINT(google-explicit-constructor)
+    each([&](int k) { parts[k] = static_cast<T>(number) - Vector{}; });
+  }
+
+  template <class Function>
+  static void each(Function function) {
+#pragma GCC unroll 4
+    for (int k = 0; k < kVectorsInPack; ++k) function(k);
+  }
+
+#define TARN_PACK_ARITHMETIC(op)                                      \
+  Pack& operator op##=(const Pack& other) {                           \
+    each([&](int k) { parts[k] op## = other.parts[k]; });             \
+    return *this;                                                     \
+  }                                                                   \
+  friend Pack operator op(const Pack& a, const Pack& b) {             \
+    Pack result;                                                      \
+    each([&](int k) { result.parts[k] = a.parts[k] op b.parts[k]; }); \
+    return result;                                                    \
+  }
+#define TARN_PACK_COMPARISON(op)                                    \
+  friend Mask operator op(const Pack& a, const Pack& b) {           \
+    Mask mask;                                                      \
+    each([&](int k) { mask.parts[k] = a.parts[k] op b.parts[k]; }); \
+    return mask;                                                    \
+  }
+  TARN_PACK_ARITHMETIC(+)
+  TARN_PACK_ARITHMETIC(-)
+  TARN_PACK_ARITHMETIC(*)
+  TARN_PACK_ARITHMETIC(/)
+  TARN_PACK_COMPARISON(<)
+  TARN_PACK_COMPARISON(<=)
+  TARN_PACK_COMPARISON(>)
+  TARN_PACK_COMPARISON(>=)
+  TARN_PACK_COMPARISON(==)
+  TARN_PACK_COMPARISON(!=)
+#undef TARN_PACK_ARITHMETIC
+#undef TARN_PACK_COMPARISON
+
+  friend Pack operator-(const Pack& a) {
+    Pack result;
+    each([&](int k) { result.parts[k] = -a.parts[k]; });
+    return result;
+  }
+  friend Pack where(const Mask& mask, const Pack& a, const Pack& b) {
+    Pack result;
+    each([&](int k) { result.parts[k] = mask.parts[k] ? a.parts[k] : b.parts[k]; });
+    return result;
+  }
+  friend Pack min(const Pack& a, const Pack& b) { return where(b < a, b, a); }
+  friend Pack max(const Pack& a, const Pack& b) { return where(a < b, b, a); }
+  friend Pack abs(const Pack& a) {
+    return a.map([](T value) { return std::abs(value); });
+  }
+  friend Pack sqrt(const Pack& a) {
+    return a.map([](T value) { return std::sqrt(value); });
+  }
+
+  template <class Function>
+  Pack map(Function function) const {
+    Pack result;
+    for (int lane = 0; lane < kLanes; ++lane) result.set(lane, function(get(lane)));
+    return result;
+  }
+  T get(int lane) const { return parts[lane / kPerVector][lane % kPerVector]; }
+  void set(int lane, T value) { parts[lane / kPerVector][lane % kPerVector] = value; }
+
+  Vector parts[kVectorsInPack];
+};
+
+// An argument or result: a number, or a std::array of them.
+template <class Value>
+struct Laned {
+  static_assert(std::is_same_v<Value, float> || std::is_same_v<Value, double>,
+                "tarn::lanes takes and gives floats, doubles and std::arrays of them");
+  using Number = Value;
+  template <int Bytes>
+  using Packed = Pack<Value, Bytes>;
+
+  template <class AnyPack>
+  static void put(AnyPack& pack, int lane, const std::byte*& in) {
+    Value value;
+    std::memcpy(&value, std::exchange(in, in + sizeof value), sizeof value);
+    pack.set(lane, value);
+  }
+  template <class AnyPack>
+  static void take(const AnyPack& pack, int lane, std::byte*& out) {
+    const Value value = pack.get(lane);
+    std::memcpy(std::exchange(out, out + sizeof value), &value, sizeof value);
+  }
+};
+
+template <class Value, std::size_t N>
+struct Laned<std::array<Value, N>> {
+  using Number = typename Laned<Value>::Number;
+  template <int Bytes>
+  using Packed = std::array<typename Laned<Value>::template Packed<Bytes>, N>;
+
+  template <class Packs>
+  static void put(Packs& packs, int lane, const std::byte*& in) {
+    for (auto& pack : packs) Laned<Value>::put(pack, lane, in);
+  }
+  template <class Packs>
+  static void take(const Packs& packs, int lane, std::byte*& out) {
+    for (const auto& pack : packs) Laned<Value>::take(pack, lane, out);
+  }
+};
+
+// Some calls' arguments, one call after another, and space for their results.
+struct LaneCalls {
+  const std::byte* arguments = nullptr;
+  std::byte* results = nullptr;
+  int count = 0;
+};
+
+struct LaneKernel {
+  std::size_t argument_size = 0;
+  std::size_t result_size = 0;
+  void (*const* run)(const LaneCalls&) = nullptr;  // By vector level.
+};
+
+// The caller fills the space that the first returns with its arguments. The second returns the
+// result.
+std::byte* lane_space(const LaneKernel& kernel);
+const std::byte* run_in_lane();
+
+template <class Function, class Result, class... Arguments>
+struct InLanes {
+  static_assert(
+      (std::is_same_v<typename Laned<Result>::Number, typename Laned<Arguments>::Number> && ...),
+      "all of a function's numbers must have one type");
+  static constexpr std::size_t kArgumentSize = (sizeof(Arguments) + ...);
+
+  template <int Bytes>
+  static void run(const LaneCalls& calls) {
+    constexpr int kLanes = Pack<typename Laned<Result>::Number, Bytes>::kLanes;
+    for (int first = 0; first < calls.count; first += kLanes) {
+      const int used = std::min(kLanes, calls.count - first);
+      const auto run_on = [&](typename Laned<Arguments>::template Packed<Bytes>... packs) {
+        for (int lane = 0; lane < kLanes; ++lane) {
+          const std::byte* in =
+              calls.arguments + (first + std::min(lane, used - 1)) * kArgumentSize;
+          (Laned<Arguments>::put(packs, lane, in), ...);
+        }
+        const typename Laned<Result>::template Packed<Bytes> results = Function{}(packs...);
+        std::byte* out = calls.results + first * sizeof(Result);
+        for (int lane = 0; lane < used; ++lane) Laned<Result>::take(results, lane, out);
+      };
+      run_on(typename Laned<Arguments>::template Packed<Bytes>{}...);
+    }
+  }
+
+  static constexpr LaneKernel kKernel{kArgumentSize, sizeof(Result),
+                                      Versions<InLanes, const LaneCalls&>::kAll.data()};
+};
+
+}  // namespace detail
+
+// `condition ? a : b`, for a function that is generic over its number type. Call it as `where`,
+// after `using tarn::where`; and likewise std::abs, std::sqrt, std::min and std::max.
+template <std::floating_point T>
+T where(bool condition, T a, T b) {
+  return condition ? a : b;
+}
+
+// Returns `function(arguments...)`, with the same bits. In a body, calls from many iterations are
+// run together in vector lanes, which is several times quicker for long chains of dependent
+// arithmetic.
+//
+// The function captures nothing, throws nothing, and is generic over its number type. Its arguments
+// and result are floats or doubles, or std::arrays of them.
+template <class Function, class... Arguments>
+auto lanes(Function function, const Arguments&... arguments) {
+  static_assert(std::is_empty_v<Function>,
+                "the function can't capture: pass what it needs as arguments");
+  using Result = decltype(function(arguments...));
+  if (!detail::context.in_body) return function(arguments...);
+  std::byte* space = detail::lane_space(detail::InLanes<Function, Result, Arguments...>::kKernel);
+  (std::memcpy(std::exchange(space, space + sizeof arguments), &arguments, sizeof arguments), ...);
+  Result result;
+  std::memcpy(&result, detail::run_in_lane(), sizeof result);
+  return result;
+}
+
+}  // namespace tarn

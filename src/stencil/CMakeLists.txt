@@ -1,0 +1,1 @@
+tarn_part(stencil tarn_layout)
