@@ -33,6 +33,9 @@ Landlock for paths, and a seccomp allow-list for the rest. Landlock alone is not
 govern `chmod`, and Debian 12's version doesn't govern truncation, signals or sockets. A list of denied
 calls would miss the next one that the kernel gains.
 
+With this, a small program's first loop on 16 local nodes took 48, 56 and 64 ms in three runs, at a load
+average of 41. The first of them also sent the executable.
+
 Landlock can't say "everything except". For a one-user cluster, whose programs may load libraries from
 anywhere, each folder above a hidden one is allowed entry by entry. That cost 0.8 ms here.
 
