@@ -1,0 +1,9 @@
+add_subdirectory(record)
+add_subdirectory(caller)
+
+tarn_part(faults tarn_fault_record tarn_net tarn_blocks tarn_test_support
+          nlohmann_json::nlohmann_json)
+add_dependencies(tarn_faults fault-caller fault-check)
+
+add_subdirectory(programs)
+add_subdirectory(runs)

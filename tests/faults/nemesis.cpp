@@ -1,0 +1,210 @@
+// The rounds, and the faults of nodes.
+#include "faults/nemesis.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+namespace tarn::faults {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr int kMixedCallers = 4;
+constexpr auto kBeyondDeadline = 36s;
+
+// Overwrites a few short runs of bytes, anywhere in the file.
+void scribble_on(const fs::path& file, std::mt19937_64& random) {
+  const std::uintmax_t size = fs::file_size(file);
+  std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);
+  for (std::uint64_t runs = size == 0 ? 0 : 1 + random() % 40; runs > 0; --runs) {
+    const std::uint64_t place = random() % size;
+    stream.seekp(static_cast<std::streamoff>(place));
+    for (auto left = std::min(1 + random() % 512, size - place); left > 0; --left) {
+      stream.put(static_cast<char>(random()));
+    }
+  }
+}
+
+}  // namespace
+
+// Damage lies hidden until a read or the scrub finds it, so it is done to one node only.
+Nemesis::Nemesis(Rig& rig, std::function<void(const std::string&)> log)
+    : rig_(rig), log_(std::move(log)), random_(rig.seed()), corruptible_(below(rig.size())) {
+  rig_.start_caller("watch");
+  for (int caller = 0; caller < kMixedCallers; ++caller) start_caller();
+  status_ = rig_.await_health();
+}
+
+void Nemesis::run_round() {
+  const Fault fault =
+      draw(node_deck_, {&Nemesis::kill_node, &Nemesis::kill_node_in_commit, &Nemesis::pause_node,
+                        &Nemesis::cut_node, &Nemesis::cut_node, &Nemesis::cut_node_in_commit,
+                        &Nemesis::empty_disk, &Nemesis::roll_back_disk, &Nemesis::corrupt_disk,
+                        below(2) == 0 ? &Nemesis::kill_all_nodes : &Nemesis::lose_majority});
+  (this->*fault)();
+  status_ = rig_.await_health();
+  run_lesser_faults(0ms, 600ms);
+  status_ = rig_.await_health();
+}
+
+Nemesis::Fault Nemesis::draw(std::vector<Fault>& deck, std::initializer_list<Fault> all) {
+  if (deck.empty()) {
+    deck = all;
+    std::ranges::shuffle(deck, random_);
+  }
+  const Fault fault = deck.back();
+  deck.pop_back();
+  return fault;
+}
+
+void Nemesis::count(const std::string& kind, const std::string& details) {
+  ++counts_[kind];
+  log_(fmt::format("{} {}: {}", now(), kind, details));
+}
+
+int Nemesis::total() const {
+  int sum = 0;
+  for (const auto& [kind, count] : counts_) sum += count;
+  return sum;
+}
+
+// Every node leads some groups and follows in others. The catalog's leader gets extra attention.
+int Nemesis::draw_node() {
+  const int any = below(rig_.size());
+  if (below(4) != 0) return any;
+  for (const nlohmann::json& group : status_.at("groups")) {
+    if (group.at("id") == "catalog") return group.at("leader");
+  }
+  return any;
+}
+
+void Nemesis::kill_node() {
+  const int node = draw_node();
+  count("kill a node", std::to_string(node));
+  rig_.kill_node(node);
+  run_lesser_faults(0ms, 2500ms);
+  rig_.start_node(node);
+}
+
+void Nemesis::kill_node_in_commit() {
+  int victim = 0;
+  const bool killed = in_commit([&](int, int node, const std::string& when) {
+    count("kill a leader in mid-commit", fmt::format("{}, {}", node, when));
+    rig_.kill_node(victim = node);
+  });
+  if (!killed) return;
+  run_lesser_faults(0ms, 2500ms);
+  rig_.start_node(victim);
+}
+
+void Nemesis::pause_node() {
+  const int node = draw_node();
+  count("pause a node", std::to_string(node));
+  rig_.signal_node(node, SIGSTOP);
+  run_lesser_faults(300ms, 4s);
+  rig_.signal_node(node, SIGCONT);
+}
+
+void Nemesis::cut(int node) {
+  const Party victim = Party::node(node);
+  const Party peer = Party::node((node + 1) % rig_.size());
+  const std::vector<std::pair<const char*, Proxy::Cut>> cuts{
+      {"from everybody", [=](Party from, Party to) { return from == victim || to == victim; }},
+      {"from its peers, but not from callers",
+       [=](Party from, Party to) {
+         return from.is_node() && to.is_node() && (from == victim || to == victim);
+       }},
+      {"so that it can only send", [=](Party, Party to) { return to == victim; }},
+      {"so that it can only receive", [=](Party from, Party) { return from == victim; }},
+      {"from one peer", [=](Party from, Party to) {
+         return (from == victim && to == peer) || (from == peer && to == victim);
+       }}};
+  const auto& [how, chosen] = cuts[below(cuts.size())];
+  count(fmt::format("cut a node off {}", how), std::to_string(node));
+  rig_.proxy().set_cut(node_cut_ = chosen, below(2) == 0);
+}
+
+void Nemesis::cut_node() {
+  cut(draw_node());
+  run_lesser_faults(300ms, 4s);
+  rig_.proxy().set_cut(node_cut_ = nullptr);
+}
+
+void Nemesis::cut_node_in_commit() {
+  in_commit([&](int, int node, const std::string& when) {
+    log_("  in mid-commit, " + when);
+    cut(node);
+  });
+  run_lesser_faults(1s, 4s);
+  rig_.proxy().set_cut(node_cut_ = nullptr);
+}
+
+void Nemesis::empty_disk() {
+  const int node = draw_node();
+  count("empty a disk", std::to_string(node));
+  rig_.kill_node(node);
+  fs::remove_all(rig_.node_folder(node));
+  run_lesser_faults(0ms, 1s);
+  rig_.start_node(node);
+}
+
+// The node comes straight back, while its peers may still count on what it had told them.
+void Nemesis::roll_back_disk() {
+  const int node = draw_node();
+  const fs::path store = rig_.node_folder(node) / "store";
+  const fs::path copy = rig_.node_folder(node) += ".copy";
+  count("roll a disk back", std::to_string(node));
+  rig_.kill_node(node);
+  fs::copy(store, copy);
+  rig_.start_node(node);
+  rig_.await_health();
+  run_lesser_faults(1s, 2s);
+  rig_.kill_node(node);
+  fs::remove_all(store);
+  fs::rename(copy, store);
+  rig_.start_node(node);
+}
+
+void Nemesis::corrupt_disk() {
+  count("corrupt a disk", std::to_string(corruptible_));
+  rig_.kill_node(corruptible_);
+  std::mt19937_64 random(random_());
+  for (const auto& file : fs::directory_iterator(rig_.node_folder(corruptible_) / "store")) {
+    if (random() % 3 != 0) scribble_on(file, random);
+  }
+  rig_.start_node(corruptible_);
+}
+
+void Nemesis::kill_all_nodes() {
+  count("kill every node", "");
+  const Instant from = now();
+  for (int node = 0; node < rig_.size(); ++node) rig_.signal_node(node, SIGSTOP);
+  for (int node = 0; node < rig_.size(); ++node) rig_.kill_node(node);
+  for (int node = 0; node < rig_.size(); ++node) {
+    std::this_thread::sleep_for(1ms * below(300));
+    rig_.start_node(node);
+  }
+  rig_.await_health();
+  rig_.note({from, now()});
+}
+
+void Nemesis::lose_majority() { isolate_nodes(2s); }
+void Nemesis::outlast_deadline() { isolate_nodes(kBeyondDeadline); }
+
+void Nemesis::isolate_nodes(Milliseconds time) {
+  count("cut every node off from the others", fmt::format("for {} ms", time.count()));
+  const Instant from = now();
+  rig_.proxy().set_cut([](Party one, Party other) { return one.is_node() && other.is_node(); },
+                       below(2) == 0);
+  const Instant complete = now();
+  std::this_thread::sleep_for(time);
+  rig_.note({complete, now(), true});
+  rig_.proxy().set_cut(nullptr);
+  rig_.await_health();
+  rig_.note({from, now()});
+}
+
+}  // namespace tarn::faults

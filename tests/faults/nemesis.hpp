@@ -1,0 +1,81 @@
+// Draws faults from a seed, and inflicts them on a rig under load.
+//
+// It keeps within what the promises cover: one node at a time is faulty, and has caught up before
+// the next, except in an outage, which it notes in the record. Callers, workers and messages suffer
+// meanwhile too. The seed fixes the draws, but not the timing of real processes.
+#pragma once
+
+#include <map>
+#include <random>
+#include <string>
+
+#include "faults/rig.hpp"
+
+namespace tarn::faults {
+
+class Nemesis {
+ public:
+  // Starts the callers. Each fault is told to `log` as a line.
+  Nemesis(Rig& rig, std::function<void(const std::string&)> log);
+
+  // One fault of a node, with a few lesser ones during it and after it. Rounds go through the
+  // kinds in a shuffled order, so that a short run meets as many as it can.
+  void run_round();
+
+  // Cuts every node off from every other for longer than the callers' deadline.
+  void outlast_deadline();
+
+  int total() const;
+  const std::map<std::string, int>& counts() const { return counts_; }
+
+ private:
+  using Fault = void (Nemesis::*)();
+  using Milliseconds = std::chrono::milliseconds;
+
+  // Faults of nodes.
+  void kill_node();
+  void kill_node_in_commit();
+  void pause_node();
+  void cut_node();
+  void cut_node_in_commit();
+  void empty_disk();
+  void roll_back_disk();
+  void corrupt_disk();
+  void kill_all_nodes();
+  void lose_majority();
+
+  // Lesser faults.
+  void kill_caller();
+  void kill_caller_in_commit();
+  void pause_caller_in_commit();
+  void cut_caller();
+  void break_connections();
+  void kill_worker();
+  void pause_worker();
+  void lose_reply();
+  void repeat_request();
+
+  void start_caller();
+  void run_lesser_faults(Milliseconds least, Milliseconds most);
+  void isolate_nodes(Milliseconds time);
+  void cut(int node);
+  bool in_commit(const std::function<void(int caller, int node, const std::string& when)>& spring);
+  os::Descriptor draw_worker();
+  int draw_node();
+  int draw_caller();
+  int below(std::size_t limit) { return static_cast<int>(random_() % limit); }
+  Fault draw(std::vector<Fault>& deck, std::initializer_list<Fault> all);
+  void count(const std::string& kind, const std::string& details);
+
+  Rig& rig_;
+  std::function<void(const std::string&)> log_;
+  std::mt19937_64 random_;
+  nlohmann::json status_;  // From when the cluster was last healthy.
+  std::vector<Fault> node_deck_;
+  std::vector<Fault> lesser_deck_;
+  Proxy::Cut node_cut_;
+  int corruptible_;
+  std::map<std::string, int> counts_;
+};
+
+}  // namespace tarn::faults

@@ -1,0 +1,116 @@
+// fault-test: the long runs on real processes. See docs/guarantees.md.
+
+#include <fmt/format.h>
+#include <CLI/CLI.hpp>
+
+#include <csignal>
+#include <fstream>
+
+#include "faults/nemesis.hpp"
+
+namespace tarn::faults {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kFaultsPerLongOutage = 250;
+
+int report(Rig& rig) {
+  const testing::Outcome outcome = rig.finish();
+  fmt::print("{}{}", outcome.out, outcome.err);
+  return outcome.exit_code;
+}
+
+int inflict_faults(const RigOptions& options, int faults) {
+  Rig rig(options);
+  std::ofstream log(options.folder / "faults.log");
+  Nemesis nemesis(rig, [&](const std::string& line) { log << line << std::endl; });
+  for (int next_outage = kFaultsPerLongOutage / 2; nemesis.total() < faults;) {
+    nemesis.run_round();
+    if (nemesis.total() < next_outage) continue;
+    nemesis.outlast_deadline();
+    next_outage += kFaultsPerLongOutage;
+  }
+  for (const auto& [kind, count] : nemesis.counts()) fmt::print("{:>5}  {}\n", count, kind);
+  fmt::print("{:>5}  faults in all, from seed {}\n\n", nemesis.total(), options.seed);
+  return report(rig);
+}
+
+// The longest that a probe's write waited, of those in flight between two instants.
+double longest_wait(const Record& record, Instant from, Instant to) {
+  Instant longest = 0;
+  for (const Attempt& attempt : record.attempts) {
+    const history::Operation& operation = attempt.operation;
+    if (operation.label != "fetch_add" || operation.ended < from || operation.began > to) continue;
+    longest = std::max(longest, operation.ended - operation.began);
+  }
+  return static_cast<double>(longest) / 1e9;
+}
+
+int time_failovers(const RigOptions& options, int rounds) {
+  Rig rig(options);
+  rig.start_caller("load");
+  rig.start_caller("probe");
+  std::map<std::string, std::vector<std::pair<Instant, Instant>>> spells;
+  const auto spell = [&](const char* kind, const auto& begin, const auto& end) {
+    rig.await_health();
+    std::this_thread::sleep_for(3s);  // Leaders go back to their first nodes.
+    const Instant from = now();
+    begin();
+    std::this_thread::sleep_for(3s);
+    spells[kind].emplace_back(from, now());
+    end();
+  };
+  const auto nothing = [] {};
+  for (int round = 0; round < rounds; ++round) {
+    const int node = round % rig.size();
+    const auto cut = [victim = Party::node(node)](Party from, Party to) {
+      return from == victim || to == victim;
+    };
+    spell("no fault", nothing, nothing);
+    spell(
+        "killed", [&] { rig.kill_node(node); }, [&] { rig.start_node(node); });
+    spell(
+        "cut off", [&] { rig.proxy().set_cut(cut); }, [&] { rig.proxy().set_cut(nullptr); });
+  }
+  const int verdict = report(rig);
+  const Record record = read_record(rig.record_folder());
+  fmt::print("\nThe longest wait of a write to any group, in seconds, in each round:\n");
+  for (const auto& [kind, times] : spells) {
+    fmt::print("{:<9}", kind);
+    for (const auto& [from, to] : times) fmt::print(" {:.2f}", longest_wait(record, from, to));
+    fmt::print("\n");
+  }
+  return verdict;
+}
+
+int run(int argc, char** argv) {
+  RigOptions options;
+  int faults = 500;
+  int rounds = 5;
+  CLI::App app("Inflict faults on real processes under load, and check what callers were told");
+  app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
+  app.add_option("--dir", options.folder, "A new folder for the nodes, their logs and the record")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--seed", options.seed);
+  app.add_option("--nodes", options.nodes)->check(CLI::Range(3, 16));
+  app.add_option("--threads", options.threads, "Each node's threads for bodies");
+  app.add_subcommand("faults", "Faults of every kind")->add_option("--count", faults);
+  app.add_subcommand("failover", "Time the loss of a leader at peak load")
+      ->add_option("--rounds", rounds);
+  CLI11_PARSE(app, argc, argv);
+  options.folder = std::filesystem::absolute(options.folder);
+  try {
+    return app.got_subcommand("faults") ? inflict_faults(options, faults)
+                                        : time_failovers(options, rounds);
+  } catch (const std::exception& error) {
+    fmt::print("VIOLATION: {}\n", error.what());
+    return 1;
+  }
+}
+
+}  // namespace
+}  // namespace tarn::faults
+
+int main(int argc, char** argv) { return tarn::faults::run(argc, argv); }

@@ -1,0 +1,233 @@
+#include "faults/proxy.hpp"
+
+#include <sys/socket.h>
+
+#include <atomic>
+
+#include "faults/sockets.hpp"
+
+namespace tarn::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using Lock = std::unique_lock<std::mutex>;
+
+constexpr auto kLateBy = 3s;
+
+// Reads the start of the dialler's greeting: see src/net/handshake.cpp.
+std::optional<Party> dialler_in(const std::string& message) {
+  std::tuple<std::uint64_t, std::string, std::uint64_t> prefix_version_and_size;
+  std::pair<std::uint64_t, NodeId> cluster_and_node;
+  net::Caller from;
+  std::uint32_t generation = 0;
+  auto fields = std::tie(prefix_version_and_size, cluster_and_node, from, generation);
+  wire::Reader reader(Buffer::copy_of(message));
+  reader.get(fields);
+  if (!reader.ok()) return std::nullopt;
+  return from.role == net::Caller::Role::kNode
+             ? Party::node(static_cast<int>(number(from.address.node)))
+             : Party::caller(static_cast<int>(generation));
+}
+
+// Each appends one to `bytes`, or gives false at the end of the stream.
+bool receive_handshake(const os::Descriptor& socket, std::string& bytes) {
+  std::array<std::uint32_t, 2> magic_and_size{};
+  if (!receive(socket, sizeof magic_and_size, bytes)) return false;
+  std::memcpy(&magic_and_size, bytes.data(), sizeof magic_and_size);
+  return receive(socket, magic_and_size[1], bytes);
+}
+
+bool receive_frame(const os::Descriptor& socket, net::Header& header, std::string& bytes) {
+  if (!receive(socket, sizeof header, bytes)) return false;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return receive(socket, header.payload_bytes, bytes);
+}
+
+}  // namespace
+
+struct Proxy::Ports {
+  BoundPort front;
+  BoundPort back;
+};
+
+struct Proxy::Trapped {
+  Trap trap;
+  net::CallNumber call = net::kOneWay;
+  std::optional<std::pair<int, int>> caller_and_node;  // Set when the moment has come.
+  bool released = false;
+};
+
+class Proxy::Connection {
+ public:
+  Connection(Proxy& proxy, os::Descriptor socket, int node)
+      : proxy_(proxy), front_(std::move(socket)), node_(Party::node(node)) {
+    thread_ = std::jthread([this] {
+      serve();
+      finished_ = true;
+    });
+  }
+
+  bool is_finished() const { return finished_; }
+
+  // These need the proxy's mutex.
+  bool joins(Party party) const { return party == node_ || party == dialler_; }
+  bool is_stopped_by(const Cut& cut) const {
+    return dialler_ && (cut(*dialler_, node_) || cut(node_, *dialler_));
+  }
+  void sever() {
+    severed_ = true;
+    ::shutdown(front_.get(), SHUT_RDWR);
+    ::shutdown(back_.get(), SHUT_RDWR);
+    proxy_.changed_.notify_all();
+  }
+
+ private:
+  void serve() {
+    std::string greeting;
+    if (receive_handshake(front_, greeting)) {
+      const Lock lock(proxy_.mutex_);
+      dialler_ = dialler_in(greeting);
+    }
+    if (!dialler_ || !await_way(*dialler_, node_) ||
+        !connect_to(back_, proxy_.back_port(node_.number)) || !send_all(back_, greeting)) {
+      const Lock lock(proxy_.mutex_);
+      return sever();
+    }
+    const std::jthread answers([this] { carry(back_, front_, node_, *dialler_); });
+    carry(front_, back_, *dialler_, node_);
+  }
+
+  // One message of the handshake is left in each direction.
+  void carry(const os::Descriptor& in, const os::Descriptor& out, Party from, Party to) {
+    std::string bytes;
+    bool open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
+    for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
+      open = await_way(from, to) &&
+             (from.is_node() ? pass_reply(header) : pass_request(header, bytes)) &&
+             send_all(out, bytes);
+    }
+    await_way(from, to);  // The end of a stream does not cross a cut either.
+    const Lock lock(proxy_.mutex_);
+    sever();
+  }
+
+  bool await_way(Party from, Party to) {
+    Lock lock(proxy_.mutex_);
+    proxy_.changed_.wait(lock, [&] { return severed_ || !proxy_.cut_ || !proxy_.cut_(from, to); });
+    return !severed_;
+  }
+
+  // May add requests to `bytes`.
+  bool pass_request(const net::Header& header, std::string& bytes) {
+    Lock lock(proxy_.mutex_);
+    const std::shared_ptr<Trapped> armed = proxy_.armed_;
+    if (armed && dialler_->number != kOperator && header.kind == net::FrameKind::kRequest &&
+        header.call != net::kOneWay && armed->trap.matches(header)) {
+      proxy_.armed_ = nullptr;
+      armed->call = header.call;
+      trapped_.push_back(armed);
+      if (armed->trap.moment == Moment::kBeforeRequest) spring(lock, *armed);
+      if (armed->trap.fate == Fate::kRepeat) bytes += std::string(bytes);
+      if (armed->trap.fate == Fate::kRepeatLate) late_.emplace_back(Clock::now() + kLateBy, bytes);
+    }
+    for (; !late_.empty() && late_.front().first < Clock::now(); late_.pop_front()) {
+      bytes += late_.front().second;
+    }
+    return !severed_;
+  }
+
+  bool pass_reply(const net::Header& header) {
+    if (dialler_->is_node()) return true;
+    Lock lock(proxy_.mutex_);
+    const auto found = std::ranges::find(trapped_, header.call, &Trapped::call);
+    if (found == trapped_.end()) return true;
+    const std::shared_ptr<Trapped> trapped = *found;
+    trapped_.erase(found);
+    if (trapped->trap.moment == Moment::kBeforeReply) spring(lock, *trapped);
+    return !severed_ && trapped->trap.fate != Fate::kLoseReply;
+  }
+
+  void spring(Lock& lock, Trapped& trapped) {
+    trapped.caller_and_node = {dialler_->number, node_.number};
+    proxy_.changed_.notify_all();
+    proxy_.changed_.wait(lock, [&] { return trapped.released; });
+  }
+
+  using Clock = std::chrono::steady_clock;
+
+  Proxy& proxy_;
+  os::Descriptor front_;
+  os::Descriptor back_ = make_socket();
+  Party node_;
+  std::optional<Party> dialler_;
+  bool severed_ = false;
+  std::list<std::shared_ptr<Trapped>> trapped_;  // Those whose replies have not come.
+  std::list<std::pair<Clock::time_point, std::string>> late_;
+  std::atomic<bool> finished_ = false;
+  std::jthread thread_;
+};
+
+Proxy::Proxy(int nodes) {
+  for (int node = 0; node < nodes; ++node) ports_.push_back({listen_somewhere(), reserve_port()});
+  for (int node = 0; node < nodes; ++node) {
+    acceptors_.emplace_back([this, node] { accept_connections(node); });
+  }
+}
+
+Proxy::~Proxy() {
+  for (const Ports& ports : ports_) ::shutdown(ports.front.socket.get(), SHUT_RDWR);
+  acceptors_.clear();
+  {
+    const Lock lock(mutex_);
+    for (Connection& connection : connections_) connection.sever();
+  }
+  connections_.clear();
+}
+
+std::uint16_t Proxy::front_port(int node) const { return ports_.at(node).front.port; }
+std::uint16_t Proxy::back_port(int node) const { return ports_.at(node).back.port; }
+
+void Proxy::accept_connections(int node) {
+  while (os::Descriptor socket = accept_from(ports_[node].front.socket)) {
+    const Lock lock(mutex_);
+    connections_.remove_if([](const Connection& connection) { return connection.is_finished(); });
+    connections_.emplace_back(*this, std::move(socket), node);
+  }
+}
+
+void Proxy::set_cut(Cut cut, bool reset) {
+  const Lock lock(mutex_);
+  for (Connection& connection : connections_) {
+    if (cut_ && reset_ && connection.is_stopped_by(cut_)) connection.sever();
+  }
+  cut_ = std::move(cut);
+  reset_ = reset;
+  changed_.notify_all();
+}
+
+void Proxy::break_connections(Party party) {
+  const Lock lock(mutex_);
+  for (Connection& connection : connections_) {
+    if (connection.joins(party)) connection.sever();
+  }
+}
+
+bool Proxy::trap(const Trap& trap, std::chrono::milliseconds limit) {
+  Lock lock(mutex_);
+  const auto trapped = armed_ = std::make_shared<Trapped>(Trapped{trap});
+  const bool sprung =
+      changed_.wait_for(lock, limit, [&] { return trapped->caller_and_node.has_value(); });
+  armed_ = nullptr;
+  const std::shared_ptr<void> release(nullptr, [&](void*) {
+    if (!lock) lock.lock();
+    trapped->released = true;
+    changed_.notify_all();
+  });
+  if (sprung) {
+    lock.unlock();
+    std::apply(trap.spring, *trapped->caller_and_node);
+  }
+  return sprung;
+}
+
+}  // namespace tarn::faults

@@ -1,0 +1,92 @@
+// Carries all the traffic of a local cluster, and so can cut it, lose it and repeat it.
+//
+// It understands the framing of src/net, which is not encrypted on loopback. A caller is known by
+// its key's generation.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "net/frame.hpp"
+#include "os/file.hpp"
+
+namespace tarn::faults {
+
+struct Party {
+  enum class Kind : std::uint8_t { kNode, kCaller };
+  Kind kind = Kind::kNode;
+  int number = 0;
+
+  static Party node(int number) { return {Kind::kNode, number}; }
+  static Party caller(int number) { return {Kind::kCaller, number}; }
+  bool is_node() const { return kind == Kind::kNode; }
+  bool operator==(const Party&) const = default;
+};
+
+// Callers with this number are never trapped.
+inline constexpr int kOperator = 0;
+
+class Proxy {
+ public:
+  // Whether traffic from one party to another is stopped.
+  using Cut = std::function<bool(Party from, Party to)>;
+
+  // What becomes of a trapped request.
+  enum class Fate : std::uint8_t {
+    kDeliver,
+    kLoseReply,   // It is served, but its connection breaks in place of the reply.
+    kRepeat,      // It is delivered twice at once.
+    kRepeatLate,  // It is delivered again seconds later.
+  };
+  // When the trap's owner is told. The connection stands still until that returns.
+  enum class Moment : std::uint8_t { kBeforeRequest, kBeforeReply };
+
+  struct Trap {
+    std::function<bool(const net::Header&)> matches;  // Asked about callers' requests.
+    Fate fate = Fate::kDeliver;
+    Moment moment = Moment::kBeforeRequest;
+    std::function<void(int caller, int node)> spring = [](int, int) {};
+  };
+
+  explicit Proxy(int nodes);
+  ~Proxy();
+
+  // Where everybody is to look for a node, and where it is really to listen.
+  std::uint16_t front_port(int node) const;
+  std::uint16_t back_port(int node) const;
+
+  // Replaces the last cut. What is stopped waits, as it would in TCP, and nothing is stopped by
+  // null. With `reset`, connections that it stopped are then broken rather than resumed.
+  void set_cut(Cut cut, bool reset = false);
+  void break_connections(Party party);
+
+  // Waits for the next request that matches, and runs the trap's `spring` on this thread. Gives
+  // whether that happened within `limit`.
+  bool trap(const Trap& trap, std::chrono::milliseconds limit);
+
+ private:
+  class Connection;
+  struct Ports;
+  struct Trapped;
+
+  void accept_connections(int node);
+
+  std::vector<Ports> ports_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Cut cut_;
+  bool reset_ = false;
+  std::shared_ptr<Trapped> armed_;
+  std::list<Connection> connections_;
+  std::vector<std::jthread> acceptors_;
+};
+
+}  // namespace tarn::faults

@@ -1,0 +1,1 @@
+tarn_part(fault_record tarn_history tarn_os)

@@ -1,0 +1,174 @@
+#include "faults/rig.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <stdexcept>
+
+#include "config/keys.hpp"
+#include "faults/record/require.hpp"
+#include "os/process.hpp"
+#include "support/scratch.hpp"
+
+namespace tarn::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::built;
+using testing::Process;
+
+constexpr auto kLongestWait = 120s;
+
+std::filesystem::path made(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  return folder;
+}
+
+bool is_healthy(const nlohmann::json& status) {
+  return status.at("serving") && status.at("groups_moving") == 0 &&
+         std::ranges::all_of(status.at("nodes"), [](const nlohmann::json& node) {
+           return node.at("state") == "up" && node.at("blobs_missing") == 0;
+         });
+}
+
+void require_running(const std::string& name, Process& process) {
+  if (testing::is_running(process.pid())) return;
+  const testing::Outcome outcome = process.wait();
+  throw std::runtime_error(fmt::format("{} has ended by itself, with code {}:\n{}", name,
+                                       outcome.exit_code, outcome.err));
+}
+
+}  // namespace
+
+Rig::Rig(RigOptions options)
+    : options_(std::move(options)), recorder_(made(record_folder()), "rig"), proxy_(size()) {
+  os::allow_many_files();
+  config::Cluster cluster{.threads = options_.threads, .memory_bytes = std::uint64_t{2} << 30};
+  for (int node = 0; node < size(); ++node) {
+    cluster.nodes.push_back({static_cast<NodeId>(node), "127.0.0.1", proxy_.front_port(node)});
+  }
+  cluster_ =
+      value_of(config::create_cluster(made(options_.folder / "setup") / "cluster.toml", cluster));
+  for (int node = 0; node < size(); ++node) start_node(node);
+  await_health();
+  await_caller(start_caller("create"));
+}
+
+std::filesystem::path Rig::node_folder(int node) const {
+  return options_.folder / fmt::format("node-{}", node);
+}
+
+// A node listens where its own file says, and everybody looks for it where the founders say.
+void Rig::start_node(int node) {
+  config::Cluster own = cluster_;
+  own.founders = cluster_.nodes;
+  own.nodes.at(node).port = proxy_.back_port(node);
+  const std::filesystem::path file = options_.folder / fmt::format("setup/node-{}.toml", node);
+  require(config::write_cluster(file, own));
+  nodes_[node] = std::make_unique<Process>(testing::Command{
+      {built("tarn-node"), "--one-user", "--cluster", file, "--id", std::to_string(node), "--dir",
+       node_folder(node), "--log", node_folder(node) += ".log"}});
+}
+
+void Rig::kill_node(int node) {
+  check_processes();
+  nodes_.erase(node);
+}
+
+void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(signal); }
+
+std::vector<pid_t> Rig::workers(int node) const {
+  if (!nodes_.contains(node)) return {};
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", nodes_.at(node)->pid()));
+  return {std::istream_iterator<pid_t>(children), {}};
+}
+
+testing::Command Rig::command(std::vector<std::string> arguments, int caller) const {
+  const std::filesystem::path file = options_.folder / fmt::format("setup/caller-{}.toml", caller);
+  if (!exists(file)) {
+    config::Cluster own = cluster_;
+    own.client_key = std::filesystem::path(file).replace_extension("key");
+    const config::NodeKey secret = value_of(config::read_node_key(cluster_.node_key));
+    require(
+        config::write_key(own.client_key, value_of(config::make_client_key(secret, "", caller))));
+    require(config::write_cluster(file, own));
+  }
+  return {std::move(arguments), {{"TARN_CLUSTER", file}}};
+}
+
+int Rig::start_caller(const std::string& role, const std::string& policy) {
+  const int caller = ++last_caller_;
+  testing::Command start = command({built("fault-caller"), role, record_folder(),
+                                    std::to_string(caller), "--seed", std::to_string(seed())},
+                                   caller);
+  start.environment["TARN_POLICY"] = policy;
+  callers_[caller] = {role, std::make_unique<Process>(start)};
+  return caller;
+}
+
+void Rig::kill_caller(int caller) {
+  check_processes();
+  callers_.erase(caller);
+}
+
+void Rig::signal_caller(int caller, int signal) const {
+  callers_.at(caller).process->signal(signal);
+}
+
+std::vector<int> Rig::callers(const std::string& role) const {
+  std::vector<int> numbers;
+  for (const auto& [number, caller] : callers_) {
+    if (caller.role == role) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+void Rig::await_caller(int caller) {
+  const Caller ending = std::move(callers_.extract(caller).mapped());
+  const testing::Outcome outcome = ending.process->wait(kLongestWait);
+  if (outcome.exit_code == 0) return;
+  throw std::runtime_error(fmt::format("caller {} ({}) ended with code {}:\n{}", caller,
+                                       ending.role, outcome.exit_code, outcome.err));
+}
+
+void Rig::check_processes() const {
+  for (const auto& [node, process] : nodes_)
+    require_running(fmt::format("node {}", node), *process);
+  for (const auto& [number, caller] : callers_) {
+    require_running(fmt::format("caller {}", number), *caller.process);
+  }
+}
+
+nlohmann::json Rig::status() const {
+  testing::Outcome outcome;
+  const auto answers = [&] {
+    check_processes();
+    outcome = testing::run(command({built("tarn"), "status", "--json"}));
+    return outcome.exit_code == 0;
+  };
+  if (!testing::eventually(answers, kLongestWait)) throw std::runtime_error(outcome.err);
+  return nlohmann::json::parse(outcome.out);
+}
+
+nlohmann::json Rig::await_health() const {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    nlohmann::json state = status();
+    if (is_healthy(state)) return state;
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    throw std::runtime_error("the cluster does not recover:\n" + state.dump());
+  }
+}
+
+testing::Outcome Rig::finish() {
+  await_health();
+  for (const auto& [number, caller] : callers_) caller.process->signal(SIGTERM);
+  while (!callers_.empty()) await_caller(callers_.begin()->first);
+  await_caller(start_caller("audit"));
+  check_processes();
+  return Process({{built("fault-check"), record_folder()}}).wait(std::chrono::hours(1));
+}
+
+}  // namespace tarn::faults

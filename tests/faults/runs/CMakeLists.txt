@@ -1,0 +1,1 @@
+tarn_test(faults tarn_faults)
