@@ -6,7 +6,7 @@ tarn_part(commands tarn_os tarn_net tarn_store CLI11::CLI11 absl::strings
 add_executable(tarn_cli programs/tarn.cpp)
 set_target_properties(tarn_cli PROPERTIES OUTPUT_NAME tarn)
 target_link_libraries(tarn_cli PRIVATE tarn_commands)
-add_dependencies(tarn_cli tarn-node tarn-worker)  # The worker brings the libraries of `tarn c++`.
+add_dependencies(tarn_cli tarn-files tarn-node tarn-worker)  # The worker brings the libraries of `tarn c++`.
 
 set_property(SOURCE compile.cpp PROPERTY COMPILE_DEFINITIONS
   "TARN_COMPILE_OPTIONS=\"$<JOIN:${TARN_PROGRAM_COMPILE_OPTIONS}, >\""

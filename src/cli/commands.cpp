@@ -27,6 +27,11 @@ constexpr std::array kCommands = {
     Command{"add", "Add a node to a running cluster, or replace one", define_add},
     Command{"drain", "Move a node's replicas away, and remove it", define_drain},
     Command{"recover", "Resume groups that wait for a node that will not return", define_recover},
+    Command{"import", "Load a NetCDF or Zarr variable as an array", define_array_command},
+    Command{"export", "Write an array as NetCDF or Zarr", define_array_command},
+    Command{"stats", "Show an array's count, minimum, maximum and mean", define_array_command},
+    Command{"ls", "List arrays", define_array_command},
+    Command{"rm", "Remove arrays", define_array_command},
     Command{"c++", "Compile and link a program", define_compile},
 };
 

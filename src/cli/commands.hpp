@@ -28,6 +28,7 @@ Action define_cancel(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);
+Action define_array_command(CLI::App& command);
 Action define_compile(CLI::App& command);
 
 // Declares --cluster and --dir, which set `file`. Without either it is $TARN_CLUSTER, or else the

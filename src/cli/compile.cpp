@@ -68,6 +68,9 @@ Arguments command_for(const Arguments& given) {
   append(command, given);
   if (std::ranges::none_of(kCompileOnlyFlags, [&](const char* flag) { return has(given, flag); })) {
     append(command, words(absl::StrReplaceAll(TARN_LINK_OPTIONS, {{"LINKER:", "-Wl,"}})));
+    // Only a program that uses files loads their libraries.
+    append(command,
+           {"-Wl,--push-state,--as-needed", "-ltarn_files", "-ltarn_dynamic", "-Wl,--pop-state"});
     append(command, {"-L", libraries, "-ltarn_main", "-ltarn", "-pthread", "-Xlinker", "-rpath",
                      "-Xlinker", libraries});
   }

@@ -20,4 +20,6 @@ target_compile_options(tarn_program INTERFACE -ffp-contract=off -Werror=format)
 target_link_options(tarn_program INTERFACE LINKER:--wrap=main)
 
 add_executable(tarn-worker programs/stock_worker.cpp)
-target_link_libraries(tarn-worker PRIVATE tarn::tarn)
+# Nothing here calls tarn_dynamic, but it holds the bodies that such callers run.
+target_link_libraries(tarn-worker PRIVATE -Wl,--push-state,--no-as-needed tarn_dynamic
+                      -Wl,--pop-state tarn::tarn)

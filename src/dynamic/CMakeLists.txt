@@ -1,0 +1,6 @@
+# libtarn_dynamic.so. Its loops run in the stock worker, which finds them by this library's build ID.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(tarn_dynamic SHARED ${sources})
+target_include_directories(tarn_dynamic PUBLIC ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(tarn_dynamic PUBLIC tarn)
+target_link_options(tarn_dynamic PRIVATE LINKER:--no-undefined LINKER:--build-id)

@@ -1,0 +1,73 @@
+// A NetCDF file or a Zarr store. Faults are thrown as tarn::Error, without the file's name.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "labels/variable.hpp"
+
+namespace tarn::files {
+
+using labels::Attribute;
+using labels::fail;
+using labels::Field;
+using labels::is_float;
+using labels::Label;
+using labels::Number;
+using labels::Region;
+using labels::Shape;
+using labels::TypedAttributes;
+using labels::Values;
+using labels::Variable;
+using Path = std::filesystem::path;
+
+// For a variable that is not made of integers or floats.
+class NotNumbers : public Error {
+ public:
+  using Error::Error;
+};
+
+// A variable as it is stored, before any decoding. Its name is its path, as in "group/name".
+struct Stored : Variable {
+  Shape chunk;  // What must be read in order to read one element.
+};
+
+class Reader {
+ public:
+  virtual ~Reader() = default;
+
+  virtual std::vector<std::string> names() const = 0;
+  virtual TypedAttributes attributes() const = 0;
+  virtual std::optional<Stored> find(const std::string& name) const = 0;
+  // In row-major order, and in this machine's byte order.
+  virtual Values read(const Stored& variable, const Region& region) const = 0;
+};
+
+// Is made with a field, and writes all of it but the main variable's values.
+class Writer {
+ public:
+  virtual ~Writer() = default;
+
+  // The region is made of whole chunks, cut off at the variable's edge. Any thread may call this.
+  virtual void write(const Region& region, const Values& values) = 0;
+  virtual void close() = 0;
+};
+
+std::unique_ptr<Reader> open_netcdf(const Path& file);
+std::unique_ptr<Reader> open_zarr(const Path& folder);
+std::unique_ptr<Writer> create_netcdf(const Path& file, const Field& field);
+std::unique_ptr<Writer> create_zarr(const Path& folder, const Field& field, const Shape& chunk,
+                                    int version);
+
+// Returns `work()`, and starts the message of an Error from it with `context`.
+template <class Work>
+decltype(auto) in_context(const std::string& context, Work&& work) {
+  try {
+    return work();
+  } catch (const Error& error) {
+    fail("{}: {}", context, error.what());
+  }
+}
+
+}  // namespace tarn::files

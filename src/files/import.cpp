@@ -1,0 +1,79 @@
+#include <future>
+#include <mutex>
+
+#include "files/series.hpp"
+#include "files/tiles.hpp"
+#include "labels/stored.hpp"
+#include "tarn/files.hpp"
+
+namespace tarn {
+namespace {
+
+using labels::fail;
+
+// Each thread reads, decodes and saves one tile at a time. The first fault stops them all.
+void copy_in(const files::Series& series, const dynamic::Array& array, const Progress& progress) {
+  const files::Tiling tiling =
+      files::plan_tiles(array.extents(), array.block(), series.chunk(), size_of(array.type()));
+  const Index total = dynamic::count_of(array.extents());
+  std::atomic<std::size_t> next = 0;
+  std::mutex mutex;
+  Index done = 0;
+  const auto work = [&] {
+    try {
+      for (std::size_t k = next++; k < tiling.tiles.size(); k = next++) {
+        const dynamic::Region& tile = tiling.tiles[k];
+        array.put(tile, series.read(tile).bytes);
+        const std::lock_guard lock(mutex);
+        done += dynamic::count_of(tile.extents);
+        if (progress) progress(done, total);
+      }
+    } catch (...) {
+      next = tiling.tiles.size();
+      throw;
+    }
+  };
+  std::vector<std::future<void>> threads(std::min(tiling.at_once, tiling.tiles.size()));
+  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
+  for (std::future<void>& thread : threads) thread.get();
+}
+
+void check_is_free(const std::string& name) {
+  if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
+  if (labels::find(name))
+    fail("an array of that name already exists. Choose another name, or remove it with `tarn rm`");
+}
+
+}  // namespace
+
+Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
+                      const std::string& name, const Progress& progress) {
+  bool is_publishing = false;
+  try {
+    const files::Series series(files, variable);
+    const labels::Variable& main = series.field().variable;
+    check_is_free(name);
+    const dynamic::PendingName array_name;
+    const dynamic::PendingName field_name;
+    const Attributes attributes = labels::store(series.field(), field_name.text());
+    copy_in(series, dynamic::Array::create(array_name.text(), main.type, main.extents, attributes),
+            progress);
+    labels::publish(attributes, field_name.text());
+    try {
+      is_publishing = true;
+      rename(array_name.text(), name);
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error&) {
+      is_publishing = false;
+      labels::release(attributes);
+      throw;
+    }
+    return {{name, main.type, main.extents, attributes}, series.warnings()};
+  } catch (const Error& error) {
+    if (is_publishing) throw;
+    fail("cannot import \"{}\": {}. Nothing was imported", name, error.what());
+  }
+}
+
+}  // namespace tarn

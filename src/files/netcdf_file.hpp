@@ -1,0 +1,54 @@
+// What the reader and the writer of NetCDF files share.
+#pragma once
+
+#include <hdf5.h>
+#include <netcdf.h>
+
+#include <array>
+#include <mutex>
+
+#include "files/dataset.hpp"
+
+namespace tarn::files::netcdf {
+
+// netcdf-c is not thread-safe, even across files, so every call holds one of these.
+class Lock {
+ public:
+  // netcdf-c stops HDF5 from printing its harmless faults, but only on the first thread to call.
+  Lock() { H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr); }
+
+ private:
+  static inline std::mutex mutex_;
+  std::lock_guard<std::mutex> guard_{mutex_};
+};
+
+// In the order of ElementType.
+inline constexpr std::array<nc_type, 10> kTypes = {NC_BYTE,  NC_UBYTE, NC_SHORT, NC_USHORT,
+                                                   NC_INT,   NC_UINT,  NC_INT64, NC_UINT64,
+                                                   NC_FLOAT, NC_DOUBLE};
+
+inline void check(int code) {
+  if (code != NC_NOERR) fail("{}", nc_strerror(code));
+}
+
+// Never empty, as netcdf-c wants a pointer even for a scalar.
+inline std::vector<std::size_t> sizes_of(const Shape& shape) {
+  std::vector<std::size_t> sizes(shape.begin(), shape.end());
+  sizes.push_back(0);
+  return sizes;
+}
+
+// Closes a file on destruction.
+struct File {
+  int id = -1;
+
+  File() = default;
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() {
+    const Lock lock;
+    if (id >= 0) nc_close(id);
+  }
+};
+
+}  // namespace tarn::files::netcdf

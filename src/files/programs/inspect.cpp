@@ -1,0 +1,117 @@
+// tarn stats, tarn ls and tarn rm
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "files/programs/commands.hpp"
+#include "labels/stored.hpp"
+#include "tarn/files.hpp"
+
+namespace tarn::files {
+namespace {
+
+using labels::Number;
+
+struct Arguments {
+  std::string name;
+  bool json = false;
+};
+
+std::string number_text(Number number, ElementType type) {
+  return labels::text_of(
+      labels::Values::of(std::isnan(number) ? ElementType::float64 : type, {number}));
+}
+
+// JSON has no NaN or infinity, but readers take a number that is too large for infinity.
+std::string json_text(Number number, ElementType type) {
+  if (std::isnan(number)) return "null";
+  if (std::isinf(number)) return number > 0 ? "1e999" : "-1e999";
+  return number_text(number, labels::is_float(type) ? ElementType::float64 : type);
+}
+
+std::string units_of(const Description& array) {
+  const auto found = array.attributes.find("units");
+  return found == array.attributes.end() ? "" : found->second;
+}
+
+void print_statistics(const Arguments& given) {
+  const Description array = describe(given.name);
+  const Statistics found = statistics(given.name);
+  if (given.json) {
+    fmt::print(R"({{"shape": [{}], "type": "{}", "count": {}, "min": {}, "max": {}, "mean": {}}})"
+               "\n",
+               fmt::join(array.extents, ", "), name_of(array.type), found.count,
+               json_text(found.min, array.type), json_text(found.max, array.type),
+               json_text(found.mean, ElementType::float64));
+    return;
+  }
+  fmt::print("shape    {} ({})\ntype     {}\n", fmt::join(array.extents, "x"),
+             fmt::join(labels::dimensions_of(array), ", "), name_of(array.type));
+  if (!units_of(array).empty()) fmt::print("units    {}\n", units_of(array));
+  fmt::print("count    {}\nmissing  {}\nmin      {}\nmax      {}\nmean     {}\n", found.count,
+             dynamic::count_of(array.extents) - found.count, number_text(found.min, array.type),
+             number_text(found.max, array.type), found.mean);
+}
+
+void print_as_json(const std::vector<Description>& arrays) {
+  auto listing = nlohmann::ordered_json::array();
+  for (Description array : arrays) {
+    const std::vector<std::string> dimensions = labels::dimensions_of(array);
+    array.attributes.erase(labels::kDimensionsKey);
+    array.attributes.erase(labels::kFieldKey);
+    listing.push_back({{"name", array.name},
+                       {"type", name_of(array.type)},
+                       {"shape", array.extents},
+                       {"dimensions", dimensions},
+                       {"attributes", array.attributes}});
+  }
+  fmt::print("{}\n", listing.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void print_list(const Arguments& given) {
+  std::vector<Description> arrays = list(given.name);
+  if (given.name.empty())
+    std::erase_if(arrays, [](const auto& array) { return labels::is_stored_field(array.name); });
+  if (given.json) return print_as_json(arrays);
+  std::size_t width = 0;
+  for (const Description& array : arrays) width = std::max(width, array.name.size());
+  for (const Description& array : arrays) {
+    const std::string units = units_of(array);
+    fmt::print("{:{}}  {:7}  {}{}{}\n", array.name, width, name_of(array.type),
+               fmt::join(array.extents, "x"), units.empty() ? "" : "  ", units);
+  }
+}
+
+}  // namespace
+
+void define_stats(CLI::App& command) {
+  const auto given = std::make_shared<Arguments>();
+  command.description("Show an array's count, minimum, maximum and mean, skipping missing values");
+  command.add_option("array", given->name, "The array's name")->required();
+  command.add_flag("--json", given->json, "Print JSON");
+  command.callback([given] { print_statistics(*given); });
+}
+
+void define_ls(CLI::App& command) {
+  const auto given = std::make_shared<Arguments>();
+  command.description("List arrays");
+  command.add_option("prefix", given->name, "Only those whose names start with this");
+  command.add_flag("--json", given->json, "Print JSON, with dimensions and attributes");
+  command.callback([given] { print_list(*given); });
+}
+
+void define_rm(CLI::App& command) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command.description("Remove arrays");
+  command.add_option("arrays", *names, "Their names")->required();
+  const auto* force = command.add_flag("-f,--force")->description("Ignore names that no array has");
+  command.callback([names, force] {
+    for (const std::string& name : *names) {
+      if (force->empty() && !labels::find(name))
+        labels::fail("there is no array \"{}\"; `tarn ls` lists them. Nothing was removed", name);
+    }
+    for (const std::string& name : *names) remove_with_coordinates(name);
+  });
+}
+
+}  // namespace tarn::files

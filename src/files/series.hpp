@@ -1,0 +1,28 @@
+// One variable of several files, joined along time.
+#pragma once
+
+#include "files/source.hpp"
+
+namespace tarn::files {
+
+class Series {
+ public:
+  // Puts the files in the order of their times. Throws if two overlap, or differ in anything but
+  // their times, packing and type. A single file needs no time.
+  Series(const std::vector<Path>& paths, const std::string& variable);
+
+  const Field& field() const { return field_; }
+  const std::vector<std::string>& warnings() const { return warnings_; }
+  const Shape& chunk() const { return sources_.front().chunk(); }
+
+  // Any thread may call this.
+  Values read(const Region& region) const;
+
+ private:
+  Field field_;
+  std::vector<std::string> warnings_;
+  std::vector<Source> sources_;
+  std::size_t time_axis_ = 0;
+};
+
+}  // namespace tarn::files

@@ -1,0 +1,32 @@
+// One variable of one file, decoded.
+#pragma once
+
+#include "files/decoder.hpp"
+
+namespace tarn::files {
+
+// It holds no file open, so there can be thousands. Its faults name the file.
+class Source {
+ public:
+  // Also gives the variable's description, and adds a warning for each label that can't be kept.
+  static std::pair<Source, Field> open(const Path& path, const std::string& variable,
+                                       std::vector<std::string>& warnings);
+
+  const Path& path() const { return path_; }
+  ElementType type() const { return decoder_.type(); }
+  const Shape& extents() const { return stored_.extents; }
+  const Shape& chunk() const { return stored_.chunk; }
+
+  // Any thread may call this.
+  Values read(const Region& region) const;
+
+ private:
+  Source(Path path, Stored stored);
+
+  Path path_;
+  Stored stored_;
+  Decoder decoder_;
+  std::filesystem::file_time_type modified_;
+};
+
+}  // namespace tarn::files

@@ -1,0 +1,120 @@
+#include "files/zarr_json.hpp"
+
+#include <cmath>
+#include <cstring>
+#include <fstream>
+
+namespace tarn::files::zarr {
+namespace {
+
+std::string quote_non_finite(std::string_view text) {
+  std::string quoted;
+  bool in_string = false;
+  while (!text.empty()) {
+    std::size_t length = in_string && text.front() == '\\' ? 2 : 1;
+    const char* quote = "";
+    for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
+      if (in_string || !text.starts_with(word)) continue;
+      length = word.size();
+      quote = "\"";
+    }
+    in_string ^= text.front() == '"';
+    quoted.append(quote).append(text.substr(0, length)).append(quote);
+    text.remove_prefix(std::min(length, text.size()));
+  }
+  return quoted;
+}
+
+Attribute attribute_of(const Json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  const Json items = value.is_array() ? value : Json::array({value});
+  if (items.empty() || !std::ranges::all_of(items, &Json::is_number)) return value.dump();
+  std::vector<Number> numbers;
+  for (const Json& item : items) {
+    numbers.push_back(item.is_number_float()      ? item.get<Number>()
+                      : item.is_number_unsigned() ? static_cast<Number>(item.get<std::uint64_t>())
+                                                  : static_cast<Number>(item.get<std::int64_t>()));
+  }
+  const auto [least, most] = std::ranges::minmax(numbers);
+  const bool are_integers = std::ranges::none_of(items, &Json::is_number_float);
+  return Values::of(are_integers && most <= INT64_MAX ? ElementType::int64
+                    : are_integers && least >= 0      ? ElementType::uint64
+                                                      : ElementType::float64,
+                    numbers);
+}
+
+Json json_of(ElementType type, Number number) {
+  if (std::isnan(number)) return "NaN";
+  if (std::isinf(number)) return number > 0 ? "Infinity" : "-Infinity";
+  if (is_float(type)) return static_cast<double>(number);
+  return number < 0 ? Json(static_cast<std::int64_t>(number))
+                    : Json(static_cast<std::uint64_t>(number));
+}
+
+}  // namespace
+
+Data read_file(const Path& file, std::uint64_t offset, std::optional<std::uint64_t> size) {
+  std::ifstream input(file, std::ios::binary);
+  if (!input) fail("cannot open {}: {}", file.string(), std::strerror(errno));
+  const std::uint64_t length = std::filesystem::file_size(file);
+  if (offset > length || size.value_or(0) > length - offset) fail("{} is truncated", file.string());
+  Data contents(size.value_or(length - offset));
+  input.seekg(static_cast<std::streamoff>(offset));
+  if (!input.read(reinterpret_cast<char*>(contents.data()), std::ssize(contents)))
+    fail("cannot read {}: {}", file.string(), std::strerror(errno));
+  return contents;
+}
+
+void write_file(const Path& file, std::span<const std::byte> contents) {
+  std::filesystem::create_directories(file.parent_path());
+  std::ofstream output(file, std::ios::binary);
+  output.write(reinterpret_cast<const char*>(contents.data()), std::ssize(contents));
+  output.close();
+  if (!output) fail("cannot write {}: {}", file.string(), std::strerror(errno));
+}
+
+Json read_json(const Path& file) {
+  if (!std::filesystem::exists(file)) return nullptr;
+  const Data contents = read_file(file);
+  const std::string_view text(reinterpret_cast<const char*>(contents.data()), contents.size());
+  Json json = Json::parse(quote_non_finite(text), nullptr, false);
+  if (!json.is_object()) fail("{} is truncated, or is not a JSON object", file.string());
+  return json;
+}
+
+void write_json(const Path& file, const Json& json) {
+  const std::string text = json.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
+  write_file(file, std::as_bytes(std::span(text)));
+}
+
+TypedAttributes attributes_of(const Json& object) {
+  TypedAttributes attributes;
+  for (const auto& [name, value] : object.items())
+    if (!value.is_null()) attributes[name] = attribute_of(value);
+  return attributes;
+}
+
+Json json_of(const TypedAttributes& attributes) {
+  Json object = Json::object();
+  for (const auto& [name, value] : attributes) {
+    if (const auto* values = std::get_if<Values>(&value)) {
+      Json items = Json::array();
+      for (const Number number : values->numbers()) items.push_back(json_of(values->type, number));
+      object[name] = items.size() == 1 ? items.front() : items;
+    } else {
+      object[name] = std::get<std::string>(value);
+    }
+  }
+  return object;
+}
+
+std::string short_name_of(ElementType type) {
+  return fmt::format("{}{}", name_of(type)[0], size_of(type));
+}
+
+std::string key_of(const Shape& position, const std::string& separator, bool has_prefix) {
+  if (position.empty()) return has_prefix ? "c" : "0";
+  return fmt::format("{}{}", has_prefix ? "c" + separator : "", fmt::join(position, separator));
+}
+
+}  // namespace tarn::files::zarr

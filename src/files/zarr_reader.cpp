@@ -1,0 +1,165 @@
+#include <cstring>
+
+#include "files/zarr_array.hpp"
+
+namespace tarn::files {
+namespace {
+
+using zarr::Data;
+using zarr::Json;
+
+// Undoes a pipeline, but for the order of its axes.
+Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t element_size) {
+  const std::size_t size = count * element_size;
+  const std::size_t limit = size + size / 64 + 1024;  // One codec may follow another.
+  for (auto codec = pipeline.codecs.rbegin(); codec != pipeline.codecs.rend(); ++codec)
+    data = (*codec)(std::move(data), limit);
+  if (data.size() != size)
+    fail("it is truncated or damaged: it holds {} bytes, not {}", data.size(), size);
+  for (std::size_t at = 0; pipeline.big_endian && at < size; at += element_size)
+    std::reverse(&data[at], &data[at] + element_size);
+  return data;
+}
+
+Shape strides_in(const zarr::Pipeline& pipeline, const Shape& extents) {
+  Shape strides(extents.size());
+  Index stride = 1;
+  for (auto axis = pipeline.axis_order.rbegin(); axis != pipeline.axis_order.rend(); ++axis)
+    strides[*axis] = std::exchange(stride, stride * extents[*axis]);
+  return strides;
+}
+
+// Reads one region of one array.
+class RegionReader {
+ public:
+  RegionReader(const zarr::Array& array, const Region& region)
+      : array_(array),
+        region_(region),
+        values_(Values::zeros(array.variable.type, dynamic::count_of(region.extents))) {}
+
+  Values read(const Path& folder) && {
+    const Shape& file_extents = array_.shards ? array_.shards->extents : array_.variable.chunk;
+    dynamic::for_each_cell(region_, file_extents, [&](const Shape& position, const Region& cell) {
+      const std::string key = zarr::key_of(position, array_.separator, array_.has_key_prefix);
+      const Path file = folder / key;
+      in_context(fmt::format("the chunk {}/{}", array_.variable.name, key), [&] {
+        // A broken link is a chunk that should be there, so it goes on to fail.
+        if (!std::filesystem::exists(std::filesystem::symlink_status(file))) return fill(cell);
+        if (array_.shards) return read_shard(*array_.shards, file, cell);
+        place(zarr::read_file(file), cell);
+      });
+    });
+    return std::move(values_);
+  }
+
+ private:
+  void fill(const Region& cell) {
+    dynamic::copy_shared(array_.fill.bytes.data(), cell, Shape(cell.extents.size()),
+                         values_.bytes.data(), region_, size_of(values_.type));
+  }
+
+  void place(Data encoded, const Region& chunk) {
+    const std::size_t element_size = size_of(values_.type);
+    const Data data =
+        decode(array_.pipeline, std::move(encoded), dynamic::count_of(chunk.extents), element_size);
+    dynamic::copy_shared(data.data(), chunk, strides_in(array_.pipeline, chunk.extents),
+                         values_.bytes.data(), region_, element_size);
+  }
+
+  void read_shard(const zarr::Shards& shards, const Path& file, const Region& shard) {
+    const Shape& chunk_extents = array_.variable.chunk;
+    Shape index_extents;
+    for (std::size_t axis = 0; axis < chunk_extents.size(); ++axis)
+      index_extents.push_back(shards.extents[axis] / chunk_extents[axis]);
+    index_extents.push_back(2);
+    const Index count = dynamic::count_of(index_extents);
+    // An index has a fixed size, so any codec after its bytes is a checksum.
+    const std::uint64_t size =
+        count * sizeof(std::uint64_t) + shards.index.codecs.size() * sizeof(std::uint32_t);
+    const std::uint64_t start = shards.index_is_last ? std::filesystem::file_size(file) - size : 0;
+    const Data index =
+        decode(shards.index, zarr::read_file(file, start, size), count, sizeof(std::uint64_t));
+    const auto* entries = reinterpret_cast<const std::uint64_t*>(index.data());
+    const Shape strides = strides_in(shards.index, index_extents);
+
+    const auto read_chunk = [&](const Shape& position, const Region& chunk) {
+      Index at = 0;
+      for (std::size_t axis = 0; axis < position.size(); ++axis)
+        at += position[axis] % index_extents[axis] * strides[axis];
+      const std::uint64_t offset = entries[at];
+      const std::uint64_t bytes = entries[at + strides.back()];
+      if (offset == UINT64_MAX && bytes == UINT64_MAX) return fill(chunk);
+      place(zarr::read_file(file, offset, bytes), chunk);
+    };
+    dynamic::for_each_cell(dynamic::intersection(region_, shard), chunk_extents, read_chunk);
+  }
+
+  const zarr::Array& array_;
+  const Region& region_;
+  Values values_;
+};
+
+bool is_node(const Path& folder) {
+  return std::ranges::any_of(std::array{"zarr.json", ".zgroup", ".zarray"}, [&](const char* name) {
+    return std::filesystem::exists(folder / name);
+  });
+}
+
+class ZarrReader : public Reader {
+ public:
+  explicit ZarrReader(const Path& folder) : root_(std::filesystem::canonical(folder)) {
+    if (!is_node(root_)) fail("it is not a Zarr store: it has no zarr.json, .zgroup or .zarray");
+    if (zarr::is_array(root_)) only_name_ = root_.stem();
+  }
+
+  std::vector<std::string> names() const override {
+    if (only_name_) return {*only_name_};
+    std::vector<std::string> names;
+    for (std::filesystem::recursive_directory_iterator entry(root_); entry != end(entry); ++entry) {
+      const bool is_child = entry->is_directory() && is_node(*entry);
+      const bool is_array = is_child && zarr::is_array(*entry);
+      if (is_array) names.push_back(entry->path().lexically_relative(root_));
+      if (is_array || !is_child) entry.disable_recursion_pending();
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  TypedAttributes attributes() const override {
+    if (only_name_) return {};
+    const Json metadata = zarr::read_json(root_ / "zarr.json");
+    return zarr::attributes_of(metadata.is_null() ? zarr::read_json(root_ / ".zattrs")
+                                                  : metadata.value("attributes", Json()));
+  }
+
+  std::optional<Stored> find(const std::string& name) const override {
+    const Path path(name);
+    const bool is_inside = !name.empty() && path.is_relative() &&
+                           std::find(path.begin(), path.end(), "..") == path.end();
+    if (only_name_ ? name != *only_name_ : !is_inside || !zarr::is_array(folder_of(name)))
+      return std::nullopt;
+    return zarr::read_array(folder_of(name), name).variable;
+  }
+
+  Values read(const Stored& variable, const Region& region) const override {
+    const Path folder = folder_of(variable.name);
+    const zarr::Array array = zarr::read_array(folder, variable.name);
+    if (array.variable.type != variable.type || array.variable.extents != variable.extents)
+      fail("it changed while it was being read");
+    return RegionReader(array, region).read(folder);
+  }
+
+ private:
+  Path folder_of(const std::string& name) const { return only_name_ ? root_ : root_ / name; }
+
+  Path root_;
+  std::optional<std::string> only_name_;  // If the store is a single array.
+};
+
+}  // namespace
+
+std::unique_ptr<Reader> open_zarr(const Path& folder) {
+  return std::make_unique<ZarrReader>(folder);
+}
+
+}  // namespace tarn::files
