@@ -24,7 +24,7 @@ void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... ar
 // Every `on` runs this one copy of its body, shipped or not. The body's copy is local, so the
 // compiler may keep what it captured in registers.
 template <class Body, class... Arguments>
-[[gnu::noinline]] auto call_here(const Body& body, const Arguments&... arguments) {
+[[gnu::noinline, gnu::noclone, gnu::flatten]] auto call_here(const Body& body, const Arguments&... arguments) {
   const Body local = body;
   return value_of(local, arguments...);
 }

@@ -53,8 +53,7 @@ struct SweepRow {
   std::byte* out = nullptr;
   Index first = 0;  // Places along the last axis, in `out` and in each input.
   Index count = 0;
-  Point4 radius{};
-  bool beyond_radius = false;  // Set by the kernel.
+  Point4 reach{};  // The kernel raises these to the largest offsets that the body used.
 };
 
 struct AnyStencil {
@@ -74,9 +73,7 @@ void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& sten
 template <class T, int Rank>
 class Neighbourhood {
  public:
-  Neighbourhood(const detail::SweepInput& input, const detail::Point4& radius, Index place,
-                Index& beyond)
-      : input_(input), radius_(radius), place_(place), beyond_(beyond) {}
+  Neighbourhood(const detail::SweepInput& input, Index place, detail::Point4& reach) : input_(input), place_(place), reach_(reach) {}
 
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
@@ -84,19 +81,17 @@ class Neighbourhood {
     Index place = place_;
 #pragma GCC unroll 4
     for (int a = kMaxRank - Rank; a < kMaxRank; ++a) {
-      const Index allowed =
-          offset[a] == 0 ? 0 : std::min(std::max(offset[a], -radius_[a]), radius_[a]);
-      beyond_ |= allowed ^ offset[a];
-      place += a == kMaxRank - 1 ? allowed : input_.places[a][allowed];
+      const Index distance = offset[a] < 0 ? -offset[a] : offset[a];
+reach_[a] = distance > reach_[a] ? distance : reach_[a];
+place += a == kMaxRank - 1 ? offset[a] : input_.places[a][offset[a]];
     }
     return reinterpret_cast<const T*>(input_.values)[place];
   }
 
  private:
   const detail::SweepInput& input_;
-  const detail::Point4& radius_;
   Index place_;
-  Index& beyond_;
+detail::Point4& reach_;
 };
 
 namespace detail {
@@ -118,13 +113,16 @@ struct Sweep {
   static void run_over(SweepRow& row, std::index_sequence<I...> /*inputs*/) {
     const Body body = static_cast<const Sweep*>(row.state)->body;
     const std::array inputs{row.inputs[0], row.inputs[I + 1]...};
-    const Point4 radius = row.radius;
+    
     T* const __restrict out = reinterpret_cast<T*>(row.out);
-    Index beyond = 0;
-    const auto compute = [&](Index place) {
+    Point4 reach{};
+const auto compute = [&](Index place) {
+Point4 used{};  // Constant, for constant offsets.
       out[place] = static_cast<T>(
-          body(Neighbourhood<T, Rank>(inputs[0], radius, place, beyond),
-               Neighbourhood<Inputs, Rank>(inputs[I + 1], radius, place, beyond)...));
+          body(Neighbourhood<T, Rank>(inputs[0], place, used),
+               Neighbourhood<Inputs, Rank>(inputs[I + 1], place, used)...));
+#pragma GCC unroll 4
+for (int a = 0; a < kMaxRank; ++a) reach[a] = used[a] > reach[a] ? used[a] : reach[a];
     };
     const Index last = row.first + row.count - kWidth;
     if (last < row.first) {
@@ -140,7 +138,7 @@ struct Sweep {
         if (place == last) break;
       }
     }
-    row.beyond_radius = beyond != 0;
+    for (int a = kMaxRank - Rank; a < kMaxRank; ++a) row.reach[a] = std::max(row.reach[a], reach[a]);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,

@@ -8,6 +8,9 @@ namespace {
 
 constexpr Index kAlignment = 64;  // In bytes, and so in elements of every type.
 
+// A body that reaches this far beyond its radius reads nonsense, and is told so, rather than crash.
+constexpr Index kSlack = 16;
+
 Index round_up(Index count, Index grain) { return layout::divide_up(count, grain) * grain; }
 Index end_of(const Region& region, int axis) { return region.first[axis] + region.extents[axis]; }
 
@@ -43,7 +46,7 @@ class Wave {
 
   bool run(const detail::Kernel& kernel, const void* state) {
     sweep_row_ = kernel.sweep[detail::vector_level()];
-    row_ = {.state = state, .inputs = row_inputs_.data(), .radius = pass_.radius};
+    row_ = {.state = state, .inputs = row_inputs_.data()};
     const Index lag = pass_.radius[axis_];
     const auto has = [&](Index sweep, Index plane) {
       return plane >= regions_[sweep].first[axis_] && plane < end_of(regions_[sweep], axis_);
@@ -61,13 +64,13 @@ class Wave {
 
  private:
   // Tables and rows reach one radius beyond the loaded region, for what stands in at the edges.
-  Index origin(int axis) const { return regions_.front().first[axis] - pass_.radius[axis]; }
+  Index origin(int axis) const { return regions_.front().first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack); }
 
   template <class PlaceOf>
   std::vector<Index> table_for(int axis, PlaceOf place_of) const {
     const Region& loaded = regions_.front();
     std::vector<Index> table;
-    for (Index index = origin(axis); index < end_of(loaded, axis) + pass_.radius[axis]; ++index)
+    for (Index index = origin(axis); index < end_of(loaded, axis) + pass_.radius[axis] + kSlack; ++index)
       table.push_back(place_of(
           std::clamp<Index>(stand_in(index, extents_[axis], pass_.edges[axis]) - loaded.first[axis],
                             0, loaded.extents[axis] - 1)));
@@ -94,7 +97,7 @@ class Wave {
   void make_rings() {
     const Index reach = pass_.radius[axis_];
     std::vector<std::size_t> starts;
-    std::size_t size = 0;
+    std::size_t size = kSlack * sizeof(double);
     const auto ring_of = [&](Index planes, std::size_t element_size) {
       starts.push_back(size);
       size += round_up(planes * plane_size_ * static_cast<Index>(element_size), kAlignment);
@@ -107,7 +110,8 @@ class Wave {
       others_.push_back(ring_of((pass_.depth + 1) * reach + 1, input.element_size));
 
     thread_local MutableBuffer scratch(0);
-    if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
+    size += kSlack * sizeof(double);
+if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
     auto start = starts.begin();
     for (std::vector<Ring>* rings : {&sweeps_, &others_})
       for (Ring& ring : *rings) ring.values = scratch.data() + *start++;
@@ -242,7 +246,7 @@ class Wave {
     for (int a = 0; a < kMaxRank; ++a)
       detail::context.index[a] = wrapped(a == axis_ ? plane : region.first[a], extents_[a]);
 
-    bool within_radius = true;
+    
     for_each_row(region, plane, [&](const Point4& index) {
       row_.out = row_of(after, index);
       bool moves = true;
@@ -259,11 +263,11 @@ class Wave {
               {places(ring, 0, index[0]), places(ring, 1, index[1]), places(ring, 2, index[2])}};
         }
         sweep_row_(row_);
-        within_radius &= !row_.beyond_radius;
+        
       }
       if (has_ends) fill_row_ends(after, region, index);
     });
-    return within_radius;
+    return std::ranges::equal(row_.reach, pass_.radius, std::less_equal{});
   }
 
   // Copies the row, or just the parts that the kernel won't write.
