@@ -16,8 +16,10 @@ struct CallHeader {
   State state = State::kOk;  // In a result. Unless kOk, the bytes are the cause.
   std::uint32_t size = 0;
   std::uint32_t writes = 0;
-  detail::Slot copy_slot = detail::kNoSlot;  // In a call: a block to copy before running it.
-  std::uint32_t copy_block = 0;
+  // In a call: the block that it names, and whether to copy that before running it.
+  detail::Slot slot = detail::kNoSlot;
+  std::uint32_t block = 0;
+  std::uint32_t copies = 0;
 };
 
 struct CallRecord {

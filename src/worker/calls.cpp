@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kBatchCalls = 128;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
 constexpr double kBatchWorkNs = 2e6;
+constexpr double kLongCallNs = 2000;
 
 }  // namespace
 
@@ -34,25 +35,32 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                                                    .bytes = size,
                                                    .block_is_here = view.find(block) != nullptr});
   using Kind = cost::Choice::Kind;
-  if (choice.node == run_.launch().host().self.node) {
+  const bool stays = choice.node == run_.launch().host().self.node;
+  if (stays) {
     ++(choice.kind == Kind::kHere ? site.report.here : site.report.fetched);
+  } else {
+    ++(choice.kind == Kind::kShip ? site.report.shipped : site.report.shipped_to_copy);
+    site.report.bytes_shipped += size;
+  }
+  // A long call is queued even here, so that it runs with the others that name its block.
+  const bool is_long = site.estimates->body_ns.measured() &&
+                       site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
+  if (stays && (choice.kind == Kind::kFetch || !is_long || run_.launch().pieces() == nullptr)) {
     if (choice.kind == Kind::kShipToCopy) run_.reads().copy(view, block);
     run_.begin_call(*site.estimates, choice.kind == Kind::kFetch);
     return nullptr;
   }
 
-  ++(choice.kind == Kind::kShip ? site.report.shipped : site.report.shipped_to_copy);
-  site.report.bytes_shipped += size;
   Batch& batch = site.batches[choice.node];
   batch.site = &site;
   batch.node = choice.node;
   batch.load_ns += site.estimates->body_ns.value();
   run_.model().add_load(choice.node, site.estimates->body_ns.value());
   shipping_ = &batch;
-  return batch.records.begin(
-      {.size = static_cast<std::uint32_t>(size),
-       .copy_slot = choice.kind == Kind::kShipToCopy ? anchor.slot : detail::kNoSlot,
-       .copy_block = static_cast<std::uint32_t>(block)});
+  return batch.records.begin({.size = static_cast<std::uint32_t>(size),
+                              .slot = anchor.slot,
+                              .block = static_cast<std::uint32_t>(block),
+                              .copies = choice.kind == Kind::kShipToCopy});
 }
 
 const std::byte* Calls::ship() {

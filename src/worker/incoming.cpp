@@ -9,8 +9,11 @@ Incoming::Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel,
       records_(std::move(records)),
       arrived_(launch_->host().loop.now()),
       reply_(std::move(reply)),
-      next_(records_.data()),
-      offsets_(count) {}
+      offsets_(count) {
+  for (const std::byte* next = records_.data(); calls_.size() < count;
+       next = CallRecord(next).end())
+    calls_.push_back(next);
+}
 
 Incoming::~Incoming() {
   launch_->host().backlog_ns -= expected_ns_;
@@ -20,12 +23,6 @@ Incoming::~Incoming() {
 void Incoming::expect(double body_ns) {
   expected_ns_ = static_cast<std::int64_t>(body_ns * static_cast<double>(offsets_.size()));
   launch_->host().backlog_ns += expected_ns_;
-}
-
-std::pair<std::uint32_t, CallRecord> Incoming::start_next() {
-  const CallRecord record(next_);
-  next_ = record.end();
-  return {started_++, record};
 }
 
 std::byte* Incoming::begin_result(std::uint32_t position, std::size_t size) {
@@ -51,6 +48,26 @@ void Incoming::reply(float body_ns, std::vector<workspace::BlockKey> read) {
   const Load load{static_cast<float>((host.loop.now() - arrived_).count()),
                   static_cast<float>(host.backlog_ns - expected_ns_)};
   std::exchange(reply_, nullptr)({load, body_ns, offsets_, results_.take(), std::move(read)});
+}
+
+void CallQueue::add(Incoming& batch) {
+  for (std::uint32_t position = 0; position < batch.count(); ++position) {
+    const CallHeader header = batch.call(position).header;
+    std::vector<Call>& calls = by_block_[{header.slot, header.block}];
+    if (calls.empty()) order_.emplace_back(header.slot, header.block);
+    calls.push_back({&batch, position});
+  }
+}
+
+std::optional<CallQueue::Call> CallQueue::take() {
+  if (current_.empty()) {
+    if (order_.empty()) return std::nullopt;
+    current_ = std::move(by_block_.extract(order_.front()).mapped());
+    order_.pop_front();
+  }
+  const Call call = current_.back();
+  current_.pop_back();
+  return call;
 }
 
 }  // namespace tarn::worker

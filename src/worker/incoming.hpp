@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "worker/call_records.hpp"
@@ -23,9 +24,8 @@ class Incoming {
   // Counts the calls towards this worker's backlog.
   void expect(double body_ns);
 
-  bool all_started() const { return started_ == offsets_.size(); }
-  // The next call's position in the batch, and its record.
-  std::pair<std::uint32_t, CallRecord> start_next();
+  std::uint32_t count() const { return calls_.size(); }
+  CallRecord call(std::uint32_t position) const { return CallRecord(calls_[position]); }
 
   std::byte* begin_result(std::uint32_t position, std::size_t size);
   CallRecords& results() { return results_; }
@@ -43,13 +43,30 @@ class Incoming {
   const Buffer records_;
   const Time arrived_;
   std::function<void(RunCalls::Reply)> reply_;
-  const std::byte* next_;
-  std::uint32_t started_ = 0;
+  std::vector<const std::byte*> calls_;
   std::uint32_t ended_ = 0;
   std::int64_t expected_ns_ = 0;
   std::vector<std::uint32_t> offsets_;
   CallRecords results_;
   absl::flat_hash_map<std::uint32_t, Failure> failures_;
+};
+
+// The calls that wait to start. Those that name one block run together, while it is in cache.
+class CallQueue {
+ public:
+  struct Call {
+    Incoming* batch = nullptr;
+    std::uint32_t position = 0;
+  };
+
+  void add(Incoming& batch);
+  std::optional<Call> take();
+
+ private:
+  using Key = std::pair<Slot, std::uint32_t>;
+  absl::flat_hash_map<Key, std::vector<Call>> by_block_;
+  std::deque<Key> order_;
+  std::vector<Call> current_;
 };
 
 }  // namespace tarn::worker

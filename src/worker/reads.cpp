@@ -16,7 +16,7 @@ Reads::Reads(Run& run)
 
 void Reads::begin_slice() {
   const Launch& launch = run_.launch();
-  miss_ns_ = static_cast<float>(run_.model().miss_ns(run_.suspended()));
+  miss_ns_ = static_cast<float>(run_.model().miss_ns(run_.concurrency()));
   const double progress = launch.pieces() != nullptr ? launch.pieces()->progress() : 1;
   for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
     const double copy_ns = run_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
@@ -38,6 +38,7 @@ Bits Reads::read(const View& view, layout::Place place) {
   }
   Batch& batch = *known.batch;
   batch.addresses.push_back(address_of(place));
+  ++awaited_;
   if (batch.addresses.size() == kBatchReads) full_ = &batch;
   return run_.await_bits(batch.fibers);
 }
@@ -105,7 +106,8 @@ void Reads::send(Batch& batch) {
   run_.model().add_load(batch.node, load_ns);
   run_.exchange<Gather>(batch.node, gather,
                         {std::move(batch.fibers), load_ns, gather.addresses.size()},
-                        [](Gather::Reply& reply) {
+                        [this, count](Gather::Reply& reply) {
+                          awaited_ -= count;
                           return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
                         });
 }

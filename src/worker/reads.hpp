@@ -48,6 +48,7 @@ class Reads {
     if (full_ != nullptr) send(*std::exchange(full_, nullptr));
   }
   bool send_all();
+  std::size_t awaited() const { return awaited_; }
 
   // The blocks read that nobody has been told of.
   std::vector<workspace::BlockKey>& unreported() { return unreported_; }
@@ -63,6 +64,7 @@ class Reads {
   Batch* full_ = nullptr;
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;
+  std::size_t awaited_ = 0;
   float miss_ns_ = 0;
   std::vector<float> copy_after_ns_;  // By slot.
 };

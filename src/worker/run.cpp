@@ -9,13 +9,15 @@ namespace tarn::worker {
 namespace {
 
 // No iteration starts while this much is suspended, or on its way to other workers.
-constexpr std::size_t kMostParkedBytes = std::size_t{6} << 20;
+constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
+constexpr std::size_t kMostReadsAwaited = 16384;
 constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
 constexpr std::size_t kMostDeliveries = 16;
 constexpr std::ptrdiff_t kWritesPerFlush = 1 << 18;
 
 // How many fibers run before the thread looks at its other work.
 constexpr int kSlice = 256;
+constexpr int kCallSlice = 32;
 
 std::uint64_t random_id() {
   thread_local std::mt19937_64 random(std::random_device{}() * (std::uint64_t{1} << 32) +
@@ -87,10 +89,16 @@ bool Run::advance() {
   return calls_.send_all() || lanes_.run_all() || sent || report_if_done();
 }
 
+std::size_t Run::concurrency() const {
+  return cursor_.is_exhausted() || launch_->pieces() == nullptr
+             ? suspended_
+             : std::max(suspended_, kMostReadsAwaited);
+}
+
 void Run::serve(std::shared_ptr<Incoming> batch) {
   batch->expect(executor_.site(batch->kernel()).body_ns.value());
-  unstarted_.push_back(batch.get());
-  incoming_.emplace(unstarted_.back(), std::move(batch));
+  unstarted_.add(*batch);
+  incoming_[batch.get()] = batch;
 }
 
 std::uint64_t Run::await(NodeId node, Awaiting awaiting) {
@@ -126,20 +134,21 @@ bool Run::resume_ready() {
 }
 
 bool Run::start_calls() {
-  if (unstarted_.empty()) return false;
-  Incoming* batch = unstarted_.front();
-  unstarted_.pop_front();
-  const std::shared_ptr<Incoming> held = incoming_.at(batch);
-  while (!batch->all_started() && !launch_->is_over())
-    start({.kind = Strand::Kind::kCall, .batch = batch});
-  return true;
+  int turn = 0;
+  for (; turn < kCallSlice && !launch_->is_over(); ++turn) {
+    const std::optional<CallQueue::Call> call = unstarted_.take();
+    if (!call) break;
+    start({.kind = Strand::Kind::kCall, .position = call->position, .batch = call->batch});
+  }
+  return turn > 0;
 }
 
 bool Run::start_iterations() {
   if (outbox_.count() >= kWritesPerFlush) deliver_writes();
   // The first test lets one iteration run however much other launches on this thread have parked.
   if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) ||
-      bytes_awaited_ >= kMostBytesAwaited || deliveries_ >= kMostDeliveries)
+      reads_.awaited() >= kMostReadsAwaited || bytes_awaited_ >= kMostBytesAwaited ||
+      deliveries_ >= kMostDeliveries)
     return false;
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
   for (int turn = 0; turn < kSlice && cursor_.piece() != nullptr &&

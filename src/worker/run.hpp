@@ -63,7 +63,8 @@ class Run {
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
   Lanes& lanes() { return lanes_; }
-  std::size_t suspended() const { return suspended_; }
+  // How many iterations can share the wait for a reply.
+  std::size_t concurrency() const;
 
   // From the scheduler.
 
@@ -240,7 +241,7 @@ class Run {
   absl::flat_hash_map<std::uint64_t, Awaiting> awaiting_;
   std::uint64_t tickets_ = 0;
   std::size_t bytes_awaited_ = 0;
-  std::deque<Incoming*> unstarted_;
+  CallQueue unstarted_;
   absl::flat_hash_map<Incoming*, std::shared_ptr<Incoming>> incoming_;
   std::size_t deliveries_ = 0;
   std::uint64_t delivery_id_;

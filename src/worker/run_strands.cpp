@@ -73,11 +73,9 @@ void Run::run_rows() {
 
 void Run::run_call() {
   Incoming& batch = *strand_.batch;
-  const auto [position, call] = batch.start_next();
-  strand_.position = position;
+  const CallRecord call = batch.call(strand_.position);
   import_writes(call);
-  if (call.header.copy_slot != detail::kNoSlot)
-    reads_.copy(*launch_->view(call.header.copy_slot), call.header.copy_block);
+  if (call.header.copies != 0) reads_.copy(*launch_->view(call.header.slot), call.header.block);
   begin_call(executor_.site(batch.kernel()), false);
   batch.kernel().call(call.bytes);
   end_call();
