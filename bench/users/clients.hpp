@@ -1,0 +1,32 @@
+// Clients that do element operations, each in a process of its own, and the check of their answers.
+#pragma once
+
+#include <list>
+#include <map>
+#include <string>
+
+#include "support/local_cluster.hpp"
+
+namespace users {
+
+// The whole life of one client: 100 operations a second until SIGTERM. Half are writes, and half
+// are on a few hot counters. It prints each, and throws at an error or a stale answer.
+void run_client(int number);
+
+class Clients {
+ public:
+  Clients(const tarn::testing::LocalCluster& cluster, int count);
+
+  // The operations that start from now on are reported under this name.
+  void begin_phase(std::string name);
+
+  // Stops the clients and prints each phase's latencies. Throws if one of them failed, or an
+  // increment was lost or applied twice.
+  void finish();
+
+ private:
+  std::list<tarn::testing::Process> processes_;
+  std::map<double, std::string> phases_;  // By the time at which they began.
+};
+
+}  // namespace users

@@ -1,0 +1,181 @@
+// Measures many users on one cluster. docs/scaling.md gives the results.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <future>
+#include <tarn/tarn.hpp>
+#include <thread>
+
+#include "clients.hpp"
+#include "support/samples.hpp"
+
+namespace users {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace tarn::testing;
+using tarn::Index;
+
+struct Options {
+  int nodes = 16;
+  int threads = 2;
+  int programs = 20;
+  int clients = 200;
+  std::string lat = "1280";
+  std::string lon = "2560";
+};
+
+Outcome succeeded(Outcome outcome) {
+  if (outcome.exit_code != 0) throw std::runtime_error(outcome.err);
+  return outcome;
+}
+
+// Runs the nightly job over and over while it lives, and checks that the lines never change.
+class NightlyRuns {
+ public:
+  NightlyRuns(const LocalCluster& cluster, const Options& options)
+      : command_(cluster.command({built("nightly"), "--lat", options.lat, "--lon", options.lon})),
+        lines_(succeeded(run(command_)).out),
+        seconds_(std::async(std::launch::async, [this] { return repeat(); })) {}
+  ~NightlyRuns() { stopping_ = true; }
+
+  void finish() {
+    stopping_ = true;
+    Samples seconds = seconds_.get();
+    fmt::print("{} nightly runs meanwhile gave the same lines, in {:.1f} to {:.1f} s\n",
+               seconds.count(), seconds.percentile(0), seconds.percentile(100));
+  }
+
+ private:
+  Samples repeat() const {
+    Samples seconds;
+    while (!stopping_) {
+      Outcome outcome;
+      seconds.add(milliseconds_of([&] { outcome = succeeded(run(command_)); }) / 1000);
+      if (outcome.out != lines_) throw std::runtime_error("a nightly run gave other lines");
+    }
+    return seconds;
+  }
+
+  const Command command_;
+  const std::string lines_;
+  std::atomic<bool> stopping_ = false;
+  std::future<Samples> seconds_;
+};
+
+void equal_programs(const LocalCluster& cluster, const Options& options) {
+  std::list<Process> programs;
+  for (int number = 0; number < options.programs; ++number) {
+    programs.emplace_back(cluster.command(
+        {built("nightly"), "--lat", "512", "--lon", "640", "--name", fmt::format("{}", number)}));
+  }
+  Samples seconds;
+  std::set<std::string> answers;
+  for (Process& program : programs) {
+    const Outcome outcome = succeeded(program.wait());
+    answers.insert(outcome.out);
+    seconds.add(std::stod(outcome.err.substr(outcome.err.rfind('=') + 1)));
+  }
+  if (answers.size() != 1) throw std::runtime_error("equal programs gave different lines");
+  fmt::print("{} small nightly runs at once took {:.2f} to {:.2f} s: a ratio of {:.2f}\n",
+             options.programs, seconds.percentile(0), seconds.percentile(100),
+             seconds.percentile(100) / seconds.percentile(0));
+}
+
+// One loop reads an array that lies on every node, and the other writes it.
+void time_tiny_loops(const tarn::Array<Index, 1>& values, const std::string& when) {
+  Samples reading;
+  Samples writing;
+  for (Index round = 1; round <= 300; ++round) {
+    writing.add(milliseconds_of(
+        [&] { tarn::forall(values.domain(), [=](Index k) { values(k) = round; }); }));
+    std::this_thread::sleep_for(5ms);
+    Index sum = 0;
+    reading.add(milliseconds_of([&] {
+      sum = tarn::reduce(values.domain(), tarn::sum, [=](Index k) -> Index { return values(k); });
+    }));
+    if (sum != round * values.domain().size()) throw std::runtime_error("a tiny loop was wrong");
+    std::this_thread::sleep_for(5ms);
+  }
+  for (auto [verb, taken] : {std::pair("reads", reading), std::pair("writes", writing)}) {
+    fmt::print("a tiny loop that {}, {}: p50 {:.1f} ms, p99 {:.1f} ms\n", verb, when,
+               taken.percentile(50), taken.percentile(99));
+  }
+}
+
+void tiny_loops(const LocalCluster& cluster, const Options& options) {
+  const auto values = tarn::create<Index>(
+      "users/tiny", tarn::Domain{64 * options.nodes}.distributed(tarn::Distribution::block, {64}));
+  time_tiny_loops(values, "alone");
+  NightlyRuns nightly(cluster, options);
+  time_tiny_loops(values, "beside a nightly run");
+  nightly.finish();
+}
+
+void change_members(const LocalCluster& cluster, Clients& clients) {
+  clients.begin_phase("... and a node is killed");
+  cluster.kill(1);
+  std::this_thread::sleep_for(4s);
+  clients.begin_phase("... and each restarts in turn");
+  cluster.restart();
+  for (int node = 0; node < cluster.size(); ++node) {
+    cluster.kill(node);
+    cluster.restart();
+  }
+  clients.begin_phase("... and a node is added");
+  succeeded(cluster.tarn({"add"}));
+  std::this_thread::sleep_for(4s);
+  clients.begin_phase("... and a node is drained");
+  succeeded(cluster.tarn({"drain", "2"}));
+  clients.begin_phase("... and a dead node is replaced");
+  cluster.kill(3);
+  succeeded(cluster.tarn({"add", "--replace", "3"}));
+}
+
+void element_clients(const LocalCluster& cluster, const Options& options) {
+  Clients clients(cluster, options.clients);
+  clients.begin_phase("alone");
+  std::this_thread::sleep_for(4s);
+  clients.begin_phase(fmt::format("beside {} programs", options.programs));
+  equal_programs(cluster, options);
+  clients.begin_phase("beside a nightly run");
+  NightlyRuns nightly(cluster, options);
+  change_members(cluster, clients);
+  clients.finish();
+  nightly.finish();
+}
+
+}  // namespace
+}  // namespace users
+
+int main(int count, char** arguments) try {
+  using namespace users;
+  const std::map<std::string, void (*)(const LocalCluster&, const Options&)> parts{
+      {"programs", equal_programs}, {"tiny", tiny_loops}, {"clients", element_clients}};
+  Options options;
+  std::optional<int> client;
+  std::vector<std::string> chosen{"programs", "tiny", "clients"};
+  CLI::App app("Measures many users on one cluster on this machine");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes", options.nodes)->check(CLI::Range(5, 1000));
+  app.add_option("--threads", options.threads);
+  app.add_option("--programs", options.programs);
+  app.add_option("--clients", options.clients)->check(CLI::Range(1, 4096));
+  app.add_option("--lat", options.lat, "Of the nightly run beside the others");
+  app.add_option("--lon", options.lon, "Of the nightly run beside the others");
+  app.add_option("--client", client)->group("");
+  app.add_option("parts", chosen, "clients must come last")->check(CLI::IsMember(parts));
+  CLI11_PARSE(app, count, arguments);
+  if (client) {
+    run_client(*client);
+    return 0;
+  }
+  setlinebuf(stdout);
+  const LocalCluster cluster(options.nodes, {"--threads", std::to_string(options.threads)});
+  setenv("TARN_CLUSTER", cluster.config().c_str(), 1);
+  for (const std::string& part : chosen) parts.at(part)(cluster, options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}
