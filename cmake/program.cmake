@@ -2,7 +2,7 @@
 # take them from here.
 add_library(tarn_program_options INTERFACE)
 target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format)
-target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main)
+target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)
   target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})

@@ -34,7 +34,10 @@ struct AnyArray {
 AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
                 const Attributes& attributes);
 AnyArray open(const std::string& name, ElementType type, int rank);
+// Each throws unless the box lies within the array. The second also does if it could not be held in
+// memory.
 std::size_t count_in(Slot slot, const Box<kMaxRank>& box);
+std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box);
 void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values);
 void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values);
 
@@ -76,7 +79,7 @@ class Array {
     detail::get(slot_, widened(box), std::as_writable_bytes(values));
   }
   std::vector<T> get(const Box<Rank>& box) const {
-    std::vector<T> values(detail::count_in(slot_, widened(box)));
+    std::vector<T> values(detail::count_to_hold(slot_, widened(box)));
     get(box, values);
     return values;
   }

@@ -56,18 +56,6 @@ struct Reduction {
                                   .merge = merge};
 };
 
-template <class AnyReducer, class Value, int Rank>
-auto answer(const typename AnyReducer::template Partial<Value>* partial) {
-  if (partial == nullptr) {
-    if constexpr (std::is_void_v<decltype(AnyReducer::template empty<Value, Rank>())>) {
-      AnyReducer::template empty<Value, Rank>();
-    } else {
-      return AnyReducer::template empty<Value, Rank>();
-    }
-  }
-  return AnyReducer::template finish<Value, Rank>(*partial);
-}
-
 template <int Count, class T>
 struct Along {
   std::array<int, Count> axes;
@@ -168,11 +156,9 @@ detail::Along<sizeof...(Axes), Array<T, Kept>> along(const Array<T, Kept>& into,
 // index, and gives the same bits in every run. In other ways it is a forall. The operator is one of
 // these:
 //   - one from reducers.hpp, such as tarn::sum;
-//   - an associative function of two values, which is applied in a row-major order fixed by index
-//   alone;
+//   - an associative function of two values, applied in a row-major order fixed by index alone;
 //   - a std::tuple of operators, which gives a tuple of answers in one pass. The body returns a
-//   tuple
-//     with a value for each, or a single value for all.
+//     tuple with a value for each, or a single value for all.
 //
 // reduce(domain, along(result, axes...), operator, body, arguments...) combines along those axes
 // only.

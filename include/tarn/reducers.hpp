@@ -38,6 +38,19 @@ struct Reducer {
   }
 };
 
+// `partial` is null for an empty domain.
+template <class AnyReducer, class Value, int Rank>
+auto answer(const typename AnyReducer::template Partial<Value>* partial) {
+  if (partial == nullptr) {
+    if constexpr (std::is_void_v<decltype(AnyReducer::template empty<Value, Rank>())>) {
+      AnyReducer::template empty<Value, Rank>();
+    } else {
+      return AnyReducer::template empty<Value, Rank>();
+    }
+  }
+  return AnyReducer::template finish<Value, Rank>(*partial);
+}
+
 template <class T>
 bool is_nan(T value) {
   return value != value;  // NOLINT(misc-redundant-expression)
@@ -253,6 +266,11 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
   template <class T, int Rank>
   static auto finish(const Partial<T>& partial) {
     return std::make_tuple(Reducers::template finish<Part<I, T>, Rank>(item<I>(partial))...);
+  }
+
+  template <class T, int Rank>
+  static auto empty() {
+    return std::make_tuple(answer<Reducers, Part<I, T>, Rank>(nullptr)...);
   }
 };
 

@@ -80,7 +80,9 @@ Status check(const detail::AnyDomain& domain) {
   const auto [least, most] = std::minmax_element(domain.extents.begin(), domain.extents.end());
   if (*least < 0) return fault(Code::kInvalid, "the domain {} has a negative extent", shape);
   const Index max_elements = kMaxBlocks * kLargestDefaultBlock / 16;
-  if (*most > kMaxExtent || capped_product(domain.extents, max_elements) > max_elements)
+  Point4 spans = domain.extents;  // Strides must not overflow, even in an empty domain.
+  std::ranges::replace(spans, 0, 1);
+  if (*most > kMaxExtent || capped_product(spans, max_elements) > max_elements)
     return fault(Code::kInvalid,
                  "the domain {} is too large: it may have 2^44 elements, and 2^43 along one axis. "
                  "Check its extents, or use several arrays",

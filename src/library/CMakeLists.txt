@@ -14,10 +14,8 @@ target_link_libraries(tarn_main PUBLIC tarn)
 add_library(tarn_program INTERFACE)
 add_library(tarn::tarn ALIAS tarn_program)
 set_target_properties(tarn_program PROPERTIES EXPORT_NAME tarn)
-target_link_libraries(tarn_program INTERFACE tarn_main tarn_globals_link)
+target_link_libraries(tarn_program INTERFACE tarn_main tarn_program_options)
 target_compile_features(tarn_program INTERFACE cxx_std_20)
-target_compile_options(tarn_program INTERFACE -ffp-contract=off -Werror=format)
-target_link_options(tarn_program INTERFACE LINKER:--wrap=main)
 
 add_executable(tarn-worker programs/stock_worker.cpp)
 # Nothing here calls tarn_dynamic, but it holds the bodies that such callers run.

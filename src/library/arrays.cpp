@@ -98,6 +98,18 @@ std::size_t count_in(Slot slot, const Box<kMaxRank>& box) {
   return Lattice{.count = box.extents}.size();
 }
 
+std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box) {
+  const std::size_t count = count_in(slot, box);
+  const loops::Arrays::Pointer array = library::array_in(library::program("Array::get"), slot);
+  if (count * array->element_size > loops::machine_memory_bytes())
+    throw Error(
+        fmt::format("cannot get {} GiB of \"{}\" at once, which is more than this machine's "
+                    "memory. Get smaller "
+                    "boxes, or use a loop",
+                    count * array->element_size >> 30, array->spec.name));
+  return count;
+}
+
 void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
   const auto reach = reach_of("Array::get", slot, box, values.size());
   if (values.empty()) return;

@@ -11,15 +11,17 @@ using library::checked;
 using library::job_for;
 using library::run;
 
-std::vector<std::byte> combine(const std::string& what, const Kernel& kernel, const Buffer& packed,
-                               std::vector<worker::Partial> partials) {
+// Leaves one partial result. This comes before the save, because the user's operator may throw.
+void combine(const Kernel& kernel, const Buffer& packed, worker::Outcome& outcome) {
   const std::shared_ptr<const void> state(kernel.load(packed.data()), kernel.unload);
   worker::Partials all(kernel, state.get());
   try {
-    for (worker::Partial& partial : partials) all.add(std::move(partial));
-    return all.total();
+    for (worker::Partial& partial : outcome.partials) all.add(std::move(partial));
+    outcome.partials = {{.bytes = all.total()}};
   } catch (const std::exception& error) {
-    library::raise(what, fault(Code::kBodyFailed, "its operator threw: {}", error.what()));
+    outcome.failure = {0, fmt::format("its operator threw: {}", error.what())};
+  } catch (...) {
+    outcome.failure = {0, "its operator threw something that is not a std::exception"};
   }
 }
 
@@ -31,11 +33,14 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   loops::Program& program = library::program(what);
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return {};
-  const loops::Operation operation{loops::Operation::Loop{layout.spec()},
-                                   job_for(kernel, std::move(packed))};
+  loops::Operation operation{loops::Operation::Loop{layout.spec()},
+                             job_for(kernel, std::move(packed))};
+  if (kernel.merge != nullptr)
+    operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {
+      combine(kernel, state, outcome);
+    };
   std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
-  return partials.empty() ? std::vector<std::byte>{}
-                          : combine(what, kernel, operation.job.packed, std::move(partials));
+  return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }
 
 std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,

@@ -16,6 +16,8 @@ namespace tarn::library {
 namespace {
 
 bool has_own_executable = false;
+bool is_forked = false;  // From a connected process, whose threads it lacks.
+std::atomic<bool> lost_a_save = false;
 
 std::string_view variable(const char* name) {
   const char* value = std::getenv(name);
@@ -55,12 +57,15 @@ loops::Program* connect() {
   if (file.empty()) file = checked(kWhat, start_own_cluster());
   auto* connected =
       new loops::Program(checked(kWhat, loops::Connection::open(file)), policy, has_own_executable);
+  pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
+    if (is_forked) return;
     if (variable("TARN_REPORT") == "1") print_report();
     loops::Program& ending = program("exit");
     ending.workers.stop();
     static_cast<void>(ending.connection->ask(
         [](store::Client& store, auto done) { store.drain(std::move(done)); }));
+    if (lost_a_save) std::exit(EXIT_FAILURE);  // glibc goes on with the other handlers.
   });
   return connected;
 }
@@ -79,8 +84,20 @@ loops::Program& program(std::string_view what) {
         fmt::format("{} can't be used inside a body. A body may read, assign and += elements, and "
                     "call tarn::on",
                     what));
+  if (is_forked)
+    throw Error(
+        fmt::format("{} can't be used in a process that was forked after its parent had "
+                    "connected. Use threads, or fork before the first use of Tarn",
+                    what));
   static loops::Program* const kProgram = connect();
   return *kProgram;
+}
+
+bool is_forked_child() { return is_forked; }
+
+void fail_at_exit(const std::string& message) {
+  fmt::print(stderr, "tarn: {}\n", message);
+  lost_a_save = true;
 }
 
 Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
@@ -99,3 +116,15 @@ loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot) {
 }
 
 }  // namespace tarn::library
+
+// The linker's --wrap=exit sends the program's calls here. In a body, one fails only its loop.
+extern "C" [[noreturn]] void __wrap_exit(int code) {
+  if (!tarn::detail::context.in_body) std::exit(code);
+  tarn::worker::Run& run = tarn::worker::Run::current();
+  try {
+    run.refuse(fmt::format("the body called exit({})", code), true);
+  } catch (const tarn::Error&) {
+    // The body's frames can't be unwound, as exit() is declared not to throw.
+  }
+  run.abandon();
+}

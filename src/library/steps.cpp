@@ -20,6 +20,11 @@ namespace {
 
 constexpr std::string_view kStep = "a step";
 
+// A step waits to begin while more than this many are being saved, which bounds their memory.
+constexpr int kMostSaving = 2;
+// A chain holds on to its snapshot, and lists all its commits in each later one.
+constexpr std::size_t kLongestChain = 64;
+
 // Throws unless the step was saved, or one of its name had been.
 bool was_saved(const Status& status) {
   if (status.code == Code::kExists) return false;
@@ -31,12 +36,15 @@ struct ThreadState {
   loops::OpenStep* step = nullptr;
   std::weak_ptr<loops::Chain> chain;  // Kept alive by its saves.
   std::shared_ptr<Saving::State> last_save;
+  std::vector<std::weak_ptr<Saving::State>> saves;  // The chain's, oldest first.
 
   ~ThreadState() {
+    // In a forked child, destroying the save would join a thread that is not there.
+    if (is_forked_child()) static_cast<void>(new auto(std::move(last_save)));
     try {
       finish_saves();
     } catch (const Error& error) {
-      fmt::print(stderr, "tarn: {}\n", error.what());
+      fail_at_exit(error.what());
     }
   }
 
@@ -58,7 +66,16 @@ struct Ran {
 
 std::shared_ptr<loops::Chain> chain_for(loops::Program& program, const StepOptions& options) {
   std::shared_ptr<loops::Chain> chain = this_thread.chain.lock();
-  if (chain && options.locked.empty() && !this_thread.last_save->is_done()) return chain;
+  auto& saves = this_thread.saves;
+  if (chain && options.locked.empty() && saves.size() < kLongestChain &&
+      !this_thread.last_save->is_done()) {
+    if (const auto oldest =
+            saves.size() > kMostSaving ? saves.end()[-1 - kMostSaving].lock() : nullptr)
+      oldest->status.wait();
+    return chain;
+  }
+  chain = nullptr;
+  saves.clear();
   finish_saves();
   std::set<ArrayId> locked;
   for (const detail::Slot slot : options.locked) locked.insert(array_in(program, slot)->spec.id);
@@ -161,6 +178,7 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
     return saving.chain->save(*saving.step);
   });
   this_thread.last_save = save;
+  this_thread.saves.push_back(save);
   return Saving(save);
 }
 

@@ -49,10 +49,26 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
   return unsaved_.emplace_back(std::make_shared<Step>(std::move(step)));
 }
 
+Status Chain::check_room(const Step& step, std::size_t bytes) const {
+  const std::size_t limit = program_.most_kept_bytes();
+  if (step.kept_bytes + bytes <= limit) return {};
+  return fault(
+      Code::kLimit,
+      "a step keeps its puts, element writes and arguments until it is saved, and may keep "
+      "{} MiB of them here. This has written nothing. Use several smaller puts or steps",
+      limit >> 20);
+}
+
 Result<Outcome> Chain::run(Step& step, Operation operation) {
+  const std::size_t bytes = operation.bytes();
+  if (Status status = check_room(step, bytes); !status.ok()) return status;
   Lock lock(mutex_);
-  Result<Outcome> outcome =
-      persist(lock, step, running_, [&](Crew& crew) { return crew.run(operation, step.number); });
+  cover_new_arrays();
+  Result<Outcome> outcome = persist(lock, step, running_, [&](Crew& crew) {
+    Outcome ran = crew.run(operation, step.number);
+    if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
+    return ran;
+  });
   if (!outcome.ok()) return outcome;
   if (outcome->failure) {
     record(step, {.read = outcome->read});
@@ -61,7 +77,10 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
     return outcome;
   }
   record(step, *outcome);
-  if (!outcome->groups_written.empty()) step.operations.push_back(std::move(operation));
+  if (!outcome->groups_written.empty()) {
+    step.operations.push_back(std::move(operation));
+    step.kept_bytes += bytes;
+  }
   if (crew_) step.after = crew_->next_launch();
   return outcome;
 }
@@ -69,10 +88,19 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
 Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
                    const Crew::TakeBlock& take) {
   Lock lock(mutex_);
+  cover_new_arrays();
   const Result<Outcome> outcome = persist(
       lock, step, running_, [&](Crew& crew) { return crew.read(slot, blocks, step.number, take); });
   if (outcome.ok()) record(step, *outcome);
   return outcome.status();
+}
+
+// An operation may use any array that was open when it began. Those that other threads open later
+// don't matter, and must not make it start again.
+void Chain::cover_new_arrays() {
+  if (reach_.array || program_.arrays.slots() == basis_->arrays.slots) return;
+  basis_is_stale_ = true;
+  crew_ = nullptr;
 }
 
 // What the step has overwritten in full owes nothing to the snapshot.
@@ -156,10 +184,6 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
                                const std::function<Outcome(Crew&)>& attempt) {
   Setbacks setbacks;
   while (step.fate.ok()) {
-    if (&busy == &running_ && !reach_.array && program_.arrays.slots() > basis_->arrays.slots) {
-      basis_is_stale_ = true;
-      crew_ = nullptr;
-    }
     Outcome outcome;
     if (const std::shared_ptr<Crew> crew = crew_) {
       busy = true;
@@ -193,8 +217,9 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
   switch (status.code) {
     case Code::kConflict:
       basis_is_stale_ = true;
-      // Letting go of exclusive locks in order to take more would let other writers in.
-      if (exclusive_) return ++setbacks.conflicts < kMostUnlockedConflicts ? Status{} : conflict();
+      // Letting go of exclusive locks in order to take more may let other writers in, so it is the
+      // last resort.
+      if (exclusive_ && ++setbacks.conflicts < kMostUnlockedConflicts) return {};
       locks_are_stale_ = true;
       locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
       for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);

@@ -18,13 +18,13 @@ namespace tarn::loops {
 struct Step {
   std::string name;
   bool overlapped = false;  // Another step may begin before it is saved.
-  bool rerunnable =
-      false;  // Its caller will run it again after kConflict, so it needn't be replayed.
+  bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
 
   // The chain keeps the rest.
   std::uint32_t number = 0;
   bool follows = false;               // The snapshot is older than it.
   std::vector<Operation> operations;  // Those that wrote.
+  std::size_t kept_bytes = 0;         // In `operations`.
   worker::Outcome effects;
   std::uint32_t after = 0;  // Above its launches, in the present workspace.
   Status fate;              // Why it can't be saved.
@@ -38,6 +38,9 @@ class Chain {
 
   // Takes the snapshot, if there is none yet.
   Result<std::shared_ptr<Step>> begin(Step step);
+
+  // kLimit if the step can't keep this many more bytes for a replay.
+  Status check_room(const Step& step, std::size_t bytes) const;
 
   // The outcome may have a failure, and then the operation has written nothing.
   Result<worker::Outcome> run(Step& step, Operation operation);
@@ -55,6 +58,7 @@ class Chain {
   // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
   Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
                                   const std::function<worker::Outcome(Crew&)>& attempt);
+  void cover_new_arrays();
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
   worker::Outcome rebuild();
   Status renew_basis();

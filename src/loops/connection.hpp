@@ -24,6 +24,7 @@ class Connection {
   Scheduler& loop() { return loop_; }
   net::Transport& transport() { return *transport_; }  // For use on the loop.
   std::shared_ptr<const catalog::ClusterMap> map() const;
+  std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
 
   // Runs `start(store, done)` on the loop.
   template <class T = Nothing, class Start>
@@ -42,6 +43,7 @@ class Connection {
   Connection(const config::Cluster& cluster, const config::ClientKey& key);
   void learn(const catalog::ClusterMap& map);
 
+  const std::size_t worker_memory_bytes_;
   net::EventLoop loop_;
   std::unique_ptr<net::ClientTransport> transport_;
   std::unique_ptr<store::Client> store_;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <random>
 
+#include "loops/sums.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -73,6 +75,7 @@ Crew::~Crew() {
 Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
     return write(*writes, step);
+  if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);
   const std::shared_ptr<void> turn = program_.workers.wait_for_globals(operation.job.globals);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner = runner_for(*call, operation.job.packed.size());
@@ -173,6 +176,25 @@ Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
   return outcome;
 }
 
+// The results are written as increments and the reads go unreported, so that if another program
+// changes the elements, the step is replayed and doesn't fail.
+Outcome Crew::add(const Operation::Sums& sums, std::uint32_t step) {
+  std::vector<BlockNumber> blocks;
+  for (const auto& [block, elements] : sums.terms) blocks.push_back(block);
+  Operation::Writes writes;
+  const Outcome outcome = read(sums.slot, blocks, step, [&](BlockNumber block, Bytes contents) {
+    const workspace::OpenArray& array = *snapshot_.array(sums.slot);
+    workspace::BlockWrites& changes =
+        writes.blocks.emplace_back(workspace::BlockWrites{sums.slot, block});
+    for (const auto& [offset, terms] : sums.terms.at(block)) {
+      const detail::Bits before = array.load(contents.data(), offset);
+      add_difference(array.spec.type, before, add_in_turn(array.spec.type, before, terms), offset,
+                     changes.increments);
+    }
+  });
+  return outcome.status.ok() ? write(writes, step) : outcome;
+}
+
 Outcome Crew::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
                    const TakeBlock& take) {
   const workspace::OpenArray* array = snapshot_.array(slot);
@@ -227,8 +249,11 @@ Outcome Crew::call_each(std::vector<net::Request> requests,
                    : outcome.add({.status = reply.status(), .suspect = nodes[position]});
         return outcome.status.ok();
       });
-  if (outcome.suspect) program_.workers.note_fault(outcome.status, *outcome.suspect);
-  if (outcome.status.ok() && !program_.workers.are_still(roll()))
+  if (outcome.suspect && !program_.workers.were_stopped(roll()))
+    program_.workers.note_fault(outcome.status, *outcome.suspect);
+  // Workers that were stopped after another thread's crash are no sign of a fault in this one.
+  if (outcome.status.ok() ? !program_.workers.are_still(roll())
+                          : program_.workers.were_stopped(roll()))
     outcome.status = fault(Code::kBusy, "a worker has ended");
   return outcome;
 }

@@ -41,6 +41,7 @@ class Crew {
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                          const worker::Job& job, std::uint32_t step);
   worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
+  worker::Outcome add(const Operation::Sums& sums, std::uint32_t step);
   // Stops at the first fault, its own or one that `take` adds to the outcome.
   template <class Reply>
   worker::Outcome call_each(std::vector<net::Request> requests,

@@ -1,6 +1,7 @@
 #include "loops/open_step.hpp"
 
 #include "layout/overlap.hpp"
+#include "loops/sums.hpp"
 #include "workspace/outbox.hpp"
 
 namespace tarn::loops {
@@ -9,6 +10,7 @@ namespace {
 using detail::Bits;
 
 constexpr std::size_t kMostBufferedWrites = std::size_t{1} << 20;
+constexpr std::size_t kMostLaterTerms = std::size_t{1} << 22;
 constexpr std::size_t kMostCachedBytes = std::size_t{1} << 30;
 constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 
@@ -40,27 +42,46 @@ Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
     });
     return status.ok() ? array.load(cache_.at({id, place.block}).data(), place.offset) : 0;
   });
-  return status.ok() ? Result<Bits>(value) : status;
+  if (!status.ok()) return status;
+  if (later_terms_.empty()) return value;
+  const auto later = later_terms_.extract({array.spec.slot, place.block, place.offset});
+  if (!later) return value;
+  const Bits total = add_in_turn(array.spec.type, value, later.mapped());
+  writes_.assign(array.spec.slot, place, total);
+  return total;
 }
 
 Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits value) {
+  if (Status status = make_room(array); !status.ok()) return status;
+  if (!later_terms_.empty()) later_terms_.erase({array->spec.slot, place.block, place.offset});
   writes_.assign(array->spec.slot, place, value);
-  return wrote(array);
+  return {};
 }
 
 Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits increment) {
-  // The closure's increments come one after another, so each is rounded before the next.
+  if (Status status = make_room(array); !status.ok()) return status;
+  const Bits term = workspace::term_of(array->spec.type, increment);
+  const Element element{array->spec.slot, place.block, place.offset};
   const auto* earlier = writes_.find(array->spec.slot, place);
-  if (workspace::is_float(array->spec.type) && earlier != nullptr && !earlier->terms.empty()) {
+  // The closure's increments come one after another, so each is rounded before the next. Reading
+  // the element to do so would make the step depend on it, and is put off where it can be.
+  if (workspace::is_float(array->spec.type) &&
+      ((earlier != nullptr && !earlier->terms.empty()) || later_terms_.contains(element))) {
+    if (later_terms_made_ < kMostLaterTerms) {
+      ++later_terms_made_;
+      later_terms_[element].push_back(term);
+      return {};
+    }
     const Result<Bits> value = read(*array, place);
     if (!value.ok()) return value.status();
     writes_.assign(array->spec.slot, place, *value);
   }
-  writes_.add(*array, place, workspace::term_of(array->spec.type, increment));
-  return wrote(array);
+  writes_.add(*array, place, term);
+  return {};
 }
 
-Status OpenStep::wrote(const Arrays::Pointer& array) {
+// This comes before a write is buffered, so that one that fails has not been made.
+Status OpenStep::make_room(const Arrays::Pointer& array) {
   written_.try_emplace(array->spec.slot, array);
   return writes_.entries().size() < kMostBufferedWrites ? Status{} : flush();
 }
@@ -78,6 +99,7 @@ Status OpenStep::get(const KnownArray& array, const layout::Region& region,
 }
 
 Status OpenStep::put(const KnownArray& array, const layout::Region& region, Bytes values) {
+  if (Status status = chain_.check_room(step_, values.size()); !status.ok()) return status;
   Operation::Writes writes;
   for (const BlockNumber block : array.layout.blocks_in(region)) {
     const layout::Overlap overlap = layout::overlap_of(array.layout, block, region);
@@ -98,6 +120,21 @@ Result<worker::Outcome> OpenStep::run(Operation operation) {
 }
 
 Status OpenStep::flush() {
+  if (Status status = flush_writes(); !status.ok()) return status;
+  while (!later_terms_.empty()) {
+    Operation::Sums sums{std::get<0>(later_terms_.begin()->first)};
+    for (const auto& [element, terms] : later_terms_)
+      if (const auto [slot, block, offset] = element; slot == sums.slot)
+        sums.terms[block][offset] = terms;
+    const Slot done = sums.slot;
+    if (Status status = run_now({std::move(sums)}).status(); !status.ok()) return status;
+    absl::erase_if(later_terms_,
+                   [&](const auto& entry) { return std::get<0>(entry.first) == done; });
+  }
+  return {};
+}
+
+Status OpenStep::flush_writes() {
   if (writes_.entries().empty()) return {};
   workspace::Outbox outbox;
   for (const auto& entry : writes_.entries()) outbox.add(*written_.at(entry.slot), entry, 0);

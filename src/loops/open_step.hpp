@@ -25,12 +25,18 @@ class OpenStep {
   Status flush();
 
  private:
+  using Element = std::tuple<Slot, BlockNumber, std::uint32_t>;
+
+  Status flush_writes();
   Result<worker::Outcome> run_now(Operation operation);
-  Status wrote(const Arrays::Pointer& array);
+  Status make_room(const Arrays::Pointer& array);
 
   Chain& chain_;
   Step& step_;
   workspace::OwnWrites writes_;
+  // A float element's increments after the first, which come after `writes_`.
+  absl::flat_hash_map<Element, std::vector<detail::Bits>> later_terms_;
+  std::size_t later_terms_made_ = 0;
   absl::flat_hash_map<Slot, Arrays::Pointer> written_;
   absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Buffer> cache_;
   std::size_t cached_bytes_ = 0;

@@ -12,11 +12,17 @@ struct Program {
   Program(std::unique_ptr<Connection> opened, cost::Policy chosen, bool own_executable)
       : connection(std::move(opened)), policy(chosen), workers(*connection, own_executable) {}
 
+  // What one step may keep in the caller: half of this machine's memory, and no more than all the
+  // workers have together.
+  std::size_t most_kept_bytes() const;
+
   const std::unique_ptr<Connection> connection;
   const cost::Policy policy;
   Arrays arrays;
   Workers workers;
 };
+
+std::size_t machine_memory_bytes();
 
 // The layout of an open array over this domain, which may date from a smaller cluster; or else a
 // new one.

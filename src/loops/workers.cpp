@@ -107,6 +107,11 @@ bool Workers::are_still(const Roll& roll) const {
          std::includes(running_.begin(), running_.end(), roll.starts.begin(), roll.starts.end());
 }
 
+bool Workers::were_stopped(const Roll& roll) const {
+  const std::lock_guard lock(mutex_);
+  return !roll.starts.empty() && roll.program != program_;
+}
+
 void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
   if (status.code == Code::kNoWorker) running_.erase(node);

@@ -29,6 +29,8 @@ class Workers {
   worker::Outcome enrol(const std::set<NodeId>& nodes, Roll& roll);
   // Whether none has been started again since, which would have lost its state.
   bool are_still(const Roll& roll) const;
+  // Whether stop() has ended them.
+  bool were_stopped(const Roll& roll) const;
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);

@@ -5,12 +5,12 @@ namespace {
 
 constexpr std::size_t kDeliveryBytes = std::size_t{2} << 20;
 
+}  // namespace
+
 std::size_t bytes_in(const workspace::BlockWrites& writes) {
   return 64 + 20 * writes.assignments.offsets.size() + 12 * writes.increments.offsets.size() +
          (writes.box ? writes.box->values.size() : 0);
 }
-
-}  // namespace
 
 void SiteReport::add(const SiteReport& other) {
   here += other.here;

@@ -225,6 +225,7 @@ struct CloseWorkspace {
   using Reply = Nothing;
 };
 
+std::size_t bytes_in(const workspace::BlockWrites& writes);
 void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more);
 
 // Sorts writes into messages of bounded size for their homes, and notes in `outcome` what they

@@ -125,6 +125,10 @@ inline constexpr bool kIsElement<Element<T, Rank>> = true;
 // Calls a body, and reads the element that it returns, if it returns one.
 template <class Body, class... Arguments>
 [[gnu::always_inline]] inline auto value_of(const Body& body, const Arguments&... arguments) {
+  static_assert(std::is_invocable_v<const Body&, const Arguments&...>,
+                "a loop's body takes one Index for each axis and then the arguments, and the body "
+                "of tarn::on just the arguments, each by value or const reference. A body must not "
+                "be mutable, since iterations share nothing but arrays");
   using Returned = decltype(body(arguments...));
   if constexpr (kIsElement<Returned>) {
     return static_cast<typename Returned::Value>(body(arguments...));
