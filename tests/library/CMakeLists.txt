@@ -1,0 +1,19 @@
+# A program connects to one cluster under one policy. So library_test starts the clusters, and runs
+# these programs on them.
+add_executable(first-program programs/first_program.cpp)
+target_link_libraries(first-program PRIVATE tarn::tarn)
+
+file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cpp)
+add_executable(library-scenarios ${scenarios})
+target_link_libraries(library-scenarios PRIVATE tarn::tarn tarn_test_support GTest::gmock)
+target_compile_options(library-scenarios PRIVATE -g0)
+
+set_target_properties(first-program library-scenarios
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+tarn_test(library tarn_test_support)
+target_compile_definitions(library_test PRIVATE
+  FIRST_PROGRAM="$<TARGET_FILE:first-program>"
+  FIRST_PROGRAM_OUTPUT="${CMAKE_CURRENT_SOURCE_DIR}/programs/first_program.out"
+  SCENARIOS="$<TARGET_FILE:library-scenarios>")
+add_dependencies(library_test first-program library-scenarios)

@@ -1,0 +1,88 @@
+// What `tarn c++` refuses to compile, and what it says.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/process.hpp"
+#include "support/scratch.hpp"
+
+namespace tarn::testing {
+namespace {
+
+Outcome compile(const std::string& statements) {
+  const Scratch scratch;
+  write_text(scratch.path() / "program.cpp", R"(
+    #include <cstdio>
+    #include <tarn/tarn.hpp>
+    using tarn::Index;
+    int main() {
+      const tarn::Domain line{10};
+      const auto a = tarn::create<double>("a", line);
+      std::vector<double> v(10);
+      const double* p = v.data();
+  )" + statements + "}");
+  return run({.arguments = {built("tarn"), "c++", "program.cpp", "-fsyntax-only"},
+              .folder = scratch.path()});
+}
+
+struct Refusal {
+  const char* name;
+  const char* statements;
+  const char* words;
+};
+
+void PrintTo(const Refusal& refusal, std::ostream* stream) { *stream << refusal.name; }
+
+class Compiler : public ::testing::TestWithParam<Refusal> {};
+
+TEST_P(Compiler, Refuses) {
+  const Outcome outcome = compile(GetParam().statements);
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_THAT(outcome.err, ::testing::HasSubstr(GetParam().words));
+}
+
+constexpr const char* kCapture = "as arguments after the body";
+constexpr const char* kTravel = "an argument or result travels to another machine";
+constexpr const char* kAuto = "Use `double t = a(i)`";
+
+INSTANTIATE_TEST_SUITE_P(
+    , Compiler,
+    ::testing::ValuesIn(std::vector<Refusal>{
+        {"Reference", "tarn::forall(line, [&](Index i) { a(i) = 1; });", kCapture},
+        {"Pointer", "tarn::forall(line, [=](Index i) { a(i) = p[i]; });", kCapture},
+        {"Vector", "tarn::reduce(line, tarn::sum, [=](Index i) { return v[i]; });", kCapture},
+        {"Span", "std::span s(v); tarn::on(a(0), [=] { return s[0]; });", kCapture},
+        {"NestedReference",
+         "tarn::forall(line, [=](Index i) { tarn::on(a(i), [&] { a(i) = 1; }); });", kCapture},
+        {"OperatorWithPointer",
+         "tarn::reduce(line, [p](double x, double y) { return x + y + *p; },"
+         "             [](Index) { return 1.0; });",
+         kCapture},
+        {"PointerArgument", "tarn::forall(line, [](Index, const double*) {}, p);", kTravel},
+        {"PointerResult", "tarn::on(a(0), [] { return \"text\"; });", kTravel},
+        {"MutableBody", "int n = 0; tarn::forall(line, [=](Index i) mutable { a(i) = ++n; });",
+         "must not be mutable"},
+        {"TooFewIndices", "tarn::forall(tarn::Domain{2, 2}, [](Index) {});", "one Index for each"},
+        {"ArgumentByReference", "tarn::on(a(0), [](std::vector<double>& w) { w[0] = 1; }, v);",
+         "const reference"},
+        {"AutoRead", "auto t = a(0); a(0) = 1; v[0] = t;", kAuto},
+        {"AutoReturned", "tarn::on(a(0), [=]() -> double { auto t = a(0); a(0) = 1; return t; });",
+         kAuto},
+        {"AutoAssigned", "auto t = a(0); t = 1.0;", "error"},
+        {"AutoIncremented", "auto&& t = a(0); t += 1.0;", "error"},
+        {"ElementInPrintf", "std::printf(\"%f\", a(0));", "-Werror=format"},
+        {"FractionalIndex", "a(0.5) = 1;", "an index must be an integer"},
+        {"FiveAxes", "tarn::Domain big{1, 2, 3, 4, 5};", "from 1 to 4 axes"},
+    }));
+
+// Shows that the others fail for their own reasons.
+TEST(Compiling, AcceptsWhatTravels) {
+  const Outcome outcome = compile(R"(
+    const auto cell = [=](Index i) { return a(i); };
+    tarn::forall(line, [=](Index i, const std::vector<double>& w) { a(i) = cell(i) + w[i]; }, v);
+    std::printf("%f", double(a(0)) + *p);
+  )");
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+}
+
+}  // namespace
+}  // namespace tarn::testing

@@ -1,0 +1,66 @@
+// Runs each suite of scenarios/ on clusters of several shapes, and under each policy.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/local_cluster.hpp"
+
+namespace tarn::testing {
+namespace {
+
+struct Setting {
+  const char* suite;
+  int nodes = 3;
+  const char* policy = "adaptive";
+  int threads = 2;
+  const char* memory = "4G";
+};
+
+std::string name_of(const Setting& setting) {
+  return fmt::format("{}_{}x{}_{}", setting.suite, setting.nodes, setting.threads, setting.policy);
+}
+
+void PrintTo(const Setting& setting, std::ostream* stream) { *stream << name_of(setting); }
+
+class Scenarios : public ::testing::TestWithParam<Setting> {};
+
+TEST_P(Scenarios, Pass) {
+  const Setting& setting = GetParam();
+  const LocalCluster cluster(
+      setting.nodes, {"--threads", std::to_string(setting.threads), "--memory", setting.memory});
+  Command command =
+      cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
+  command.environment["TARN_POLICY"] = setting.policy;
+  command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
+  const Outcome outcome = run(command);
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_THAT(outcome.out, ::testing::HasSubstr("[       OK ]"));
+}
+
+std::vector<Setting> settings() {
+  std::vector<Setting> all{
+      {"Arrays"},
+      {"Elements"},
+      {"Reductions", 3, "adaptive", 1},
+      {"Reductions", 7, "random", 3},
+      {"Steps", 4},
+      {"OverlappedSteps", 4},
+      {"Programs", 4, "random"},
+      {"Threads", 4, "random"},
+      {"Random", 3, "adaptive", 1},
+      {"Random", 4, "ship", 3},
+      {"Random", 5, "fetch", 2},
+      {"Random", 6, "adaptive", 4},
+      {"Random", 7, "random", 2},
+      {"Random", 16, "random", 1},
+  };
+  for (const char* suite : {"Loops", "Calls", "FailingBodies"})
+    for (const char* policy : {"adaptive", "ship", "fetch", "random"})
+      all.push_back({suite, 4, policy});
+  return all;
+}
+
+INSTANTIATE_TEST_SUITE_P(, Scenarios, ::testing::ValuesIn(settings()));
+
+}  // namespace
+}  // namespace tarn::testing
