@@ -113,7 +113,10 @@ Routine<> Audit::read_everything(Caller& caller) {
   for (std::uint64_t name = 0; name < workload_.call_names_used; ++name)
     (void)co_await caller.ask_about_name(name);
   for (std::uint32_t name = 0; name < kScratchNames; ++name) (void)co_await caller.open_array(name);
-  co_return co_await caller.read_all(workload_.blocks);
+  const Status status = co_await caller.read_all(workload_.blocks);
+  // All was read. A dead caller's write, still queued at a leader, may rightly spoil the
+  // validation.
+  co_return status.code == Code::kConflict ? Status{} : status;
 }
 
 bool Audit::everything_can_be_written() {

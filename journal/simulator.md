@@ -1,0 +1,45 @@
+# Checking the store in a simulator
+
+## How to check a history
+
+The promises span element operations, commits and snapshots of the same cells, with blind writes and
+calls whose outcome is never learned.
+
+| option | finding |
+|---|---|
+| A checker for each promise | Only reasoned about. None sees a fault that spans two kinds of operation, such as a blob that covers an element write |
+| A dependency graph inferred from unique values | Only reasoned about. It takes polynomial time, but blind writes hide their order, so it misses some violations |
+| Search for a serial order of everything | Complete, and exponential at worst. With three shortcuts, 20,000 operations, about 5 at a time, were passed and then failed in 75 ms together |
+
+The search was chosen. Its shortcuts are to place a satisfied reader at once, to try only operations
+entangled with the most urgent one, and to leave an unknown single-cell write until somebody needs it.
+The third was wrong at first: an addition needs an earlier write without ever reading it. A comparison
+with brute force on random small histories found that in its 1,897th case, and is now a test.
+
+## Bugs that it found in the store
+
+None gave a wrong answer. The rates are from the runs in which each first showed.
+
+| symptom | rate | cause | fix |
+|---|---|---|---|
+| A dead node was never replaced | 2 in 100 | The new replica waited for an abandoned upload that its peers had deleted, as the dead node never said that it lacked it | Give it up once all members but one lack it |
+| Blobs stayed for good on a node that had left their group | 2 in 100 | A crash undid their deletion, and the group was no longer listed anywhere | The search for departed groups includes those with blobs |
+| A node stopped on a broken invariant | 1 in 1,000 | Removing a voter raised the commit index between applying and trimming, so unapplied entries were trimmed | Never trim what is not applied |
+| A group never elected a leader | 1 in 1,000 | Recovering replicas did not count ticks, so they stayed loyal to a leader that was gone | Their loyalty lapses too |
+| Every voter stayed in recovery | 1 in 1,000 | They waited to reach an uncommitted entry that only a learner held | A learner reports only what is committed |
+| `tarn recover` did not resume a group | 2 in 30,000 | The others waited to reach the log of a node that had reported and then died | Wait only for the lowest sufficient majority |
+| Every new client's writes were refused after clocks were mended | 1 in 30,000 | A session born and expired while clocks were ahead put the floor on birth times in the future | Keep the set of expired birth times, and not a floor |
+
+The parts' own seeded tests found some of the replication bugs at about the same time.
+
+## Wrong guesses
+
+- **Partitions and pauses would expose a leader that reads without confirming.** With that bug planted,
+  over 600 seeds showed no stale read. A cut-off leader steps down about when its successor is elected, and
+  a paused one hears of the new term as it wakes. It takes a leader that wakes still cut off, and a
+  caller that slept too. That is now a fault of its own.
+- **A planted bug is caught if some seed fails.** That same bug was at first "caught" by a seed that
+  failed in the catalog's expiry, since any change to the code changes every schedule. The script prints
+  each violation, so that a reader can see whether it fits the bug.
+- **A `compare_exchange` that settles as applied has written.** It may have been applied and not matched.
+- **The map stands still once faults end.** Replicas go on moving to even out the load.
