@@ -14,6 +14,8 @@ namespace {
 // How long a commit outwaits what is in its way, if it holds locks or follows its own commits. Any
 // other gives way at the first refusal, so that two which block each other don't both wait.
 constexpr Duration kInsistence = std::chrono::seconds(3);
+// A commit that a lock stops in one group may be in the holder's way in another. The holder wins.
+constexpr Duration kInsistenceWithLocks = 2 * kInsistence;
 
 // Whether the recording group has logged this fault, so that no copy of the request can commit.
 bool is_final(Code code) {
@@ -72,9 +74,11 @@ void Committer::commit(Commit commit, Done<> done) {
   if (const Status status = name.empty() ? Status{} : check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
-  const bool insists = commit.locks || !commit.reads.own.empty();
-  const auto attempt = std::make_shared<Attempt>(Attempt{
-      commit.transaction, groups_of(commit), insists ? kInsistence : Duration{}, std::move(done)});
+  Duration busy_for{};
+  if (!commit.reads.own.empty()) busy_for = kInsistence;
+  if (commit.locks) busy_for = kInsistenceWithLocks;
+  const auto attempt = std::make_shared<Attempt>(
+      Attempt{commit.transaction, groups_of(commit), busy_for, std::move(done)});
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;

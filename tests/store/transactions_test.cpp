@@ -169,6 +169,25 @@ TEST_F(Transactions, ACommitThatAnotherAbortsIsBusy) {
   EXPECT_EQ(outcome, Code::kBusy);
 }
 
+TEST_F(Transactions, ALockHolderOutlastsAChainedCommitThatItBlocks) {
+  const Snapshot seen = *snapshot(bob);
+  const Locks locks = *run(ann, &Client::lock, both());
+  // Bob's read is prepared on the left, where it stops Ann. Her lock stops him on the right.
+  Commit chained = patching(bob.client.begin(kRight), array, {kRight}, 1);
+  chained.reads.since[kLeft] = seen.index.at(kLeft);
+  chained.reads.blocks[array].add(number(kLeft));
+  chained.reads.own = {bob.client.begin(kRight).id};
+  bob.client.commit(
+      chained, [](const Result<Nothing>& committed) { EXPECT_EQ(committed.code(), Code::kBusy); });
+  world.run_for(2ms);
+  // He is a little late in giving way.
+  world.after(2900ms, [&] { bob.process.pause(); });
+  world.after(3800ms, [&] { bob.process.resume(); });
+  Commit locked = setting_both(2);
+  locked.locks = locks.id;
+  EXPECT_THAT(run(ann, &Client::commit, locked), IsOk());
+}
+
 TEST_F(Transactions, LocksStopOthersWritesButNotTheHolders) {
   Locks locks = *run(ann, &Client::lock, both());
   std::optional<blocks::Bits> seen;
