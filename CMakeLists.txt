@@ -17,6 +17,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(TARN_TESTS "Build the tests" ON)
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python for the package and the tests")
 set(TARN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi -ffp-contract=off

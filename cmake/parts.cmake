@@ -36,3 +36,22 @@ function(tarn_bench name)
   add_executable(bench-${name} ${sources})
   target_link_libraries(bench-${name} PRIVATE ${ARGN})
 endfunction()
+
+# Builds this folder's main.cpp, as a user would, into the program example-NAME.
+function(tarn_example name)
+  add_executable(example-${name} main.cpp)
+  target_link_libraries(example-${name} PRIVATE tarn::tarn)
+  target_compile_options(example-${name} PRIVATE -O3)
+endfunction()
+
+# Runs each of this folder's test_*.py with pytest.
+function(tarn_python_test name)
+  file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+  foreach(script ${scripts})
+    get_filename_component(stem ${script} NAME_WE)
+    add_test(NAME ${name}.${stem}
+             COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
+    set_tests_properties(${name}.${stem} PROPERTIES TIMEOUT 300 ENVIRONMENT
+      "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python")
+  endforeach()
+endfunction()

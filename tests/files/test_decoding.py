@@ -1,0 +1,122 @@
+"""The CF conventions for values, and faults in NetCDF files."""
+
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from conftest import TARN, imported, new_name, refusal, run, stats
+
+NAN = np.nan
+CLASSIC = ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"]
+
+
+def write(file: Path, stored: Any, attributes: dict[str, Any]) -> Path:
+    with netCDF4.Dataset(file, "w") as dataset:
+        dataset.createDimension("x", len(stored))
+        fill = attributes.get("_FillValue")
+        variable = dataset.createVariable("v", stored.dtype, ["x"], fill_value=fill)
+        variable.set_auto_maskandscale(False)
+        variable.setncatts({key: attributes[key] for key in attributes if key != "_FillValue"})
+        variable[:] = stored
+    return file
+
+
+def f4(*values: float) -> Any:
+    return np.array(values, "f4")
+
+
+def f8(*values: float) -> Any:
+    return np.array(values, "f8")
+
+
+def i1(*values: int) -> Any:
+    return np.array(values, "i1")
+
+
+def i2(*values: int) -> Any:
+    return np.array(values, "i2")
+
+
+@pytest.mark.parametrize(
+    ("stored", "attributes", "expected"),
+    [
+        (i2(1, -32767), {}, i2(1, -32767)),
+        (np.array([2**64 - 1], "u8"), {}, np.array([2**64 - 1], "u8")),
+        (i2(1, -9), {"_FillValue": -9}, f4(1, NAN)),
+        (np.array([2**24 + 1, 0], "i4"), {"_FillValue": 0}, f8(2**24 + 1, NAN)),
+        (i2(1, 2, 3), {"missing_value": i2(1, 3)}, f4(NAN, 2, NAN)),
+        (i2(0, 1), {"missing_value": NAN}, i2(0, 1)),
+        (i2(0, -999), {"missing_value": "-999"}, f4(0, NAN)),
+        (f4(1, 1e20), {"missing_value": 1e20}, f4(1, NAN)),
+        (f4(1, 9.969209968386869e36), {}, f4(1, NAN)),
+        (i2(3, -1), {"scale_factor": f4(0.1), "_FillValue": -1}, f4(3, NAN) * f4(0.1)),
+        (i2(3, 4), {"scale_factor": -0.1, "add_offset": 7.0}, f8(3, 4) * -0.1 + 7),
+        (i2(3), {"add_offset": f4(0.5)}, f8(3.5)),
+        (i2(0, 1, 5, 6), {"valid_range": i2(1, 5), "scale_factor": 2.0}, f8(NAN, 2, 10, NAN)),
+        (i2(0, 1, 5, 6), {"valid_range": f4(2, 10), "scale_factor": 2.0}, f8(NAN, 2, 10, NAN)),
+        (f4(0, 0.1, 0.2), {"valid_max": 0.1}, f4(0, 0.1, NAN)),
+        (i2(-1, 0), {"valid_min": i2(0)}, f4(NAN, 0)),
+        (i1(-56, 1), {"_Unsigned": "true"}, np.array([200, 1], "u1")),
+        (i1(-56, -1), {"_Unsigned": "true", "_FillValue": -1}, f4(200, NAN)),
+        (i1(-56, -2), {"_Unsigned": "true", "valid_range": i1(0, -6)}, f4(200, NAN)),
+        (np.array([255], "u1"), {"_Unsigned": "false"}, i1(-1)),
+    ],
+)
+def test_values(tmp_path: Path, stored: Any, attributes: dict[str, Any], expected: Any) -> None:
+    run(TARN, "export", imported(write(tmp_path / "in.nc", stored, attributes)), tmp_path / "o.nc")
+    result = xr.load_dataarray(tmp_path / "o.nc")
+    assert result.dtype == expected.dtype
+    assert result.attrs == {}
+    np.testing.assert_array_equal(result, expected)
+
+
+@pytest.mark.parametrize(
+    ("stored", "attributes", "message"),
+    [
+        (i2(1), {"scale_factor": "ten"}, "not a number"),
+        (i2(1), {"scale_factor": f8(1, 2)}, "not one finite number"),
+        (i2(1), {"valid_range": i2(5, 1)}, "is empty"),
+        (np.array([2**53 + 1], "i8"), {"_FillValue": -1}, "9007199254740993"),
+    ],
+)
+def test_refusals(tmp_path: Path, stored: Any, attributes: dict[str, Any], message: str) -> None:
+    file, name = write(tmp_path / "in.nc", stored, attributes), new_name()
+    assert message in refusal("import", file, "--var", "v", "--as", name)
+    assert run(TARN, "ls", name) == ""
+
+
+@pytest.mark.parametrize("file_format", [*CLASSIC, "NETCDF4"])
+@pytest.mark.parametrize(("records", "names"), [(None, "v"), (None, "uv"), (5, "uv")])
+def test_truncation(tmp_path: Path, file_format: Any, records: int | None, names: str) -> None:
+    file = tmp_path / "whole.nc"
+    with netCDF4.Dataset(file, "w", format=file_format) as dataset:
+        dataset.title = "odd"
+        dataset.createDimension("t", records)
+        dataset.createDimension("x", 3)
+        for name in names:
+            dataset.createVariable(name, "i2", ["t", "x"])[:] = np.arange(15).reshape(5, 3)
+    assert stats(imported(file))["mean"] == 7
+    whole = file.read_bytes()
+    for length in (len(whole) - 3, len(whole) // 2, 20, 0):
+        (tmp_path / "cut.nc").write_bytes(whole[:length])
+        message = refusal("import", tmp_path / "cut.nc", "--var", "v", "--as", "cut")
+        assert "cut.nc" in message and "truncated" in message
+
+
+def test_groups_and_unknown_variables(tmp_path: Path) -> None:
+    file = tmp_path / "in.nc"
+    with netCDF4.Dataset(file, "w") as dataset:
+        dataset.createDimension("x", 2)
+        dataset.createVariable("x", "f8", ["x"])[:] = [10, 20]
+        dataset.createVariable("text", str, ["x"])
+        dataset.createVariable("/g/v", ">f4", ["x"], endian="big")[:] = [1, 2]
+    assert "It has: g/v, text, x" in refusal("import", file, "--var", "v", "--as", "a")
+    assert "not numbers" in refusal("import", file, "--var", "text", "--as", "a")
+    assert "no such file" in refusal("import", tmp_path / "no.nc", "--var", "v", "--as", "a")
+    run(TARN, "export", imported(file, variable="g/v"), tmp_path / "out.nc")
+    xr.testing.assert_equal(
+        xr.load_dataarray(tmp_path / "out.nc"), xr.DataArray([1.0, 2.0], {"x": [10.0, 20.0]})
+    )

@@ -1,0 +1,139 @@
+"""Zarr stores. Debian's zarr writes version 2, and those of version 3 are put together here."""
+
+import base64
+import json
+import struct
+from pathlib import Path
+from typing import Any
+
+import numcodecs
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from conftest import TARN, imported, refusal, run, stats
+
+VALUES = np.arange(5 * 7 * 9, dtype="f4").reshape(5, 7, 9)
+BYTES = {"name": "bytes", "configuration": {"endian": "little"}}
+
+
+def values_in(store: Path) -> Any:
+    run(TARN, "export", imported(store), store.with_name("out.nc"))
+    return xr.load_dataarray(store.with_name("out.nc")).values
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"compressor": None},
+        {"compressor": numcodecs.Zstd(), "order": "F"},
+        {"compressor": numcodecs.Blosc("zstd", shuffle=2), "dtype": ">i2"},
+        {"compressor": numcodecs.Blosc(), "dimension_separator": "/"},
+        {"compressor": numcodecs.GZip(), "dtype": "u8"},
+        {"compressor": numcodecs.Zlib(), "filters": [numcodecs.Shuffle(4)]},
+        {"compressor": numcodecs.LZ4()},
+    ],
+)
+def test_version_2(tmp_path: Path, options: dict[str, Any]) -> None:
+    store = tmp_path / "in.zarr"
+    array = zarr.open_group(store).array("v", VALUES, chunks=(2, 3, 4), **options)
+    np.testing.assert_array_equal(values_in(store), VALUES)
+
+    chunk = store / "v" / options.get("dimension_separator", ".").join("111")
+    chunk.write_bytes(chunk.read_bytes()[:-2])
+    assert "truncated" in refusal("import", store, "--var", "v", "--as", "cut")
+    chunk.unlink()
+    assert stats(imported(store / "v"))["mean"] == pytest.approx(array[:].mean())
+
+
+def test_version_2_from_xarray(tmp_path: Path) -> None:
+    values = np.where(VALUES > 100, np.nan, VALUES + 1)
+    field = xr.DataArray(values, name="v", attrs={"odd": np.nan, "quoted": 'a "NaN'})
+    field.encoding = {"dtype": "i2", "scale_factor": 0.5, "_FillValue": 0, "chunks": (1, 7, 9)}
+    field.to_dataset().to_zarr(tmp_path / "in.zarr")
+    (tmp_path / "in.zarr/v/4.0.0").unlink(missing_ok=True)
+    np.testing.assert_array_equal(values_in(tmp_path / "in.zarr"), values)
+
+
+def test_refusals(tmp_path: Path) -> None:
+    group = zarr.open_group(tmp_path)
+    group.array("bz", VALUES, compressor=numcodecs.BZ2())
+    group.array("g/delta", VALUES, filters=[numcodecs.Delta("f4")])
+    group.array("half", VALUES, dtype="f2")
+    group.array("cut", VALUES)
+    (tmp_path / "cut/.zarray").write_text('{"shape": [5,')
+    for variable, message in {
+        "bz": 'unsupported codec "bz2"',
+        "g/delta": 'unsupported codec "delta"',
+        "half": "holds f2",
+        "cut": "truncated",
+        "v": "It has: bz, cut, g/delta, half",
+    }.items():
+        assert message in refusal("import", tmp_path, "--var", variable, "--as", "a")
+
+
+def write_version_3(store: Path, codecs: list[Any], files: dict[str, bytes], **more: Any) -> Path:
+    metadata = {
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": VALUES.shape,
+        "data_type": "float32",
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": [6, 7, 9]}},
+        "chunk_key_encoding": {"name": "default"},
+        "fill_value": "0x7fc00000",
+        "codecs": codecs,
+    }
+    for key, contents in (files | {"zarr.json": json.dumps(metadata | more).encode()}).items():
+        (store / key).parent.mkdir(parents=True, exist_ok=True)
+        (store / key).write_bytes(contents)
+    return store
+
+
+def with_crc32c(data: bytes) -> bytes:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return data + struct.pack("<I", crc ^ 0xFFFFFFFF)
+
+
+def test_version_3_codecs(tmp_path: Path) -> None:
+    chunk = np.resize(VALUES, (6, 7, 9)).transpose(2, 0, 1).astype(">f4").tobytes()
+    store = write_version_3(
+        tmp_path / "v.zarr",
+        [
+            {"name": "transpose", "configuration": {"order": [2, 0, 1]}},
+            {"name": "bytes", "configuration": {"endian": "big"}},
+            {"name": "gzip", "configuration": {"level": 1}},
+            "crc32c",
+        ],
+        {"0.0.0": with_crc32c(numcodecs.GZip().encode(chunk))},
+        chunk_key_encoding={"name": "v2"},
+        attributes={"_FillValue": base64.b64encode(struct.pack("<d", 3)).decode()},
+    )
+    np.testing.assert_array_equal(values_in(store), np.where(VALUES == 3, np.nan, VALUES))
+
+
+@pytest.mark.parametrize("location", ["start", "end"])
+def test_version_3_shards(tmp_path: Path, location: str) -> None:
+    first, last = VALUES[:2].tobytes(), np.resize(VALUES[4], (2, 7, 9)).tobytes()
+    base = 52 if location == "start" else 0
+    absent = 2**64 - 1
+    entries = [base + len(last), len(first), absent, absent, base, len(last)]
+    index = with_crc32c(struct.pack("<6Q", *entries))
+    shard = index + last + first if location == "start" else last + first + index
+    configuration = {
+        "chunk_shape": [2, 7, 9],
+        "codecs": [BYTES],
+        "index_codecs": [BYTES, {"name": "crc32c"}],
+        "index_location": location,
+    }
+    codecs = [{"name": "sharding_indexed", "configuration": configuration}]
+    store = write_version_3(tmp_path / "v.zarr", codecs, {"c/0/0/0": shard})
+    expected = VALUES.copy()
+    expected[2:4] = np.nan
+    np.testing.assert_array_equal(values_in(store), expected)
+
+    (store / "c/0/0/0").write_bytes(shard[:-1])
+    assert "truncated" in refusal("import", store, "--var", "v", "--as", "cut")
