@@ -1,134 +1,240 @@
 #include "cost/model.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tarn::cost {
 namespace {
 
-constexpr double kMissCpuNs = 60;
-constexpr double kShipCpuNs = 300;
-constexpr double kMinNsPerByte = 0.3;  // Copies through sockets, however quick the link.
-constexpr std::size_t kLatencyBoundBytes = std::size_t{16} << 10;
-constexpr std::size_t kBandwidthBoundBytes = std::size_t{256} << 10;
-constexpr std::uint64_t kExploreEvery = 4096;
-constexpr int kCopiesPerBlock = 3;
+using Kind = Choice::Kind;
+
+// The processor's time for one remote read at each end, and for a shipped call at both together.
+constexpr double kMissNs = 40;
+constexpr double kServeNs = 10;
+constexpr double kMissBytes = 16;
+constexpr double kShipNs = 250;
+
+constexpr double kCrowded = 1.1;        // A queue counts from this many times the usual one,
+constexpr double kChanceCalls = 3;      // and this many calls more.
+constexpr double kInDemand = 2;         // Times the mean.
+constexpr double kCopyingBurden = 1.5;  // An owner in demand also has to send copies.
+constexpr double kFullLinkNs = 10e6;    // Shorter delays may be only the scheduler's.
+constexpr double kMostReuse = 16;
+constexpr double kLeastReuse = 0.25;  // A copy may serve the next loop too.
+constexpr std::uint32_t kMostHolders = 64;
 
 std::uint64_t mix(std::uint64_t value) {
   value = (value ^ (value >> 31)) * 0x9e3779b97f4a7c15;
   return (value ^ (value >> 29)) * 0xbf58476d1ce4e5b9;
 }
 
-// Every caller picks the same nodes to hold a block's copies, so few copies are made.
-NodeId copy_holder(std::span<const NodeId> nodes, std::uint64_t block_key, int copy) {
-  return nodes[((mix(block_key * kCopiesPerBlock + copy + 1) >> 32) * nodes.size()) >> 32];
-}
+std::uint32_t below(std::uint64_t limit, std::uint32_t bits) { return (bits * limit) >> 32; }
+
+// What a nanosecond of a node's time costs the loop. The longest queue decides when the loop ends.
+double price_of(double crowding) { return std::max(1.0, crowding * crowding); }
 
 }  // namespace
 
-Choice Model::choose(const Loop& loop, Site& site, const Call& call) {
-  if (call.owner == self_) return {Choice::Kind::kHere, self_};
-  ++site.decisions;
-  const Choice ship{Choice::Kind::kShip, call.owner};
-  const Choice fetch{call.block_is_here ? Choice::Kind::kHere : Choice::Kind::kFetch, self_};
-  switch (loop.policy.kind) {
-    case Policy::Kind::kFraction:
-      return random_fraction() < loop.policy.shipped ? ship : fetch;
-    case Policy::Kind::kRandom: {
-      const double draw = random_fraction();
-      const NodeId holder = copy_holder(loop.nodes, call.block_key, 0);
-      if (draw < 0.2 && holder != self_) return {Choice::Kind::kShipToCopy, holder};
-      return draw < 0.6 ? ship : fetch;
+Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
+    : loop_(loop),
+      links_(links),
+      random_(seed),
+      peers_(number(std::max(loop.self, std::ranges::max(loop.nodes))) + 1) {}
+
+void Model::observe(double progress, double backlog_ns, double now_ns) {
+  reuse_ = std::clamp((1 - progress) / (progress + 1e-9), kLeastReuse, kMostReuse);
+  backlog_ns_ = backlog_ns;
+  now_ns_ = now_ns;
+}
+
+Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
+  ++use.calls;
+  note_demand(call.owner, site.body_ns.value());
+  if (loop_.policy.kind == Policy::Kind::kAdaptive) return choose_adaptively(site, use, call);
+  if (loop_.policy.kind == Policy::Kind::kClimb) return choose_by_climbing(site, use, call);
+  const double chance = static_cast<double>(draw() >> 11) * 0x1p-53;
+  const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
+  if (at_random && chance < 0.2)
+    return settled({Kind::kShipToCopy, holder(call.block_key, below(3, draw() >> 32))}, call);
+  if (chance < (at_random ? 0.6 : loop_.policy.shipped))
+    return settled({Kind::kShip, call.owner}, call);
+  return settled(best_fetch(site, use, call, 1, 1), call);
+}
+
+// Moves the fraction on in the same direction for as long as calls get quicker.
+Choice Model::choose_by_climbing(Site& site, BlockUse& use, const Call& call) {
+  Site::Climb& climb = site.climb;
+  const double elapsed_ns = now_ns_ - climb.since_ns;
+  if (++climb.calls >= 64 && elapsed_ns >= 20e6) {
+    const double rate = climb.calls / elapsed_ns;
+    climb.step = rate < climb.last_rate ? -climb.step / 2 : climb.step * 1.5;
+    climb.step = std::copysign(std::clamp(std::abs(climb.step), 0.02, 0.25), climb.step);
+    climb = {std::clamp(climb.fraction + climb.step, 0.0, 1.0), climb.step, rate, now_ns_, 0};
+  }
+  if (!call.block_is_here && static_cast<double>(draw() >> 11) * 0x1p-53 < climb.fraction)
+    return settled({Kind::kShip, call.owner}, call);
+  return settled(best_fetch(site, use, call, 1, 1), call);
+}
+
+Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& call) {
+  const bool is_own = call.owner == loop_.self;
+  if (is_own ? !is_in_demand(loop_.self) : call.block_is_here) return {Kind::kHere, loop_.self};
+
+  const double usual_ns =
+      loop_.threads * (kCrowded * all_.work_ns + kChanceCalls * site.body_ns.value() * sharers_) +
+      links_.round_trip_ns();
+  const double per_queue_ns = 1 / usual_ns;
+  const Priced shipment = best_shipment(site, use, call, per_queue_ns);
+  if (is_own) return settled(shipment, call);
+  const Priced fetch = best_fetch(site, use, call, price_of(backlog_ns_ * per_queue_ns),
+                                  price_of(queue_ns(call.owner) * per_queue_ns));
+  Choice choice = settled(fetch.ns < shipment.ns ? fetch : shipment, call);
+  choice.ship_ns = static_cast<float>(shipment.ns);
+  choice.fetch_ns = static_cast<float>(fetch.ns);
+  return choice;
+}
+
+// The least busy of the owner and two of the block's holders; or one more holder, if the calls to
+// come will pay for its copy.
+Model::Priced Model::best_shipment(const Site& site, BlockUse& use, const Call& call,
+                                   double per_queue_ns) {
+  Priced best{Kind::kShip, call.owner};
+  double best_queue_ns = queue_ns(call.owner);
+  if (use.holders > 0) {
+    if (is_in_demand(call.owner)) best_queue_ns *= kCopyingBurden;
+    const std::uint64_t bits = draw();
+    const std::uint32_t first = below(use.holders, bits >> 32);
+    for (const std::uint32_t rank : {first, first > 0 ? first - 1 : use.holders - 1}) {
+      const NodeId node = holder(call.block_key, rank);
+      if (node == call.owner || queue_ns(node) >= best_queue_ns) continue;
+      best = {Kind::kShipToCopy, node};
+      best_queue_ns = queue_ns(node);
     }
-    default:
-      return call.block_is_here || site.decisions % kExploreEvery == 1
-                 ? fetch
-                 : choose_adaptively(loop, site, call);
   }
-}
-
-Choice Model::choose_adaptively(const Loop& loop, const Site& site, const Call& call) {
-  const Choice shipment = best_shipment(loop, site, call);
-  if (shipment.node == self_) return shipment;
-
-  // A call sent to a node with twice the usual queue delays the loop by its whole body.
-  const double usual_ns = typical_.load_ns * loop.callers / static_cast<double>(loop.nodes.size());
-  const double crowding =
-      queue_ns(loop, shipment.node) / (usual_ns + typical_.round_trip_ns.value()) - 1;
+  const double price = price_of(best_queue_ns * per_queue_ns);
   const double bytes = static_cast<double>(call.bytes) + site.result_bytes.value();
-  const double ship_ns = kShipCpuNs + bytes * peer(shipment.node).ns_per_byte.value() +
-                         site.body_ns.value() * std::max(0.0, crowding);
-  // A block that has been named n times will probably be named as often again.
-  const double fetch_ns =
-      std::min(site.misses.value() * kMissCpuNs, copy_ns(call.block_bytes) / call.block_calls);
-  return fetch_ns < ship_ns ? Choice{Choice::Kind::kFetch, self_} : shipment;
-}
+  const double work_ns = site.body_ns.value() + (kShipNs + bytes * kCpuNsPerByte) / 2;
+  best.ns =
+      kShipNs / 2 + bytes * (peer(best.node).ns_per_byte - kCpuNsPerByte / 2) + price * work_ns;
 
-Choice Model::best_shipment(const Loop& loop, const Site& site, const Call& call) {
-  Choice best{Choice::Kind::kShip, call.owner};
-  const double copy = copy_ns(call.block_bytes);
-  const double block_work_ns = site.body_ns.value() * call.block_calls * loop.callers;
-  double best_ns = queue_ns(loop, call.owner);
-  for (int k = 0; k < kCopiesPerBlock && block_work_ns > copy * (2 << (2 * k)); ++k) {
-    const NodeId holder = copy_holder(loop.nodes, call.block_key, k);
-    const double finish_ns = queue_ns(loop, holder) + 2 * copy;
-    if (finish_ns >= best_ns) continue;
-    best = {Choice::Kind::kShipToCopy, holder};
-    best_ns = finish_ns;
-  }
+  const double calls_to_come = (use.calls - 2.0) * reuse_ * sharers_ * loop_.threads;
+  const double saved_ns = (price - 1) * work_ns * calls_to_come;
+  if (saved_ns > copy_ns(call.block_bytes) * (1 + price) * (use.holders + 1) &&
+      use.holders < kMostHolders)
+    ++use.holders;
   return best;
 }
 
+Model::Priced Model::best_fetch(const Site& site, const BlockUse& use, const Call& call,
+                                double own_price, double owner_price) const {
+  const double congestion = peer(call.owner).ns_per_byte - kCpuNsPerByte;
+  const double body_ns = own_price * site.body_ns.value();
+  const double elements_ns =
+      site.reads.value() * (own_price * kMissNs + owner_price * kServeNs + kMissBytes * congestion);
+  const double block_ns = copy_ns(call.block_bytes) * (own_price + owner_price) / 2 +
+                          static_cast<double>(call.block_bytes) * congestion;
+  const double uses = 1 + (use.calls - 1.0) * reuse_ * loop_.threads;
+  if (elements_ns * uses < block_ns) return {Kind::kFetch, loop_.self, body_ns + elements_ns};
+  return {Kind::kCopy, loop_.self, body_ns + block_ns / uses};
+}
+
+// Gives a choice its plainest name.
+Choice Model::settled(Priced priced, const Call& call) const {
+  if (priced.node != loop_.self)
+    return {priced.node == call.owner ? Kind::kShip : Kind::kShipToCopy, priced.node};
+  if (call.owner == loop_.self || call.block_is_here) return {Kind::kHere, loop_.self};
+  return {priced.kind == Kind::kFetch ? Kind::kFetch : Kind::kCopy, loop_.self};
+}
+
 // The other callers probably send a node what this one does, which shows a hot spot before any
-// reply can.
-double Model::queue_ns(const Loop& loop, NodeId node) {
-  if (node == self_)
-    return typical_.load_ns * loop.callers / static_cast<double>(loop.nodes.size());
+// reply can. Calls that run at once leave no queue here, so demand stands in for it.
+double Model::queue_ns(NodeId node) const {
   const Peer& known = peer(node);
-  return std::max(known.load_ns * loop.callers, known.load_ns > 0 ? known.backlog_ns : 0);
+  if (node == loop_.self)
+    return std::max(backlog_ns_, all_.work_ns * loop_.threads * (is_in_demand(node) ? 2 : 1));
+  return std::max(known.work_ns * sharers_ * loop_.threads, known.backlog_ns);
+}
+
+void Model::note_demand(NodeId owner, double work_ns) {
+  double& demand = peer(owner).demand;
+  if (demand == 0) sharers_ = std::max(sharers_, ++owners_named_);
+  demand += work_ns + 1;
+  all_.demand += work_ns + 1;
+}
+
+bool Model::is_in_demand(NodeId node) const {
+  return peer(node).demand * sharers_ > kInDemand * all_.demand;
 }
 
 double Model::miss_ns(std::size_t waiting) const {
-  return kMissCpuNs + typical_.round_trip_ns.value() / static_cast<double>(waiting + 1);
+  return kMissNs + kServeNs + links_.round_trip_ns() / static_cast<double>(waiting + 1);
 }
 
 double Model::copy_ns(std::size_t block_bytes) const {
-  return typical_.round_trip_ns.value() +
-         static_cast<double>(block_bytes) * typical_.ns_per_byte.value();
+  return links_.round_trip_ns() + static_cast<double>(block_bytes) * links_.ns_per_byte();
 }
 
-NodeId Model::copy_source(const Loop& loop, NodeId owner, std::uint64_t block_key) const {
-  const double load_ns = number(owner) < peers_.size() ? peers_[number(owner)].load_ns : 0;
-  const bool in_demand = load_ns * static_cast<double>(loop.nodes.size()) > 2 * typical_.load_ns &&
-                         load_ns > typical_.round_trip_ns.value();
-  const NodeId holder = copy_holder(loop.nodes, block_key, 0);
-  return in_demand && holder != self_ ? holder : owner;
+// Holders form a tree by rank. A node asks one of lower rank, or any of the first few if it has
+// none.
+NodeId Model::copy_source(NodeId owner, std::uint64_t block_key) const {
+  constexpr std::uint32_t kBranches = 4;
+  if (!is_in_demand(owner)) return owner;
+  std::uint32_t rank = 0;
+  while (rank < kMostHolders && holder(block_key, rank) != loop_.self) ++rank;
+  if (rank == 0) return owner;
+  return holder(block_key, rank < kMostHolders ? (rank - 1) / kBranches
+                                               : number(loop_.self) % (kBranches + 1));
 }
 
-void Model::add_load(NodeId node, double ns) {
-  double& load_ns = peer(node).load_ns;
-  load_ns = std::max(0.0, load_ns + ns);
-  typical_.load_ns = std::max(0.0, typical_.load_ns + ns);
+// Every caller ranks the same nodes to hold a block's copies, so few copies are made.
+NodeId Model::holder(std::uint64_t block_key, std::uint32_t rank) const {
+  return loop_.nodes[below(loop_.nodes.size(), mix(block_key * kMostHolders + rank + 1) >> 32)];
 }
 
-// Waiting in queues only ever lengthens an exchange, so a long one counts for little.
-void Model::measured_exchange(NodeId node, std::size_t bytes, double waited_ns) {
-  for (Peer* known : {&peer(node), &typical_}) {
-    if (bytes <= kLatencyBoundBytes) {
-      known->round_trip_ns.add(std::min(waited_ns, 1.5 * known->round_trip_ns.value()));
-    } else if (bytes >= kBandwidthBoundBytes) {
-      const double ns_per_byte =
-          (waited_ns - known->round_trip_ns.value()) / static_cast<double>(bytes);
-      known->ns_per_byte.add(
-          std::clamp(ns_per_byte, kMinNsPerByte, 1.1 * known->ns_per_byte.value()));
-    }
+void Model::assign(NodeId node, double work_ns) {
+  peer(node).work_ns += work_ns;
+  all_.work_ns += work_ns;
+}
+
+double Model::assign_reads(NodeId owner, std::size_t count) {
+  const double work_ns = static_cast<double>(count) * kServeNs;
+  note_demand(owner, work_ns);
+  assign(owner, work_ns);
+  return work_ns;
+}
+
+Model::Exchange Model::sent(NodeId node, double work_ns, std::size_t bytes) {
+  if (node == loop_.self) return {{node}, work_ns};
+  peer(node).bytes += static_cast<double>(bytes);
+  all_.bytes += static_cast<double>(bytes);
+  price_link(node);
+  return {links_.begin(node), work_ns, bytes};
+}
+
+void Model::answered(const Exchange& exchange, const Answer& answer) {
+  const NodeId node = exchange.mark.node;
+  for (Peer* known : {&peer(node), &all_}) {
+    known->work_ns = std::max(0.0, known->work_ns - exchange.work_ns);
+    known->bytes -= static_cast<double>(exchange.bytes);
   }
+  if (node == loop_.self) return;
+  // With nothing under way, no reply will come to say that the backlog has gone.
+  peer(node).backlog_ns = peer(node).bytes > 0 ? answer.backlog_ns : 0;
+  sharers_ = std::max<double>(sharers_, answer.callers);
+  links_.end(exchange.mark, answer.bytes, answer.waited_ns);
+  price_link(node);
 }
 
-Model::Peer& Model::peer(NodeId node) {
-  if (number(node) >= peers_.size()) peers_.resize(number(node) + 1);
-  return peers_[number(node)];
+// A link costs nothing until bytes queue for it. Then a byte costs its time on the link, and more
+// if this link holds up more than its share. An empty link is therefore always tried again.
+void Model::price_link(NodeId node) {
+  Peer& known = peer(node);
+  const double ns_per_byte = links_.ns_per_byte(node, sharers_);
+  const double fullness = std::min(1.0, known.bytes * ns_per_byte / kFullLinkNs);
+  const double share = std::max(1 / sharers_, known.bytes / (all_.bytes + 1));
+  known.ns_per_byte = std::max(kCpuNsPerByte, ns_per_byte * share * fullness);
 }
 
-double Model::random_fraction() { return static_cast<double>(mix(++random_) >> 11) * 0x1p-53; }
+std::uint64_t Model::draw() { return mix(++random_); }
 
 }  // namespace tarn::cost

@@ -1,49 +1,56 @@
 // Picks a place for each call from what has been measured. It can change nothing but time.
 //
-// A model belongs to one thread, and touches no clock or socket: measurements arrive as arguments.
+// A model serves one thread's part of one loop. It touches no clock or socket: measurements arrive
+// as arguments. docs/cost-model.md gives the reasoning.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "base/ids.hpp"
+#include "cost/average.hpp"
+#include "cost/links.hpp"
 #include "cost/policy.hpp"
 
 namespace tarn::cost {
 
-// A mean in which old samples fade. The first sample replaces the prior.
-class Average {
- public:
-  explicit Average(double prior) : value_(prior) {}
+// Calls of one `on` whose arguments differ much in size probably differ in other ways too, so they
+// are measured apart. A class spans a factor of four.
+inline constexpr int kSizeClasses = 8;
+inline int size_class(std::size_t bytes) {
+  return std::min((static_cast<int>(std::bit_width(bytes >> 9)) + 1) / 2, kSizeClasses - 1);
+}
+inline std::size_t least_size(int size_class) {
+  return size_class == 0 ? 0 : std::size_t{128} << (2 * size_class);
+}
 
-  void add(double sample) {
-    samples_ = samples_ < kMemory ? samples_ + 1 : kMemory;
-    value_ += (sample - value_) / samples_;
-  }
-  double value() const { return value_; }
-  bool measured() const { return samples_ > 0; }
-
- private:
-  static constexpr int kMemory = 8;
-  double value_;
-  int samples_ = 0;
-};
-
-// What is known about one `on` in the program's source.
+// What is known about one size class of one `on` in the program's source.
 struct Site {
   Average body_ns{2000};
-  Average misses{1e9};  // The remote reads of a call that fetches.
+  Average reads{256};  // The elements that a call reads.
   Average result_bytes{8};
-  std::uint64_t decisions = 0;
+  std::uint64_t runs = 0;  // On this thread.
+  struct Climb {
+    double fraction = 0.5;
+    double step = 0.1;
+    double last_rate = 0;
+    double since_ns = 0;
+    std::uint32_t calls = 0;
+  } climb;
+};
+
+// What one thread's calls in one loop have made of a block. All zeros at first.
+struct BlockUse {
+  std::uint32_t calls;
+  std::uint32_t holders;  // How many other nodes they may be sent to, which then take a copy.
 };
 
 struct Call {
   NodeId owner{};
   std::uint64_t block_key = 0;  // Any number that every caller gives for this block.
   std::size_t block_bytes = 0;
-  std::uint32_t block_calls =
-      0;                  // How many of this thread's calls in this loop have named the block.
   std::size_t bytes = 0;  // Of the body and its arguments.
   bool block_is_here = false;
 };
@@ -51,60 +58,104 @@ struct Call {
 struct Choice {
   enum class Kind : std::uint8_t {
     kHere,        // The data is here.
-    kFetch,       // Run here, and fetch what the body reads.
+    kFetch,       // Run here, and fetch the elements that the body reads.
+    kCopy,        // Run here, on a copy of the block.
     kShip,        // To the owner.
     kShipToCopy,  // To another node, which takes a copy of the block.
   };
   Kind kind = Kind::kHere;
   NodeId node{};
+  float ship_ns = 0;  // The prices that were compared, if any were.
+  float fetch_ns = 0;
 };
 
 class Model {
  public:
-  Model(NodeId self, std::uint64_t seed) : self_(self), random_(seed) {}
-
-  // `nodes` run the loop, with `callers` threads in all.
   struct Loop {
     Policy policy;
-    std::span<const NodeId> nodes;
-    std::uint32_t callers = 1;
+    NodeId self{};
+    std::span<const NodeId> nodes;  // All that run it. Not empty.
+    std::uint32_t threads = 1;      // On each.
   };
 
-  Choice choose(const Loop& loop, Site& site, const Call& call);
+  Model(const Loop& loop, Links& links, std::uint64_t seed);
+
+  // What fraction of this node's iterations have started, and the work that waits here.
+  void observe(double progress, double backlog_ns, double now_ns);
+
+  Choice choose(Site& site, BlockUse& use, const Call& call);
 
   // The cost of one remote read, among `waiting` suspended iterations, and of copying a block
   // instead.
   double miss_ns(std::size_t waiting) const;
   double copy_ns(std::size_t block_bytes) const;
-  // Where to ask for a copy: the owner or, if that is in far more demand than others, a node that
-  // passes copies on.
-  NodeId copy_source(const Loop& loop, NodeId owner, std::uint64_t block_key) const;
+  // Where to ask for a copy: the owner or, if that is in far more demand than others, a holder that
+  // passes copies on. Such requests never form a cycle.
+  NodeId copy_source(NodeId owner, std::uint64_t block_key) const;
 
-  // Work has been given to a node, or has come back from it.
-  void add_load(NodeId node, double ns);
-  // A node answered a request after `waited_ns`, not counting its time in the node's hands.
-  void measured_exchange(NodeId node, std::size_t bytes, double waited_ns);
-  // A node reported this much work waiting in its queue.
-  void reported_backlog(NodeId node, double ns) { peer(node).backlog_ns = ns; }
+  // Work is set aside for a node, as a call joins a batch.
+  void assign(NodeId node, double work_ns);
+  // Likewise for reads of a node's elements. Returns the work.
+  double assign_reads(NodeId owner, std::size_t count);
+  // All that has been assigned, and not yet answered.
+  double work_awaited_ns() const { return all_.work_ns; }
+
+  struct Exchange {
+    Links::Mark mark;
+    double work_ns = 0;     // As assigned.
+    std::size_t bytes = 0;  // Expected, both ways.
+  };
+  struct Answer {
+    std::size_t bytes = 0;  // Both ways.
+    double waited_ns = 0;   // Not counting the time that the node held the request.
+    double backlog_ns = 0;
+    std::uint32_t callers = 0;  // How many nodes have shipped calls to it.
+  };
+  Exchange sent(NodeId node, double work_ns, std::size_t bytes);
+  void answered(const Exchange& exchange, const Answer& answer);
+
+  const Links& links() const { return links_; }
 
  private:
   struct Peer {
-    Average round_trip_ns{100'000};
-    Average ns_per_byte{0.7};
-    double load_ns = 0;
+    double demand = 0;  // The work that has named its blocks, wherever it ran.
+    double work_ns = 0;
+    double bytes = 0;  // Under way.
     double backlog_ns = 0;
+    double ns_per_byte = kCpuNsPerByte;
+  };
+  struct Priced {
+    Choice::Kind kind = Choice::Kind::kShip;
+    NodeId node{};
+    double ns = 0;
   };
 
-  Peer& peer(NodeId node);
-  double queue_ns(const Loop& loop, NodeId node);
-  Choice best_shipment(const Loop& loop, const Site& site, const Call& call);
-  Choice choose_adaptively(const Loop& loop, const Site& site, const Call& call);
-  double random_fraction();
+  Peer& peer(NodeId node) { return peers_[number(node)]; }
+  const Peer& peer(NodeId node) const { return peers_[number(node)]; }
+  void note_demand(NodeId owner, double work_ns);
+  bool is_in_demand(NodeId node) const;
+  double queue_ns(NodeId node) const;
+  void price_link(NodeId node);
 
-  NodeId self_;
+  Choice choose_adaptively(const Site& site, BlockUse& use, const Call& call);
+  Choice choose_by_climbing(Site& site, BlockUse& use, const Call& call);
+  Priced best_shipment(const Site& site, BlockUse& use, const Call& call, double per_queue_ns);
+  Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
+                    double owner_price) const;
+  Choice settled(Priced priced, const Call& call) const;
+  NodeId holder(std::uint64_t block_key, std::uint32_t rank) const;
+  std::uint64_t draw();
+
+  const Loop loop_;
+  Links& links_;
   std::uint64_t random_;
-  std::vector<Peer> peers_;
-  Peer typical_;  // Means over all peers; its load is their total.
+  std::vector<Peer> peers_;  // By number.
+  Peer all_;                 // Their totals.
+  double owners_named_ = 0;
+  double sharers_ = 1;  // How many nodes probably send a node what this one does.
+  double reuse_ = 1;    // A block's calls to come, for each so far.
+  double backlog_ns_ = 0;
+  double now_ns_ = 0;
 };
 
 }  // namespace tarn::cost

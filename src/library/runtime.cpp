@@ -60,7 +60,7 @@ loops::Program* connect() {
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
     if (is_forked) return;
-    if (variable("TARN_REPORT") == "1") print_report();
+    if (report_level() > 0) print_report();
     loops::Program& ending = program("exit");
     ending.workers.stop();
     static_cast<void>(ending.connection->ask(

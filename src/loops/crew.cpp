@@ -142,6 +142,7 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
       slots_,
       most_blocks_,
       {nodes.begin(), nodes.end()},
+      written_,
       program_.policy,
       std::chrono::duration_cast<std::chrono::milliseconds>(patience_).count(),
       std::move(kind),
@@ -153,9 +154,11 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
     message.job.packed = {};
   }
   std::ranges::move(requests_for(nodes, enrolled.program, message), std::back_inserter(requests));
-  return call_each<Outcome>(std::move(requests), [](std::size_t, Outcome reply, Outcome& all) {
-    all.add(std::move(reply));
-  });
+  Outcome outcome = call_each<Outcome>(
+      std::move(requests),
+      [](std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); });
+  written_ = outcome.arrays_written;
+  return outcome;
 }
 
 Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
@@ -163,6 +166,7 @@ Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
   reading_ = false;
   auto messages =
       address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
+  written_ = outcome.arrays_written;
   const ProgramId program = roll().program;
   for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
     std::vector<net::Request> requests;

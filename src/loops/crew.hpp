@@ -56,7 +56,8 @@ class Crew {
   const std::uint64_t most_blocks_;
   const Duration patience_;
   std::atomic<std::uint32_t> launches_ = 0;
-  bool reading_ = false;  // The last launch was an idle one, and wrote nothing.
+  std::set<ArrayId> written_;  // By the last launch.
+  bool reading_ = false;       // The last launch was an idle one, and wrote nothing.
 
   mutable std::mutex mutex_;
   Roll roll_;

@@ -5,17 +5,16 @@
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kBatchCalls = 128;
+using Kind = cost::Choice::Kind;
+
+constexpr std::size_t kBatchCalls = 256;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
 constexpr double kBatchWorkNs = 2e6;
 constexpr double kLongCallNs = 2000;
+constexpr double kMostWorkAwaitedNs = 150e6;
+constexpr double kFewestCallsPerNode = 4;  // Under way, however long they are.
 
 }  // namespace
-
-Calls::~Calls() {
-  for (auto& [kernel, site] : sites_)
-    for (auto& [node, batch] : site.batches) run_.model().add_load(node, -batch.load_ns);
-}
 
 std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anchor,
                         std::size_t size) {
@@ -24,30 +23,23 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   run_.check_size("a call's arguments", size);
   const BlockNumber block = view.array->layout.place_of(anchor.index).block;
   Reads::Route& route = run_.reads().route(view, block);
-  Site& site = last_site_ != nullptr && last_site_->kernel == &kernel
-                   ? *last_site_
-                   : site_of(kernel, anchor.source);
-  const cost::Choice choice = run_.model().choose(run_.loop(), *site.estimates,
-                                                  {.owner = route.home,
-                                                   .block_key = key_of(view, block),
-                                                   .block_bytes = view.array->shape.bytes(),
-                                                   .block_calls = ++route.calls,
-                                                   .bytes = size,
-                                                   .block_is_here = view.find(block) != nullptr});
-  using Kind = cost::Choice::Kind;
+  Site& site = site_of(kernel, anchor.source, size);
+  const cost::Choice choice =
+      run_.model().choose(*site.estimates, route.use,
+                          {.owner = route.home,
+                           .block_key = key_of(view, block),
+                           .block_bytes = view.array->shape.bytes(),
+                           .bytes = size,
+                           .block_is_here = route.kept || view.find(block) != nullptr});
+  count(site, choice, size);
   const bool stays = choice.node == run_.launch().host().self.node;
-  if (stays) {
-    ++(choice.kind == Kind::kHere ? site.report.here : site.report.fetched);
-  } else {
-    ++(choice.kind == Kind::kShip ? site.report.shipped : site.report.shipped_to_copy);
-    site.report.bytes_shipped += size;
-  }
+  const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;
   // A long call is queued even here, so that it runs with the others that name its block.
   const bool is_long = site.estimates->body_ns.measured() &&
                        site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
   if (stays && (choice.kind == Kind::kFetch || !is_long || run_.launch().pieces() == nullptr)) {
-    if (choice.kind == Kind::kShipToCopy) run_.reads().copy(view, block);
-    run_.begin_call(*site.estimates, choice.kind == Kind::kFetch);
+    if (copies) run_.reads().copy(view, block);
+    run_.begin_call(*site.estimates);
     return nullptr;
   }
 
@@ -55,29 +47,67 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   batch.site = &site;
   batch.node = choice.node;
   batch.load_ns += site.estimates->body_ns.value();
-  run_.model().add_load(choice.node, site.estimates->body_ns.value());
+  run_.model().assign(choice.node, site.estimates->body_ns.value());
   shipping_ = &batch;
   return batch.records.begin({.size = static_cast<std::uint32_t>(size),
                               .slot = anchor.slot,
                               .block = static_cast<std::uint32_t>(block),
-                              .copies = choice.kind == Kind::kShipToCopy});
+                              .copies = copies});
 }
 
 const std::byte* Calls::ship() {
   Batch& batch = *shipping_;
   run_.export_writes(batch.records);
-  if (batch.fibers.count() + 1 >= kBatchCalls || batch.records.size() >= kBatchBytes ||
-      batch.load_ns >= kBatchWorkNs)
+  if (batch.fibers.count() + 1 >= kBatchCalls ||
+      batch.records.size() + result_bytes(batch) >= kBatchBytes || batch.load_ns >= kBatchWorkNs)
     full_ = &batch;
   return run_.take_result(CallRecord(static_cast<const std::byte*>(run_.suspend(batch.fibers))));
 }
 
-Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source) {
-  Site& site = sites_[&kernel];
+Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
+                            std::size_t size) {
+  const int size_class = cost::size_class(size);
+  if (last_site_ != nullptr && last_site_->kernel == &kernel &&
+      last_site_->size_class == size_class)
+    return *last_site_;
+  Site& site = sites_[{&kernel, size_class}];
   if (site.kernel == nullptr)
-    site = {&kernel, address_of(kernel), source, &run_.executor().site(kernel)};
+    site = {&kernel, size_class, address_of(kernel), source, &run_.executor().site(kernel, size)};
   last_site_ = &site;
   return site;
+}
+
+void Calls::count(Site& site, const cost::Choice& choice, std::size_t size) {
+  SiteReport& report = site.report;
+  if (choice.kind == Kind::kShip || choice.kind == Kind::kShipToCopy) {
+    ++(choice.kind == Kind::kShip ? report.shipped : report.shipped_to_copy);
+    report.bytes_shipped += size;
+  } else {
+    ++(choice.kind == Kind::kHere ? report.here : report.fetched);
+  }
+  report.priced += choice.ship_ns > 0 ? 1 : 0;
+  report.ship_ns += choice.ship_ns;
+  report.fetch_ns += choice.fetch_ns;
+}
+
+void Calls::begin_slice() {
+  const Launch& launch = run_.launch();
+  run_.model().observe(launch.pieces() != nullptr ? launch.pieces()->progress() : 0.5,
+                       static_cast<double>(launch.host().backlog_ns),
+                       static_cast<double>(launch.host().loop.now().time_since_epoch().count()));
+}
+
+bool Calls::has_enough_under_way() const {
+  if (last_site_ == nullptr) return false;
+  const auto nodes = static_cast<double>(run_.launch().message().nodes.size());
+  return run_.model().work_awaited_ns() >
+         std::max(kMostWorkAwaitedNs,
+                  kFewestCallsPerNode * nodes * last_site_->estimates->body_ns.value());
+}
+
+std::size_t Calls::result_bytes(const Batch& batch) {
+  return batch.fibers.count() *
+         static_cast<std::size_t>(batch.site->estimates->result_bytes.value());
 }
 
 bool Calls::send_all() {
@@ -93,17 +123,19 @@ bool Calls::send_all() {
 }
 
 void Calls::send(Batch& batch) {
-  const RunCalls calls{run_.launch().ref(), batch.site->address,
+  const std::size_t reply_bytes = result_bytes(batch);
+  const RunCalls calls{run_.launch().ref(), run_.launch().host().self.node, batch.site->address,
                        static_cast<std::uint32_t>(batch.fibers.count()), batch.records.take()};
   run_.exchange<RunCalls>(
       batch.node, calls,
-      {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size()},
+      {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
       [this, estimates = batch.site->estimates](RunCalls::Reply& reply) {
         if (reply.given_up) {
           run_.launch().report(std::move(*reply.given_up));
           return Answers{};
         }
-        if (reply.body_ns > 0) estimates->body_ns.add(reply.body_ns);
+        if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
+        if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(
             reply.records.size() / reply.offsets.size()));  // NOLINT(bugprone-integer-division)
         std::ranges::copy(reply.read, std::back_inserter(run_.reads().unreported()));
@@ -111,12 +143,15 @@ void Calls::send(Batch& batch) {
       });
 }
 
-void Calls::report(Outcome& outcome) const {
-  for (const auto& [kernel, site] : sites_) {
-    SiteReport report = site.report;
-    report.body_ns = site.estimates->body_ns.value();
-    report.misses = site.estimates->misses.measured() ? site.estimates->misses.value() : -1;
-    outcome.sites[fmt::format("{}:{}", site.source.file, site.source.line)].add(report);
+void Calls::report(Outcome& outcome) {
+  for (auto& [key, site] : sites_) {
+    SiteReport report = std::exchange(site.report, {});
+    report.body_ns = site.estimates->body_ns.value() * static_cast<double>(report.calls());
+    report.reads = site.estimates->reads.value() * static_cast<double>(report.calls());
+    std::string name = fmt::format("{}:{}", site.source.file, site.source.line);
+    if (site.size_class > 0)
+      name += fmt::format(", from {} bytes of arguments", cost::least_size(site.size_class));
+    outcome.sites[name].add(report);
   }
 }
 

@@ -15,18 +15,21 @@ class Run;
 class Calls {
  public:
   explicit Calls(Run& run) : run_(run) {}
-  ~Calls();
 
   // From a fiber, as detail::place_call() and detail::ship_call().
   std::byte* place(const detail::Kernel& kernel, const detail::Anchor& anchor, std::size_t size);
   const std::byte* ship();
 
   // From the scheduler.
+  void begin_slice();
+  // Whether new iterations should wait, so that their calls are placed on newer facts.
+  bool has_enough_under_way() const;
   void send_full() {
     if (full_ != nullptr) send(*std::exchange(full_, nullptr));
   }
   bool send_all();
-  void report(Outcome& outcome) const;
+  // Adds what has happened since the last report.
+  void report(Outcome& outcome);
 
  private:
   struct Site;
@@ -39,6 +42,7 @@ class Calls {
   };
   struct Site {
     const detail::Kernel* kernel = nullptr;
+    int size_class = 0;
     CodeAddress address;
     detail::SourceLine source;
     cost::Site* estimates = nullptr;
@@ -46,11 +50,13 @@ class Calls {
     absl::node_hash_map<NodeId, Batch> batches;
   };
 
-  Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source);
+  Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
+  static void count(Site& site, const cost::Choice& choice, std::size_t size);
+  static std::size_t result_bytes(const Batch& batch);
   void send(Batch& batch);
 
   Run& run_;
-  absl::node_hash_map<const detail::Kernel*, Site> sites_;
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, Site> sites_;
   Site* last_site_ = nullptr;
   Batch* shipping_ = nullptr;
   Batch* full_ = nullptr;

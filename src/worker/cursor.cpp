@@ -4,11 +4,21 @@
 
 namespace tarn::worker {
 
+void Cursor::borrow(std::vector<Piece> pieces) {
+  borrowed_.assign(pieces.rbegin(), pieces.rend());
+  exhausted_ = false;
+}
+
+std::optional<Piece> Cursor::next_piece() {
+  if (exhausted_ || launch_.pieces() == nullptr || launch_.sweeps() != nullptr) return std::nullopt;
+  if (borrowed_.empty()) return launch_.pieces()->next();
+  const Piece piece = borrowed_.back();
+  borrowed_.pop_back();
+  return piece;
+}
+
 bool Cursor::open_next_piece() {
-  const std::optional<Piece> next =
-      exhausted_ || launch_.pieces() == nullptr || launch_.sweeps() != nullptr
-          ? std::nullopt
-          : launch_.pieces()->next();
+  const std::optional<Piece> next = next_piece();
   exhausted_ = !next;
   if (!next) return false;
 

@@ -36,6 +36,8 @@ class Cursor {
   OpenPiece* piece() const { return piece_; }
   bool open_next_piece();
   bool is_exhausted() const { return exhausted_; }
+  // Goes on with another worker's pieces, once it is exhausted.
+  void borrow(std::vector<Piece> pieces);
 
   // Moves to iterations that have still to run, and sets Context::index for them. False at the
   // piece's end.
@@ -57,6 +59,7 @@ class Cursor {
   bool has_open_pieces() const { return spare_.size() < pieces_.size(); }
 
  private:
+  std::optional<Piece> next_piece();
   void skip(Index count) {
     row_.first += count * row_.step;
     row_.count -= count;
@@ -69,6 +72,7 @@ class Cursor {
   std::vector<OpenPiece*> ended_;
   std::vector<OpenPiece*> spare_;
   std::shared_ptr<BlockTargets> targets_;
+  std::vector<Piece> borrowed_;  // Last first.
   bool exhausted_ = false;
 
   OpenPiece* piece_ = nullptr;

@@ -6,7 +6,7 @@
 
 namespace tarn::worker {
 
-Executor::Executor(NodeId node, std::uint64_t seed) : model_(node, seed) {
+Executor::Executor() {
   std::thread([this] { work(); }).detach();
 }
 

@@ -22,7 +22,7 @@ class Run;
 // It lasts as long as the process.
 class Executor {
  public:
-  Executor(NodeId node, std::uint64_t seed);
+  Executor();
 
   // Any thread may call these. `task` is given this thread's part of the launch, unless that is
   // over.
@@ -32,8 +32,10 @@ class Executor {
 
   // For its own thread.
   Fibers& fibers() const { return *fibers_; }
-  cost::Model& model() { return model_; }
-  cost::Site& site(const detail::Kernel& kernel) { return sites_[&kernel]; }
+  cost::Links& links() { return links_; }
+  cost::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
+    return sites_[{&kernel, cost::size_class(call_bytes)}];
+  }
 
  private:
   void enqueue(Task task);
@@ -46,8 +48,8 @@ class Executor {
   std::atomic<bool> has_tasks_ = false;
 
   Fibers* fibers_ = nullptr;
-  cost::Model model_;
-  absl::node_hash_map<const detail::Kernel*, cost::Site> sites_;
+  cost::Links links_;
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, cost::Site> sites_;
   std::vector<std::shared_ptr<Run>> runs_;
 };
 

@@ -43,11 +43,13 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(float body_ns, std::vector<workspace::BlockKey> read) {
-  Host& host = launch_->host();
-  const Load load{static_cast<float>((host.loop.now() - arrived_).count()),
-                  static_cast<float>(host.backlog_ns - expected_ns_)};
-  std::exchange(reply_, nullptr)({load, body_ns, offsets_, results_.take(), std::move(read)});
+void Incoming::reply(const cost::Site& site, std::vector<workspace::BlockKey> read) {
+  const auto known = [](const cost::Average& average) {
+    return average.measured() ? static_cast<float>(average.value()) : -1;
+  };
+  launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
+  std::exchange(reply_, nullptr)({launch_->load_since(arrived_), known(site.body_ns),
+                                  known(site.reads), offsets_, results_.take(), std::move(read)});
 }
 
 void CallQueue::add(Incoming& batch) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 
+#include "cost/model.hpp"
 #include "worker/call_records.hpp"
 #include "worker/launch.hpp"
 
@@ -35,7 +36,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(float body_ns, std::vector<workspace::BlockKey> read);
+  void reply(const cost::Site& site, std::vector<workspace::BlockKey> read);
 
  private:
   const std::shared_ptr<Launch> launch_;

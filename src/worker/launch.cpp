@@ -23,7 +23,7 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     tables_[slot] = view.shifted.data();
   }
   if (const auto* loop = std::get_if<Loop>(&message_.kind)) {
-    pieces_ = std::make_unique<Pieces>(*loop, kernel_->ordered, host.self.node);
+    pieces_ = std::make_unique<Pieces>(*loop, kernel_->ordered, host.self.node, host.threads);
     state_ = kernel_->load(message_.job.packed.data());
   }
   if (reports_due_ == 0) final_.emplace();
@@ -33,9 +33,36 @@ Launch::~Launch() {
   if (state_ != nullptr) kernel_->unload(state_);
 }
 
+// The copies that the previous launch used come first.
+void Launch::keep_copies_of(Launch& previous) {
+  if (previous.ref().number + 1 != ref().number) return;
+  std::size_t bytes = 0;
+  const std::lock_guard lock(previous.mutex_);
+  for (const auto* blocks : {&previous.at_hand_, &previous.kept_}) {
+    for (const auto& [key, contents] : *blocks) {
+      const workspace::OpenArray& array = *workspace_->array(key.first);
+      if (message_.written.contains(array.spec.id) ||
+          bytes + contents.size() > host_.most_kept_bytes ||
+          workspace_->home_of(array.layout.group_of(key.second))->node == host_.self.node)
+        continue;
+      if (kept_.emplace(key, contents).second) bytes += contents.size();
+    }
+  }
+}
+
+bool Launch::bring_kept(const BlockKey& key) {
+  const auto kept = kept_.find(key);
+  if (kept != kept_.end()) install(key, kept->second);
+  return kept != kept_.end();
+}
+
 void Launch::begin() {
   const auto* loop = std::get_if<Loop>(&message_.kind);
-  if (loop == nullptr || !loop->stencil) return;
+  if (loop == nullptr) return;
+  if (!loop->stencil) {
+    lender_ = std::make_unique<Lender>(*this);
+    return lender_->begin();
+  }
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();
 }
@@ -78,12 +105,12 @@ Result<workspace::DenseWrites> Launch::dense_writes(const BlockKey& key) {
   Result<workspace::DenseWrites> dense = workspace_->dense_writes(key, message_.turn);
   if (!dense.ok()) give_up(dense.status());
   const std::lock_guard lock(mutex_);
-  written_densely_.insert(key);
+  assigned_.insert(key);
   return dense;
 }
 
 void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<> done) {
-  if (views_[key.first].find(key.second) != nullptr) return done(Nothing{});
+  if (views_[key.first].find(key.second) != nullptr || bring_kept(key)) return done(Nothing{});
   const workspace::Home* home = home_of(key);
   if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   auto& waiting = obtaining_[key];
@@ -134,11 +161,15 @@ void Launch::send(net::Request request, std::function<Status(Buffer, Duration)> 
 }
 
 Status Launch::accept(Deliver delivery) {
-  if (!deliveries_.insert(delivery.id).second) return {};
+  if (!is_first_copy(delivery.id)) return {};
   for (workspace::BlockWrites& writes : delivery.writes) {
     const View* target = view(writes.slot);
     if (target == nullptr || !writes.fit(*target->array))
       return fault(Code::kInvalid, "a worker was sent writes that fit no block");
+    if (!writes.assignments.offsets.empty()) {
+      const std::lock_guard lock(mutex_);
+      assigned_.emplace(writes.slot, writes.block);
+    }
     workspace_->add_writes(std::move(writes), message_.turn);
   }
   return {};
@@ -174,13 +205,29 @@ void Launch::report(Outcome outcome) {
   });
 }
 
+bool Launch::expect_report() {
+  const std::lock_guard lock(mutex_);
+  if (over_ || reports_due_ == 0) return false;
+  ++reports_due_;
+  return true;
+}
+
+void Launch::note_caller(NodeId node) {
+  if (callers_.insert(node).second) ++caller_count_;
+}
+
+Load Launch::load_since(Time arrived) const {
+  return {static_cast<float>((host_.loop.now() - arrived).count()),
+          static_cast<float>(host_.backlog_ns), caller_count_};
+}
+
 Outcome Launch::why_over() {
   const std::lock_guard lock(mutex_);
   return outcome_;
 }
 
 void Launch::note_dense_writes() {
-  for (const BlockKey& key : written_densely_) {
+  for (const BlockKey& key : assigned_) {
     const workspace::OpenArray& array = *views_[key.first].array;
     outcome_.groups_written.insert(array.layout.group_of(key.second));
     outcome_.arrays_written.insert(array.spec.id);

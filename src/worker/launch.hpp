@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "worker/host.hpp"
+#include "worker/loans.hpp"
 #include "worker/pieces.hpp"
 #include "worker/protocol.hpp"
 #include "worker/sweeps.hpp"
@@ -58,6 +59,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // On the loop's thread: brings any block to hand, from `source` if this is not its home.
   void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<> done);
   Buffer contents(const workspace::BlockKey& key);  // Of a block at hand.
+  // Whether an earlier launch left a copy of another home's block. It is brought to hand only when
+  // it is wanted, so that the read is noted.
+  bool has_kept(const workspace::BlockKey& key) const { return kept_.contains(key); }
+  bool bring_kept(const workspace::BlockKey& key);
   // Space for this launch's own elements of a block of this home. It may wait, like load().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
 
@@ -75,7 +80,11 @@ class Launch : public std::enable_shared_from_this<Launch> {
   }
 
   // On the loop's thread.
+  void keep_copies_of(Launch& previous);  // Before it begins.
   void begin();
+  bool has_finished() const { return final_.has_value(); }
+  bool is_first_copy(std::uint64_t message_id) { return message_ids_.insert(message_id).second; }
+  void note_caller(NodeId node);
   Status accept(Deliver delivery);
   void reply_to(Done<Outcome> done);
 
@@ -87,6 +96,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // Each of the worker's threads reports once. An outcome that is not ok gives the launch up at
   // once.
   void report(Outcome outcome);
+  // Makes it wait for one more report, unless it is too late.
+  bool expect_report();
+  // What to tell the worker whose request arrived then.
+  Load load_since(Time arrived) const;
   void give_up(Status status, std::optional<NodeId> suspect = {}) {
     report({.status = std::move(status), .suspect = suspect});
   }
@@ -108,21 +121,25 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const void* state_ = nullptr;
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
+  std::unique_ptr<Lender> lender_;
   std::vector<View> views_;
+  absl::flat_hash_map<workspace::BlockKey, Buffer> kept_;
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<const std::uintptr_t*> tables_;
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<bool> over_ = false;
+  std::atomic<std::uint32_t> caller_count_ = 0;
 
   std::mutex mutex_;
   absl::flat_hash_map<workspace::BlockKey, Buffer> at_hand_;
-  absl::flat_hash_set<workspace::BlockKey> written_densely_;
+  absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
   Outcome outcome_;
   std::uint32_t reports_due_;
 
   // The loop's thread owns the rest.
   absl::flat_hash_map<workspace::BlockKey, std::vector<Done<>>> obtaining_;
-  absl::flat_hash_set<std::uint64_t> deliveries_;
+  absl::flat_hash_set<std::uint64_t> message_ids_;
+  absl::flat_hash_set<NodeId> callers_;
   std::optional<Outcome> final_;
   std::vector<Done<Outcome>> askers_;
 };

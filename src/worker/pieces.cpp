@@ -10,9 +10,11 @@ namespace {
 // Small enough that a reduction's values stay in cache, and that threads end together.
 constexpr Index kPieceIterations = 2048;
 
+constexpr Index kFewestPiecesPerThread = 64;
+
 }  // namespace
 
-Pieces::Pieces(const Loop& loop, bool ordered, NodeId self)
+Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t threads)
     : layout_(loop.layout), ordered_(ordered) {
   std::set<NodeId> runners;
   for (const auto& [group, runner] : loop.runners) {
@@ -21,6 +23,8 @@ Pieces::Pieces(const Loop& loop, bool ordered, NodeId self)
     blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
     total_ += blocks_.front().count * layout_.block_elements();
   }
+  piece_iterations_ =
+      std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
   if (!ordered || !runners.contains(self)) return;
   const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
   const Index position = std::distance(runners.begin(), runners.find(self));
@@ -36,13 +40,27 @@ std::optional<Piece> Pieces::next() {
   return piece;
 }
 
-std::optional<Piece> Pieces::next_chunk() {
-  if (next_chunk_ == end_chunk_) return std::nullopt;
-  const Index begin = next_chunk_ * kOrderedChunk;
-  return Piece{
+std::optional<Piece> Pieces::find(const PieceRef& ref) const {
+  const std::uint64_t limit =
+      ordered_ ? layout::divide_up(layout_.size(), kOrderedChunk) : layout_.block_count();
+  if (ref.block_or_chunk >= limit) return std::nullopt;
+  if (ordered_) return chunk(static_cast<Index>(ref.block_or_chunk));
+  const detail::Lattice indices = layout_.indices_of(ref.block_or_chunk);
+  if (ref.begin < 0 || ref.count < 1 || ref.count > indices.size() - ref.begin) return std::nullopt;
+  return Piece{{indices, ref.begin, ref.count}, ref.block_or_chunk};
+}
+
+Piece Pieces::chunk(Index number) const {
+  const Index begin = number * kOrderedChunk;
+  return {
       {{.count = layout_.spec().extents}, begin, std::min(kOrderedChunk, layout_.size() - begin)},
       std::nullopt,
-      static_cast<std::uint64_t>(next_chunk_++)};
+      static_cast<std::uint64_t>(number)};
+}
+
+std::optional<Piece> Pieces::next_chunk() {
+  if (next_chunk_ == end_chunk_) return std::nullopt;
+  return chunk(next_chunk_++);
 }
 
 std::optional<Piece> Pieces::next_in_blocks() {
@@ -55,7 +73,7 @@ std::optional<Piece> Pieces::next_in_blocks() {
     rest_.iterations = {indices, 0, indices.size()};
   }
   Piece piece = rest_;
-  piece.iterations.count = std::min(kPieceIterations, rest_.iterations.count);
+  piece.iterations.count = std::min(piece_iterations_, rest_.iterations.count);
   rest_.iterations.begin += piece.iterations.count;
   rest_.iterations.count -= piece.iterations.count;
   return piece;

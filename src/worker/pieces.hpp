@@ -15,27 +15,35 @@ struct Piece {
   // The block of the loop's layout that it lies in. An ordered reduction's pieces ignore blocks.
   std::optional<BlockNumber> block;
   std::uint64_t chunk = 0;  // For an ordered reduction.
+
+  PieceRef ref() const { return {block.value_or(chunk), iterations.begin, iterations.count}; }
 };
 
 class Pieces {
  public:
-  Pieces(const Loop& loop, bool ordered, NodeId self);
+  Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t threads);
 
   const layout::Layout& layout() const { return layout_; }
   // Any thread may call these.
   std::optional<Piece> next();
-  // About what fraction has been handed out.
+  // Any worker's piece, if the loop has it.
+  std::optional<Piece> find(const PieceRef& ref) const;
+  // These count the padding of blocks that are still to come.
+  Index handed_out() const { return handed_out_; }
+  Index left() const { return total_ - handed_out_; }
   double progress() const {
     return static_cast<double>(handed_out_) / static_cast<double>(total_ + 1);
   }
 
  private:
+  Piece chunk(Index number) const;
   std::optional<Piece> next_chunk();
   std::optional<Piece> next_in_blocks();
 
   const layout::Layout layout_;
   const bool ordered_;
   Index total_ = 0;
+  Index piece_iterations_ = 1;
   std::atomic<Index> handed_out_ = 0;
 
   std::mutex mutex_;

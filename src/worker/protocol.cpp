@@ -18,8 +18,20 @@ void SiteReport::add(const SiteReport& other) {
   shipped += other.shipped;
   shipped_to_copy += other.shipped_to_copy;
   bytes_shipped += other.bytes_shipped;
-  body_ns = other.body_ns;
-  misses = other.misses;
+  body_ns += other.body_ns;
+  reads += other.reads;
+  priced += other.priced;
+  ship_ns += other.ship_ns;
+  fetch_ns += other.fetch_ns;
+}
+
+void Traffic::add(const Traffic& other) {
+  elements_fetched += other.elements_fetched;
+  bytes_copied += other.bytes_copied;
+  iterations_moved += other.iterations_moved;
+  threads += other.threads;
+  round_trip_ns += other.round_trip_ns;
+  ns_per_byte += other.ns_per_byte;
 }
 
 void Outcome::add(Outcome other) {
@@ -40,6 +52,7 @@ void Outcome::add(Outcome other) {
   groups_written.merge(other.groups_written);
   arrays_written.merge(other.arrays_written);
   for (const auto& [source, report] : other.sites) sites[source].add(report);
+  traffic.add(other.traffic);
 }
 
 void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more) {

@@ -79,11 +79,31 @@ struct SiteReport {
   std::uint64_t shipped = 0;
   std::uint64_t shipped_to_copy = 0;
   std::uint64_t bytes_shipped = 0;
-  double body_ns = 0;  // The model's estimates at the end.
-  double misses = 0;
-  TARN_FIELDS(here, fetched, shipped, shipped_to_copy, bytes_shipped, body_ns, misses)
+  // The model's estimates, summed over all calls.
+  double body_ns = 0;
+  double reads = 0;
+  // Its prices, summed over the calls for which it compared them.
+  std::uint64_t priced = 0;
+  double ship_ns = 0;
+  double fetch_ns = 0;
+  TARN_FIELDS(here, fetched, shipped, shipped_to_copy, bytes_shipped, body_ns, reads, priced,
+              ship_ns, fetch_ns)
 
+  std::uint64_t calls() const { return here + fetched + shipped + shipped_to_copy; }
   void add(const SiteReport& other);
+};
+
+// What else a loop moved.
+struct Traffic {
+  std::uint64_t elements_fetched = 0;
+  std::uint64_t bytes_copied = 0;
+  std::uint64_t iterations_moved = 0;
+  std::uint64_t threads = 0;
+  double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
+  double ns_per_byte = 0;
+  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, threads, round_trip_ns, ns_per_byte)
+
+  void add(const Traffic& other);
 };
 
 // What running a launch came to, on one thread, on one worker or on all.
@@ -99,9 +119,10 @@ struct Outcome {
   blocks::BlockSets overwritten;  // In full.
   std::set<GroupId> groups_written;
   std::set<ArrayId> arrays_written;
-  std::map<std::string, SiteReport> sites;  // By file and line.
+  std::map<std::string, SiteReport> sites;  // By file, line and size class.
+  Traffic traffic;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites)
+              arrays_written, sites, traffic)
 
   void add(Outcome other);
 };
@@ -116,19 +137,21 @@ struct StartLaunch {
   Slot slots = 1;                 // More than any handle's slot.
   std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
   std::vector<NodeId> nodes;      // All that get this launch.
+  std::set<ArrayId> written;      // By the launch before.
   cost::Policy policy;
   std::int64_t patience_ms = 0;  // For calls between workers.
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;
-  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, policy, patience_ms, kind, job)
+  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind, job)
   using Reply = Outcome;
 };
 
 // Replies between workers carry what the cost model needs.
 struct Load {
-  float held_ns = 0;     // From the request's arrival to its reply.
-  float backlog_ns = 0;  // The work waiting at the worker.
-  TARN_FIELDS(held_ns, backlog_ns)
+  float held_ns = 0;          // From the request's arrival to its reply.
+  float backlog_ns = 0;       // The work waiting at the worker.
+  std::uint32_t callers = 0;  // How many workers have shipped calls to it in this launch.
+  TARN_FIELDS(held_ns, backlog_ns, callers)
 };
 
 // An element's block and offset in one word.
@@ -170,24 +193,49 @@ struct FetchBlock {
   };
 };
 
-// Shipped `on` calls of one kernel, in the form that call_records.hpp gives.
+// Shipped `on` calls of one kernel and size class, in the form that call_records.hpp gives.
 struct RunCalls {
   static constexpr net::Method kMethod = 603;
   static constexpr net::Lane kLane = net::Lane::kControl;
   LaunchRef launch;
+  NodeId caller{};
   CodeAddress kernel;
   std::uint32_t count = 0;
   Buffer records;
-  TARN_FIELDS(launch, kernel, count, records)
+  TARN_FIELDS(launch, caller, kernel, count, records)
   struct Reply {
     Load load;
-    float body_ns = 0;                   // The latest estimate.
+    float body_ns = 0;  // The latest estimates, or less than 0 if there are none.
+    float reads = 0;
     std::vector<std::uint32_t> offsets;  // Of each call's record.
     Buffer records;
     // Blocks that this worker has read and not yet reported. Its own report may have gone already.
     std::vector<workspace::BlockKey> read;
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, offsets, records, read, given_up)
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, given_up)
+  };
+};
+
+// Iterations in a block, or an ordered reduction's chunk.
+struct PieceRef {
+  std::uint64_t block_or_chunk = 0;
+  Index begin = 0;
+  Index count = 0;
+  TARN_FIELDS(block_or_chunk, begin, count)
+};
+
+// Lends some of a loop's pieces. The reply comes once their writes have reached their homes.
+struct RunPieces {
+  static constexpr net::Method kMethod = 620;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  std::uint64_t id = 0;  // Random, so that a duplicate is known.
+  std::vector<PieceRef> pieces;
+  TARN_FIELDS(launch, id, pieces)
+  struct Reply {
+    bool idle = false;  // It would take more.
+    Outcome outcome;
+    TARN_FIELDS(idle, outcome)
   };
 };
 

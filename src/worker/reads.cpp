@@ -54,16 +54,23 @@ void Reads::copy(const View& view, BlockNumber block) {
   Route& known = route(view, block);
   if (!std::exchange(known.noted, true)) unreported_.push_back(key);
   Launch& launch = run_.launch();
+  if (known.kept && launch.bring_kept(key)) return;
+  run_.note_wait();
   if (known.batch == nullptr) {
     if (!launch.load(key).ok()) run_.abandon();
     return;
   }
-  run_.note_copy();
   const auto [waiting, first] = copying_.try_emplace(key);
   if (first) {
-    const NodeId source = run_.model().copy_source(run_.loop(), known.home, key_of(view, block));
-    const auto wake = run_.later(
-        [this, key](Run& run) { run.wake(std::move(copying_.extract(key).mapped()), {}); });
+    const NodeId source = run_.model().copy_source(known.home, key_of(view, block));
+    const std::size_t bytes = view.array->shape.bytes();
+    run_.traffic().bytes_copied += bytes;
+    const auto wake = run_.later([this, key, exchange = run_.model().sent(source, 0, bytes),
+                                  sent = launch.host().loop.now()](Run& run) {
+      const Duration taken = run.launch().host().loop.now() - sent;
+      run.model().answered(exchange, {exchange.bytes, static_cast<double>(taken.count())});
+      run.wake(std::move(copying_.extract(key).mapped()), {});
+    });
     launch.host().loop.post([launch = launch.shared_from_this(), key, source, wake] {
       launch->obtain(key, source, [wake](const Result<Nothing>&) { wake(); });
     });
@@ -81,6 +88,8 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   known.located = true;
   known.home = home->node;
   if (home->node == run_.launch().host().self.node) return known;
+  known.kept = run_.launch().has_kept({slot, block});
+  if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
   known.batch = &batches_[{home->node, slot}];
   known.batch->node = home->node;
   known.batch->slot = slot;
@@ -102,14 +111,15 @@ void Reads::send(Batch& batch) {
   const Gather gather{run_.launch().ref(), batch.slot,
                       Buffer::copy_of(std::as_bytes(std::span(batch.addresses)))};
   batch.addresses.clear();
-  const double load_ns = static_cast<double>(count) * run_.model().miss_ns(SIZE_MAX / 2);
-  run_.model().add_load(batch.node, load_ns);
-  run_.exchange<Gather>(batch.node, gather,
-                        {std::move(batch.fibers), load_ns, gather.addresses.size()},
-                        [this, count](Gather::Reply& reply) {
-                          awaited_ -= count;
-                          return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
-                        });
+  const double load_ns = run_.model().assign_reads(batch.node, count);
+  run_.traffic().elements_fetched += count;
+  run_.exchange<Gather>(
+      batch.node, gather,
+      {std::move(batch.fibers), load_ns, gather.addresses.size(), count * sizeof(Bits)},
+      [this, count](Gather::Reply& reply) {
+        awaited_ -= count;
+        return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
+      });
 }
 
 }  // namespace tarn::worker

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "cost/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
 
@@ -26,9 +27,10 @@ class Reads {
   struct Route {
     Batch* batch;    // Null if this worker is its home.
     float spent_ns;  // On reading single elements of it.
-    std::uint32_t calls;
+    cost::BlockUse use;
     NodeId home;
     bool located;
+    bool kept;   // An earlier launch left a copy.
     bool noted;  // As read.
   };
 

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
 constexpr std::size_t kMostReadsAwaited = 16384;
 constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
+
 constexpr std::size_t kMostDeliveries = 16;
 constexpr std::ptrdiff_t kWritesPerFlush = 1 << 18;
 
@@ -31,8 +32,9 @@ Run::Run(Executor& executor, std::shared_ptr<Launch> launch, bool first)
     : executor_(executor),
       fibers_(executor.fibers()),
       launch_(std::move(launch)),
-      loop_{launch_->message().policy, launch_->message().nodes,
-            static_cast<std::uint32_t>(launch_->message().nodes.size() * launch_->host().threads)},
+      model_({launch_->message().policy, launch_->host().self.node, launch_->message().nodes,
+              launch_->host().threads},
+             executor.links(), random_id()),
       no_targets_(std::nullopt, launch_->message().slots),
       errno_(&errno),
       exceptions_(abi::__cxa_get_globals()),
@@ -44,11 +46,7 @@ Run::Run(Executor& executor, std::shared_ptr<Launch> launch, bool first)
     start_single_call();
 }
 
-Run::~Run() {
-  making_single_call_ = false;
-  for (const auto& [ticket, awaiting] : awaiting_)
-    model().add_load(awaiting.node, -awaiting.load_ns);
-}
+Run::~Run() { making_single_call_ = false; }
 
 // It is a call shipped from the caller, whose writes are then passed on like an iteration's.
 void Run::start_single_call() {
@@ -80,6 +78,7 @@ bool Run::advance() {
   detail::context.tables = launch_->tables();
   detail::context.in_body = true;
   reads_.begin_slice();
+  calls_.begin_slice();
   if (fold_ended() || resume_ready()) return true;
   // Both get a turn, or a node in demand would start its own iterations only after everybody
   // else's.
@@ -96,25 +95,24 @@ std::size_t Run::concurrency() const {
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {
-  batch->expect(executor_.site(batch->kernel()).body_ns.value());
+  batch->expect(site_of(*batch).body_ns.value());
   unstarted_.add(*batch);
   incoming_[batch.get()] = batch;
 }
 
 std::uint64_t Run::await(NodeId node, Awaiting awaiting) {
-  awaiting.node = node;
-  bytes_awaited_ += awaiting.bytes;
+  awaiting.exchange = model_.sent(node, awaiting.load_ns, awaiting.bytes + awaiting.reply_bytes);
+  bytes_awaited_ += awaiting.bytes + awaiting.reply_bytes;
   awaiting_.emplace(++tickets_, std::move(awaiting));
   return tickets_;
 }
 
 void Run::answered(std::uint64_t ticket, Load load, Duration taken, Answers answers) {
   Awaiting awaiting = std::move(awaiting_.extract(ticket).mapped());
-  bytes_awaited_ -= awaiting.bytes;
-  model().add_load(awaiting.node, -awaiting.load_ns);
-  model().reported_backlog(awaiting.node, load.backlog_ns);
-  model().measured_exchange(awaiting.node, awaiting.bytes + answers.values.size(),
-                            static_cast<double>(taken.count()) - load.held_ns);
+  bytes_awaited_ -= awaiting.bytes + awaiting.reply_bytes;
+  model_.answered(awaiting.exchange, {awaiting.bytes + answers.values.size(),
+                                      static_cast<double>(taken.count()) - load.held_ns,
+                                      load.backlog_ns, load.callers});
   wake(std::move(awaiting.fibers), std::move(answers));
 }
 
@@ -148,7 +146,7 @@ bool Run::start_iterations() {
   // The first test lets one iteration run however much other launches on this thread have parked.
   if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) ||
       reads_.awaited() >= kMostReadsAwaited || bytes_awaited_ >= kMostBytesAwaited ||
-      deliveries_ >= kMostDeliveries)
+      deliveries_ >= kMostDeliveries || calls_.has_enough_under_way())
     return false;
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
   for (int turn = 0; turn < kSlice && cursor_.piece() != nullptr &&
@@ -197,9 +195,19 @@ bool Run::deliver_writes() {
   return !messages.empty();
 }
 
+bool Run::start_loan() {
+  if (loans_.empty()) return false;
+  loan_ = std::move(loans_.front());
+  loans_.pop_front();
+  cursor_.borrow(loan_->take_pieces());
+  reported_ = false;
+  return true;
+}
+
+// It reports on its own pieces first, and then on each loan.
 bool Run::report_if_done() {
-  if (reported_ || making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces())
-    return false;
+  if (reported_) return start_loan();
+  if (making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces()) return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   if (!launch_->has_failed() && deliver_writes()) return true;
   if (deliveries_ > 0) return false;
@@ -208,7 +216,14 @@ bool Run::report_if_done() {
     outcome_.read[launch_->view(slot)->array->spec.id].add(block);
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
   calls_.report(outcome_);
-  launch_->report(std::move(outcome_));
+  if (loan_) {
+    std::exchange(loan_, nullptr)->repay(std::exchange(outcome_, {}));
+    return true;
+  }
+  outcome_.traffic.add({.threads = 1,
+                        .round_trip_ns = model_.links().round_trip_ns(),
+                        .ns_per_byte = model_.links().ns_per_byte()});
+  launch_->report(std::exchange(outcome_, {}));
   return true;
 }
 

@@ -58,8 +58,8 @@ class Run {
 
   Executor& executor() const { return executor_; }
   Launch& launch() const { return *launch_; }
-  cost::Model& model() const { return executor_.model(); }
-  const cost::Model::Loop& loop() const { return loop_; }
+  cost::Model& model() { return model_; }
+  Traffic& traffic() { return outcome_.traffic; }
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
   Lanes& lanes() { return lanes_; }
@@ -71,6 +71,7 @@ class Run {
   // Does a little of what can be done now, and returns whether there was any.
   bool advance();
   void serve(std::shared_ptr<Incoming> batch);
+  void borrow(std::shared_ptr<Loan> loan) { loans_.push_back(std::move(loan)); }
   void wake(Parked fibers, Answers answers) {
     ready_.push_back({std::move(fibers), std::move(answers)});
   }
@@ -85,7 +86,8 @@ class Run {
     Parked fibers;
     double load_ns = 0;  // As the model has counted it.
     std::size_t bytes = 0;
-    NodeId node{};
+    std::size_t reply_bytes = 0;  // As expected.
+    cost::Model::Exchange exchange;
   };
   // Calls another worker, and wakes the fibers with what `answers` makes of the reply, on this
   // thread.
@@ -133,9 +135,9 @@ class Run {
   Bits await_bits(Parked& into);
 
   // Around a call that runs here, to measure some of them.
-  void begin_call(cost::Site& site, bool fetching);
+  void begin_call(cost::Site& site);
   void end_call();
-  void note_copy();
+  void note_wait();
   void note_shared_work(double ns);
   std::byte* result_space(std::size_t size);
   // The iteration's writes go with a shipped call, and come back with its result.
@@ -147,8 +149,9 @@ class Run {
   struct Sample {
     cost::Site* site = nullptr;
     std::uint16_t depth = 0;
-    bool fetching = false;
-    double misses = 0;
+    bool counts_reads = false;  // Or else it is timed.
+    std::int32_t waits = 0;
+    std::uint64_t reads = 0;
     Time started;  // Moved on by the time that it is suspended.
   };
 
@@ -192,6 +195,10 @@ class Run {
   bool fold_ended();
   bool deliver_writes();
   bool report_if_done();
+  bool start_loan();
+  cost::Site& site_of(const Incoming& batch) const {
+    return executor_.site(batch.kernel(), batch.call(0).header.size);
+  }
 
   // run_strands.cpp
   template <void (Run::*kBody)()>
@@ -220,7 +227,7 @@ class Run {
   Executor& executor_;
   Fibers& fibers_;
   const std::shared_ptr<Launch> launch_;
-  const cost::Model::Loop loop_;
+  cost::Model model_;
   const BlockTargets no_targets_;
   int* const errno_;
   void* const exceptions_;  // This thread's C++ exception state.
@@ -235,7 +242,6 @@ class Run {
   Partials partials_;
   Pool<workspace::OwnWrites> own_writes_;
   Pool<Sample> samples_;
-  std::uint32_t calls_since_sample_ = 0;
 
   std::deque<Ready> ready_;
   absl::flat_hash_map<std::uint64_t, Awaiting> awaiting_;
@@ -248,6 +254,8 @@ class Run {
 
   bool making_single_call_ = false;
   bool reported_ = false;
+  std::deque<std::shared_ptr<Loan>> loans_;
+  std::shared_ptr<Loan> loan_;  // The one that is running.
   Outcome outcome_;
 };
 

@@ -27,6 +27,7 @@ using layout::Place;
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
   check_may_wait();
+  if (strand_.sample != nullptr) ++strand_.sample->reads;
   const auto unlogged = [&] {
     const workspace::DenseWrites* dense = own_element(view, place, false);
     return dense != nullptr && dense->is_marked(place.offset)

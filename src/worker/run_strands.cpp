@@ -14,9 +14,9 @@ namespace {
 
 using detail::context;
 
-constexpr std::uint32_t kCallsPerSample = 16;
-constexpr double kMissesInACopy =
-    1e4;  // A call that made the runtime copy a block has a large footprint.
+constexpr std::uint64_t kCallsPerTiming = 16;
+constexpr std::uint64_t kCallsPerCount = 512;
+constexpr double kMostBodyGrowth = 4;
 constexpr unsigned kRecoverySeconds = 5;
 
 // The Itanium C++ ABI's __cxa_eh_globals.
@@ -76,7 +76,7 @@ void Run::run_call() {
   const CallRecord call = batch.call(strand_.position);
   import_writes(call);
   if (call.header.copies != 0) reads_.copy(*launch_->view(call.header.slot), call.header.block);
-  begin_call(executor_.site(batch.kernel()), false);
+  begin_call(site_of(batch));
   batch.kernel().call(call.bytes);
   end_call();
   export_writes(batch.results());
@@ -114,7 +114,7 @@ const void* Run::suspend(Parked& into) {
     cursor_.finish_iteration();
   }
   if (strand_.sample != nullptr) [[unlikely]] {
-    strand_.sample->misses += 1;
+    ++strand_.sample->waits;
     strand_.sample->started -= launch_->host().loop.now().time_since_epoch();
   }
   auto& exceptions = *static_cast<ExceptionState*>(exceptions_);
@@ -180,9 +180,7 @@ void Run::end_strand() {
   if (strand_.kind == Strand::Kind::kIteration) return cursor_.release(*strand_.piece);
   if (strand_.kind != Strand::Kind::kCall || !strand_.batch->end(strand_.position)) return;
   const std::shared_ptr<Incoming> batch = std::move(incoming_.extract(strand_.batch).mapped());
-  const cost::Average& body_ns = executor_.site(batch->kernel()).body_ns;
-  batch->reply(body_ns.measured() ? static_cast<float>(body_ns.value()) : 0,
-               std::exchange(reads_.unreported(), {}));
+  batch->reply(site_of(*batch), std::exchange(reads_.unreported(), {}));
 }
 
 void Run::fail(std::string cause, bool crashed) {
@@ -214,35 +212,45 @@ void Run::check_size(const char* what, std::size_t size) {
                        what, size, kMaxPackedBytes >> 20));
 }
 
-void Run::begin_call(cost::Site& site, bool fetching) {
+// A call that seems to have written every array sends all its reads to read_own(), which counts
+// them.
+void Run::begin_call(cost::Site& site) {
   ++strand_.depth;
-  const bool unknown = !(fetching ? site.misses : site.body_ns).measured();
-  if (strand_.sample != nullptr || (++calls_since_sample_ < kCallsPerSample && !unknown)) return;
-  calls_since_sample_ = 0;
+  if (strand_.sample != nullptr) return;
+  const std::uint64_t run = site.runs++;
+  const bool counts_reads = run % kCallsPerCount == 0;
+  if (!counts_reads && run % kCallsPerTiming != 1 && run > kCallsPerTiming) return;
+  if (counts_reads) context.written = ~std::uint64_t{0};
   strand_.sample = samples_.take();
-  *strand_.sample = {&site, strand_.depth, fetching, 0, launch_->host().loop.now()};
+  *strand_.sample = {.site = &site,
+                     .depth = strand_.depth,
+                     .counts_reads = counts_reads,
+                     .started = launch_->host().loop.now()};
 }
 
 void Run::end_call() {
   Sample* sample = strand_.sample;
   if (sample != nullptr && sample->depth == strand_.depth) {
-    if (sample->fetching) sample->site->misses.add(sample->misses);
-    if (!sample->fetching || sample->misses == 0)
-      sample->site->body_ns.add(
-          static_cast<double>((launch_->host().loop.now() - sample->started).count()));
+    cost::Site& site = *sample->site;
+    const Duration taken = launch_->host().loop.now() - sample->started;
+    if (sample->counts_reads) {
+      site.reads.add(static_cast<double>(sample->reads));
+    } else if (sample->waits == 0 || !site.body_ns.measured()) {
+      site.body_ns.add_time(static_cast<double>(taken.count()), kMostBodyGrowth);
+    }
     samples_.give(std::exchange(strand_.sample, nullptr));
   }
   --strand_.depth;
 }
 
-void Run::note_copy() {
-  if (strand_.sample != nullptr) strand_.sample->misses += kMissesInACopy;
+void Run::note_wait() {
+  if (strand_.sample != nullptr) ++strand_.sample->waits;
 }
 
 // The suspension that the fiber has just come back from was no remote read.
 void Run::note_shared_work(double ns) {
   if (strand_.sample == nullptr) return;
-  strand_.sample->misses -= 1;
+  --strand_.sample->waits;
   strand_.sample->started -= Duration(static_cast<std::int64_t>(ns));
 }
 

@@ -7,11 +7,6 @@ Status no_such_element() {
   return fault(Code::kInvalid, "a worker was asked for elements that no array has");
 }
 
-Load load_since(const Launch& launch, Time arrived) {
-  return {static_cast<float>((launch.host().loop.now() - arrived).count()),
-          static_cast<float>(launch.host().backlog_ns)};
-}
-
 Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
   const MutableBuffer part(box.size() * array.element_size);
   layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
@@ -47,7 +42,7 @@ void answer(const std::shared_ptr<Launch>& launch, const Gather& request, Time a
   std::set<BlockNumber> missing;
   Result<Buffer> values = gather(*launch->view(request.slot), request.addresses.bytes(), missing);
   if (!values.ok()) return done(values.status());
-  if (missing.empty()) return done(Gather::Reply{load_since(*launch, arrived), std::move(*values)});
+  if (missing.empty()) return done(Gather::Reply{launch->load_since(arrived), std::move(*values)});
 
   const auto waiting = std::make_shared<std::pair<std::size_t, Status>>(missing.size(), Status{});
   for (const BlockNumber block : missing) {
@@ -84,7 +79,7 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
         } else if (box) {
           contents = part_of(*launch->view(key.first)->array, contents, {box->first, box->second});
         }
-        done(FetchBlock::Reply{load_since(*launch, arrived), std::move(contents)});
+        done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
       });
 }
 

@@ -14,11 +14,20 @@ Status over() {
   return fault(Code::kBusy, "a worker no longer has the loop that it was asked about");
 }
 
+// The transport's callbacks must be called, and dropped, on the loop's thread.
+template <class Reply>
+std::function<void(Reply)> from_any_thread(Scheduler& loop, Done<Reply> done) {
+  return [&loop, done = std::move(done)](Reply reply) mutable {
+    loop.post(
+        [done = std::move(done), reply = std::move(reply)]() mutable { done(std::move(reply)); });
+  };
+}
+
 }  // namespace
 
 Service::Service(Host& host) : host_(host) {
   for (std::uint32_t k = 0; k < host.threads; ++k)
-    executors_.push_back(std::make_unique<Executor>(host.self.node, host.loop.random()));
+    executors_.push_back(std::make_unique<Executor>());
   host.wake_threads = [this] {
     for (const auto& executor : executors_) executor->wake();
   };
@@ -42,6 +51,9 @@ Service::Service(Host& host) : host_(host) {
   serve_in_launch<FetchBlock>(serve_blocks);
   serve_in_launch<RunCalls>([this](const auto& launch, RunCalls calls, auto done) {
     run_calls(launch, std::move(calls), std::move(done));
+  });
+  serve_in_launch<RunPieces>([this](const auto& launch, const RunPieces& loan, auto done) {
+    run_pieces(launch, loan, std::move(done));
   });
   serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, const Done<>& done) {
     const Status status = launch->accept(std::move(delivery));
@@ -75,7 +87,9 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
     open.workspace =
         std::make_shared<workspace::Workspace>(std::move(message.workspace), host_.cache);
   if (open.launch) open.launch->give_up(over());
-  open.launch = std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel);
+  const std::shared_ptr<Launch> previous = std::exchange(
+      open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
+  if (previous) open.launch->keep_copies_of(*previous);
   open.launch->reply_to(std::move(done));
   open.launch->begin();
   for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
@@ -131,16 +145,31 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
                         Done<RunCalls::Reply> done) {
   const Result<const detail::Kernel*> kernel = kernel_at(calls.kernel);
   if (!kernel.ok()) return done(kernel.status());
-  // The transport's callbacks must be called, and dropped, on the loop's thread.
-  auto reply = [&loop = host_.loop, done = std::move(done)](RunCalls::Reply answer) mutable {
-    loop.post([done = std::move(done), answer = std::move(answer)]() mutable {
-      done(std::move(answer));
-    });
-  };
+  launch->note_caller(calls.caller);
   auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),
-                                          std::move(reply));
+                                          from_any_thread(host_.loop, std::move(done)));
   executors_[next_executor_++ % executors_.size()]->post(
       launch, [batch = std::move(batch)](Run& run) { run.serve(batch); });
+}
+
+// A repeated loan fails, and the caller starts again, since its increments must count only once.
+void Service::run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
+                         Done<RunPieces::Reply> done) {
+  if (request.pieces.empty())
+    return done(RunPieces::Reply{.idle = launch->has_finished() && host_.has_idle_thread()});
+  if (!launch->is_first_copy(request.id)) return done(over());
+  std::vector<Piece> pieces;
+  for (const PieceRef& ref : request.pieces) {
+    const std::optional<Piece> piece =
+        launch->pieces() != nullptr ? launch->pieces()->find(ref) : std::nullopt;
+    if (!piece)
+      return done(fault(Code::kInvalid, "a worker was lent iterations that its loop doesn't have"));
+    pieces.push_back(*piece);
+  }
+  auto loan = std::make_shared<Loan>(launch, std::move(pieces),
+                                     from_any_thread(host_.loop, std::move(done)));
+  executors_[next_executor_++ % executors_.size()]->post(
+      launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
 }
 
 // A step's changes can be taken only once, so a repeated request fails, and the caller starts

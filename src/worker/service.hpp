@@ -34,6 +34,8 @@ class Service {
   template <class Message, class Handler>
   void serve_in_launch(Handler handler);
   void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
+  void run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
+                  Done<RunPieces::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
   void close(std::uint64_t workspace);
 

@@ -53,9 +53,21 @@ void WriteSet::add(BlockWrites writes) {
   dense_->mark(box);
 }
 
+// A piece that ran on another worker sends as assignments what would have been dense writes here.
 bool WriteSet::covers_block() const {
-  return dense_ &&
-         static_cast<Index>(dense_->count_marks()) == array_->layout.indices_of(block_).size();
+  const auto size = static_cast<std::size_t>(array_->layout.indices_of(block_).size());
+  std::size_t covered = dense_ ? dense_->count_marks() : 0;
+  std::size_t most = covered;
+  for (const Assignments& batch : assignments_) most += batch.offsets.size();
+  if (covered == size || most < size) return covered == size;
+  std::vector<bool> seen(array_->shape.elements());
+  for (const Assignments& batch : assignments_) {
+    for (const std::uint32_t offset : batch.offsets) {
+      if (!seen[offset] && !(dense_ && dense_->is_marked(offset))) ++covered;
+      seen[offset] = true;
+    }
+  }
+  return covered == size;
 }
 
 Change WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
@@ -102,7 +114,7 @@ Change WriteSet::resolve_few(absl::FunctionRef<Bits(std::uint32_t)> old_element)
 
 Change WriteSet::resolve_many(bool covered, absl::FunctionRef<Buffer()> old_block) {
   const OpenArray& array = *array_;
-  const BlockMemory block = dense_ ? dense_->memory() : BlockMemory(array.shape.bytes());
+  const BlockMemory block = dense_ || covered ? dense().memory() : BlockMemory(array.shape.bytes());
   const auto store = [&](std::uint32_t offset, Bits value) {
     array.store(block.data(), offset, value);
   };

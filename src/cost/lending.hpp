@@ -1,0 +1,33 @@
+// Decides how many of a loop's iterations a node that is behind gives to one that has finished.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tarn::cost {
+
+struct Pace {
+  std::int64_t started = 0;  // The iterations that the node has kept and started,
+  std::int64_t left = 0;     // and those that nobody has.
+  double elapsed_ns = 0;
+  double cpu_ns = 0;  // Of all its threads.
+  std::uint32_t borrowers = 0;
+};
+
+// Zero if the node is about to finish, or if sending an iteration's data and taking its writes back
+// would cost it about as much as running it. Loans shrink towards the end, so that all end
+// together.
+inline std::int64_t iterations_to_lend(const Pace& pace) {
+  constexpr double kLeastIterationNs = 150;
+  constexpr double kLeastLeftNs = 10e6;
+  constexpr double kLoanNs = 25e6;
+  if (pace.started == 0 || pace.left == 0) return 0;
+  const auto started = static_cast<double>(pace.started);
+  const auto left = static_cast<double>(pace.left);
+  const double iteration_ns = pace.cpu_ns / started;
+  if (iteration_ns < kLeastIterationNs || left * pace.elapsed_ns / started < kLeastLeftNs) return 0;
+  return 1 +
+         static_cast<std::int64_t>(std::min(kLoanNs / iteration_ns, left / (pace.borrowers + 2)));
+}
+
+}  // namespace tarn::cost
