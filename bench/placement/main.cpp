@@ -1,0 +1,123 @@
+// Runs one case of the placement benchmark under TARN_POLICY, and prints a line for each
+// measurement: a name, a tab, and seconds.
+#include <algorithm>
+#include <chrono>
+#include <cstdio>
+#include <future>
+#include <map>
+#include <string>
+
+#include "workload.hpp"
+
+namespace placement {
+namespace {
+
+void print(const std::string& name, double seconds) {
+  std::printf("%s\t%.6f\n", name.c_str(), seconds);
+  std::fflush(stdout);
+}
+
+void skew(Workload& workload, Index seeds) {
+  for (Index seed = 1; seed <= seeds; ++seed) {
+    workload.set_seed(seed);
+    for (const bool skewed : {true, false})
+      print(skewed ? "skewed" : "even",
+            workload.calls(workload.nightly_calls(),
+                           {.reads = nightly::kLevels, .body_ns = 50'000, .skewed = skewed}));
+  }
+}
+
+void writes(Workload& workload, Index seeds) {
+  for (Index seed = 1; seed <= seeds; ++seed) {
+    workload.set_seed(seed);
+    for (const bool skewed : {true, false})
+      print(skewed ? "skewed" : "even", workload.writes(16 * workload.nightly_calls(), skewed));
+  }
+}
+
+void mix(Workload& workload, Index rounds) {
+  for (Index round = 0; round < rounds; ++round) print("mix", workload.mix(1 << 17));
+}
+
+void chatty(Workload& workload, Index rounds) {
+  for (Index round = 0; round < rounds; ++round)
+    print("reads", workload.scattered_reads(1'000'000));
+}
+
+void plain(Workload& workload, Index rounds) {
+  for (Index round = 0; round < rounds; ++round) print("loop", workload.plain_loop(1 << 21, 5000));
+}
+
+// Each caller makes its calls one after another. Its first are not counted, as they load blocks.
+void single(Workload& workload, Index callers) {
+  constexpr Index kCalls = 150;
+  std::vector<std::future<std::vector<double>>> threads;
+  for (Index caller = 0; caller < callers; ++caller) {
+    threads.push_back(std::async(std::launch::async, [&workload, caller] {
+      std::vector<double> times;
+      for (Index k = 0; k < kCalls; ++k)
+        times.push_back(workload.single_call(
+            caller * kCalls + k,
+            {.reads = nightly::kLevels, .body_ns = 2'000'000, .skewed = true}));
+      return std::vector(times.begin() + kCalls / 5, times.end());
+    }));
+  }
+  std::vector<double> times;
+  for (auto& thread : threads) std::ranges::copy(thread.get(), std::back_inserter(times));
+  std::ranges::sort(times);
+  print("median", times[times.size() / 2]);
+  print("p99", times[times.size() * 99 / 100]);
+}
+
+// Enough calls for about 0.2 s on 16 nodes under the better pure policy, or 1 s under the worse.
+Index calls_for(const Shape& shape) {
+  const Index ship_ns = shape.body_ns + 500 + 3 * shape.argument_bytes;
+  const Index fetch_ns = shape.body_ns + 50 * shape.reads;
+  const auto [better, worse] = std::minmax(ship_ns, fetch_ns);
+  return 16 * std::min(200'000'000 / (better + shape.reads), 1'000'000'000 / worse) /
+         (shape.skewed ? 2 : 1);
+}
+
+void grid(Workload& workload, Index percent) {
+  for (const Index argument_bytes : {0, 4 << 10, 64 << 10}) {
+    for (const Index reads : {1, 128, 8192}) {
+      for (const Index body_ns : {1000, 50'000}) {
+        for (const bool skewed : {false, true}) {
+          const Shape shape{argument_bytes, reads, body_ns, skewed};
+          print(std::to_string(argument_bytes) + " B, " + std::to_string(reads) + " reads, " +
+                    std::to_string(body_ns / 1000) + " us, " + (skewed ? "skewed" : "even"),
+                workload.calls(calls_for(shape) * percent / 100, shape));
+        }
+      }
+    }
+  }
+}
+
+// Short loops, one after another, for TARN_REPORT=2 to record while faults are made.
+void steady(Workload& workload, Index seconds) {
+  const Shape shape{.argument_bytes = 4 << 10, .reads = 128, .body_ns = 40'000};
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(seconds);
+  print("started", 0);
+  while (std::chrono::steady_clock::now() < end) workload.reduce_calls(1 << 15, shape);
+}
+
+}  // namespace
+}  // namespace placement
+
+int main(int count, char** arguments) {
+  using namespace placement;  // NOLINT(google-build-using-namespace)
+  const std::map<std::string, void (*)(Workload&, Index)> cases{
+      {"skew", skew},   {"writes", writes}, {"mix", mix},   {"chatty", chatty},
+      {"plain", plain}, {"single", single}, {"grid", grid}, {"steady", steady}};
+  if (count != 3 || !cases.contains(arguments[1]) || std::atol(arguments[2]) < 1) {
+    std::fputs("usage: bench-placement CASE AMOUNT. It is run by ./run bench placement\n", stderr);
+    return 2;
+  }
+  try {
+    Workload workload;
+    cases.at(arguments[1])(workload, std::atol(arguments[2]));
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "bench-placement: %s\n", error.what());
+    return 1;
+  }
+}
