@@ -51,6 +51,7 @@ class NodeHost final : public Host {
   void read_index(GroupId group, Done<LogIndex> done) override {
     Replica* replica = touch(group);
     if (replica == nullptr) return refuse(group, std::move(done));
+    calm_ticks_ = 0;
     replica->await_round(replica->raft().begin_read(), std::move(done));
   }
 
@@ -220,8 +221,16 @@ class NodeHost final : public Host {
   void tick_after(Duration delay) {
     scheduler_.after(delay, lifetime_.guard([this] {
       for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
-      tick_after(options_.tick);
+      tick_after(is_resting() ? 2 * options_.tick : options_.tick);
     }));
+  }
+
+  // Heartbeats are nearly all that an idle node does, so it sends half as many.
+  bool is_resting() {
+    const bool calm =
+        std::ranges::all_of(replicas_, [](const auto& item) { return item.second->raft().calm(); });
+    calm_ticks_ = calm ? std::min(calm_ticks_ + 1, options_.rest_after_ticks) : 0;
+    return calm_ticks_ == options_.rest_after_ticks;
   }
 
   // Waiting for the loop's other ready events is what merges their messages and records.
@@ -251,6 +260,7 @@ class NodeHost final : public Host {
   }
 
   void save(GroupId group, std::weak_ptr<Replica> writer, const Record& record) {
+    calm_ticks_ = 0;
     log_.append(encode_record(group, record), [this, group, writer = std::move(writer)] {
       if (!writer.expired()) touch(group)->raft().on_saved();
     });
@@ -273,6 +283,7 @@ class NodeHost final : public Host {
   std::set<GroupId> dropped_;
   std::set<GroupId> touched_;
   bool advance_posted_ = false;
+  int calm_ticks_ = 0;  // Since the last write, read or sign of trouble.
   std::map<std::pair<NodeId, net::Lane>, Bundle> bundles_;
   std::map<GroupId, std::shared_ptr<Replica>> replicas_;
   Lifetime lifetime_;

@@ -89,6 +89,8 @@ struct ReplicaStatus {
 struct HostOptions {
   Duration tick = std::chrono::milliseconds(150);  // Also the time between heartbeats.
   int election_ticks = 5;                          // Silence for this long starts an election.
+  // After this many ticks with no write, read or missed heartbeat, ticks take twice as long.
+  int rest_after_ticks = 20;
   // Applied entries that a group keeps in memory. A follower that returns further behind than this
   // is sent a snapshot.
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;

@@ -113,6 +113,11 @@ bool Leader::keeps_up(NodeId node) const {
   return found != followers_.end() && found->second.steady_ticks > 0;
 }
 
+bool Leader::calm() const {
+  return !successor_ && local_.entries.members().voters.front() == local_.self &&
+         std::ranges::all_of(followers_, [this](const auto& item) { return keeps_up(item.first); });
+}
+
 bool Leader::answering(NodeId node) const {
   return node == local_.self || followers_.at(node).silent_ticks <= options_.election_ticks;
 }

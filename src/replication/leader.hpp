@@ -43,6 +43,8 @@ class Leader {
   LogIndex needless_through() const;
 
   bool keeps_up(NodeId node) const;
+  // Whether all followers keep up, and no other should be leading.
+  bool calm() const;
   std::optional<NodeId> successor() const { return successor_; }
   void hand_over(NodeId to);
   // To any voter that keeps up. False if there is none.

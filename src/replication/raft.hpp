@@ -59,6 +59,8 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
+  // Whether it leads followers that keep up, or follows a leader that it has just heard.
+  bool calm() const;
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   std::optional<NodeId> leader_hint() const;
   ReplicaStatus status() const;

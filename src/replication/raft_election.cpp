@@ -24,6 +24,12 @@ void Raft::tick_election() {
   begin_pre_vote();
 }
 
+// A tick that is out of step with the leader's can come twice between heartbeats.
+bool Raft::calm() const {
+  if (recovery_ || campaign_) return false;
+  return leader_ ? leader_->calm() : following_.leader && silent_ticks_ <= 2;
+}
+
 // Voters stand a tick apart, so that they seldom split the vote.
 int Raft::rank() const {
   int rank = 0;

@@ -64,6 +64,19 @@ TEST(Host, ALostLeaderIsReplacedWithinOneAndAHalfSeconds) {
   }
 }
 
+TEST(Host, ARestingGroupKeepsItsLeaderAndReplacesALostOneInTime) {
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+    const std::uint32_t size = seed % 2 == 0 ? 3 : 5;
+    Cluster cluster({.seed = seed, .nodes = size, .voters = size});
+    ASSERT_TRUE(cluster.settle());
+    const std::uint64_t term = term_at(cluster, 0);
+    cluster.world().run_for(cluster.world().random().between(seconds(10), seconds(11)));
+    EXPECT_EQ(term_at(cluster, 0), term) << "seed " << seed;
+    seed % 3 == 0 ? cluster.kill(0) : cluster.isolate(0);
+    EXPECT_TRUE(cluster.write_within(milliseconds(1500))) << "seed " << seed;
+  }
+}
+
 TEST(Host, ACutOffLeaderAnswersNothing) {
   Cluster cluster;
   ASSERT_TRUE(cluster.settle());
