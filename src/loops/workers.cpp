@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kKeepEvery = 500ms;
-constexpr auto kSuspectFor = 2s;
+constexpr auto kSuspectFor = 2s;  // At least, and then until it answers.
 
 ProgramId new_program_id() {
   std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
@@ -120,8 +120,7 @@ void Workers::note_fault(const Status& status, NodeId node) {
 
 bool Workers::is_suspect(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  const auto found = suspected_.find(node);
-  return found != suspected_.end() && connection_.loop().now() < found->second + kSuspectFor;
+  return suspected_.contains(node);
 }
 
 void Workers::stop() {
@@ -140,6 +139,7 @@ void Workers::set_activity(std::string activity) {
 void Workers::keep_alive() {
   connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
   const std::lock_guard lock(mutex_);
+  probe_suspects();
   if (running_.empty()) return;
   const std::vector<NodeId> nodes = nodes_in(running_);
   connection_.transport().call_each(
@@ -150,6 +150,19 @@ void Workers::keep_alive() {
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
       });
+}
+
+// Finding out by a launch would stall that launch for the whole of its patience.
+void Workers::probe_suspects() {
+  for (const auto& [node, since] : suspected_) {
+    if (connection_.loop().now() < since + kSuspectFor) continue;
+    // No workspace has number 0. Any reply will do, even that there is no such worker.
+    net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
+              {.timeout = 2 * kKeepEvery}, [this, node = node](const Result<Nothing>& reply) {
+                const std::lock_guard lock(mutex_);
+                if (reply.code() != Code::kUnreachable) suspected_.erase(node);
+              });
+  }
 }
 
 std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals) {

@@ -47,6 +47,7 @@ class Workers {
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
   Status read_executable();
   void keep_alive();
+  void probe_suspects();
 
   Connection& connection_;
   const bool own_executable_;
