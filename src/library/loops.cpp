@@ -11,20 +11,6 @@ using library::checked;
 using library::job_for;
 using library::run;
 
-// Leaves one partial result. This comes before the save, because the user's operator may throw.
-void combine(const Kernel& kernel, const Buffer& packed, worker::Outcome& outcome) {
-  const std::shared_ptr<const void> state(kernel.load(packed.data()), kernel.unload);
-  worker::Partials all(kernel, state.get());
-  try {
-    for (worker::Partial& partial : outcome.partials) all.add(std::move(partial));
-    outcome.partials = {{.bytes = all.total()}};
-  } catch (const std::exception& error) {
-    outcome.failure = {0, fmt::format("its operator threw: {}", error.what())};
-  } catch (...) {
-    outcome.failure = {0, "its operator threw something that is not a std::exception"};
-  }
-}
-
 }  // namespace
 
 std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
@@ -35,9 +21,10 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   if (layout.size() == 0) return {};
   loops::Operation operation{loops::Operation::Loop{layout.spec()},
                              job_for(kernel, std::move(packed))};
+  // This comes before the save, because the user's operator may throw.
   if (kernel.merge != nullptr)
     operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {
-      combine(kernel, state, outcome);
+      worker::merge_partials(kernel, state, worker::Merge::kToOne, outcome);
     };
   std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);

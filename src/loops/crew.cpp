@@ -7,6 +7,7 @@
 #include <random>
 
 #include "loops/sums.hpp"
+#include "worker/relay.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -152,8 +153,10 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
     requests = requests_for(runners, enrolled.program, message);
     nodes.erase(*runners.begin());
     message.job.packed = {};
+    std::ranges::move(requests_for(nodes, enrolled.program, message), std::back_inserter(requests));
+  } else {
+    requests = worker::launch_requests(enrolled.program, message);
   }
-  std::ranges::move(requests_for(nodes, enrolled.program, message), std::back_inserter(requests));
   Outcome outcome = call_each<Outcome>(
       std::move(requests),
       [](std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); });

@@ -35,4 +35,19 @@ std::vector<std::byte> Partials::total() {
   return total;
 }
 
+void merge_partials(const detail::Kernel& kernel, const Buffer& packed, Merge how,
+                    Outcome& outcome) {
+  const std::shared_ptr<const void> state(kernel.load(packed.data()), kernel.unload);
+  Partials all(kernel, state.get());
+  try {
+    for (Partial& partial : outcome.partials) all.add(std::move(partial));
+    outcome.partials =
+        how == Merge::kToOne ? std::vector{Partial{.bytes = all.total()}} : all.take();
+  } catch (const std::exception& error) {
+    outcome.failure = {0, fmt::format("its operator threw: {}", error.what())};
+  } catch (...) {
+    outcome.failure = {0, "its operator threw something that is not a std::exception"};
+  }
+}
+
 }  // namespace tarn::worker

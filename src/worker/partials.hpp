@@ -28,4 +28,10 @@ class Partials {
   std::map<std::uint64_t, Partial> held_;  // By first chunk.
 };
 
+enum class Merge : std::uint8_t { kAsFarAsPossible, kToOne };
+
+// Merges the outcome's partial results. What the user's operator throws becomes its failure.
+void merge_partials(const detail::Kernel& kernel, const Buffer& packed, Merge how,
+                    Outcome& outcome);
+
 }  // namespace tarn::worker

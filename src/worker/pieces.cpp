@@ -18,7 +18,7 @@ Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t thread
     : layout_(loop.layout), ordered_(ordered) {
   std::set<NodeId> runners;
   for (const auto& [group, runner] : loop.runners) {
-    runners.insert(runner);
+    if (ordered) runners.insert(runners.end(), runner);
     if (runner != self) continue;
     blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
     total_ += blocks_.front().count * layout_.block_elements();

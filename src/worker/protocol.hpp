@@ -37,7 +37,7 @@ struct Idle {
 
 struct Loop {
   catalog::LayoutSpec layout;
-  std::map<GroupId, NodeId> runners;  // Where each group's iterations start.
+  absl::btree_map<GroupId, NodeId> runners;  // Where each group's iterations start.
   std::optional<stencil_form::Pass> stencil;
   TARN_FIELDS(layout, runners, stencil)
 };

@@ -1,6 +1,7 @@
 #include "worker/service.hpp"
 
 #include "globals/globals.hpp"
+#include "worker/relay.hpp"
 #include "worker/run.hpp"
 #include "worker/save.hpp"
 #include "worker/serve_blocks.hpp"
@@ -36,6 +37,9 @@ Service::Service(Host& host) : host_(host) {
                           [this](const net::Caller&, StartLaunch message, Done<Outcome> done) {
                             start(std::move(message), std::move(done));
                           });
+  net::serve<RelayLaunch>(transport, [this](const net::Caller&, RelayLaunch request, auto done) {
+    relay(host_, std::move(request), std::move(done));
+  });
   net::serve<SaveStep>(transport, [this](const net::Caller&, const SaveStep& request, auto done) {
     save(request, std::move(done));
   });

@@ -1,7 +1,8 @@
 // The arrays that a workspace can see, and the worker that is home to each group's blocks.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <vector>
 
@@ -18,7 +19,7 @@ struct Home {
 struct WorkspaceSpec {
   std::uint64_t id = 0;
   std::vector<ArraySpec> arrays;
-  std::map<GroupId, Home> homes;  // Of the groups in the snapshot.
+  absl::btree_map<GroupId, Home> homes;  // Of the groups in the snapshot.
   TARN_FIELDS(id, arrays, homes)
 };
 

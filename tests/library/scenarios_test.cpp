@@ -43,6 +43,7 @@ std::vector<Setting> settings() {
       {"Elements"},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},
+      {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.
       {"Steps", 4},
       {"OverlappedSteps", 4},
       {"Programs", 4, "random"},
