@@ -65,7 +65,7 @@ void sum_indices(const Bench& bench) {
 }
 
 void idle(const Bench& bench) {
-  std::this_thread::sleep_for(3s);
+  std::this_thread::sleep_for(5s);
   std::map<pid_t, std::chrono::nanoseconds> before;
   for (const pid_t node : bench.nodes) before[node] = processor_time(node);
   const double watched_ms = milliseconds_of([] { std::this_thread::sleep_for(5s); });
@@ -138,16 +138,16 @@ void beside_reads(const std::string& what, const std::function<void()>& work) {
 
 void large_results(const Bench& bench) {
   constexpr Index kWords = 1 << 17;
-  using Mebibyte = std::array<Index, kWords>;
   tarn::create<int>("scale/flag", tarn::Domain{1});
   const auto source = tarn::create<Index>("scale/source", bench.spread(kWords));
   tarn::forall(source.domain(), [=](Index k) { source(k) = k; });
   std::vector<Index> copy(source.domain().size());
-  beside_reads("getting 1 MiB from each node", [&] { source.get({{0}, {std::ssize(copy)}}, copy); });
+  beside_reads("getting 1 MiB from each node", [&] {
+    source.get({{0}, {std::ssize(copy)}}, copy);
+  });
   for (Index k = 0; k < std::ssize(copy); ++k) require(copy[k] == k, "a get");
   tarn::remove("scale/source");
   tarn::remove("scale/flag");
-  static_assert(sizeof(Mebibyte) == 1 << 20);
 }
 
 void vast_array(const Bench& bench) {
@@ -201,8 +201,8 @@ void nightly(const Bench& bench) {
 
 int main(int count, char** arguments) try {
   const std::map<std::string, void (*)(const Bench&)> parts{
-      {"idle", idle},         {"loops", loops},     {"results", large_results},
-      {"nightly", nightly},   {"vast", vast_array}, {"faults", faults}};
+      {"idle", idle},       {"loops", loops},     {"results", large_results},
+      {"nightly", nightly}, {"vast", vast_array}, {"faults", faults}};
   int nodes = 200;
   std::string lat = "512";
   std::string lon = "640";
