@@ -29,6 +29,7 @@ None gave a wrong answer. The rates are from the runs in which each first showed
 | Every voter stayed in recovery | 1 in 1,000 | They waited to reach an uncommitted entry that only a learner held | A learner reports only what is committed |
 | `tarn recover` did not resume a group | 2 in 30,000 | The others waited to reach the log of a node that had reported and then died | Wait only for the lowest sufficient majority |
 | Every new client's writes were refused after clocks were mended | 1 in 30,000 | A session born and expired while clocks were ahead put the floor on birth times in the future | Keep the set of expired birth times, and not a floor |
+| A commit that held its locks was refused, with no fault at all | 1 in 200,000 | A chained commit had prepared a read in one group and waited for the lock in another. Both gave up after the same 3 s | The lock holder waits twice as long. The stall of 3 s remains |
 
 The parts' own seeded tests found some of the replication bugs at about the same time.
 
@@ -43,3 +44,5 @@ The parts' own seeded tests found some of the replication bugs at about the same
   each violation, so that a reader can see whether it fits the bug.
 - **A `compare_exchange` that settles as applied has written.** It may have been applied and not matched.
 - **The map stands still once faults end.** Replicas go on moving to even out the load.
+- **Nothing is written once the live callers have finished.** A dead caller's `fetch_add` can wait at a
+  leader, behind another's prepared commit, for seconds more.
