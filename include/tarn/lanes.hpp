@@ -180,7 +180,7 @@ struct InLanes {
     constexpr int kLanes = Pack<typename Laned<Result>::Number, Bytes>::kLanes;
     for (int first = 0; first < calls.count; first += kLanes) {
       const int used = std::min(kLanes, calls.count - first);
-      const auto run_on = [&](typename Laned<Arguments>::template Packed<Bytes>... packs) {
+      const auto run_on = [&](typename Laned<Arguments>::template Packed<Bytes>&&... packs) {
         for (int lane = 0; lane < kLanes; ++lane) {
           const std::byte* in =
               calls.arguments + (first + std::min(lane, used - 1)) * kArgumentSize;

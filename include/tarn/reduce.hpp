@@ -20,6 +20,8 @@ struct Reduction {
   static_assert(std::is_trivially_destructible_v<Value>,
                 "the body must return numbers, or a tuple or plain struct of them");
 
+  static constexpr bool kIsPlain = BoundBody::kIsPlain;
+
   AnyReducer reducer;
   BoundBody body;
 
@@ -109,6 +111,8 @@ auto reduce_serially(const Lattice& lattice, const AnyReducer& reducer, const Fu
 // A loop over the results, each of which reduces its own part of the domain.
 template <int Rank, class T, int Kept, class AnyReducer, class BoundBody>
 struct AxisReduction {
+  static constexpr bool kIsPlain = false;
+
   Point4 extents;
   Point4 kept;
   Array<T, Kept> into;

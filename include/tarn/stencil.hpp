@@ -73,7 +73,8 @@ void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& sten
 template <class T, int Rank>
 class Neighbourhood {
  public:
-  Neighbourhood(const detail::SweepInput& input, Index place, detail::Point4& reach) : input_(input), place_(place), reach_(reach) {}
+  Neighbourhood(const detail::SweepInput& input, Index place, detail::Point4& reach)
+      : input_(input), place_(place), reach_(reach) {}
 
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
@@ -82,8 +83,8 @@ class Neighbourhood {
 #pragma GCC unroll 4
     for (int a = kMaxRank - Rank; a < kMaxRank; ++a) {
       const Index distance = offset[a] < 0 ? -offset[a] : offset[a];
-reach_[a] = distance > reach_[a] ? distance : reach_[a];
-place += a == kMaxRank - 1 ? offset[a] : input_.places[a][offset[a]];
+      reach_[a] = distance > reach_[a] ? distance : reach_[a];
+      place += a == kMaxRank - 1 ? offset[a] : input_.places[a][offset[a]];
     }
     return reinterpret_cast<const T*>(input_.values)[place];
   }
@@ -91,7 +92,7 @@ place += a == kMaxRank - 1 ? offset[a] : input_.places[a][offset[a]];
  private:
   const detail::SweepInput& input_;
   Index place_;
-detail::Point4& reach_;
+  detail::Point4& reach_;
 };
 
 namespace detail {
@@ -113,32 +114,38 @@ struct Sweep {
   static void run_over(SweepRow& row, std::index_sequence<I...> /*inputs*/) {
     const Body body = static_cast<const Sweep*>(row.state)->body;
     const std::array inputs{row.inputs[0], row.inputs[I + 1]...};
-    
+
     T* const __restrict out = reinterpret_cast<T*>(row.out);
     Point4 reach{};
-const auto compute = [&](Index place) {
-Point4 used{};  // Constant, for constant offsets.
-      out[place] = static_cast<T>(
-          body(Neighbourhood<T, Rank>(inputs[0], place, used),
-               Neighbourhood<Inputs, Rank>(inputs[I + 1], place, used)...));
+    const auto compute = [&](Index place) {
+      Point4 used{};  // Constant, for constant offsets.
+      out[place] = static_cast<T>(body(Neighbourhood<T, Rank>(inputs[0], place, used),
+                                       Neighbourhood<Inputs, Rank>(inputs[I + 1], place, used)...));
 #pragma GCC unroll 4
-for (int a = 0; a < kMaxRank; ++a) reach[a] = used[a] > reach[a] ? used[a] : reach[a];
+      for (int a = 0; a < kMaxRank; ++a) reach[a] = used[a] > reach[a] ? used[a] : reach[a];
     };
     const Index last = row.first + row.count - kWidth;
     if (last < row.first) {
 #pragma GCC unroll 1
       for (Index place = row.first; place < last + kWidth; ++place) compute(place);
     } else {
-      for (Index place = row.first;; place = std::min((place + kWidth) & -kWidth, last)) {
+      const Index aligned = (row.first + kWidth - 1) & -kWidth;
+      const Index whole = (row.first + row.count - aligned) & -kWidth;
+      const std::array<std::pair<Index, Index>, 3> runs{
+          {{row.first, aligned != row.first ? kWidth : 0},
+           {aligned, whole},
+           {last, aligned + whole != last + kWidth ? kWidth : 0}}};
+#pragma GCC unroll 1
+      for (const auto& [first, count] : runs) {
+        const Index end = first + (count & -kWidth);
 #ifndef __clang__
 #pragma GCC ivdep
 #endif
-#pragma GCC unroll 1
-        for (Index lane = 0; lane < kWidth; ++lane) compute(place + lane);
-        if (place == last) break;
+        for (Index place = first; place < end; ++place) compute(place);
       }
     }
-    for (int a = kMaxRank - Rank; a < kMaxRank; ++a) row.reach[a] = std::max(row.reach[a], reach[a]);
+    for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
+      row.reach[a] = std::max(row.reach[a], reach[a]);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,

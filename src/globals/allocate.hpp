@@ -2,8 +2,13 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace tarn::globals::heap {
+
+// How often this thread's part of the program has allocated memory.
+[[gnu::tls_model("initial-exec"),
+  gnu::visibility("default")]] constinit inline thread_local std::uint64_t allocations = 0;
 
 // `caller` is the code that asked. Null means that memory ran out.
 [[gnu::visibility("default")]] void* allocate(std::size_t size, std::size_t alignment,

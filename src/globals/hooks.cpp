@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "globals/allocate.hpp"
 #include "globals/heap.hpp"
 #include "globals/local_statics.hpp"
 
@@ -20,10 +21,12 @@ bool before_main() { return heap::phase() == heap::Phase::kBeforeMain; }
 extern "C" {
 
 void* __wrap_malloc(std::size_t size) {
+  ++heap::allocations;
   return before_main() ? heap::allocate(size, 1, __builtin_return_address(0)) : std::malloc(size);
 }
 
 void* __wrap_calloc(std::size_t count, std::size_t size) {
+  ++heap::allocations;
   std::size_t bytes = 0;
   if (!before_main() || __builtin_mul_overflow(count, size, &bytes)) {
     return std::calloc(count, size);
@@ -33,17 +36,20 @@ void* __wrap_calloc(std::size_t count, std::size_t size) {
 }
 
 void* __wrap_aligned_alloc(std::size_t alignment, std::size_t size) {
+  ++heap::allocations;
   return before_main() ? heap::allocate(size, alignment, __builtin_return_address(0))
                        : std::aligned_alloc(alignment, size);
 }
 
 int __wrap_posix_memalign(void** block, std::size_t alignment, std::size_t size) {
+  ++heap::allocations;
   if (!before_main()) return posix_memalign(block, alignment, size);
   *block = heap::allocate(size, alignment, __builtin_return_address(0));
   return *block != nullptr ? 0 : ENOMEM;
 }
 
 void* __wrap_realloc(void* block, std::size_t size) {
+  ++heap::allocations;
   const auto old_size = heap::tracked_size(block);
   if (!old_size && block != nullptr) return std::realloc(block, size);
   void* moved =

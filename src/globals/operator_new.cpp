@@ -14,6 +14,7 @@ constexpr Alignment kPlain{1};
 // Inlined, so that the return address is that of the operator.
 [[gnu::always_inline]] inline void* make(std::size_t size, Alignment alignment) {
   const void* caller = __builtin_return_address(0);
+  ++tarn::globals::heap::allocations;
   while (true) {
     void* block = tarn::globals::heap::allocate(size == 0 ? 1 : size,
                                                 static_cast<std::size_t>(alignment), caller);

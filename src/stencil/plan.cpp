@@ -16,6 +16,7 @@ constexpr Index kShortestRow = 64;
 
 // Rough costs in nanoseconds. Only their ratios matter, and a poor guess costs only time.
 constexpr double kUpdateNs = 0.25;
+constexpr double kUncachedFactor = 3;
 constexpr double kRowNs = 8;
 constexpr double kMemoryNsPerByte = 0.15;
 constexpr double kHaloNsPerByte = 1;
@@ -36,6 +37,7 @@ double volume(const Region& region) {
 struct Cut {
   Point4 tile{};
   int wave_axis = 0;
+  bool fits = true;
 };
 
 Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
@@ -62,7 +64,8 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
           a == cut.wave_axis || cut.tile[a] <= least ? 0 : cut.tile[a] / (a == kLastAxis ? 4 : 1);
     }
     const auto axis = std::max_element(slack.begin(), slack.end()) - slack.begin();
-    if (slack[axis] == 0) return cut;
+    cut.fits = slack[axis] > 0;
+    if (!cut.fits) return cut;
     parts[axis] += 1 + parts[axis] / 8;
     cut.tile[axis] = divide_up(region.extents[axis], parts[axis]);
   }
@@ -70,13 +73,15 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
 
 double ns_per_sweep(const Region& region, const Point4& extents, const Pass& pass,
                     std::size_t element_size) {
-  const Region tile{region.first, cut_for(region, extents, pass, element_size).tile};
+  const Cut cut = cut_for(region, extents, pass, element_size);
+  const Region tile{region.first, cut.tile};
   const auto bytes = static_cast<double>(element_size * pass.arrays.size());
   double tile_ns =
       (volume(grown(tile, extents, pass, pass.depth)) + volume(tile)) * bytes * kMemoryNsPerByte;
   for (Index left = 0; left < pass.depth; ++left) {
     const Region swept = grown(tile, extents, pass, left);
-    tile_ns += volume(swept) * (kUpdateNs + kRowNs / static_cast<double>(swept.extents[kLastAxis]));
+    tile_ns += volume(swept) * ((cut.fits ? 1 : kUncachedFactor) * kUpdateNs +
+                                kRowNs / static_cast<double>(swept.extents[kLastAxis]));
   }
   const double halo_ns =
       (volume(grown(region, extents, pass, pass.depth)) - volume(region)) * bytes * kHaloNsPerByte;

@@ -49,6 +49,21 @@ class Cursor {
     const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
     skip((row_.step == 1 ? distance : distance / row_.step) + 1);
   }
+  // In its piece, of the iteration that was finished last.
+  Index position() const { return piece_->piece.iterations.count - after_row_ - row_.count - 1; }
+  // Sets Context::index for one iteration of any open piece, and gives its row.
+  detail::Row row_at(OpenPiece& piece, Index position) const {
+    const auto& [lattice, begin, count] = piece.piece.iterations;
+    Point4& index = detail::context.index;
+    if (begin + position < lattice.count[3]) {
+      index = {lattice.first[0], lattice.first[1], lattice.first[2],
+               lattice.first[3] + (begin + position) * lattice.step[3]};
+    } else {
+      index = lattice.at(begin + position);
+    }
+    return {index[3], 1, 1,
+            reinterpret_cast<std::byte*>(piece.results.data()) + position * value_size_};
+  }
   void leave_piece() { release(*std::exchange(piece_, nullptr)); }
 
   void release(OpenPiece& piece) {

@@ -6,6 +6,7 @@ namespace tarn::worker {
 namespace {
 
 constexpr std::size_t kBatchReads = 1024;
+constexpr std::size_t kSuspendedWeight = 4;  // In abandoned iterations.
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
 constexpr double kMostProjection = 8;
 
@@ -25,22 +26,15 @@ void Reads::begin_slice() {
   }
 }
 
-Bits Reads::read(const View& view, layout::Place place) {
-  if (const std::byte* block = view.find(place.block)) return view.array->load(block, place.offset);
-  Route& known = route(view, place.block);
-  known.spent_ns += miss_ns_;
-  if (known.batch == nullptr || !known.noted ||
-      known.spent_ns > copy_after_ns_[view.array->spec.slot]) [[unlikely]] {
-    if (!std::exchange(known.noted, true))
-      unreported_.emplace_back(view.array->spec.slot, place.block);
-    if (known.batch == nullptr || known.spent_ns > copy_after_ns_[view.array->spec.slot])
-      return read_whole(view, place);
-  }
-  Batch& batch = *known.batch;
+Bits Reads::await(Batch& batch, layout::Place place) {
   batch.addresses.push_back(address_of(place));
-  ++awaited_;
+  awaited_ += kSuspendedWeight;
   if (batch.addresses.size() == kBatchReads) full_ = &batch;
   return run_.await_bits(batch.fibers);
+}
+
+void Reads::note(Route& known, const workspace::BlockKey& key) {
+  if (!std::exchange(known.noted, true)) unreported_.push_back(key);
 }
 
 [[gnu::noinline]] Bits Reads::read_whole(const View& view, layout::Place place) {
@@ -52,7 +46,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   if (view.find(block) != nullptr) return;
   const workspace::BlockKey key{view.array->spec.slot, block};
   Route& known = route(view, block);
-  if (!std::exchange(known.noted, true)) unreported_.push_back(key);
+  note(known, key);
   Launch& launch = run_.launch();
   if (known.kept && launch.bring_kept(key)) return;
   run_.note_wait();
@@ -99,7 +93,7 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
 bool Reads::send_all() {
   bool sent = false;
   for (auto& [key, batch] : batches_) {
-    if (batch.addresses.empty()) continue;
+    if (batch.addresses.empty() && batch.abandoned.empty()) continue;
     send(batch);
     sent = true;
   }
@@ -107,7 +101,13 @@ bool Reads::send_all() {
 }
 
 void Reads::send(Batch& batch) {
-  const std::size_t count = batch.addresses.size();
+  const std::size_t suspended = batch.addresses.size();
+  const std::size_t count = suspended + batch.abandoned_addresses.size();
+  batch.addresses.insert(batch.addresses.end(), batch.abandoned_addresses.begin(),
+                         batch.abandoned_addresses.end());
+  batch.abandoned_addresses.clear();
+  const auto abandoned = std::make_shared<Abandoned>(batch.abandoned);
+  batch.abandoned.clear();
   const Gather gather{run_.launch().ref(), batch.slot,
                       Buffer::copy_of(std::as_bytes(std::span(batch.addresses)))};
   batch.addresses.clear();
@@ -116,8 +116,12 @@ void Reads::send(Batch& batch) {
   run_.exchange<Gather>(
       batch.node, gather,
       {std::move(batch.fibers), load_ns, gather.addresses.size(), count * sizeof(Bits)},
-      [this, count](Gather::Reply& reply) {
-        awaited_ -= count;
+      [this, count, suspended, abandoned](Gather::Reply& reply) {
+        awaited_ -= count + (kSuspendedWeight - 1) * suspended;
+        if (count > suspended)
+          run_.replays().add(
+              std::move(*abandoned),
+              reply.values.slice(suspended * sizeof(Bits), (count - suspended) * sizeof(Bits)));
         return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
       });
 }

@@ -9,6 +9,7 @@
 #include "cost/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
+#include "worker/replays.hpp"
 
 namespace tarn::worker {
 
@@ -19,8 +20,10 @@ class Reads {
   struct Batch {
     NodeId node{};
     Slot slot = 0;
-    std::vector<std::uint64_t> addresses;
+    std::vector<std::uint64_t> addresses;  // Of the suspended.
     Parked fibers;
+    std::vector<std::uint64_t> abandoned_addresses;
+    Abandoned abandoned;
   };
 
   // What this thread knows of a block in this launch. All zeros at first.
@@ -37,7 +40,30 @@ class Reads {
   explicit Reads(Run& run);
 
   // From a fiber, which they may suspend.
-  Bits read(const View& view, layout::Place place);
+  Bits read(const View& view, layout::Place place) {
+    Batch* batch = batch_for(view, place.block);
+    return batch != nullptr ? await(*batch, place) : read_whole(view, place);
+  }
+  // Null if the block is at hand, or should be brought there.
+  Batch* batch_for(const View& view, BlockNumber block) {
+    if (view.find(block) != nullptr) return nullptr;
+    const Slot slot = view.array->spec.slot;
+    Route& known = route(view, block);
+    if (!known.noted) [[unlikely]]
+      note(known, {slot, block});
+    known.spent_ns += miss_ns_;
+    return known.spent_ns > copy_after_ns_[slot] ? nullptr : known.batch;
+  }
+  Bits read_whole(const View& view, layout::Place place);
+  Bits await(Batch& batch, layout::Place place);
+  // Returns where the iteration is to be noted.
+  Abandoned& await_replay(Batch& batch, layout::Place place) {
+    batch.abandoned_addresses.push_back(address_of(place));
+    if (batch.abandoned_addresses.size() == kBatchReplays) full_ = &batch;
+    ++awaited_;
+    return batch.abandoned;
+  }
+  bool has_full() const { return full_ != nullptr; }
   void copy(const View& view, BlockNumber block);
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = routes_[view.array->spec.slot];
@@ -51,13 +77,18 @@ class Reads {
   }
   bool send_all();
   std::size_t awaited() const { return awaited_; }
+  // Whether so many reads are on their way that no more iterations should start.
+  bool is_crowded() const { return awaited_ >= kMostAwaited; }
+  static constexpr std::size_t kMostAwaited = 1 << 16;
 
   // The blocks read that nobody has been told of.
   std::vector<workspace::BlockKey>& unreported() { return unreported_; }
 
  private:
+  static constexpr std::size_t kBatchReplays = 4096;
+
   Route& locate(const View& view, BlockNumber block);
-  Bits read_whole(const View& view, layout::Place place);
+  void note(Route& known, const workspace::BlockKey& key);
   void send(Batch& batch);
 
   Run& run_;

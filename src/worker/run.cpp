@@ -10,9 +10,7 @@ namespace {
 
 // No iteration starts while this much is suspended, or on its way to other workers.
 constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
-constexpr std::size_t kMostReadsAwaited = 16384;
 constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
-
 constexpr std::size_t kMostDeliveries = 16;
 constexpr std::ptrdiff_t kWritesPerFlush = 1 << 18;
 
@@ -79,7 +77,7 @@ bool Run::advance() {
   detail::context.in_body = true;
   reads_.begin_slice();
   calls_.begin_slice();
-  if (fold_ended() || resume_ready()) return true;
+  if (fold_ended() || resume_ready() || start_replays()) return true;
   // Both get a turn, or a node in demand would start its own iterations only after everybody
   // else's.
   const bool served = start_calls();
@@ -89,9 +87,8 @@ bool Run::advance() {
 }
 
 std::size_t Run::concurrency() const {
-  return cursor_.is_exhausted() || launch_->pieces() == nullptr
-             ? suspended_
-             : std::max(suspended_, kMostReadsAwaited);
+  return cursor_.is_exhausted() || launch_->pieces() == nullptr ? suspended_ + reads_.awaited()
+                                                                : Reads::kMostAwaited;
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {
@@ -131,6 +128,13 @@ bool Run::resume_ready() {
   return true;
 }
 
+bool Run::start_replays() {
+  if (!replays_.has_ready()) return false;
+  for (int turn = 0; turn < kSlice && replays_.has_ready() && !launch_->is_over(); ++turn)
+    start({.kind = Strand::Kind::kReplays});
+  return true;
+}
+
 bool Run::start_calls() {
   int turn = 0;
   for (; turn < kCallSlice && !launch_->is_over(); ++turn) {
@@ -144,13 +148,14 @@ bool Run::start_calls() {
 bool Run::start_iterations() {
   if (outbox_.count() >= kWritesPerFlush) deliver_writes();
   // The first test lets one iteration run however much other launches on this thread have parked.
-  if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) ||
-      reads_.awaited() >= kMostReadsAwaited || bytes_awaited_ >= kMostBytesAwaited ||
-      deliveries_ >= kMostDeliveries || calls_.has_enough_under_way())
+  if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) || reads_.is_crowded() ||
+      bytes_awaited_ >= kMostBytesAwaited || deliveries_ >= kMostDeliveries ||
+      calls_.has_enough_under_way())
     return false;
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
-  for (int turn = 0; turn < kSlice && cursor_.piece() != nullptr &&
-                     bytes_awaited_ < kMostBytesAwaited && !launch_->is_over();
+  for (int turn = 0;
+       turn < kSlice && cursor_.piece() != nullptr && bytes_awaited_ < kMostBytesAwaited &&
+       !reads_.is_crowded() && !launch_->is_over();
        ++turn)
     start({.kind = Strand::Kind::kRows, .piece = cursor_.piece()});
   return true;

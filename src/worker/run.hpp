@@ -62,6 +62,7 @@ class Run {
   Traffic& traffic() { return outcome_.traffic; }
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
+  Replays& replays() { return replays_; }
   Lanes& lanes() { return lanes_; }
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
@@ -159,6 +160,7 @@ class Run {
   struct Strand {
     enum class Kind : std::uint8_t {
       kRows,       // Runs the cursor's iterations.
+      kReplays,    // Runs abandoned iterations again.
       kIteration,  // Was suspended, and only finishes one.
       kCall,
       kFold,
@@ -166,7 +168,7 @@ class Run {
     };
     Kind kind = Kind::kRows;
     std::uint16_t depth = 0;     // Of calls.
-    std::uint32_t position = 0;  // A call's, in its batch.
+    std::uint32_t position = 0;  // A call's in its batch, or a replay's in its piece.
     union {
       OpenPiece* piece = nullptr;
       Incoming* batch;
@@ -174,6 +176,14 @@ class Run {
     };
     workspace::OwnWrites* writes = nullptr;
     Sample* sample = nullptr;
+  };
+
+  // An iteration's first write, if that is an increment. Most never need to be looked up, or
+  // logged.
+  struct Increment {
+    const workspace::OpenArray* array = nullptr;
+    layout::Place place;
+    Bits term = 0;
   };
 
   struct Ready {
@@ -189,6 +199,7 @@ class Run {
   std::uint64_t await(NodeId node, Awaiting awaiting);
   void answered(std::uint64_t ticket, Load load, Duration taken, Answers answers);
   bool resume_ready();
+  bool start_replays();
   bool start_calls();
   bool start_iterations();
   bool start_tile();
@@ -205,6 +216,7 @@ class Run {
   static void enter(void* run);
   void start(Strand strand);
   void run_rows();
+  void run_replays();
   void run_call();
   void run_fold();
   void run_tile();
@@ -221,6 +233,7 @@ class Run {
   void import_writes(const CallRecord& record);
   void pass_on_writes(Index iteration);
   void drop_writes();
+  void log_increment();
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Run* running = nullptr;
 
@@ -233,8 +246,10 @@ class Run {
   void* const exceptions_;  // This thread's C++ exception state.
 
   Strand strand_;
+  Increment increment_;
   std::size_t suspended_ = 0;
   Cursor cursor_;
+  Replays replays_;
   Reads reads_{*this};
   Calls calls_{*this};
   Lanes lanes_{*this};

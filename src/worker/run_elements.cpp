@@ -13,21 +13,35 @@ using layout::Place;
   refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
 }
 
-// It ends in a tail call, so that its frame is not part of a suspended stack.
+// It ends in tail calls, so that its frame is not part of a suspended stack.
 [[gnu::flatten]] Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   const View* view = nullptr;
   Place place;
+  std::uint64_t key = 0;
   {
     const Point4 index{i, j, k, l};
     view = &checked_view(slot, index);
+    key = Replays::key_of(slot, view->array->layout.position_of(index));
+    const Bits* known = replays_.find(key);
+    if (known != nullptr && (context.written & bit_of(slot)) == 0) return *known;
     place = view->array->layout.place_of(index);
   }
-  return (context.written & bit_of(slot)) == 0 ? reads_.read(*view, place) : read_own(*view, place);
+  if ((context.written & bit_of(slot)) != 0) return read_own(*view, place);
+  Reads::Batch* batch = reads_.batch_for(*view, place.block);
+  if (batch == nullptr) return reads_.read_whole(*view, place);
+  if (strand_.kind > Strand::Kind::kReplays ||
+      !replays_.may_abandon(slot, __builtin_return_address(0)))
+    return reads_.await(*batch, place);
+  if (strand_.kind == Strand::Kind::kRows) cursor_.finish_iteration();
+  const Index position =
+      strand_.kind == Strand::Kind::kRows ? cursor_.position() : strand_.position;
+  replays_.abandon(reads_.await_replay(*batch, place), *strand_.piece, position, key);
 }
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
   check_may_wait();
   if (strand_.sample != nullptr) ++strand_.sample->reads;
+  log_increment();
   const auto unlogged = [&] {
     const workspace::DenseWrites* dense = own_element(view, place, false);
     return dense != nullptr && dense->is_marked(place.offset)
@@ -47,6 +61,7 @@ void Run::assign(Slot slot, const Point4& index, Bits value) {
 
 void Run::assign(const View& view, Place place, Bits value) {
   const Slot slot = view.array->spec.slot;
+  log_increment();
   const bool logged = strand_.writes != nullptr && strand_.writes->find(slot, place) != nullptr;
   const workspace::DenseWrites* dense = logged ? nullptr : own_element(view, place, true);
   if (dense == nullptr) return own_writes(slot).assign(slot, place, value);
@@ -57,12 +72,24 @@ void Run::assign(const View& view, Place place, Bits value) {
 
 void Run::add(Slot slot, const Point4& index, Bits increment) {
   const workspace::OpenArray& array = *checked_view(slot, index).array;
-  own_writes(slot).add(array, array.layout.place_of(index),
-                       workspace::term_of(array.spec.type, increment));
+  const Place place = array.layout.place_of(index);
+  const Bits term = workspace::term_of(array.spec.type, increment);
+  if (strand_.kind > Strand::Kind::kIteration || strand_.writes != nullptr ||
+      increment_.array != nullptr)
+    return own_writes(slot).add(array, place, term);
+  increment_ = {&array, place, term};
+  context.written |= bit_of(slot);
+  context.attention = true;
+}
+
+void Run::log_increment() {
+  if (const workspace::OpenArray* array = std::exchange(increment_.array, nullptr))
+    own_writes(array->spec.slot).add(*array, increment_.place, increment_.term);
 }
 
 workspace::OwnWrites& Run::own_writes(Slot slot) {
   check_may_wait();
+  log_increment();
   context.written |= bit_of(slot);
   context.attention = true;
   if (strand_.writes == nullptr) strand_.writes = own_writes_.take();
@@ -71,8 +98,7 @@ workspace::OwnWrites& Run::own_writes(Slot slot) {
 
 // The dense writes that hold `place`, if it is the running iteration's own element.
 const workspace::DenseWrites* Run::own_element(const View& view, Place place, bool create) {
-  if (strand_.kind != Strand::Kind::kRows && strand_.kind != Strand::Kind::kIteration)
-    return nullptr;
+  if (strand_.kind > Strand::Kind::kIteration) return nullptr;
   const workspace::OpenArray& array = *view.array;
   BlockTargets& targets = *strand_.piece->targets;
   std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
@@ -96,6 +122,7 @@ const workspace::DenseWrites* Run::own_element(const View& view, Place place, bo
 }
 
 void Run::export_writes(CallRecords& records) {
+  log_increment();
   if (context.written == 0) return;
   if (strand_.kind != Strand::Kind::kCall) {
     const auto& all_dense = strand_.piece->targets->dense;
@@ -126,6 +153,7 @@ void Run::pass_on_writes(Index iteration) {
 }
 
 void Run::drop_writes() {
+  increment_.array = nullptr;
   if (strand_.writes == nullptr) return;
   strand_.writes->clear();
   own_writes_.give(std::exchange(strand_.writes, nullptr));

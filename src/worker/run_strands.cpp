@@ -58,16 +58,32 @@ void Run::start(Strand strand) {
   context.attention = false;
   const bool in_rows = strand.kind == Strand::Kind::kRows;
   context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
-  static constexpr std::array<void (*)(void*), 5> kEntries{
-      enter<&Run::run_rows>, nullptr, enter<&Run::run_call>, enter<&Run::run_fold>,
-      enter<&Run::run_tile>};
+  static constexpr std::array<void (*)(void*), 6> kEntries{
+      enter<&Run::run_rows>, enter<&Run::run_replays>, nullptr,
+      enter<&Run::run_call>, enter<&Run::run_fold>,    enter<&Run::run_tile>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(strand.kind)], this));
 }
 
 void Run::run_rows() {
   while (cursor_.find_row()) {
-    launch_->kernel().run_row(launch_->state(), cursor_.row());
-    cursor_.finish_row();
+    if (replays_.run_row(launch_->kernel(), launch_->state(), cursor_.row())) {
+      cursor_.finish_row();
+    } else if (reads_.has_full()) {
+      reads_.send_full();
+    }
+  }
+}
+
+void Run::run_replays() {
+  while (replays_.has_ready()) {
+    const auto [piece, position] = replays_.take();
+    strand_.piece = piece;
+    strand_.position = position;
+    context.targets = piece->targets->inlined.data();
+    if (!replays_.run_row(launch_->kernel(), launch_->state(), cursor_.row_at(*piece, position)) &&
+        reads_.has_full())
+      reads_.send_full();
+    cursor_.release(*std::exchange(strand_.piece, nullptr));
   }
 }
 
@@ -102,8 +118,11 @@ void Run::run_tile() {
 
 void Run::end_iteration() {
   context.attention = false;
-  if (strand_.writes != nullptr)
+  if (increment_.array != nullptr) {
+    outbox_.add(*std::exchange(increment_.array, nullptr), increment_.place, increment_.term);
+  } else if (strand_.writes != nullptr) {
     pass_on_writes(launch_->pieces()->layout().position_of(context.index));
+  }
   if (strand_.kind == Strand::Kind::kIteration) fibers_.finish();
 }
 
@@ -112,7 +131,10 @@ const void* Run::suspend(Parked& into) {
     strand_.kind = Strand::Kind::kIteration;
     ++strand_.piece->holders;
     cursor_.finish_iteration();
+  } else if (strand_.kind == Strand::Kind::kReplays) {
+    strand_.kind = Strand::Kind::kIteration;
   }
+  if (increment_.array != nullptr) log_increment();
   if (strand_.sample != nullptr) [[unlikely]] {
     ++strand_.sample->waits;
     strand_.sample->started -= launch_->host().loop.now().time_since_epoch();
@@ -155,6 +177,7 @@ Bits Run::await_bits(Parked& into) {
 }
 
 void Run::stopped(Fibers::Ending ending) {
+  replays_.forget();
   if (ending == Fibers::Ending::kSuspended) {
     ++suspended_;
     reads_.send_full();
@@ -177,7 +200,8 @@ void Run::end_strand() {
   drop_writes();
   if (strand_.sample != nullptr) samples_.give(std::exchange(strand_.sample, nullptr));
   if (strand_.kind == Strand::Kind::kRows) return cursor_.leave_piece();
-  if (strand_.kind == Strand::Kind::kIteration) return cursor_.release(*strand_.piece);
+  if (strand_.kind <= Strand::Kind::kIteration && strand_.piece != nullptr)
+    return cursor_.release(*strand_.piece);
   if (strand_.kind != Strand::Kind::kCall || !strand_.batch->end(strand_.position)) return;
   const std::shared_ptr<Incoming> batch = std::move(incoming_.extract(strand_.batch).mapped());
   batch->reply(site_of(*batch), std::exchange(reads_.unreported(), {}));

@@ -22,6 +22,10 @@ class Outbox {
     for (const Bits term : entry.terms) count_ += pending.increments.add(entry.place.offset, term);
   }
 
+  void add(const OpenArray& array, Place place, Bits term) {
+    count_ += pending_for(array, place.block).increments.add(place.offset, term);
+  }
+
   // About how many writes are held that sending would free.
   std::ptrdiff_t count() const { return count_; }
 

@@ -140,6 +140,8 @@ template <class Body, class... Arguments>
 // A body with its arguments, ready to be called with an index.
 template <int Rank, class Body, class... Arguments>
 struct Bound {
+  static constexpr bool kIsPlain = sizeof...(Arguments) == 0 && sizeof(Body) <= 1024;
+
   Body body;
   std::tuple<Arguments...> arguments;
 
@@ -168,10 +170,14 @@ void unload(const void* state) {
   delete static_cast<const State*>(state);
 }
 
-// Stores each iteration's value as a `Result`, unless that is void.
+// Stores each iteration's value as a `Result`, unless that is void. Inlining the body's helper
+// functions lets the compiler hoist their address arithmetic, and the runtime replay an iteration
+// rather than suspend it.
 template <int Rank, class State, class Result>
-void run_row(const void* state, const Row& row) {
-  const State& bound = *static_cast<const State*>(state);
+[[gnu::flatten]] void run_row(const void* state, const Row& row) {
+  // With several axes, a local copy lets the work for all but the last be done once for the row.
+  constexpr bool kCopied = Rank > 1 && State::kIsPlain;
+  const std::conditional_t<kCopied, State, const State&> bound = *static_cast<const State*>(state);
   Context& current = context;
   Point<Rank> index = narrow<Rank>(current.index);
   const Index step = row.step;

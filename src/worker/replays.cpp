@@ -1,0 +1,61 @@
+#include "worker/replays.hpp"
+
+#include <unwind.h>
+
+namespace tarn::worker {
+namespace {
+
+[[gnu::noipa]] bool call_row(void** exit, const detail::Kernel& kernel, const void* state,
+                             const detail::Row& row) {
+  if (__builtin_setjmp(exit) != 0) return false;
+  kernel.run_row(state, row);
+  return true;
+}
+
+struct Search {
+  const void* return_address = nullptr;
+  bool found = false;
+  bool bare = false;
+};
+
+// The frame must be the kernel's own, with the whole body inlined, and have no table of destructors
+// and handlers.
+_Unwind_Reason_Code examine(_Unwind_Context* frame, void* argument) {
+  Search& search = *static_cast<Search*>(argument);
+  if (search.found) {
+    search.bare = _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(&call_row);
+    return _URC_END_OF_STACK;
+  }
+  search.found = _Unwind_GetIP(frame) == reinterpret_cast<std::uintptr_t>(search.return_address);
+  return search.found && _Unwind_GetLanguageSpecificData(frame) != nullptr ? _URC_END_OF_STACK
+                                                                           : _URC_NO_REASON;
+}
+
+}  // namespace
+
+bool Replays::run_row(const detail::Kernel& kernel, const void* state, const detail::Row& row) {
+  allocations_ = globals::heap::allocations;
+  return call_row(exit_.data(), kernel, state, row);
+}
+
+void Replays::abandon(Abandoned& into, OpenPiece& piece, Index position, std::uint64_t key) {
+  into.push_back(reinterpret_cast<std::uintptr_t>(&piece));
+  into.push_back(static_cast<std::uint64_t>(position) << 8 | (known_words_ + 2));
+  for (std::size_t k = 0; k < known_words_; ++k) into.push_back(known_[k]);
+  into.push_back(key);
+  ++piece.holders;
+  __builtin_longjmp(exit_.data(), 1);
+}
+
+bool Replays::is_bare(const void* return_address) {
+  const auto [entry, is_new] = examined_.try_emplace(return_address, false);
+  if (is_new) {
+    Search search{return_address};
+    _Unwind_Backtrace(examine, &search);
+    entry->second = search.bare;
+  }
+  if (entry->second) bare_ = {return_address, bare_[0]};
+  return entry->second;
+}
+
+}  // namespace tarn::worker

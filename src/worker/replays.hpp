@@ -1,0 +1,94 @@
+// The cheaper way to wait for a remote read: abandon the iteration, and run it again once the value
+// is here.
+//
+// An abandoned iteration takes a few words where a suspended one takes its stack, so many more can
+// wait, in larger batches. But it is only safe while the iteration has done nothing that must be
+// undone.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "globals/allocate.hpp"
+#include "worker/cursor.hpp"
+
+namespace tarn::worker {
+
+// Abandoned iterations, each with the values that it has had and the key of the one that it lacks.
+using Abandoned = std::vector<std::uint64_t>;
+
+class Replays {
+ public:
+  // Names an element in one word.
+  static std::uint64_t key_of(Slot slot, Index position) {
+    return std::uint64_t{slot} << kPositionBits | static_cast<std::uint64_t>(position);
+  }
+
+  // Returns false if an iteration was abandoned, which is then the one in Context::index.
+  bool run_row(const detail::Kernel& kernel, const void* state, const detail::Row& row);
+
+  // A value that the iteration being replayed waited for, or null.
+  const Bits* find(std::uint64_t key) const {
+    for (std::size_t k = 0; k < known_words_; k += 2)
+      if (known_[k] == key) return &known_[k + 1];
+    return nullptr;
+  }
+  void forget() { known_words_ = 0; }
+
+  // Whether the iteration that called for a read, from `return_address`, has nothing to clean up.
+  bool may_abandon(Slot slot, const void* return_address) {
+    if (known_words_ == known_.size() || detail::context.written != 0 ||
+        slot >> (64 - kPositionBits) != 0 || globals::heap::allocations != allocations_)
+      return false;
+    return return_address == bare_[0] || return_address == bare_[1] || is_bare(return_address);
+  }
+
+  // Leaves through run_row().
+  [[noreturn]] void abandon(Abandoned& into, OpenPiece& piece, Index position, std::uint64_t key);
+
+  // `values` has one for each iteration.
+  void add(Abandoned iterations, Buffer values) {
+    ready_.push_back({std::move(iterations), std::move(values)});
+  }
+  bool has_ready() const { return !ready_.empty(); }
+  // The next iteration to replay, by its piece and its position in that.
+  std::pair<OpenPiece*, Index> take() {
+    Ready& ready = ready_.front();
+    const std::uint64_t* record = ready.iterations.data() + ready.words_taken;
+    known_words_ = record[1] & 0xff;
+    for (std::size_t k = 0; k + 1 < known_words_; ++k) known_[k] = record[2 + k];
+    std::memcpy(&known_[known_words_ - 1], ready.values.data() + ready.taken++ * sizeof(Bits),
+                sizeof(Bits));
+    const std::pair next(reinterpret_cast<OpenPiece*>(record[0]),
+                         static_cast<Index>(record[1] >> 8));
+    ready.words_taken += 1 + known_words_;
+    if (ready.words_taken == ready.iterations.size()) ready_.pop_front();
+    return next;
+  }
+
+ private:
+  static constexpr int kPositionBits = 44;
+  static constexpr std::size_t kMostReplays = 3;  // Each repeats all that went before.
+
+  struct Ready {
+    Abandoned iterations;
+    Buffer values;
+    std::size_t words_taken = 0;
+    std::size_t taken = 0;
+  };
+
+  bool is_bare(const void* return_address);
+
+  std::array<void*, 5> exit_{};  // For __builtin_setjmp.
+  std::uint64_t allocations_ = 0;
+  std::array<std::uint64_t, 2 * kMostReplays> known_{};  // Keys and values.
+  std::size_t known_words_ = 0;
+  std::array<const void*, 2> bare_{};  // The latest that were found to be.
+  absl::flat_hash_map<const void*, bool> examined_;
+  std::deque<Ready> ready_;
+};
+
+}  // namespace tarn::worker
