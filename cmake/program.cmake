@@ -1,7 +1,7 @@
 # The options that a user's program is built with. tarn::tarn, `tarn c++` and find_package(tarn) all
 # take them from here.
 add_library(tarn_program_options INTERFACE)
-target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format)
+target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format -Wno-psabi)
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)

@@ -64,12 +64,13 @@ void call_patches(const Size& size, const Arrays& arrays, int cycle) {
 std::string summarise(const Size& size, const Arrays& arrays, int cycle) {
   const auto field = arrays.field;
   const auto hits = arrays.hits;
-  const auto [low, high, mean, field_sum] = tarn::reduce(
-      field.domain(), std::tuple(tarn::min, tarn::max, tarn::mean, tarn::sum),
+  const auto [statistics, field_sum] = tarn::reduce(
+      field.domain(), std::pair(std::tuple(tarn::min, tarn::max, tarn::mean), tarn::sum),
       [=](Index level, Index y, Index x) {
         const double value = field(level, y, x);
-        return std::tuple(value, value, value, digest(value, flat(size, {level, y, x})));
+        return std::pair(value, digest(value, flat(size, {level, y, x})));
       });
+  const auto [low, high, mean] = statistics;
   const u64 hits_sum = tarn::reduce(hits.domain(), tarn::sum, [=](Index y, Index x) {
     return digest<i64>(hits(y, x), y * size.lon + x);
   });

@@ -6,7 +6,7 @@ namespace tarn::worker {
 namespace {
 
 constexpr std::size_t kBatchReads = 1024;
-constexpr std::size_t kSuspendedWeight = 4;  // In abandoned iterations.
+constexpr std::size_t kSuspendedWeight = 8;  // In abandoned iterations.
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
 constexpr double kMostProjection = 8;
 
@@ -29,6 +29,7 @@ void Reads::begin_slice() {
 Bits Reads::await(Batch& batch, layout::Place place) {
   batch.addresses.push_back(address_of(place));
   awaited_ += kSuspendedWeight;
+  last_route_->spent_ns += miss_ns_ / 2;  // Suspending costs more.
   if (batch.addresses.size() == kBatchReads) full_ = &batch;
   return run_.await_bits(batch.fibers);
 }
@@ -84,16 +85,31 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   if (home->node == run_.launch().host().self.node) return known;
   known.kept = run_.launch().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
-  known.batch = &batches_[{home->node, slot}];
-  known.batch->node = home->node;
-  known.batch->slot = slot;
+  known.batch = &batch_to(home->node, slot);
   return known;
 }
 
+Reads::Batch& Reads::batch_to(NodeId node, Slot slot) {
+  Batch& batch = batches_[{node, slot}];
+  batch.node = node;
+  batch.slot = slot;
+  return batch;
+}
+
+// A hot block of an owner in demand is read from one copy elsewhere, which every reader picks
+// alike.
+void Reads::spread(Route& known, const View& view, BlockNumber block) {
+  if (known.batch != nullptr)
+    known.batch =
+        &batch_to(run_.model().copy_source(known.home, key_of(view, block)), view.array->spec.slot);
+}
+
+// A part batch waits while replies are due that will fill it further.
 bool Reads::send_all() {
+  if (sent_ > kMostAwaited / 2) return false;
   bool sent = false;
   for (auto& [key, batch] : batches_) {
-    if (batch.addresses.empty() && batch.abandoned.empty()) continue;
+    if (batch.requests > 0 || (batch.addresses.empty() && batch.abandoned.empty())) continue;
     send(batch);
     sent = true;
   }
@@ -111,13 +127,18 @@ void Reads::send(Batch& batch) {
   const Gather gather{run_.launch().ref(), batch.slot,
                       Buffer::copy_of(std::as_bytes(std::span(batch.addresses)))};
   batch.addresses.clear();
+  const std::size_t weight = count + (kSuspendedWeight - 1) * suspended;
+  sent_ += weight;
+  ++batch.requests;
   const double load_ns = run_.model().assign_reads(batch.node, count);
   run_.traffic().elements_fetched += count;
   run_.exchange<Gather>(
       batch.node, gather,
       {std::move(batch.fibers), load_ns, gather.addresses.size(), count * sizeof(Bits)},
-      [this, count, suspended, abandoned](Gather::Reply& reply) {
-        awaited_ -= count + (kSuspendedWeight - 1) * suspended;
+      [this, &batch, count, suspended, weight, abandoned](Gather::Reply& reply) {
+        awaited_ -= weight;
+        sent_ -= weight;
+        --batch.requests;
         if (count > suspended)
           run_.replays().add(
               std::move(*abandoned),

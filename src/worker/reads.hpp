@@ -24,6 +24,7 @@ class Reads {
     Parked fibers;
     std::vector<std::uint64_t> abandoned_addresses;
     Abandoned abandoned;
+    std::uint32_t requests = 0;  // On their way.
   };
 
   // What this thread knows of a block in this launch. All zeros at first.
@@ -31,6 +32,7 @@ class Reads {
     Batch* batch;    // Null if this worker is its home.
     float spent_ns;  // On reading single elements of it.
     cost::BlockUse use;
+    std::uint32_t misses;
     NodeId home;
     bool located;
     bool kept;   // An earlier launch left a copy.
@@ -51,7 +53,12 @@ class Reads {
     Route& known = route(view, block);
     if (!known.noted) [[unlikely]]
       note(known, {slot, block});
-    known.spent_ns += miss_ns_;
+    // Scattered reads of a copy would miss the cache one by one, which costs about what gathering
+    // them does.
+    known.spent_ns +=
+        std::exchange(last_route_, &known) == &known ? miss_ns_ : kScatteredShare * miss_ns_;
+    if (++known.misses == kHotMisses) [[unlikely]]
+      spread(known, view, block);
     return known.spent_ns > copy_after_ns_[slot] ? nullptr : known.batch;
   }
   Bits read_whole(const View& view, layout::Place place);
@@ -79,15 +86,19 @@ class Reads {
   std::size_t awaited() const { return awaited_; }
   // Whether so many reads are on their way that no more iterations should start.
   bool is_crowded() const { return awaited_ >= kMostAwaited; }
-  static constexpr std::size_t kMostAwaited = 1 << 16;
+  static constexpr std::size_t kMostAwaited = 1 << 17;
 
   // The blocks read that nobody has been told of.
   std::vector<workspace::BlockKey>& unreported() { return unreported_; }
 
  private:
   static constexpr std::size_t kBatchReplays = 4096;
+  static constexpr float kScatteredShare = 0.02F;
+  static constexpr std::uint32_t kHotMisses = 1500;
 
   Route& locate(const View& view, BlockNumber block);
+  Batch& batch_to(NodeId node, Slot slot);
+  void spread(Route& known, const View& view, BlockNumber block);
   void note(Route& known, const workspace::BlockKey& key);
   void send(Batch& batch);
 
@@ -95,9 +106,11 @@ class Reads {
   std::vector<workspace::BlockTable<Route>> routes_;  // By slot.
   absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
   Batch* full_ = nullptr;
+  Route* last_route_ = nullptr;
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;
   std::size_t awaited_ = 0;
+  std::size_t sent_ = 0;  // The part of those that are on their way.
   float miss_ns_ = 0;
   std::vector<float> copy_after_ns_;  // By slot.
 };
