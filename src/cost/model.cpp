@@ -14,8 +14,9 @@ constexpr double kServeNs = 10;
 constexpr double kMissBytes = 16;
 constexpr double kShipNs = 250;
 
-constexpr double kCrowded = 1.1;        // A queue counts from this many times the usual one,
-constexpr double kChanceCalls = 3;      // and this many calls more.
+constexpr double kCrowded = 1.05;  // A queue counts from this many times the usual one,
+constexpr double kDeviations = 2;  // and this much more than chance would add.
+constexpr std::uint64_t kDecisionsPerReview = 16;
 constexpr double kInDemand = 2;         // Times the mean.
 constexpr double kCopyingBurden = 1.5;  // An owner in demand also has to send copies.
 constexpr double kFullLinkNs = 10e6;    // Shorter delays may be only the scheduler's.
@@ -47,7 +48,7 @@ void Model::observe(double progress, double backlog_ns, double now_ns) {
   now_ns_ = now_ns;
 }
 
-Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
+[[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
   ++use.calls;
   note_demand(call.owner, site.body_ns.value());
   if (loop_.policy.kind == Policy::Kind::kAdaptive) return choose_adaptively(site, use, call);
@@ -80,48 +81,53 @@ Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& cal
   const bool is_own = call.owner == loop_.self;
   if (is_own ? !is_in_demand(loop_.self) : call.block_is_here) return {Kind::kHere, loop_.self};
 
-  const double usual_ns =
-      loop_.threads * (kCrowded * all_.work_ns + kChanceCalls * site.body_ns.value() * sharers_) +
-      links_.round_trip_ns();
-  const double per_queue_ns = 1 / usual_ns;
-  const Priced shipment = best_shipment(site, use, call, per_queue_ns);
-  if (is_own) return settled(shipment, call);
-  const Priced fetch = best_fetch(site, use, call, price_of(backlog_ns_ * per_queue_ns),
-                                  price_of(queue_ns(call.owner) * per_queue_ns));
-  Choice choice = settled(fetch.ns < shipment.ns ? fetch : shipment, call);
+  const double body_ns = site.body_ns.value();
+  if (++decisions_ < kDecisionsPerReview * kDecisionsPerReview ||
+      decisions_ % kDecisionsPerReview == 0)
+    review_queues(body_ns);
+  const auto [server, queue] = least_busy_server(use, call);
+  const double bytes = static_cast<double>(call.bytes) + site.result_bytes.value();
+  const double each_end_ns = (kShipNs + bytes * kCpuNsPerByte) / 2;
+  const double plain_ns = body_ns + kShipNs + bytes * peer(server).ns_per_byte;
+  const double price = price_of(queue * per_usual_ns_);
+  const Priced shipment{Kind::kShip, server, plain_ns + (price - 1) * (body_ns + each_end_ns)};
+  const Priced fetch = is_own ? shipment
+                              : best_fetch(site, use, call, own_price_,
+                                           price_of(queue_ns(call.owner) * per_usual_ns_));
+  const Priced best = fetch.ns < shipment.ns ? fetch : shipment;
+
+  // One more holder would take its share of the calls to come at the plain price.
+  const double calls_to_come = (use.calls - 2.0) * reuse_ * sharers_ * loop_.threads;
+  if (best.ns > plain_ns && use.holders < kMostHolders &&
+      (best.ns - plain_ns) * calls_to_come >
+          copy_ns(call.block_bytes) * (1 + price) * (use.holders + 1))
+    ++use.holders;
+
+  Choice choice = settled(best, call);
   choice.ship_ns = static_cast<float>(shipment.ns);
   choice.fetch_ns = static_cast<float>(fetch.ns);
   return choice;
 }
 
-// The least busy of the owner and two of the block's holders; or one more holder, if the calls to
-// come will pay for its copy.
-Model::Priced Model::best_shipment(const Site& site, BlockUse& use, const Call& call,
-                                   double per_queue_ns) {
-  Priced best{Kind::kShip, call.owner};
-  double best_queue_ns = queue_ns(call.owner);
-  if (use.holders > 0) {
-    if (is_in_demand(call.owner)) best_queue_ns *= kCopyingBurden;
-    const std::uint64_t bits = draw();
-    const std::uint32_t first = below(use.holders, bits >> 32);
-    for (const std::uint32_t rank : {first, first > 0 ? first - 1 : use.holders - 1}) {
-      const NodeId node = holder(call.block_key, rank);
-      if (node == call.owner || queue_ns(node) >= best_queue_ns) continue;
-      best = {Kind::kShipToCopy, node};
-      best_queue_ns = queue_ns(node);
-    }
-  }
-  const double price = price_of(best_queue_ns * per_queue_ns);
-  const double bytes = static_cast<double>(call.bytes) + site.result_bytes.value();
-  const double work_ns = site.body_ns.value() + (kShipNs + bytes * kCpuNsPerByte) / 2;
-  best.ns =
-      kShipNs / 2 + bytes * (peer(best.node).ns_per_byte - kCpuNsPerByte / 2) + price * work_ns;
+void Model::review_queues(double body_ns) {
+  const double call_ns = body_ns * sharers_;  // What one call adds to a queue's estimate.
+  const double chance_ns = kDeviations * std::sqrt((all_.work_ns + call_ns) * call_ns);
+  per_usual_ns_ =
+      1 / (loop_.threads * (kCrowded * all_.work_ns + chance_ns) + links_.round_trip_ns());
+  own_price_ = price_of(backlog_ns_ * per_usual_ns_);
+}
 
-  const double calls_to_come = (use.calls - 2.0) * reuse_ * sharers_ * loop_.threads;
-  const double saved_ns = (price - 1) * work_ns * calls_to_come;
-  if (saved_ns > copy_ns(call.block_bytes) * (1 + price) * (use.holders + 1) &&
-      use.holders < kMostHolders)
-    ++use.holders;
+// Of the owner and two of the block's holders.
+std::pair<NodeId, double> Model::least_busy_server(const BlockUse& use, const Call& call) {
+  std::pair best(call.owner, queue_ns(call.owner));
+  if (use.holders == 0) return best;
+  if (is_in_demand(call.owner)) best.second *= kCopyingBurden;
+  const std::uint32_t first = below(use.holders, draw() >> 32);
+  for (const std::uint32_t rank : {first, first > 0 ? first - 1 : use.holders - 1}) {
+    const NodeId node = holder(call.block_key, rank);
+    const double queue = queue_ns(node);
+    if (queue < best.second && node != call.owner) best = {node, queue};
+  }
   return best;
 }
 

@@ -135,11 +135,12 @@ class Model {
   void note_demand(NodeId owner, double work_ns);
   bool is_in_demand(NodeId node) const;
   double queue_ns(NodeId node) const;
+  void review_queues(double body_ns);
   void price_link(NodeId node);
 
   Choice choose_adaptively(const Site& site, BlockUse& use, const Call& call);
   Choice choose_by_climbing(Site& site, BlockUse& use, const Call& call);
-  Priced best_shipment(const Site& site, BlockUse& use, const Call& call, double per_queue_ns);
+  std::pair<NodeId, double> least_busy_server(const BlockUse& use, const Call& call);
   Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
                     double owner_price) const;
   Choice settled(Priced priced, const Call& call) const;
@@ -156,6 +157,9 @@ class Model {
   double reuse_ = 1;    // A block's calls to come, for each so far.
   double backlog_ns_ = 0;
   double now_ns_ = 0;
+  std::uint64_t decisions_ = 0;
+  double per_usual_ns_ = 0;  // One over the longest queue that is not crowded.
+  double own_price_ = 1;
 };
 
 }  // namespace tarn::cost

@@ -35,6 +35,22 @@ std::vector<NodeId> avoiding_suspects(std::vector<NodeId> leaders, const catalog
   return leaders;
 }
 
+double now_ns(const Program& program) {
+  return static_cast<double>(program.connection->loop().now().time_since_epoch().count());
+}
+
+// A workspace of one group, as a single call has, is as much at home on any of its replicas.
+std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::ClusterMap& map,
+                                    const Program& program, const store::Snapshot& snapshot) {
+  if (program.policy.kind != cost::Policy::Kind::kAdaptive || snapshot.index.size() != 1)
+    return homes;
+  const std::size_t group = number(snapshot.index.begin()->first);
+  std::vector<NodeId> others = map.groups.at(group);
+  std::erase_if(others, [&](NodeId node) { return program.workers.is_suspect(node); });
+  homes.at(group) = program.queues.choose(homes.at(group), others, now_ns(program));
+  return homes;
+}
+
 workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
                                   const std::vector<NodeId>& nodes_by_group) {
   workspace::WorkspaceSpec spec{.id = ++workspaces};
@@ -60,7 +76,8 @@ Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot
            std::vector<NodeId> leaders, Duration patience)
     : program_(program),
       map_(program.connection->map()),
-      nodes_by_group_(avoiding_suspects(std::move(leaders), *map_, program.workers)),
+      nodes_by_group_(avoiding_queues(avoiding_suspects(std::move(leaders), *map_, program.workers),
+                                      *map_, program, snapshot)),
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
@@ -80,7 +97,11 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   const std::shared_ptr<void> turn = program_.workers.wait_for_globals(operation.job.globals);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner = runner_for(*call, operation.job.packed.size());
-    return launch(worker::SingleCall{runner}, {runner}, operation.job, step);
+    program_.queues.begin(runner);
+    Outcome outcome = launch(worker::SingleCall{runner}, {runner}, operation.job, step);
+    program_.queues.end(runner, outcome.traffic.queued_ns, outcome.traffic.ran_ns,
+                        now_ns(program_));
+    return outcome;
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
   worker::Loop loop{.layout = given.layout, .stencil = given.stencil};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cost/policy.hpp"
+#include "cost/queues.hpp"
 #include "loops/arrays.hpp"
 #include "loops/connection.hpp"
 #include "loops/workers.hpp"
@@ -20,6 +21,7 @@ struct Program {
   const cost::Policy policy;
   Arrays arrays;
   Workers workers;
+  cost::Queues queues;
 };
 
 std::size_t machine_memory_bytes();

@@ -39,6 +39,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Host& host() const { return host_; }
   workspace::Workspace& workspace() const { return *workspace_; }
   const StartLaunch& message() const { return message_; }
+  double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
   LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
   const detail::Kernel& kernel() const { return *kernel_; }
   const void* state() const { return state_; }
@@ -115,6 +116,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void finish(Outcome outcome);
 
   Host& host_;
+  const Time arrived_ = host_.loop.now();
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
   const detail::Kernel* kernel_;

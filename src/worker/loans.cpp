@@ -20,8 +20,7 @@ double process_cpu_ns() {
 
 }  // namespace
 
-Lender::Lender(Launch& launch)
-    : launch_(launch), began_(launch.host().loop.now()), cpu_ns_at_first_(process_cpu_ns()) {}
+Lender::Lender(Launch& launch) : launch_(launch), cpu_ns_at_first_(process_cpu_ns()) {}
 
 void Lender::begin() {
   const cost::Policy::Kind policy = launch_.message().policy.kind;
@@ -31,25 +30,24 @@ void Lender::begin() {
 
 void Lender::review_later() {
   if (launch_.pieces()->left() == 0 || launch_.is_over()) return;
-  Scheduler& loop = launch_.host().loop;
-  loop.after(std::clamp((loop.now() - began_) / 16, kFirstReview, kLongestBetweenReviews),
-             [this, launch = launch_.weak_from_this()] {
-               const std::shared_ptr<Launch> held = launch.lock();
-               if (!held) return;
-               canvass();
-               review_later();
-             });
+  const Duration age(static_cast<std::int64_t>(launch_.age_ns()));
+  launch_.host().loop.after(std::clamp(age / 16, kFirstReview, kLongestBetweenReviews),
+                            [this, launch = launch_.weak_from_this()] {
+                              const std::shared_ptr<Launch> held = launch.lock();
+                              if (!held) return;
+                              canvass();
+                              review_later();
+                            });
 }
 
 Index Lender::loan_size() const {
   if (launch_.message().policy.kind != cost::Policy::Kind::kAdaptive) return 0;
   const Pieces& pieces = *launch_.pieces();
-  return cost::iterations_to_lend(
-      {.started = pieces.handed_out() - lent_,
-       .left = pieces.left(),
-       .elapsed_ns = static_cast<double>((launch_.host().loop.now() - began_).count()),
-       .cpu_ns = process_cpu_ns() - cpu_ns_at_first_,
-       .borrowers = static_cast<std::uint32_t>(asked_.size())});
+  return cost::iterations_to_lend({.started = pieces.handed_out() - lent_,
+                                   .left = pieces.left(),
+                                   .elapsed_ns = launch_.age_ns(),
+                                   .cpu_ns = process_cpu_ns() - cpu_ns_at_first_,
+                                   .borrowers = static_cast<std::uint32_t>(asked_.size())});
 }
 
 // A loan of nothing asks whether a worker is idle.

@@ -30,7 +30,7 @@ class Lender {
   NodeId any_node() const;
 
   Launch& launch_;
-  const Time began_;
+
   const double cpu_ns_at_first_;
   Index lent_ = 0;
   std::set<NodeId> asked_;

@@ -32,6 +32,8 @@ void Traffic::add(const Traffic& other) {
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;
+  queued_ns += other.queued_ns;
+  ran_ns += other.ran_ns;
 }
 
 void Outcome::add(Outcome other) {

@@ -93,7 +93,7 @@ struct SiteReport {
   void add(const SiteReport& other);
 };
 
-// What else a loop moved.
+// What else a launch moved and measured.
 struct Traffic {
   std::uint64_t elements_fetched = 0;
   std::uint64_t bytes_copied = 0;
@@ -101,7 +101,10 @@ struct Traffic {
   std::uint64_t threads = 0;
   double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
   double ns_per_byte = 0;
-  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, threads, round_trip_ns, ns_per_byte)
+  double queued_ns = 0;  // How long a single call waited for a thread, and then took.
+  double ran_ns = 0;
+  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, threads, round_trip_ns, ns_per_byte,
+              queued_ns, ran_ns)
 
   void add(const Traffic& other);
 };

@@ -57,6 +57,7 @@ void Run::start_single_call() {
       launch_, launch_->kernel(), 1, call.take(), [this](RunCalls::Reply reply) {
         if (reply.given_up) return;
         making_single_call_ = false;
+        traffic().ran_ns = launch_->age_ns() - traffic().queued_ns;
         reads_.unreported() = std::move(reply.read);
         const CallRecord result(reply.records.data() + reply.offsets.front());
         if (result.header.state != CallHeader::State::kOk) {

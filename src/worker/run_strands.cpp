@@ -88,6 +88,7 @@ void Run::run_replays() {
 }
 
 void Run::run_call() {
+  if (making_single_call_ && traffic().queued_ns == 0) traffic().queued_ns = launch_->age_ns();
   Incoming& batch = *strand_.batch;
   const CallRecord call = batch.call(strand_.position);
   import_writes(call);

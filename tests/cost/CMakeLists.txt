@@ -1,0 +1,1 @@
+tarn_test(cost tarn_cost)
