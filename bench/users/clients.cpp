@@ -36,8 +36,19 @@ double now_ms() {
 struct Record {
   double start_ms = 0;
   double taken_ms = 0;
+  bool writes = false;
   int counter = kNoCounter;  // The one that it incremented,
   Index before = 0;          // from this value.
+};
+
+struct Latencies {
+  tarn::testing::Samples all;
+  tarn::testing::Samples reads;
+
+  void add(const Record& record) {
+    all.add(record.taken_ms);
+    if (!record.writes) reads.add(record.taken_ms);
+  }
 };
 
 class Client {
@@ -45,12 +56,13 @@ class Client {
   explicit Client(int number) : number_(number), random_(number) {}
 
   void operate(Record& record) {
-    const bool writes = random_() % 2 == 0;
-    random_() % 2 == 0 ? use_counter(writes, record) : use_cell(writes);
+    record.writes = random_() % 2 == 0;
+    random_() % 2 == 0 ? use_counter(record) : use_cell(record.writes);
   }
 
  private:
-  void use_counter(bool writes, Record& record) {
+  void use_counter(Record& record) {
+    const bool writes = record.writes;
     const auto counter = static_cast<int>(random_() % kCounters);
     const Index value = writes ? counters_(counter * kStride).fetch_add(1)
                                : static_cast<Index>(counters_(counter * kStride));
@@ -95,8 +107,8 @@ void run_client(int number) {
   for (Clock::time_point due = Clock::now(); !stopping;) {
     Record record{.start_ms = now_ms()};
     client.operate(record);
-    fmt::print("{:.3f} {:.3f} {} {}\n", record.start_ms, now_ms() - record.start_ms, record.counter,
-               record.before);
+    fmt::print("{:.3f} {:.3f} {:d} {} {}\n", record.start_ms, now_ms() - record.start_ms,
+               record.writes, record.counter, record.before);
     due = std::max(due + kInterval, Clock::now() - 10 * kInterval);
     std::this_thread::sleep_until(due);
   }
@@ -122,26 +134,28 @@ void Clients::begin_phase(std::string name) { phases_[now_ms()] = std::move(name
 void Clients::finish() {
   phases_[now_ms()] = "";
   for (const auto& process : processes_) process.signal(SIGTERM);
-  std::map<double, tarn::testing::Samples> latencies;
+  std::map<double, Latencies> latencies;
   std::array<std::vector<Index>, kCounters> befores;
   for (auto& process : processes_) {
     const tarn::testing::Outcome outcome = process.wait();
     if (outcome.exit_code != 0) throw std::runtime_error("a client failed: " + outcome.err);
     std::istringstream lines(outcome.out.substr(outcome.out.find('\n')));
-    for (Record one; lines >> one.start_ms >> one.taken_ms >> one.counter >> one.before;) {
+    for (Record one;
+         lines >> one.start_ms >> one.taken_ms >> one.writes >> one.counter >> one.before;) {
       if (one.counter != kNoCounter) befores.at(one.counter).push_back(one.before);
       if (const auto next = phases_.upper_bound(one.start_ms); next != phases_.begin())
-        latencies[std::prev(next)->first].add(one.taken_ms);
+        latencies[std::prev(next)->first].add(one);
     }
   }
-  fmt::print("{:<34}{:>8}{:>9}{:>9}{:>9}{:>9}\n", fmt::format("{} clients", processes_.size()),
-             "seconds", "ops/s", "p50 ms", "p99 ms", "most ms");
+  fmt::print("{:<34}{:>8}{:>9}{:>9}{:>9}{:>9}{:>12}\n",
+             fmt::format("{} clients", processes_.size()), "seconds", "ops/s", "p50 ms", "p99 ms",
+             "most ms", "reads' p99");
   for (auto phase = phases_.begin(); !phase->second.empty(); ++phase) {
-    tarn::testing::Samples& taken = latencies[phase->first];
+    auto& [taken, reads] = latencies[phase->first];
     const double seconds = (std::next(phase)->first - phase->first) / 1000;
-    fmt::print("{:<34}{:>8.1f}{:>9.0f}{:>9.2f}{:>9.2f}{:>9.0f}\n", phase->second, seconds,
+    fmt::print("{:<34}{:>8.1f}{:>9.0f}{:>9.2f}{:>9.2f}{:>9.0f}{:>12.2f}\n", phase->second, seconds,
                static_cast<double>(taken.count()) / seconds, taken.percentile(50),
-               taken.percentile(99), taken.percentile(100));
+               taken.percentile(99), taken.percentile(100), reads.percentile(99));
   }
   for (int counter = 0; counter < kCounters; ++counter)
     check_increments(std::move(befores.at(counter)), counter);

@@ -22,6 +22,7 @@ struct Options {
   int threads = 2;
   int programs = 20;
   int clients = 200;
+  bool changes = true;
   std::string lat = "1280";
   std::string lon = "2560";
 };
@@ -87,7 +88,7 @@ void equal_programs(const LocalCluster& cluster, const Options& options) {
 void time_tiny_loops(const tarn::Array<Index, 1>& values, const std::string& when) {
   Samples reading;
   Samples writing;
-  for (Index round = 1; round <= 300; ++round) {
+  for (Index round = 1; round <= 200; ++round) {
     writing.add(milliseconds_of(
         [&] { tarn::forall(values.domain(), [=](Index k) { values(k) = round; }); }));
     std::this_thread::sleep_for(5ms);
@@ -141,7 +142,7 @@ void element_clients(const LocalCluster& cluster, const Options& options) {
   equal_programs(cluster, options);
   clients.begin_phase("beside a nightly run");
   NightlyRuns nightly(cluster, options);
-  change_members(cluster, clients);
+  if (options.changes) change_members(cluster, clients);
   clients.finish();
   nightly.finish();
 }
@@ -164,6 +165,7 @@ int main(int count, char** arguments) try {
   app.add_option("--clients", options.clients)->check(CLI::Range(1, 4096));
   app.add_option("--lat", options.lat, "Of the nightly run beside the others");
   app.add_option("--lon", options.lon, "Of the nightly run beside the others");
+  app.add_flag("!--no-changes", options.changes, "Kill, add and drain no nodes");
   app.add_option("--client", client)->group("");
   app.add_option("parts", chosen, "clients must come last")->check(CLI::IsMember(parts));
   CLI11_PARSE(app, count, arguments);
