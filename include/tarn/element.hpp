@@ -78,6 +78,16 @@ class Element {
   // indexed.
   [[gnu::always_inline]] T read() const {
     const detail::Context& context = detail::context;
+    if (detail::in_window()) {
+      const detail::Window& window = context.window;
+      bool strays = slot_ != window.slot || context.written != 0;
+#pragma GCC unroll 4
+      for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
+        strays = strays || static_cast<std::uint64_t>(index_[a]) - window.first[a] >=
+                               static_cast<std::uint64_t>(window.count[a]);
+      if (strays) detail::leave_window();
+      return *reinterpret_cast<const T*>(window.values + place_ * sizeof(T));
+    }
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
       const std::uintptr_t base = context.tables[slot_][block_];
       if (base != 0) [[likely]]

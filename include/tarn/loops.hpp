@@ -24,27 +24,49 @@ void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... ar
 // Every `on` runs this one copy of its body, shipped or not. The body's copy is local, so the
 // compiler may keep what it captured in registers.
 template <class Body, class... Arguments>
-[[gnu::noinline, gnu::noclone, gnu::flatten]] auto call_here(const Body& body, const Arguments&... arguments) {
+[[gnu::noinline, gnu::noclone, gnu::flatten]] auto call_here(const Body& body,
+                                                             const Arguments&... arguments) {
+  assume_no_window();
   const Body local = body;
   return value_of(local, arguments...);
 }
 
-template <class Body, class... Arguments>
-void call_packed(const std::byte* in) {
+// Unpacks a call, makes it with `call(body, arguments...)`, and packs its result.
+template <class Body, class... Arguments, class Call>
+[[gnu::always_inline]] inline void answer_call(const std::byte* in, Call call) {
   const auto body = unpack<Body>(in);
-  const auto call = [&](const Arguments&... arguments) { return call_here(body, arguments...); };
+  const auto bound = [&](const Arguments&... arguments) { return call(body, arguments...); };
   const auto arguments = unpack<std::tuple<Arguments...>>(in);
-  if constexpr (std::is_void_v<decltype(std::apply(call, arguments))>) {
-    std::apply(call, arguments);
+  if constexpr (std::is_void_v<decltype(std::apply(bound, arguments))>) {
+    std::apply(bound, arguments);
     result_space(0);
   } else {
-    const auto result = std::apply(call, arguments);
+    const auto result = std::apply(bound, arguments);
     pack_into(result_space(packed_size(result)), result);
   }
 }
 
 template <class Body, class... Arguments>
-inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>};
+void call_packed(const std::byte* in) {
+  answer_call<Body, Arguments...>(in, call_here<Body, Arguments...>);
+}
+
+template <class Body, class... Arguments>
+[[gnu::flatten]] void call_in_window(const std::byte* in) {
+  if (in_window())
+    return answer_call<Body, Arguments...>(in,
+                                           [](const auto&... call) { return value_of(call...); });
+  examine_window();
+  asm volatile("");  // Keeps this frame on the stack to be examined.
+}
+
+template <class Body, class... Arguments>
+inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>, .call_in_window = [] {
+                                      if constexpr ((Plain<Arguments> && ...))
+                                        return call_in_window<Body, Arguments...>;
+                                      else
+                                        return nullptr;
+                                    }()};
 
 template <class Result>
 Result unpack_result([[maybe_unused]] const std::byte* in) {

@@ -1,6 +1,6 @@
 #include "worker/replays.hpp"
 
-#include <unwind.h>
+#include "worker/frames.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -10,25 +10,6 @@ namespace {
   if (__builtin_setjmp(exit) != 0) return false;
   kernel.run_row(state, row);
   return true;
-}
-
-struct Search {
-  const void* return_address = nullptr;
-  bool found = false;
-  bool bare = false;
-};
-
-// The frame must be the kernel's own, with the whole body inlined, and have no table of destructors
-// and handlers.
-_Unwind_Reason_Code examine(_Unwind_Context* frame, void* argument) {
-  Search& search = *static_cast<Search*>(argument);
-  if (search.found) {
-    search.bare = _Unwind_GetRegionStart(frame) == reinterpret_cast<std::uintptr_t>(&call_row);
-    return _URC_END_OF_STACK;
-  }
-  search.found = _Unwind_GetIP(frame) == reinterpret_cast<std::uintptr_t>(search.return_address);
-  return search.found && _Unwind_GetLanguageSpecificData(frame) != nullptr ? _URC_END_OF_STACK
-                                                                           : _URC_NO_REASON;
 }
 
 }  // namespace
@@ -49,11 +30,9 @@ void Replays::abandon(Abandoned& into, OpenPiece& piece, Index position, std::ui
 
 bool Replays::is_bare(const void* return_address) {
   const auto [entry, is_new] = examined_.try_emplace(return_address, false);
-  if (is_new) {
-    Search search{return_address};
-    _Unwind_Backtrace(examine, &search);
-    entry->second = search.bare;
-  }
+  // The frame must be the kernel's own, with the whole body inlined.
+  if (is_new)
+    entry->second = is_bare_frame(return_address, reinterpret_cast<const void*>(&call_row));
   if (entry->second) bare_ = {return_address, bare_[0]};
   return entry->second;
 }

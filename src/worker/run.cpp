@@ -76,6 +76,7 @@ bool Run::advance() {
   running = this;
   detail::context.tables = launch_->tables();
   detail::context.in_body = true;
+  detail::context.window = {};
   reads_.begin_slice();
   calls_.begin_slice();
   if (fold_ended() || resume_ready() || start_replays()) return true;

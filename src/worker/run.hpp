@@ -141,6 +141,10 @@ class Run {
   void note_wait();
   void note_shared_work(double ns);
   std::byte* result_space(std::size_t size);
+  // As their namesakes in detail.
+  static bool in_window() { return std::exchange(entering_window, false); }
+  void examine_window(const void* return_address);
+  [[noreturn]] void leave_window();
   // The iteration's writes go with a shipped call, and come back with its result.
   void export_writes(CallRecords& records);
   const std::byte* take_result(const CallRecord& result);
@@ -176,6 +180,7 @@ class Run {
     };
     workspace::OwnWrites* writes = nullptr;
     Sample* sample = nullptr;
+    void** window_exit = nullptr;
   };
 
   // An iteration's first write, if that is an increment. Most never need to be looked up, or
@@ -184,6 +189,12 @@ class Run {
     const workspace::OpenArray* array = nullptr;
     layout::Place place;
     Bits term = 0;
+  };
+
+  struct WindowUse {
+    bool allowed = false;
+    std::uint64_t tries = 0;
+    std::uint64_t strays = 0;
   };
 
   struct Ready {
@@ -224,6 +235,9 @@ class Run {
   void end_strand();
   void fail(std::string cause, bool crashed);
 
+  // run_windows.cpp
+  bool try_in_window(const detail::Kernel& kernel, const CallRecord& call);
+
   // run_elements.cpp
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
   Bits read_own(const View& view, layout::Place place);
@@ -236,6 +250,8 @@ class Run {
   void log_increment();
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Run* running = nullptr;
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool entering_window =
+      false;
 
   Executor& executor_;
   Fibers& fibers_;
@@ -257,6 +273,9 @@ class Run {
   Partials partials_;
   Pool<workspace::OwnWrites> own_writes_;
   Pool<Sample> samples_;
+  absl::node_hash_map<const detail::Kernel*, WindowUse> windows_;
+  WindowUse* examined_ = nullptr;
+  BlockNumber window_block_ = 0;
 
   std::deque<Ready> ready_;
   absl::flat_hash_map<std::uint64_t, Awaiting> awaiting_;

@@ -94,7 +94,7 @@ void Run::run_call() {
   import_writes(call);
   if (call.header.copies != 0) reads_.copy(*launch_->view(call.header.slot), call.header.block);
   begin_call(site_of(batch));
-  batch.kernel().call(call.bytes);
+  if (!try_in_window(batch.kernel(), call)) batch.kernel().call(call.bytes);
   end_call();
   export_writes(batch.results());
 }

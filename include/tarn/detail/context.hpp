@@ -60,6 +60,14 @@ struct Target {
   std::uintptr_t marks = 0;
 };
 
+// The one block that a call may read while in_window().
+struct Window {
+  Slot slot = kNoSlot;
+  std::uintptr_t values = 0;  // Shifted.
+  Point4 first{};
+  Point4 count{};
+};
+
 // The running iteration.
 struct Context {
   // One bit for each slot, modulo 64, set once the iteration has written that array. Outside a body
@@ -70,9 +78,20 @@ struct Context {
   Point4 index{};
   bool attention = false;  // end_iteration() must be called.
   bool in_body = false;
+  Window window;
 };
 
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Context context;
+
+// True just once, as a body's windowed version begins. Being `const`, it tells the compiler which
+// version of every access inlined there to keep. Wherever it is really asked again, the general
+// version runs, and is right too.
+[[gnu::const]] bool in_window() noexcept;
+[[noreturn, gnu::cold]] void leave_window() noexcept;
+
+[[gnu::always_inline]] inline void assume_no_window() {
+  if (in_window()) __builtin_unreachable();
+}
 
 // These take the index in registers, which keeps a body's frame small.
 Bits read(Slot slot, Index i, Index j, Index k, Index l);

@@ -72,6 +72,9 @@ struct Kernel {
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;
+  // The same, reading only Context::window. Unless in_window(), it calls examine_window() instead.
+  // May be null.
+  void (*call_in_window)(const std::byte* packed) = nullptr;
 
   // For stencils, by vector level.
   void (*const* sweep)(SweepRow& row) = nullptr;
@@ -105,6 +108,7 @@ const std::byte* ship_call();
 void end_call();
 void fail_call();
 std::byte* result_space(std::size_t size);
+void examine_window();
 
 // A domain, and the line of the loop that runs over it.
 template <int Rank>
@@ -178,6 +182,7 @@ template <int Rank, class State, class Result>
   // With several axes, a local copy lets the work for all but the last be done once for the row.
   constexpr bool kCopied = Rank > 1 && State::kIsPlain;
   const std::conditional_t<kCopied, State, const State&> bound = *static_cast<const State*>(state);
+  assume_no_window();
   Context& current = context;
   Point<Rank> index = narrow<Rank>(current.index);
   const Index step = row.step;
