@@ -72,6 +72,7 @@ class Element {
   const detail::Point4& index() const { return index_; }
 
  private:
+  static std::uint64_t all_if(bool condition) { return -static_cast<std::uint64_t>(condition); }
   [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
 
   // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
@@ -80,12 +81,16 @@ class Element {
     const detail::Context& context = detail::context;
     if (detail::in_window()) {
       const detail::Window& window = context.window;
-      bool strays = slot_ != window.slot || context.written != 0;
+      const auto within = [&](int a) {
+        return static_cast<std::uint64_t>(index_[a]) - window.first[a];
+      };
+      // All but the last axis go into one limit, so that an inner loop is left with one test.
+      std::uint64_t limit =
+          window.count[kMaxRank - 1] & all_if((slot_ == window.slot) & (context.written == 0));
 #pragma GCC unroll 4
-      for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
-        strays = strays || static_cast<std::uint64_t>(index_[a]) - window.first[a] >=
-                               static_cast<std::uint64_t>(window.count[a]);
-      if (strays) detail::leave_window();
+      for (int a = kMaxRank - Rank; a < kMaxRank - 1; ++a)
+        limit &= all_if(within(a) < static_cast<std::uint64_t>(window.count[a]));
+      if (within(kMaxRank - 1) >= limit) detail::leave_window();
       return *reinterpret_cast<const T*>(window.values + place_ * sizeof(T));
     }
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
