@@ -19,9 +19,10 @@ constexpr int kSlice = 256;
 constexpr int kCallSlice = 32;
 
 std::uint64_t random_id() {
-  thread_local std::mt19937_64 random(std::random_device{}() * (std::uint64_t{1} << 32) +
-                                      std::random_device{}());
-  return random();
+  // On the heap, as Python can load libtarn.so only if its thread-locals total under 1.5 kB.
+  thread_local const auto kRandom = std::make_unique<std::mt19937_64>(
+      std::random_device{}() * (std::uint64_t{1} << 32) + std::random_device{}());
+  return (*kRandom)();
 }
 
 }  // namespace

@@ -52,7 +52,11 @@ def test_each_file_has_its_own_packing(tmp_path: Path) -> None:
     "calendar", ["standard", "proleptic_gregorian", "julian", "noleap", "all_leap", "360_day"]
 )
 def test_each_file_has_its_own_time_units(tmp_path: Path, calendar: str) -> None:
-    units = ["hours since 2100-3-1 06:00", "days since 1500-02-01", "minutes since 1900-03-01T00:00Z"]
+    units = [
+        "hours since 2100-3-1 06:00",
+        "days since 1500-02-01",
+        "minutes since 1900-03-01T00:00Z",
+    ]
     result = joined(save(tmp_path, *(part([0, 30], text, calendar) for text in units)))
     assert result.time.units == units[1]
 

@@ -1,0 +1,1 @@
+tarn_bench(python tarn::tarn)

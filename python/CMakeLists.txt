@@ -1,0 +1,29 @@
+# The package is laid out in build/lib/python, and installed in lib/python, for PYTHONPATH.
+find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+set(site ${PROJECT_BINARY_DIR}/lib/python)
+file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
+Python_add_library(tarn_python MODULE WITH_SOABI ${sources})
+target_link_libraries(tarn_python PRIVATE tarn_labels pybind11::headers)
+target_include_directories(tarn_python PRIVATE .)
+# In a wheel, the installation is inside the package, and not around it.
+set_target_properties(tarn_python PROPERTIES
+  OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${site}/tarn CXX_VISIBILITY_PRESET hidden
+  INSTALL_RPATH "$ORIGIN/prefix/lib;$ORIGIN/../..")
+add_dependencies(tarn_python tarn_cli)
+add_dependencies(product tarn_python)
+
+file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tarn/*.py*)
+file(MAKE_DIRECTORY ${site}/tarn)
+foreach(script ${scripts} tarn/py.typed)
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${site}/${script} SYMBOLIC)
+  install(FILES ${script} DESTINATION lib/python/tarn)
+endforeach()
+install(TARGETS tarn_python LIBRARY DESTINATION lib/python/tarn)
+
+# xarray finds its engines through these.
+set(metadata ${site}/tarn-${PROJECT_VERSION}.dist-info)
+configure_file(METADATA.in ${metadata}/METADATA)
+configure_file(entry_points.txt ${metadata}/entry_points.txt COPYONLY)
+install(DIRECTORY ${metadata} DESTINATION lib/python)

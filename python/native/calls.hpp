@@ -1,0 +1,44 @@
+// Lets Python call the library without holding the GIL, and without ignoring Ctrl-C.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+
+namespace tarn::python {
+
+// A C-contiguous Python buffer, which stays in place while this lives.
+class Memory {
+ public:
+  Memory() = default;
+  Memory(const pybind11::buffer& buffer, bool writable);
+
+  std::span<std::byte> bytes() const { return bytes_; }
+
+ private:
+  std::shared_ptr<Py_buffer> view_;
+  std::span<std::byte> bytes_;
+};
+
+enum class Effect : std::uint8_t { kReads, kWrites };
+
+// Runs `work` on another thread, and throws what it throws. If a signal handler raises meanwhile,
+// so does this, at once, and `work` goes on alone: so it must own all that it uses. It is destroyed
+// with the GIL held. Later calls wait for abandoned work that writes, so writes stay in order.
+void run(Effect effect, std::function<void()> work);
+
+// For work to call between its parts. Throws if it has been abandoned.
+void stop_if_abandoned();
+
+// Like run(), for work that returns a value.
+template <class Work>
+auto call(Effect effect, Work work) {
+  const auto result = std::make_shared<std::optional<decltype(work())>>();
+  run(effect, [result, work = std::move(work)] { result->emplace(work()); });
+  return std::move(**result);
+}
+
+}  // namespace tarn::python

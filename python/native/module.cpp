@@ -1,0 +1,230 @@
+// tarn._native, which _native.pyi describes. Values cross as plain buffers, so the module does not
+// depend on NumPy's version.
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <cstring>
+
+#include "dynamic/loops.hpp"
+#include "labels/stored.hpp"
+#include "native/bulk.hpp"
+#include "native/calls.hpp"
+
+namespace tarn::python {
+namespace {
+
+namespace py = pybind11;
+using dynamic::Region;
+using dynamic::Shape;
+using enum Effect;
+
+ElementType type_named(const std::string& name) {
+  for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code)
+    if (name == name_of(static_cast<ElementType>(code))) return static_cast<ElementType>(code);
+  throw py::type_error("an array holds integers, float32 or float64, not " + name);
+}
+
+// Files hold text in any encoding.
+py::str text_of(const std::string& bytes) {
+  return py::bytes(bytes).attr("decode")("utf-8", "replace");
+}
+
+py::tuple tuple_of(const labels::Values& values) {
+  return py::make_tuple(
+      name_of(values.type),
+      py::bytes(reinterpret_cast<const char*>(values.bytes.data()), values.bytes.size()));
+}
+
+py::dict dict_of(const labels::TypedAttributes& attributes) {
+  py::dict result;
+  for (const auto& [name, value] : attributes) {
+    const auto* text = std::get_if<std::string>(&value);
+    result[text_of(name)] =
+        text != nullptr ? py::object(text_of(*text)) : tuple_of(std::get<labels::Values>(value));
+  }
+  return result;
+}
+
+template <class T>
+std::vector<T> copy_of(const py::buffer& buffer) {
+  const Memory memory(buffer, false);
+  std::vector<T> values(memory.bytes().size() / sizeof(T));
+  if (!values.empty()) std::memcpy(values.data(), memory.bytes().data(), values.size() * sizeof(T));
+  return values;
+}
+
+struct Handle {
+  Description description;
+  dynamic::Array array;
+};
+
+// Calls `operation(element, values)`, which may change the values.
+template <class Operation>
+auto element_method(Effect effect, Operation operation) {
+  return [=](const Handle& handle, const Shape& index, const py::buffer& values) {
+    run(effect, [=, array = handle.array, memory = Memory(values, true)] {
+      array.visit([&]<class T>(const Array<T, kMaxRank>& typed) {
+        if (memory.bytes().size() != 2 * sizeof(T)) throw Error("an element takes two values");
+        operation(typed[dynamic::widened(index, 0)], reinterpret_cast<T*>(memory.bytes().data()));
+      });
+    });
+  };
+}
+
+void define_elements(py::class_<Handle>& type) {
+  // NOLINTBEGIN(bugprone-move-forwarding-reference): an element is always an rvalue.
+  type.def("read",
+           element_method(kReads, [](auto&& at, auto* values) { *values = std::move(at); }));
+  type.def("write",
+           element_method(kWrites, [](auto&& at, auto* values) { std::move(at) = *values; }));
+  type.def("fetch_add", element_method(kWrites, [](auto&& at, auto* values) {
+             *values = std::move(at).fetch_add(*values);
+           }));
+  type.def("compare_exchange", element_method(kWrites, [](auto&& at, auto* values) {
+             std::move(at).compare_exchange(values[0], values[1]);
+           }));
+  // NOLINTEND(bugprone-move-forwarding-reference)
+}
+
+void define_reads(py::class_<Handle>& type) {
+  type.def("read_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& out) {
+    run(kReads, [=, array = self.array, memory = Memory(out, true)] {
+      array.get({first, extents}, memory.bytes());
+    });
+  });
+  type.def("read_outer", [](const Handle& self, const py::list& axes, const py::buffer& out) {
+    std::vector<Shape> indices;
+    for (const py::handle axis : axes) indices.push_back(copy_of<Index>(axis.cast<py::buffer>()));
+    run(kReads, [indices = std::move(indices), array = self.array, memory = Memory(out, true)] {
+      read_outer(array, indices, memory.bytes());
+    });
+  });
+  type.def("gather", [](const Handle& self, const py::buffer& places, const py::buffer& out) {
+    run(kReads, [wanted = copy_of<Index>(places), array = self.array, memory = Memory(out, true)] {
+      dynamic::gather(array, wanted, memory.bytes());
+    });
+  });
+  type.def("result_type", [](const Handle& self, dynamic::Reduction reduction) {
+    return name_of(dynamic::result_type(reduction, self.array.type()));
+  });
+  type.def("reduce", [](const Handle& self, dynamic::Reduction reduction,
+                        const std::vector<int>& axes, const py::buffer& out) {
+    run(kReads, [=, array = self.array, memory = Memory(out, true)] {
+      dynamic::reduce_axes(array, reduction, axes, memory.bytes());
+    });
+  });
+}
+
+void define_writes(py::class_<Handle>& type) {
+  type.def("write_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
+    run(kWrites, [=, array = self.array, memory = Memory(in, false)] {
+      write_box(array, {first, extents}, memory.bytes());
+    });
+  });
+  type.def("fill", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
+    run(kWrites, [=, array = self.array, value = copy_of<std::byte>(in)] {
+      dynamic::fill(array, {first, extents}, value);
+    });
+  });
+  type.def("scatter", [](const Handle& self, const py::buffer& places, const py::buffer& in) {
+    run(kWrites, [wanted = copy_of<Index>(places), array = self.array,
+                  values = copy_of<std::byte>(in)] { dynamic::scatter(array, wanted, values); });
+  });
+}
+
+py::tuple field_of(const Handle& self) {
+  const labels::Field field =
+      call(kReads, [array = self.description] { return labels::load(array); });
+  py::dict labels;
+  for (const auto& [name, label] : field.labels) {
+    labels[text_of(name)] =
+        py::make_tuple(label.variable.dimensions, label.variable.extents, tuple_of(label.values),
+                       dict_of(label.variable.attributes));
+  }
+  return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes));
+}
+
+void define_handle(py::module_& module) {
+  py::class_<Handle> type(module, "Handle");
+  type.def_property_readonly("name", [](const Handle& self) { return self.description.name; })
+      .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
+      .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
+      .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })
+      .def_property_readonly(
+          "dimensions", [](const Handle& self) { return labels::dimensions_of(self.description); })
+      .def("field", field_of);
+  define_elements(type);
+  define_reads(type);
+  define_writes(type);
+}
+
+void define_names(py::module_& module) {
+  module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
+                          Attributes attributes, Distribution distribution, const Shape& block,
+                          const Handle* like) {
+    if (like != nullptr) attributes.merge(Attributes(like->description.attributes));
+    const Description array{name, type_named(type), extents, attributes};
+    return call(kWrites, [=] {
+      return Handle{array, dynamic::Array::create(name, array.type, extents, attributes,
+                                                  distribution, block)};
+    });
+  });
+  module.def("open", [](const std::string& name) {
+    return call(kReads, [=] {
+      const Description array = describe(name);
+      return Handle{array, dynamic::Array::open(array)};
+    });
+  });
+  module.def("names", [](const std::string& prefix) {
+    std::vector<std::string> names;
+    for (const Description& array : call(kReads, [=] { return list(prefix); }))
+      if (!labels::is_stored_field(array.name)) names.push_back(array.name);
+    return names;
+  });
+  module.def("remove", [](const std::string& name) {
+    return call(kWrites, [=] { return labels::remove_with_field(name); });
+  });
+  module.def("rename", [](const std::string& from, const std::string& to) {
+    run(kWrites, [=] { rename(from, to); });
+  });
+  module.def("settle",
+             [](const CallName& id) { return call(kWrites, [=] { return settle(id); }); });
+}
+
+void translate(std::exception_ptr thrown) {
+  const auto raise = [](const char* type, const auto&... arguments) {
+    const py::object error = py::module_::import("tarn._errors").attr(type)(text_of(arguments)...);
+    PyErr_SetObject(error.get_type().ptr(), error.ptr());
+  };
+  try {
+    std::rethrow_exception(std::move(thrown));
+  } catch (const OutcomeUnknown& error) {
+    raise("OutcomeUnknown", error.what(), error.id());
+  } catch (const Conflict& error) {
+    raise("Conflict", error.what());
+  } catch (const Error& error) {
+    raise("Error", error.what());
+  }
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("version") = TARN_VERSION;
+  py::register_local_exception_translator(translate);
+  py::enum_<Distribution>(module, "Distribution")
+      .value("block", Distribution::block)
+      .value("block_cyclic", Distribution::block_cyclic)
+      .value("cyclic", Distribution::cyclic);
+  py::enum_<dynamic::Reduction>(module, "Reduction")
+      .value("sum", dynamic::Reduction::kSum)
+      .value("mean", dynamic::Reduction::kMean)
+      .value("min", dynamic::Reduction::kMin)
+      .value("max", dynamic::Reduction::kMax)
+      .value("count", dynamic::Reduction::kCount);
+  define_handle(module);
+  define_names(module);
+}
+
+}  // namespace tarn::python

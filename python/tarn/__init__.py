@@ -1,0 +1,41 @@
+"""Arrays on a Tarn cluster, which TARN_CLUSTER names. docs/program/python.md is the manual."""
+
+from tarn import _native
+from tarn._array import Array, create, open
+from tarn._errors import Conflict, Error, OutcomeUnknown
+from tarn._programs import prefix
+
+__version__ = _native.version
+__all__ = [
+    "Array",
+    "Conflict",
+    "Error",
+    "OutcomeUnknown",
+    "create",
+    "names",
+    "open",
+    "prefix",
+    "remove",
+    "rename",
+    "settle",
+]
+
+
+def names(prefix: str = "") -> list[str]:
+    """The names of the arrays that begin with `prefix`, in order."""
+    return _native.names(prefix)
+
+
+def remove(name: str) -> bool:
+    """Deletes an array, and returns whether there was one."""
+    return _native.remove(name)
+
+
+def rename(old: str, new: str) -> None:
+    """Raises Error if there is no array `old`, or there is one `new`."""
+    _native.rename(old, new)
+
+
+def settle(call_id: str) -> bool:
+    """Whether the write of an OutcomeUnknown was applied. If not, it never will be."""
+    return _native.settle(call_id)

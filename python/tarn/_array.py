@@ -1,0 +1,231 @@
+"""Arrays, as Python sees them."""
+
+import math
+import operator
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from tarn import _native
+from tarn._selection import Selection
+
+Axes: TypeAlias = int | str | Sequence[int | str] | None
+Index: TypeAlias = int | tuple[int, ...]
+
+
+def numbers_of(values: "_native.Values") -> NDArray[Any]:
+    return np.frombuffer(values[1], values[0]).copy()
+
+
+def attributes_of(attributes: "_native.Attributes") -> dict[str, Any]:
+    return {
+        name: value if isinstance(value, str) else numbers_of(value).squeeze()[()]
+        for name, value in attributes.items()
+    }
+
+
+class Array:
+    """A handle on a named array, which `create` and `open` give.
+
+    It is indexed as a NumPy array is, but a read returns a copy. Each read sees one snapshot, and
+    each write is saved whole when it returns. Threads may share a handle.
+    """
+
+    def __init__(self, handle: _native.Handle) -> None:
+        self._handle = handle
+        self.name: str = handle.name
+        self.dtype: np.dtype[Any] = np.dtype(handle.type)
+        self.shape: tuple[int, ...] = tuple(handle.shape)
+        self.block: tuple[int, ...] = tuple(handle.block)
+        self.dims: tuple[str, ...] = tuple(handle.dimensions)
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """A copy of the attributes, which are fixed when an array is created."""
+        return attributes_of(self._handle.field()[0])
+
+    @property
+    def coords(self) -> dict[str, NDArray[Any]]:
+        """The coordinates that were imported with the array. Times are plain numbers."""
+        labels = self._handle.field()[1].items()
+        return {name: numbers_of(values).reshape(shape) for name, (_, shape, values, _) in labels}
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator[Any]:
+        return (self[index] for index in range(len(self)))
+
+    def __repr__(self) -> str:
+        return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return open, (self.name,)
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError("an array on a cluster can't be read without copying it")
+        return np.asarray(self[...], dtype)
+
+    def __getitem__(self, key: object) -> Any:
+        selection = Selection(key, self.shape)
+        if selection.is_sparse:
+            places = selection.places()
+            values = np.empty(places.shape, self.dtype)
+            self._handle.gather(places, values)
+            return values
+        values = np.empty(selection.extents, self.dtype)
+        if values.size == 1:
+            pair = np.zeros(2, self.dtype)
+            self._handle.read(selection.first, pair)
+            values[...] = pair[0]
+        elif values.size > 1 and selection.is_box:
+            self._handle.read_box(selection.first, selection.extents, values)
+        elif values.size > 1:
+            self._handle.read_outer(selection.indices(), values)
+        return values[selection.local]
+
+    def __setitem__(self, key: object, value: ArrayLike) -> None:
+        selection = Selection(key, self.shape)
+        given = self._converted(value)
+        shape = selection.result_shape()
+        while given.ndim > len(shape) and given.shape[0] == 1:
+            given = given[0, ...]
+        values = np.broadcast_to(given, shape)
+        if values.size == 0:
+            return
+        if selection.has_arrays or not selection.is_box:
+            self._handle.scatter(selection.places(), np.ascontiguousarray(values))
+        elif values.size == 1:
+            self._handle.write(selection.first, np.resize(given, 2))
+        elif given.size == 1:
+            self._handle.fill(selection.first, selection.extents, np.ascontiguousarray(given))
+        elif selection.is_reversed:
+            box = np.empty(selection.extents, self.dtype)
+            box[selection.local] = values
+            self._handle.write_box(selection.first, selection.extents, box)
+        else:
+            self._handle.write_box(selection.first, selection.extents, np.ascontiguousarray(values))
+
+    def fetch_add(self, index: Index, increment: float) -> Any:
+        """Adds to one element, atomically, and returns what it held. Integers wrap."""
+        pair = np.resize(self._converted(increment).reshape(()), 2)
+        self._handle.fetch_add(self._element(index), pair)
+        return pair[0]
+
+    def compare_exchange(self, index: Index, expected: float, desired: float) -> tuple[bool, Any]:
+        """Sets one element to `desired` if it has the bits of `expected`, atomically.
+
+        Returns whether it did, and what the element held.
+        """
+        pair = np.stack([self._converted(value).reshape(()) for value in (expected, desired)])
+        wanted = pair[0].tobytes()
+        self._handle.compare_exchange(self._element(index), pair)
+        return pair[0].tobytes() == wanted, pair[0]
+
+    # The reductions run on the cluster. An axis is given by its number or its name.
+
+    def sum(self, axis: Axes = None) -> Any:
+        """Skips NaN. Floats give the exact sum, rounded once to float64. Integers give 64 bits."""
+        return self._reduce(_native.Reduction.sum, axis)
+
+    def mean(self, axis: Axes = None) -> Any:
+        """Skips NaN, and gives NaN where there is nothing else."""
+        return self._reduce(_native.Reduction.mean, axis)
+
+    def min(self, axis: Axes = None) -> Any:
+        """Skips NaN, and gives NaN where there is nothing else."""
+        return self._reduce(_native.Reduction.min, axis).astype(self.dtype)
+
+    def max(self, axis: Axes = None) -> Any:
+        """Skips NaN, and gives NaN where there is nothing else."""
+        return self._reduce(_native.Reduction.max, axis).astype(self.dtype)
+
+    def count(self, axis: Axes = None) -> Any:
+        """The number of elements that are not NaN."""
+        return self._reduce(_native.Reduction.count, axis)
+
+    def _reduce(self, reduction: _native.Reduction, axis: Axes) -> Any:
+        given = range(self.ndim) if axis is None else axis
+        each = given if isinstance(given, Sequence) and not isinstance(given, str) else [given]
+        axes = [self._axis(one) for one in each]
+        if len(set(axes)) < len(axes):
+            raise ValueError(f"an axis is repeated in {axis}")
+        kept = [extent for number, extent in enumerate(self.shape) if number not in axes]
+        results = np.empty(kept, self._handle.result_type(reduction))
+        self._handle.reduce(reduction, axes, results)
+        return results[()]
+
+    def _axis(self, axis: int | str) -> int:
+        if isinstance(axis, str) and axis in self.dims:
+            return self.dims.index(axis)
+        if not isinstance(axis, str) and -self.ndim <= axis < self.ndim:
+            return operator.index(axis) % self.ndim
+        raise ValueError(f"{self.name!r} has no axis {axis!r}. Its axes are {self.dims}")
+
+    def _element(self, index: Index) -> list[int]:
+        selection = Selection(index, self.shape)
+        if selection.result_shape() != ():
+            raise IndexError(f"an element is named by {self.ndim} integers, not by {index!r}")
+        return selection.first
+
+    def _converted(self, value: ArrayLike) -> NDArray[Any]:
+        """Unlike NumPy, refuses to truncate or wrap a number, or to drop a mask."""
+        if isinstance(value, np.ma.MaskedArray) and np.ma.getmaskarray(value).any():
+            value = np.where(np.ma.getmaskarray(value), np.nan, np.ma.getdata(value))
+        given = np.asarray(value)
+        if given.dtype.kind not in "biuf":
+            raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
+        if self.dtype.kind == "f" or np.can_cast(given.dtype, self.dtype):
+            return given.astype(self.dtype, copy=False)
+        with np.errstate(invalid="ignore"):
+            converted = given.astype(self.dtype)
+        if not np.array_equal(converted, given):
+            raise ValueError(f"{self.name!r} holds {self.dtype}, which would change these values")
+        return converted
+
+
+def create(
+    name: str,
+    shape: int | Sequence[int],
+    dtype: DTypeLike = "float64",
+    *,
+    dims: Sequence[str] | None = None,
+    attrs: Mapping[str, str] | None = None,
+    like: Array | None = None,
+    distribution: Literal["block", "block_cyclic", "cyclic"] = "block",
+    block: Sequence[int] = (),
+) -> Array:
+    """Makes an array of zeros. Raises Error if the name is taken.
+
+    With `like`, it also has that array's attributes, and those of its coordinates that fit.
+    """
+    extents = list(shape) if isinstance(shape, Sequence) else [shape]
+    attributes = dict(attrs or {})
+    if not all(isinstance(value, str) for value in attributes.values()):
+        raise TypeError("an attribute's value must be a string")
+    if dims is not None:
+        if len(dims) != len(extents) or any("," in dim for dim in dims):
+            raise ValueError(f"the {len(extents)} axes each need a name, with no comma: {dims}")
+        attributes["dimensions"] = ",".join(dims)
+    spread = _native.Distribution.__members__.get(distribution)
+    if spread is None:
+        raise ValueError(f"there is no distribution {distribution!r}")
+    model = None if like is None else like._handle
+    type_name = np.dtype(dtype).name
+    return Array(_native.create(name, type_name, extents, attributes, spread, block, model))
+
+
+def open(name: str) -> Array:
+    """Raises Error if there is no such array."""
+    return Array(_native.open(name))

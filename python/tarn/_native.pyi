@@ -1,0 +1,63 @@
+from collections.abc import Sequence
+from enum import Enum
+from typing import Any, TypeAlias
+
+from numpy.typing import NDArray
+
+Values: TypeAlias = tuple[str, bytes]  # A type's name, and elements of that type.
+Attributes: TypeAlias = dict[str, str | Values]
+Label: TypeAlias = tuple[list[str], list[int], Values, Attributes]  # With dimensions and shape.
+_Buffer: TypeAlias = NDArray[Any]  # C-contiguous, and of the array's type unless it holds indices.
+_Shape: TypeAlias = Sequence[int]
+
+version: str
+
+class Distribution(Enum):
+    block = 0
+    block_cyclic = 1
+    cyclic = 2
+
+class Reduction(Enum):
+    sum = 0
+    mean = 1
+    min = 2
+    max = 3
+    count = 4
+
+class Handle:
+    name: str
+    type: str
+    shape: list[int]
+    block: list[int]
+    dimensions: list[str]
+    # The array's attributes, its labels, and its file's attributes.
+    def field(self) -> tuple[Attributes, dict[str, Label], Attributes]: ...
+    # Each takes two values. The first is the operand and the result; the second is `desired`.
+    def read(self, index: _Shape, pair: _Buffer, /) -> None: ...
+    def write(self, index: _Shape, pair: _Buffer, /) -> None: ...
+    def fetch_add(self, index: _Shape, pair: _Buffer, /) -> None: ...
+    def compare_exchange(self, index: _Shape, pair: _Buffer, /) -> None: ...
+    def read_box(self, first: _Shape, extents: _Shape, out: _Buffer, /) -> None: ...
+    def read_outer(self, axes: list[_Buffer], out: _Buffer, /) -> None: ...
+    def gather(self, places: _Buffer, out: _Buffer, /) -> None: ...
+    def write_box(self, first: _Shape, extents: _Shape, values: _Buffer, /) -> None: ...
+    def fill(self, first: _Shape, extents: _Shape, value: _Buffer, /) -> None: ...
+    def scatter(self, places: _Buffer, values: _Buffer, /) -> None: ...
+    def result_type(self, reduction: Reduction, /) -> str: ...
+    def reduce(self, reduction: Reduction, axes: _Shape, out: _Buffer, /) -> None: ...
+
+def create(
+    name: str,
+    type: str,
+    shape: _Shape,
+    attributes: dict[str, str],
+    distribution: Distribution,
+    block: _Shape,
+    like: Handle | None,
+    /,
+) -> Handle: ...
+def open(name: str, /) -> Handle: ...
+def names(prefix: str, /) -> list[str]: ...
+def remove(name: str, /) -> bool: ...
+def rename(old: str, new: str, /) -> None: ...
+def settle(call_id: str, /) -> bool: ...

@@ -1,0 +1,139 @@
+"""What a NumPy index selects."""
+
+import math
+import operator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def _parts_of(key: object) -> list[Any]:
+    parts: list[Any] = []
+    for part in key if isinstance(key, tuple) else (key,):
+        if part is None or part is ... or isinstance(part, slice):
+            parts.append(part)
+            continue
+        array = np.asarray(part)
+        if array.dtype.kind in "iu" or (array.dtype == bool and array.ndim > 0):
+            parts.append(array if array.ndim > 0 else operator.index(array))
+        elif array.size == 0:
+            parts.append(array.astype(np.int64))
+        else:
+            raise IndexError(
+                f"an index is made of integers, slices, None, ... and arrays of integers or "
+                f"booleans, not {part!r}"
+            )
+    return parts
+
+
+def _is_mask(part: object) -> bool:
+    return isinstance(part, np.ndarray) and part.dtype == bool
+
+
+def _axes_taken(part: Any) -> int:
+    return 0 if part is None or part is ... else int(part.ndim) if _is_mask(part) else 1
+
+
+class Selection:
+    """Splits an index in two: `a[key]` is `a[np.ix_(*axes)][local]`.
+
+    The cluster reads `axes`, which ascend, and NumPy applies `local`. So the rules for the shape
+    of a result are NumPy's own.
+    """
+
+    def __init__(self, key: object, shape: tuple[int, ...]) -> None:
+        self._array_shape = shape
+        self.axes: list[range | NDArray[np.int64]] = []
+        self._local: list[Any] = []
+        parts = _parts_of(key)
+        self._spare = len(shape) - sum(map(_axes_taken, parts))
+        if self._spare < 0:
+            raise IndexError(f"too many indices for an array of {len(shape)} axes")
+        if sum(part is ... for part in parts) > 1:
+            raise IndexError("an index can have only one ellipsis")
+        for part in parts:
+            self._add(part)
+        self.axes += [range(extent) for extent in shape[len(self.axes) :]]
+        self.local = tuple(self._local)
+        self.extents = [len(axis) for axis in self.axes]
+
+    def _add(self, part: Any) -> None:
+        rest = self._array_shape[len(self.axes) :]
+        if part is None or part is ...:
+            self._local.append(part)
+            self.axes += [range(extent) for extent in rest[: self._spare if part is ... else 0]]
+        elif isinstance(part, slice):
+            indices = range(rest[0])[part]
+            step = 1 if indices.step > 0 else -1
+            self.axes.append(indices[::step])
+            self._local.append(slice(None, None, step))
+        elif isinstance(part, int):
+            index = self._checked(part)
+            self.axes.append(range(index, index + 1))
+            self._local.append(0)
+        elif _is_mask(part):
+            if part.shape != rest[: part.ndim]:
+                raise IndexError(f"a mask of shape {part.shape} does not fit the extents {rest}")
+            for positions in part.nonzero():
+                self._add(positions)
+        else:
+            for extreme in (part.min(), part.max()) if part.size else ():
+                self._checked(int(extreme))
+            unique, inverse = np.unique(
+                part.astype(np.int64) % max(rest[0], 1), return_inverse=True
+            )
+            self.axes.append(unique)
+            self._local.append(inverse.reshape(part.shape))
+
+    def _checked(self, index: int) -> int:
+        axis = len(self.axes)
+        extent = self._array_shape[axis]
+        if not -extent <= index < extent:
+            raise IndexError(f"index {index} is out of bounds for axis {axis}, of extent {extent}")
+        return index % extent
+
+    @property
+    def first(self) -> list[int]:
+        return [int(axis[0]) for axis in self.axes]
+
+    @property
+    def is_empty(self) -> bool:
+        return 0 in self.extents
+
+    @property
+    def has_arrays(self) -> bool:
+        return any(isinstance(axis, np.ndarray) for axis in self.axes)
+
+    @property
+    def is_box(self) -> bool:
+        """Whether `axes`, none of which may be empty, have no gaps."""
+        return all(axis[-1] - axis[0] + 1 == len(axis) for axis in self.axes)
+
+    @property
+    def is_reversed(self) -> bool:
+        return any(isinstance(part, slice) and part.step < 0 for part in self.local)
+
+    @property
+    def is_sparse(self) -> bool:
+        """Whether the index names far fewer elements than every combination of `axes`."""
+        arrays = [part for part in self.local if isinstance(part, np.ndarray)]
+        points = math.prod(np.broadcast_shapes(*(array.shape for array in arrays)))
+        combinations = math.prod(len(axis) for axis in self.axes if isinstance(axis, np.ndarray))
+        return combinations > 8 * points
+
+    def indices(self) -> list[NDArray[np.int64]]:
+        return [
+            np.arange(axis.start, axis.stop, axis.step) if isinstance(axis, range) else axis
+            for axis in self.axes
+        ]
+
+    def places(self) -> NDArray[np.int64]:
+        """The row-major position of each element of the result."""
+        places = np.zeros((), np.int64)
+        for along, extent in zip(np.ix_(*self.indices()), self._array_shape, strict=True):
+            places = places * extent + np.broadcast_to(along, self.extents)[self.local]
+        return np.array(places, order="C")
+
+    def result_shape(self) -> tuple[int, ...]:
+        return np.shape(np.broadcast_to(False, self.extents)[self.local])

@@ -1,0 +1,99 @@
+"""The engine behind `xarray.open_dataset(name, engine="tarn")`."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+import tarn
+from tarn._array import attributes_of, numbers_of
+
+SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
+# An array's values are decoded already, whatever its attributes say.
+ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned")
+
+
+class LazyArray(BackendArray):
+    def __init__(self, array: tarn.Array) -> None:
+        self.array = array
+        self.shape = array.shape
+        self.dtype = array.dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        # Not through xarray's adapter, whose older versions get some reversed slices wrong.
+        parts = key.tuple
+        if isinstance(key, indexing.VectorizedIndexer):
+            if all(isinstance(part, np.ndarray) for part in parts):
+                return np.asarray(self.array[parts])
+            support = indexing.IndexingSupport.OUTER
+            return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
+        return self._read_outer(parts)
+
+    def _read_outer(self, parts: tuple[Any, ...]) -> NDArray[Any]:
+        """Each part indexes its own axis, where NumPy would broadcast arrays together."""
+        if not any(isinstance(part, np.ndarray) for part in parts):
+            return np.asarray(self.array[parts])
+        axes = [
+            np.arange(*part.indices(extent)) if isinstance(part, slice) else np.atleast_1d(part)
+            for part, extent in zip(parts, self.shape, strict=True)
+        ]
+        dropped = tuple(axis for axis, part in enumerate(parts) if np.isscalar(part))
+        return np.asarray(self.array[np.ix_(*axes)]).squeeze(dropped)
+
+
+def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
+    attributes, labels, file_attributes = array._handle.field()
+    variables = {
+        name: xr.Variable(dims, numbers_of(values).reshape(shape), attributes_of(attrs))
+        for name, (dims, shape, values, attrs) in labels.items()
+    }
+    if variable_name in variables:
+        raise tarn.Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
+    variables[variable_name] = xr.Variable(
+        array.dims,
+        indexing.LazilyIndexedArray(LazyArray(array)),
+        {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
+        {"preferred_chunks": dict(zip(array.dims, array.block, strict=True))},
+    )
+    return xr.Dataset(variables, attrs=attributes_of(file_attributes))
+
+
+class TarnBackend(BackendEntrypoint):
+    """Opens an array, or all the arrays directly under a prefix such as "era5/"."""
+
+    description = "Open arrays on a Tarn cluster"
+
+    def open_dataset(
+        self,
+        filename_or_obj: Any,
+        *,
+        drop_variables: str | Iterable[str] | None = None,
+        mask_and_scale: Any = True,
+        decode_times: Any = True,
+        concat_characters: Any = True,
+        decode_coords: Any = True,
+        use_cftime: Any = None,
+        decode_timedelta: Any = None,
+    ) -> xr.Dataset:
+        name = str(filename_or_obj).removeprefix(SCHEME)
+        found = tarn.names(name)
+        folder = name.removesuffix("/") + "/"
+        members = [one for one in found if one.rpartition("/")[0] + "/" == folder]
+        parts = [
+            dataset_of(tarn.open(one), one.rpartition("/")[2])
+            for one in ([name] if name in found or not members else members)
+        ]
+        return xr.decode_cf(
+            xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts"),
+            drop_variables=drop_variables,
+            mask_and_scale=mask_and_scale,
+            decode_times=decode_times,
+            concat_characters=concat_characters,
+            decode_coords=decode_coords,
+            use_cftime=use_cftime,
+            decode_timedelta=decode_timedelta,
+        )

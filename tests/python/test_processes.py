@@ -1,0 +1,80 @@
+"""Interrupts, forks and the wheel."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+import tarn
+from conftest import BUILD, new_name, run
+
+SOURCES = Path(__file__).parents[2]
+
+
+@contextmanager
+def paused(cluster: Path) -> Iterator[None]:
+    nodes = [int(file.read_text()) for file in cluster.glob("node-*.pid")]
+    for node in nodes:
+        os.kill(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node, signal.SIGCONT)
+
+
+def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
+    array = tarn.create(new_name(), (1000, 1000))
+    values = np.ones(array.shape)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    for call in (array.sum, lambda: array.__setitem__(..., values)):
+        with paused(cluster), pytest.raises(KeyboardInterrupt):
+            # The timer is a Python thread, so it can fire only if the call lets go of the GIL.
+            threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+            call()
+    assert array.sum() == 0
+    array[...] = values
+    assert array.sum() == 1e6
+
+
+def test_a_forked_child_is_refused() -> None:
+    array = tarn.create(new_name(), 1)
+    if (child := os.fork()) == 0:
+        try:
+            array[0]
+        except tarn.Error as error:
+            os._exit(7 if "spawn" in str(error) else 1)
+        finally:
+            os._exit(2)
+    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 7
+
+
+def test_the_wheel(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    subprocess.run([sys.executable, SOURCES / "python/wheel_backend.py", BUILD, "."], check=True)
+    run(sys.executable, "-m", "venv", "--system-site-packages", "venv")
+    run("venv/bin/pip", "install", "--no-index", *Path().glob("*.whl"))
+
+    monkeypatch.delenv("TARN_CLUSTER")
+    run("venv/bin/tarn", "c++", SOURCES / "examples/histogram/main.cpp", "-o", "histogram")
+    script = (
+        "import tarn, xarray; print(tarn.open('histogram').sum(), tarn.prefix(),"
+        "xarray.open_dataarray('histogram', engine='tarn').size)"
+    )
+    try:
+        subprocess.run(["./histogram"], check=True)  # It starts a cluster of its own.
+        printed = subprocess.check_output(["venv/bin/python", "-c", script], text=True)
+    finally:
+        run("venv/bin/tarn", "down", "--dir", "tarn-data")
+    total, prefix, bins = printed.split()
+    assert (total, bins) == ("1000000", "10")
+    assert Path(prefix).is_relative_to(tmp_path)
+    assert Path(prefix, "lib/cmake/tarn/tarn-config.cmake").exists()
+    assert run("venv/bin/nightly", "--help")
