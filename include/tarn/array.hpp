@@ -21,6 +21,8 @@ struct Description {
   ElementType type = ElementType::float64;
   std::vector<Index> extents;
   Attributes attributes;
+  std::string owner;  // Empty for the operator.
+  std::map<std::string, Right> shares;
 };
 
 namespace detail {
@@ -103,7 +105,8 @@ class Array {
 
 // The functions below take effect at once, not with a step, and may not be used in a body.
 
-// Makes an array of zeros, which takes no space until it is written. Throws if the name is taken.
+// Makes an array of zeros, which takes no space until it is written. Throws if the name is taken,
+// or the user's quota would be passed.
 template <ElementValue T, int Rank>
 Array<T, Rank> create(const std::string& name, const Domain<Rank>& domain,
                       const Attributes& attributes = {}) {
@@ -123,9 +126,13 @@ bool remove(const std::string& name);
 // Throws if there is no array `from`, or there is one `to`. Handles stay valid.
 void rename(const std::string& from, const std::string& to);
 
+// An array is private to the user who created it. This lets `user`, or kEverybody, read it, or read
+// and write it; Right::none takes that away again. Only its owner and the operator may.
+void share(const std::string& name, const std::string& user, Right right);
+
 Description describe(const std::string& name);
 
-// The arrays whose names begin with `prefix`, in order.
+// The arrays that this user may read and whose names begin with `prefix`, in order.
 std::vector<Description> list(const std::string& prefix = "");
 
 }  // namespace tarn

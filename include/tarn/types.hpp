@@ -16,6 +16,12 @@ inline constexpr int kMaxRank = 4;
 template <int Rank>
 using Point = std::array<Index, static_cast<std::size_t>(Rank)>;
 
+// What a user may do with another's array. The values are stored, so they never change.
+enum class Right : std::uint8_t { none, read, write };
+
+// Stands for every user, in tarn::share.
+inline constexpr const char* kEverybody = "*";
+
 // How a domain's indices are dealt out to the nodes.
 enum class Distribution : std::uint8_t {
   block = 0,         // Each node owns one box of neighbouring blocks.

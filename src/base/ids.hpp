@@ -40,6 +40,15 @@ struct CallId {
   }
 };
 
+// A call's sequence number starts with its user's number, so that nobody can speak for another's
+// calls. The operator's is 0.
+enum class UserNumber : std::uint16_t {};
+inline constexpr int kSequenceBits = 48;
+
+constexpr UserNumber user_of(const CallId& call) {
+  return static_cast<UserNumber>(call.sequence >> kSequenceBits);
+}
+
 // Names the encoded contents of one block version. A blob never changes.
 struct BlobId {
   CallId call;               // The transaction that uploaded it.

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 namespace tarn::blocks {
+namespace {
+
+// Stamps show a session's ID to other users, who must not be able to disturb its records.
+auto session_of(const CallId& call) { return std::pair(call.session, user_of(call)); }
+
+}  // namespace
 
 std::optional<Record> CallRecords::find(const CallId& call) const {
   constexpr Record kForgotten{Fate::kForgotten};
-  const auto found = sessions_.find(call.session);
+  const auto found = sessions_.find(session_of(call));
   if (found == sessions_.end()) {
     return expired_.contains(call.born_s) ? std::optional(kForgotten) : std::nullopt;
   }
@@ -17,8 +23,8 @@ std::optional<Record> CallRecords::find(const CallId& call) const {
 }
 
 CallRecords::Session* CallRecords::touch(const CallId& call) {
-  if (expired_.contains(call.born_s) && !sessions_.contains(call.session)) return nullptr;
-  Session& session = sessions_[call.session];
+  if (expired_.contains(call.born_s) && !sessions_.contains(session_of(call))) return nullptr;
+  Session& session = sessions_[session_of(call)];
   session.born_s = std::max(session.born_s, call.born_s);
   session.active_hour = hour_;
   return &session;

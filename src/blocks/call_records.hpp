@@ -70,7 +70,7 @@ class CallRecords {
   // Null if the session may have expired.
   Session* touch(const CallId& call);
 
-  std::map<std::uint64_t, Session> sessions_;
+  std::map<std::pair<std::uint64_t, UserNumber>, Session> sessions_;
   std::map<std::string, Name> names_;
   std::uint32_t hour_ = 0;
   ExpiredBirths expired_;

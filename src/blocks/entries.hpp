@@ -9,7 +9,7 @@
 namespace tarn::blocks {
 
 // Of entries and of saved states.
-inline constexpr std::uint8_t kFormatVersion = 1;
+inline constexpr std::uint8_t kFormatVersion = 2;
 
 // What the leader read from a blob, so that applying an entry need not.
 struct StoredElement {

@@ -7,6 +7,8 @@
 //                 log all the same, if the node led when it arrived.
 //   kBusy         Too many requests are waiting. Send it again after a pause.
 //   kInvalid      It is malformed.
+//   kDenied       Its user may not send it (server/gate.hpp).
+//   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.
 // and any that carries `oldest` with:
 //   kExpired      The call is below its session's `oldest`, or the group does not know the session
 //                 and may have forgotten it. It will never be applied now, but an earlier copy may

@@ -29,8 +29,10 @@ struct Router::Call {
   Duration spent{};
   int failures = 0;
   std::set<std::uint32_t> silent{};
+  Status last_fault{};
 
   Status no_majority() const {
+    if (last_fault.code == Code::kNoMajority) return last_fault;
     if (silent.empty()) {
       return fault(Code::kNoMajority,
                    "group {} has no leader: fewer than two of its replicas are caught up and in "
@@ -94,11 +96,12 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   if (reply.code() == Code::kUnreachable) {
     call->silent.insert(number(asked));
     silent_at_[asked] = transport_.scheduler().now();
-  } else if (reply.code() == Code::kNotLeader) {
+  } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
     call->silent.erase(number(asked));
   } else {
     return call->done(std::move(reply));
   }
+  call->last_fault = reply.status();
   choose_next(*call, reply.status());
 
   Scheduler& scheduler = transport_.scheduler();

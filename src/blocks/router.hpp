@@ -13,11 +13,11 @@ namespace tarn::blocks {
 // A group's replicas, the one that should lead first. Empty if the group is unknown.
 using ReplicasOf = std::function<std::vector<NodeId>(GroupId)>;
 
-// Sends a request again after kNotLeader or kUnreachable, following hints and otherwise trying the
-// replicas in turn, so requests must be safe to repeat. Any other fault is the caller's to handle.
-// It fails with kNoMajority, naming the silent nodes, once it has spent `deadline` without finding
-// a leader; a write may still take effect then. Time spent waiting at a leader doesn't count.
-// Destroying the router drops its calls without completing them.
+// Sends a request again after kNotLeader, kNoMajority or kUnreachable, following hints and
+// otherwise trying the replicas in turn, so requests must be safe to repeat. Any other fault is the
+// caller's to handle. It fails with kNoMajority, naming the silent nodes, once it has spent
+// `deadline` without finding a leader; a write may still take effect then. Time spent waiting at a
+// leader doesn't count. Destroying the router drops its calls without completing them.
 class Router {
  public:
   Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline);

@@ -31,6 +31,8 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   const ArrayId id{++last_id_};
   array.id = id;
   array.owner = origin.user;
+  array.shares.clear();
+  grants_[id].owner = origin.user;
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
 }
@@ -52,24 +54,62 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   return {.array = id};
 }
 
-Result<ArrayInfo> Directory::open(const std::string& name) const {
-  const auto found = entries_.find(name);
-  if (found == entries_.end()) return missing(name);
-  return found->second.array;
+Result<Right> Directory::share(const Share& share, const Origin& origin) {
+  if (Status status = check_owned(share.name, origin); !status.ok()) return status;
+  Grant& grant = grants_.at(entries_.at(share.name).array.id);
+  const Right before = grant.shared_with(share.user);
+  grant.shares[share.user] = share.right;
+  if (share.right == Right::none) grant.shares.erase(share.user);
+  return before;
 }
 
-Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix) const {
+Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return missing(name);
+  const ArrayInfo& array = found->second.array;
+  if (grants_.at(array.id).right_of(user) != Right::none) return with_shares(array);
+  return fault(Code::kDenied,
+               "\"{}\" belongs to {}, who has not shared it with {}. They can, with `tarn share`",
+               name, name_of_user(array.owner), user);
+}
+
+Grant Directory::grant_of(ArrayId array) const {
+  const auto found = grants_.find(array);
+  return found != grants_.end() ? found->second : Grant{.dropped = number(array) <= last_id_};
+}
+
+Status Directory::check_quota(const ArrayInfo& array, const std::string& user,
+                              std::uint64_t quota) const {
+  std::uint64_t left = quota;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.array.owner == user) left -= std::min(left, bytes_of(entry.array));
+  }
+  if (bytes_of(array) <= left) return {};
+  return fault(Code::kNoSpace,
+               "cannot create \"{}\": it takes {} bytes, and {} has {} left of a quota of {}. "
+               "Remove some arrays, or ask the operator for more",
+               array.name, bytes_of(array), user, left, quota);
+}
+
+ArrayInfo Directory::with_shares(ArrayInfo array) const {
+  array.shares = grants_.at(array.id).shares;
+  return array;
+}
+
+Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix,
+                                               const std::string& user) const {
   std::vector<ArrayInfo> arrays;
   std::size_t bytes = 0;
   for (auto at = entries_.lower_bound(prefix);
        at != entries_.end() && at->first.starts_with(prefix); ++at) {
     if (at->first.starts_with(kPendingPrefix)) continue;
+    if (grants_.at(at->second.array.id).right_of(user) == Right::none) continue;
     bytes += weight_of(at->second.array);
     if (bytes > kMaxListBytes) {
       return fault(Code::kLimit, "the listing would pass {} MiB. Give a longer prefix",
                    kMaxListBytes >> 20);
     }
-    arrays.push_back(at->second.array);
+    arrays.push_back(with_shares(at->second.array));
   }
   return arrays;
 }
@@ -88,8 +128,8 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
   if (found == entries_.end()) return missing(name);
   const std::string& owner = found->second.array.owner;
   if (origin.user.empty() || origin.user == owner) return {};
-  return fault(Code::kDenied, "\"{}\" belongs to {}, so {} can't remove or rename it", name,
-               owner.empty() ? "the operator" : owner, origin.user);
+  return fault(Code::kDenied, "\"{}\" belongs to {}, so {} can't remove, rename or share it", name,
+               name_of_user(owner), origin.user);
 }
 
 void Directory::insert(ArrayInfo array, const Origin& origin) {

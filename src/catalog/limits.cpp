@@ -72,6 +72,25 @@ Status check(const ChangeMembers& change) {
   return {};
 }
 
+Status check_user(const std::string& user) {
+  if (!user.empty() && user.size() <= kMaxLabelBytes) return {};
+  return fault(Code::kInvalid, "a user's name can't be empty, or have over {} bytes",
+               kMaxLabelBytes);
+}
+
+Status check(const Share& share) {
+  if (share.right > Right::write) return fault(Code::kInvalid, "there is no such right");
+  const Status name = check_name(share.name);
+  return name.ok() ? check_user(share.user) : name;
+}
+
+Status check(const ChangeUser& change) {
+  if (change.kind > ChangeUser::Kind::kSetQuota || change.user == kEverybody) {
+    return fault(Code::kInvalid, "a change to a user is malformed");
+  }
+  return check_user(change.user);
+}
+
 }  // namespace
 
 Status check_name(std::string_view name) {
@@ -89,6 +108,12 @@ Status check_name(std::string_view name) {
 
 Status check_edit(const Edit& edit) {
   return std::visit([](const auto& alternative) { return check(alternative); }, edit);
+}
+
+std::uint64_t bytes_of(const ArrayInfo& array) {
+  std::uint64_t bytes = size_of(array.type);
+  for (const Index extent : array.layout.extents) bytes *= extent;
+  return bytes;
 }
 
 std::size_t weight_of(const ArrayInfo& array) {

@@ -27,4 +27,7 @@ Status check_edit(const Edit& edit);
 // What an array's description counts for against the limits.
 std::size_t weight_of(const ArrayInfo& array);
 
+// What an array counts toward its owner's quota: one copy of every element, uncompressed.
+std::uint64_t bytes_of(const ArrayInfo& array);
+
 }  // namespace tarn::catalog

@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "catalog/records.hpp"
+#include "catalog/grant.hpp"
 #include "net/transport.hpp"
 
 namespace tarn::catalog {
@@ -32,7 +32,7 @@ struct ReadMap {
   TARN_FIELDS()
 };
 
-// Linearizable. kNotFound.
+// Linearizable. kNotFound, or kDenied unless the caller may read the array.
 struct Open {
   static constexpr net::Method kMethod = 402;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -42,7 +42,8 @@ struct Open {
   TARN_FIELDS(name)
 };
 
-// Linearizable, in order of name. kLimit if the reply would pass kMaxListBytes.
+// The arrays that the caller may read, linearizably, in order of name. kLimit if the reply would
+// pass kMaxListBytes.
 struct List {
   static constexpr net::Method kMethod = 403;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -57,7 +58,7 @@ struct Create {
   TARN_FIELDS(array)
 };
 
-// Only an array's owner, or the operator, may remove or rename it.
+// Only an array's owner, or the operator, may remove, rename or share it.
 struct Remove {
   std::string name;
   TARN_FIELDS(name)
@@ -76,7 +77,24 @@ struct ChangeMembers {
   TARN_FIELDS(add, drain)
 };
 
-using Edit = std::variant<Create, Remove, Rename, ChangeMembers>;
+// Sets the right of one user, or of kEverybody.
+struct Share {
+  std::string name;
+  std::string user;
+  Right right = Right::none;
+  TARN_FIELDS(name, user, right)
+};
+
+// Only the operator may. A new key replaces the user's last, or makes a new user.
+struct ChangeUser {
+  enum class Kind : std::uint8_t { kIssueKey, kRevokeKey, kSetQuota };
+  Kind kind = Kind::kIssueKey;
+  std::string user;
+  std::optional<std::uint64_t> quota_bytes;  // For kSetQuota.
+  TARN_FIELDS(kind, user, quota_bytes)
+};
+
+using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {
@@ -86,7 +104,8 @@ struct Outcome {
   TARN_FIELDS(status, array, owner)
 };
 
-// Applied exactly once. `oldest` and kExpired are as in blocks/protocol.hpp.
+// Applied exactly once. `oldest` and kExpired are as in blocks/protocol.hpp. The reply to a Share
+// or a ChangeUser comes once every node that answers has heard of it.
 struct Change {
   static constexpr net::Method kMethod = 404;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -136,6 +155,22 @@ struct Probe {
   using Reply = ProbeReply;
   Buffer map;  // An encoded ClusterMap, or empty.
   TARN_FIELDS(map)
+};
+
+// Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.
+struct ReadGrants {
+  static constexpr net::Method kMethod = 419;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Reply {
+    std::uint64_t version = 0;  // Of the map, when the grants were read.
+    std::optional<ClusterMap> map;
+    std::vector<Grant> grants;
+    TARN_FIELDS(version, map, grants)
+  };
+  static constexpr GroupId group = kCatalogGroup;
+  std::uint64_t known = 0;
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(known, arrays)
 };
 
 // Takes the group one step towards the replicas that the receiver's map wants for it, and gives

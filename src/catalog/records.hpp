@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,15 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// Somebody to whom the operator has issued a key. Users are never forgotten.
+struct User {
+  UserNumber number{};
+  std::uint32_t generation = 0;  // Of the one key that is valid, unless `revoked`.
+  bool revoked = false;
+  std::optional<std::uint64_t> quota_bytes;  // For the sizes of the arrays that they own.
+  TARN_FIELDS(number, generation, revoked, quota_bytes)
+};
+
 struct ClusterMap {
   std::uint64_t version = 0;
   std::vector<Member> members;  // In order of ID.
@@ -33,8 +43,20 @@ struct ClusterMap {
   // The groups whose replicas are being moved, and the replicas that each is to have.
   std::map<GroupId, std::vector<NodeId>> moves;
   std::set<NodeId> leaving;  // Members that are being drained.
-  TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving)
+  std::map<std::string, User> users;
+  std::uint64_t unshared_at = 0;  // The last version in which a right to some array was taken away.
+  TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
+              unshared_at)
+
+  // 0 for the operator, whose name is empty.
+  UserNumber number_of(const std::string& user) const {
+    const auto found = users.find(user);
+    return found == users.end() ? UserNumber{} : found->second.number;
+  }
 };
+
+// The rights that an owner has given to others, by user or under kEverybody.
+using Shares = std::map<std::string, Right>;
 
 // All that is needed to map an index to a block and a group. Lower ranks have leading extents of 1.
 struct LayoutSpec {
@@ -58,7 +80,8 @@ struct ArrayInfo {
   ElementType type = ElementType::float64;
   LayoutSpec layout;
   std::map<std::string, std::string> attributes;
-  TARN_FIELDS(id, name, owner, type, layout, attributes)
+  Shares shares;  // Set by the catalog.
+  TARN_FIELDS(id, name, owner, type, layout, attributes, shares)
 };
 
 }  // namespace tarn::catalog

@@ -6,6 +6,35 @@
 #include "catalog/topology.hpp"
 
 namespace tarn::catalog {
+namespace {
+
+constexpr std::size_t kMaxUsers = 10'000;  // They are all in the map, which every node holds.
+
+}  // namespace
+
+Status check_user_exists(const ClusterMap& map, const std::string& user) {
+  if (map.users.contains(user)) return {};
+  return fault(Code::kNotFound, "there is no user {}. `tarn user list` shows those there are",
+               user);
+}
+
+Status Roster::change(const ChangeUser& change) {
+  const auto found = map_.users.find(change.user);
+  if (found == map_.users.end()) {
+    if (change.kind != ChangeUser::Kind::kIssueKey) return check_user_exists(map_, change.user);
+    if (map_.users.size() == kMaxUsers) {
+      return fault(Code::kLimit, "a cluster can have {} users. No key was issued", kMaxUsers);
+    }
+    map_.users.emplace(change.user, User{static_cast<UserNumber>(map_.users.size() + 1)});
+  } else if (User& user = found->second; change.kind == ChangeUser::Kind::kSetQuota) {
+    user.quota_bytes = change.quota_bytes;
+  } else {
+    user.revoked = change.kind == ChangeUser::Kind::kRevokeKey;
+    if (!user.revoked) ++user.generation;
+  }
+  ++map_.version;
+  return {};
+}
 
 void Roster::found(const ClusterMap& first) {
   if (map_.version > 0 || first.members.empty()) return;

@@ -10,6 +10,9 @@ namespace tarn::catalog {
 
 using Moves = std::map<GroupId, std::vector<NodeId>>;
 
+// kNotFound unless `user` has been issued a key.
+Status check_user_exists(const ClusterMap& map, const std::string& user);
+
 // Every change raises the map's version. A leaving member is removed once it holds nothing.
 class Roster {
  public:
@@ -21,6 +24,11 @@ class Roster {
 
   // kInvalid, kExists or kNotFound, with nothing changed.
   Status change(const ChangeMembers& change);
+
+  // kNotFound or kLimit, with nothing changed.
+  Status change(const ChangeUser& change);
+  // Makes nodes forget the rights that they have cached.
+  void note_unsharing() { map_.unshared_at = ++map_.version; }
 
   // Starts or redirects moves, unless the map has changed since `version`.
   void start(std::uint64_t version, const Moves& moves);

@@ -1,13 +1,23 @@
 #include "catalog/service.hpp"
 
+#include "blocks/protocol.hpp"
 #include "catalog/limits.hpp"
 #include "catalog/reshaper.hpp"
+#include "catalog/rights.hpp"
 #include "catalog/steward.hpp"
 
 namespace tarn::catalog {
 namespace {
 
 constexpr Duration kRouterDeadline = std::chrono::seconds(3);
+
+ReadGrants::Reply read_grants(const State& state, const ReadGrants& request) {
+  ReadGrants::Reply reply{state.map().version};
+  if (reply.version > request.known) reply.map = state.map();
+  for (const ArrayId array : request.arrays)
+    reply.grants.push_back(state.directory().grant_of(array));
+  return reply;
+}
 
 }  // namespace
 
@@ -19,6 +29,7 @@ struct Service::Parts {
         options(std::move(given)),
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
+        rights(transport, cache),
         replica(host, transport.scheduler(), cache, [this] { on_leadership(); }),
         janitor(transport, replica, cache),
         reshaper(transport, host, self, cache, router, options) {
@@ -35,14 +46,15 @@ struct Service::Parts {
     steward->wake();
   }
 
-  // `read(state, message)` gives the reply.
+  // `read(state, user, message)` gives the reply.
   template <class Message, class Read>
   void serve_confirmed(Read read) {
-    net::serve<Message>(transport, [this, read](const net::Caller&, Message message, auto done) {
-      replica.confirm([=, this](const Result<Nothing>& confirmed) {
-        confirmed.ok() ? done(read(replica.state(), message)) : done(confirmed.status());
-      });
-    });
+    net::serve<Message>(
+        transport, [this, read](const net::Caller& caller, Message message, auto done) {
+          replica.confirm([=, this, user = caller.user](const Result<Nothing>& confirmed) {
+            confirmed.ok() ? done(read(replica.state(), user, message)) : done(confirmed.status());
+          });
+        });
   }
 
   template <class Message, class Handler>
@@ -58,11 +70,14 @@ struct Service::Parts {
     net::serve<GetMap>(transport, [this](const net::Caller&, GetMap request, auto done) {
       done(cache.map().version > request.known ? GetMap::Reply(cache.map()) : std::nullopt);
     });
-    serve_confirmed<ReadMap>([](const State& state, ReadMap) { return state.map(); });
-    serve_confirmed<Open>(
-        [](const State& state, const Open& open) { return state.directory().open(open.name); });
-    serve_confirmed<List>(
-        [](const State& state, const List& list) { return state.directory().list(list.prefix); });
+    serve_confirmed<ReadMap>(
+        [](const State& state, const std::string&, ReadMap) { return state.map(); });
+    serve_confirmed<Open>([](const State& state, const std::string& user, const Open& open) {
+      return state.directory().open(open.name, user);
+    });
+    serve_confirmed<List>([](const State& state, const std::string& user, const List& list) {
+      return state.directory().list(list.prefix, user);
+    });
   }
 
   void serve_edits() {
@@ -85,15 +100,33 @@ struct Service::Parts {
   void apply(Change change, const net::Caller& caller, const Done<Outcome>& done) {
     if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
     const bool changes_members = std::holds_alternative<ChangeMembers>(change.edit);
+    const bool changes_rights = std::holds_alternative<Share>(change.edit) ||
+                                std::holds_alternative<ChangeUser>(change.edit);
     replica.propose(entry::Apply{std::move(change), {caller.user, now_s()}},
-                    [this, changes_members, done](const Result<Outcome>& outcome) {
+                    [=, this](const Result<Outcome>& outcome) {
                       if (changes_members && steward) steward->wake();
+                      if (changes_rights && outcome.ok() && outcome->status.ok())
+                        return announce(*outcome, done);
                       const bool expired = outcome.ok() && outcome->status.code == Code::kExpired;
                       expired ? done(outcome->status) : done(outcome);
                     });
   }
 
+  // If this node stops leading, the caller repeats its request to the next, which announces it.
+  void announce(const Outcome& outcome, const Done<Outcome>& done) const {
+    const auto then = [outcome, done](bool heard) {
+      heard ? done(outcome) : done(blocks::not_leader(kCatalogGroup, std::nullopt));
+    };
+    steward ? steward->announce(then) : then(false);
+  }
+
   void serve_nodes() {
+    serve_to_nodes<ReadGrants>(
+        [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
+          replica.confirm([=, this](const Result<Nothing>& confirmed) {
+            confirmed.ok() ? done(read_grants(replica.state(), request)) : done(confirmed.status());
+          });
+        });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
       reshaper.drop_departed();
@@ -114,6 +147,7 @@ struct Service::Parts {
   ServiceOptions options;
   MapCache cache;
   blocks::Router router;
+  Rights rights;
   Replica replica;
   Janitor janitor;
   Reshaper reshaper;
@@ -132,5 +166,7 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
 }
 
 const ClusterMap& Service::map() const { return parts_->cache.map(); }
+
+Rights& Service::rights() { return parts_->rights; }
 
 }  // namespace tarn::catalog

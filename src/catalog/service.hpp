@@ -15,6 +15,8 @@ class StateMachine;
 
 namespace tarn::catalog {
 
+class Rights;
+
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
@@ -43,6 +45,7 @@ class Service {
 
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
+  Rights& rights();
 
  private:
   struct Parts;

@@ -88,6 +88,12 @@ Outcome State::edit(const Create& create, const Origin& origin) {
     return {fault(Code::kInvalid, "cannot create \"{}\": its layout is for a larger cluster",
                   create.array.name)};
   }
+  const auto user = map().users.find(origin.user);
+  if (const auto quota = user == map().users.end() ? std::nullopt : user->second.quota_bytes) {
+    if (Status room = directory_.check_quota(create.array, origin.user, *quota); !room.ok()) {
+      return {room};
+    }
+  }
   return directory_.create(create.array, origin);
 }
 
@@ -102,6 +108,23 @@ Outcome State::edit(const Rename& rename, const Origin& origin) {
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {
   if (!origin.user.empty()) {
     return {fault(Code::kDenied, "only the operator's key can add or drain nodes")};
+  }
+  return {roster_.change(change)};
+}
+
+Outcome State::edit(const Share& share, const Origin& origin) {
+  if (share.user != kEverybody) {
+    if (Status known = check_user_exists(map(), share.user); !known.ok()) return {known};
+  }
+  const Result<Right> before = directory_.share(share, origin);
+  if (before.ok() && share.right < *before) roster_.note_unsharing();
+  return {before.status()};
+}
+
+Outcome State::edit(const ChangeUser& change, const Origin& origin) {
+  if (!origin.user.empty()) {
+    return {
+        fault(Code::kDenied, "only the operator's key can issue keys, revoke them or set quotas")};
   }
   return {roster_.change(change)};
 }

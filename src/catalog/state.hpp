@@ -10,7 +10,7 @@
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 
 namespace entry {
 
@@ -85,6 +85,8 @@ class State {
   Outcome edit(const Remove& remove, const Origin& origin);
   Outcome edit(const Rename& rename, const Origin& origin);
   Outcome edit(const ChangeMembers& change, const Origin& origin);
+  Outcome edit(const Share& share, const Origin& origin);
+  Outcome edit(const ChangeUser& change, const Origin& origin);
 
   Roster roster_;
   Directory directory_;

@@ -37,7 +37,8 @@ void Steward::wake() {
   woken_ = in_round_;
   if (std::exchange(in_round_, true)) return;
   ++rounds_;
-  monitor_.probe([self = shared_from_this()] {
+  monitor_.probe([self = shared_from_this(), announced = std::exchange(announcements_, {})] {
+    for (const auto& then : announced) then(!self->retired_);
     if (self->retired_) return;
     self->janitor_.tidy();
     self->plan();
@@ -46,6 +47,18 @@ void Steward::wake() {
     }
     self->rest();
   });
+}
+
+void Steward::announce(std::function<void(bool)> then) {
+  announcements_.push_back(std::move(then));
+  wake();
+}
+
+void Steward::retire() {
+  retired_ = true;
+  for (auto& then : std::exchange(announcements_, {})) {
+    scheduler_.post([then = std::move(then)] { then(false); });
+  }
 }
 
 void Steward::rest() {

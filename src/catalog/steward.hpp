@@ -18,7 +18,10 @@ class Steward : public std::enable_shared_from_this<Steward> {
 
   // Starts a round now, or as soon as the one under way has ended.
   void wake();
-  void retire() { retired_ = true; }
+  // Calls `then` once every node that answers has the present map, or with false if this node stops
+  // leading first.
+  void announce(std::function<void(bool)> then);
+  void retire();
 
  private:
   void plan();
@@ -36,6 +39,7 @@ class Steward : public std::enable_shared_from_this<Steward> {
   bool in_round_ = false;
   bool woken_ = false;
   std::uint64_t rounds_ = 0;
+  std::vector<std::function<void(bool)>> announcements_;  // They wait for the next round.
   std::map<GroupId, int> advancing_;  // How many steps of each move have been refused.
   // The version and health for which there was last nothing to do.
   std::pair<std::uint64_t, Health> settled_;

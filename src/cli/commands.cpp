@@ -24,6 +24,8 @@ constexpr std::array kCommands = {
     Command{"node", "Run one node in the foreground", define_node},
     Command{"status", "Show nodes, replicas and running programs", define_status},
     Command{"cancel", "Stop a running program", define_cancel},
+    Command{"user", "Issue and revoke users' keys, and set their quotas", define_user},
+    Command{"share", "Let other users read or write an array", define_share},
     Command{"add", "Add a node to a running cluster, or replace one", define_add},
     Command{"drain", "Move a node's replicas away, and remove it", define_drain},
     Command{"recover", "Resume groups that wait for a node that will not return", define_recover},

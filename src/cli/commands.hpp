@@ -25,6 +25,8 @@ Action define_init(CLI::App& command);
 Action define_node(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_cancel(CLI::App& command);
+Action define_user(CLI::App& command);
+Action define_share(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);

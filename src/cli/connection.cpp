@@ -19,6 +19,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_fil
 Connection::Connection(os::Path cluster_file, config::Cluster cluster, const config::ClientKey& key)
     : cluster_file_(std::move(cluster_file)),
       cluster_(std::move(cluster)),
+      user_(key.user),
       transport_(net::make_client_transport(loop_, cluster_, key)) {}
 
 std::vector<NodeId> Connection::node_ids() const {

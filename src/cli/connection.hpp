@@ -20,6 +20,7 @@ class Connection {
 
   const os::Path& cluster_file() const { return cluster_file_; }
   const config::Cluster& cluster() const { return cluster_; }
+  const std::string& user() const { return user_; }  // Empty for the operator.
   net::Transport& transport() { return *transport_; }
 
   std::vector<NodeId> node_ids() const;
@@ -64,6 +65,7 @@ class Connection {
 
   os::Path cluster_file_;
   config::Cluster cluster_;
+  std::string user_;
   net::EventLoop loop_;
   std::unique_ptr<net::ClientTransport> transport_;
 };

@@ -18,23 +18,12 @@ std::size_t replicas_leaving(const catalog::ClusterMap& map) {
 }  // namespace
 
 Result<std::unique_ptr<Membership>> Membership::open(const os::Path& cluster_file) {
-  auto connection = Connection::open(cluster_file);
-  if (!connection.ok()) return connection.status();
-  auto membership = std::make_unique<Membership>(std::move(*connection));
-  const auto connected =
-      membership->connection().await([&](auto done) { membership->client_.connect(done); });
-  if (!connected.ok()) return connected.status();
+  auto store = StoreConnection::open(cluster_file);
+  if (!store.ok()) return store.status();
+  auto membership = std::make_unique<Membership>(std::move(*store));
   if (Status refreshed = membership->refresh(); !refreshed.ok()) return refreshed;
   return membership;
 }
-
-Membership::Membership(std::unique_ptr<Connection> connection)
-    : connection_(std::move(connection)),
-      file_(connection_->cluster()),
-      client_(connection_->transport(), connection_->node_ids(),
-              {.on_map = [this](const catalog::ClusterMap& map) {
-                connection_->set_nodes(node::nodes_of(map));
-              }}) {}
 
 Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> replaced) {
   for (const catalog::Member& other : map().members) {
@@ -61,7 +50,7 @@ Status Membership::await_departures() {
     if (const std::size_t left = replicas_leaving(map()); std::exchange(reported, left) != left) {
       fmt::print(stderr, "Replicas left to move: {}\n", left);
     }
-    connection_->sleep(std::chrono::milliseconds(250));
+    store_->connection().sleep(std::chrono::milliseconds(250));
     if (Status refreshed = refresh(); !refreshed.ok()) return refreshed;
   }
   return stop_former_members();
@@ -69,23 +58,22 @@ Status Membership::await_departures() {
 
 Status Membership::change(const std::optional<catalog::Member>& added,
                           std::optional<NodeId> drained) {
-  const auto changed =
-      connection_->await([&](auto done) { client_.change_members(added, drained, done); });
+  const auto changed = store_->ask(&store::Client::change_members, added, drained);
   return changed.ok() ? refresh() : changed.status();
 }
 
 Status Membership::refresh() {
-  const auto refreshed = connection_->await([&](auto done) { client_.refresh_map(done); });
+  const auto refreshed = store_->ask(&store::Client::refresh_map);
   if (!refreshed.ok()) return refreshed.status();
   std::vector<config::Node> members = node::nodes_of(map());
   if (members == file_.nodes) return {};
   if (file_.founders.empty()) file_.founders = file_.nodes;
   file_.nodes = std::move(members);
-  return config::write_cluster(connection_->cluster_file(), file_);
+  return config::write_cluster(store_->connection().cluster_file(), file_);
 }
 
 Status Membership::stop_former_members() const {
-  const LocalCluster local = LocalCluster::around(connection_->cluster_file());
+  const LocalCluster local = LocalCluster::around(store_->connection().cluster_file());
   std::vector<NodeId> former = local.nodes_present();
   std::erase_if(former, [&](NodeId node) { return catalog::find_member(map(), node) != nullptr; });
   return local.stop(former).status();

@@ -4,8 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "cli/connection.hpp"
-#include "store/client.hpp"
+#include "cli/store_connection.hpp"
 
 namespace tarn::cli {
 
@@ -14,10 +13,11 @@ class Membership {
   // Needs a majority of the catalog.
   static Result<std::unique_ptr<Membership>> open(const os::Path& cluster_file);
 
-  explicit Membership(std::unique_ptr<Connection> connection);
+  explicit Membership(std::unique_ptr<StoreConnection> store)
+      : store_(std::move(store)), file_(store_->file()) {}
 
-  Connection& connection() { return *connection_; }
-  const catalog::ClusterMap& map() const { return client_.map(); }
+  Connection& connection() { return store_->connection(); }
+  const catalog::ClusterMap& map() const { return store_->map(); }
 
   // Each returns once the catalog has recorded the change. add() chooses the member's ID.
   Result<NodeId> add(catalog::Member member, std::optional<NodeId> replaced);
@@ -33,9 +33,8 @@ class Membership {
   Status refresh();
   Status stop_former_members() const;
 
-  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<StoreConnection> store_;
   config::Cluster file_;
-  store::Client client_;
 };
 
 }  // namespace tarn::cli

@@ -50,12 +50,6 @@ Status problem_of(const Result<node::NodeStatus>& status) {
   return status.ok() ? status->store.log_health : status.status();
 }
 
-std::string format_bytes(std::uint64_t bytes) {
-  const double mebibytes = static_cast<double>(bytes) / (1 << 20);
-  return mebibytes < 1024 ? fmt::format("{:.1f} MiB", mebibytes)
-                          : fmt::format("{:.1f} GiB", mebibytes / 1024);
-}
-
 Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& status) {
   Json json = {{"id", member.id},           {"host", member.host}, {"port", member.port},
                {"machine", member.machine}, {"rack", member.rack}, {"state", state_of(status)}};

@@ -140,6 +140,12 @@ std::string name_of(std::vector<NodeId> nodes) {
 
 std::string name_of(ProgramId program) { return fmt::format("{:016x}", number(program)); }
 
+std::string format_bytes(std::uint64_t bytes) {
+  const double mebibytes = static_cast<double>(bytes) / (1 << 20);
+  return mebibytes < 1024 ? fmt::format("{:.1f} MiB", mebibytes)
+                          : fmt::format("{:.1f} GiB", mebibytes / 1024);
+}
+
 std::string describe_outage(const Survey& survey) {
   std::size_t stalled = 0;
   std::vector<NodeId> silent;

@@ -46,6 +46,8 @@ std::string name_of(GroupId group);
 std::string name_of(std::vector<NodeId> nodes);
 // As `tarn status` shows it and `tarn cancel` takes it.
 std::string name_of(ProgramId program);
+// Such as "1.5 GiB".
+std::string format_bytes(std::uint64_t bytes);
 
 // Why some groups don't serve and what to do, or nothing if all do.
 std::string describe_outage(const Survey& survey);

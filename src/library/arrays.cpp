@@ -26,7 +26,8 @@ Result<catalog::ArrayInfo> look_up(loops::Program& program, const std::string& n
 
 Description description_of(const catalog::ArrayInfo& info) {
   const detail::Point4& extents = info.layout.extents;
-  return {info.name, info.type, {extents.end() - info.layout.rank, extents.end()}, info.attributes};
+  return {info.name,       info.type,  {extents.end() - info.layout.rank, extents.end()},
+          info.attributes, info.owner, info.shares};
 }
 
 // The array, and the groups that hold the box.
@@ -148,6 +149,15 @@ void rename(const std::string& from, const std::string& to) {
   checked(fmt::format(R"(renaming "{}" to "{}")", from, to),
           program.connection->ask(
               [&](store::Client& store, auto done) { store.rename(from, to, std::move(done)); }));
+}
+
+void share(const std::string& name, const std::string& user, Right right) {
+  loops::Program& program = library::program("tarn::share");
+  library::finish_saves();
+  checked(fmt::format("sharing \"{}\"", name),
+          program.connection->ask([&](store::Client& store, auto done) {
+            store.share(name, user, right, std::move(done));
+          }));
 }
 
 Description describe(const std::string& name) {

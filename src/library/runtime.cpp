@@ -1,6 +1,7 @@
 #include "library/runtime.hpp"
 
 #include <dlfcn.h>
+#include <openssl/crypto.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -52,6 +53,8 @@ loops::Program* connect() {
   if (!variable(node::kWorkerVariable).empty())
     throw Error(
         "Tarn can't be used before main, because workers run a program's static initialisers too");
+  // The loop's thread may be opening a connection while the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   const cost::Policy policy = checked(kWhat, cost::parse_policy(variable("TARN_POLICY")));
   std::filesystem::path file = variable("TARN_CLUSTER");
   if (file.empty()) file = checked(kWhat, start_own_cluster());

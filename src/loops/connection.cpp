@@ -27,7 +27,7 @@ Connection::Connection(const config::Cluster& cluster, const config::ClientKey& 
   for (const config::Node& node : cluster.nodes) seeds.push_back(node.id);
   store_ = std::make_unique<store::Client>(
       *transport_, std::move(seeds),
-      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); }});
+      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); }, .user = key.user});
   thread_ = std::thread([this] {
     sigset_t all;  // The program's signals are for its own threads.
     sigfillset(&all);

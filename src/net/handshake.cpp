@@ -214,9 +214,9 @@ class Dialling final : public Exchange {
 
 class Admitting final : public Exchange {
  public:
-  Admitting(EventLoop& loop, const Credentials& credentials, NodeTransport::Revoked is_revoked,
+  Admitting(EventLoop& loop, const Credentials& credentials, NodeTransport::KeyCheck check_key,
             Done<Admitted> done)
-      : Exchange(loop, credentials), is_revoked_(std::move(is_revoked)), done_(std::move(done)) {}
+      : Exchange(loop, credentials), check_key_(std::move(check_key)), done_(std::move(done)) {}
 
   void start(std::unique_ptr<Stream> stream) {
     begin(std::move(stream));
@@ -269,9 +269,7 @@ class Admitting final : public Exchange {
     const auto key =
         config::make_client_key({credentials().secret}, hello_.from.user, hello_.generation);
     if (!key.ok()) return Status{Code::kDenied, key.status().message};
-    if (is_revoked_(key->user, key->generation)) {
-      return Status{Code::kDenied, "this key has been revoked; ask the operator for a new one"};
-    }
+    if (Status valid = check_key_(key->user, key->generation); !valid.ok()) return valid;
     return key->secret;
   }
 
@@ -294,7 +292,7 @@ class Admitting final : public Exchange {
   }
   void report(Status cause) override { done_(std::move(cause)); }
 
-  NodeTransport::Revoked is_revoked_;
+  NodeTransport::KeyCheck check_key_;
   Done<Admitted> done_;
   Hello hello_;
 };
@@ -310,10 +308,10 @@ std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
 }
 
 std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials,
-                            NodeTransport::Revoked is_revoked, std::unique_ptr<Stream> stream,
+                            NodeTransport::KeyCheck check_key, std::unique_ptr<Stream> stream,
                             Done<Admitted> done) {
   auto admitting =
-      std::make_shared<Admitting>(loop, credentials, std::move(is_revoked), std::move(done));
+      std::make_shared<Admitting>(loop, credentials, std::move(check_key), std::move(done));
   admitting->start(std::move(stream));
   return admitting;
 }

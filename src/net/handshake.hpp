@@ -34,7 +34,7 @@ std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
 
 // Reads at most a kilobyte from a peer that has proved nothing.
 std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials,
-                            NodeTransport::Revoked is_revoked, std::unique_ptr<Stream> stream,
+                            NodeTransport::KeyCheck check_key, std::unique_ptr<Stream> stream,
                             Done<Admitted> done);
 
 }  // namespace tarn::net

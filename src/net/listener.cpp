@@ -18,11 +18,11 @@ constexpr int kAcceptsPerTurn = 32;
 }  // namespace
 
 Listener::Listener(EventLoop& loop, std::unique_ptr<Stream> socket, Credentials credentials,
-                   NodeTransport::Revoked is_revoked, std::function<void(Admitted)> on_admitted)
+                   NodeTransport::KeyCheck check_key, std::function<void(Admitted)> on_admitted)
     : loop_(loop),
       socket_(std::move(socket)),
       credentials_(std::move(credentials)),
-      is_revoked_(std::move(is_revoked)),
+      check_key_(std::move(check_key)),
       on_admitted_(std::move(on_admitted)) {
   socket_->when_readable(lifetime_.guard([this] { accept_waiting(); }));
 }
@@ -59,7 +59,7 @@ void Listener::greet(std::unique_ptr<Stream> stream) {
     spdlog::debug("turned a connection away: {}", admitted.status().message);
   };
   strangers_[arrival] = {loop_.now(),
-                         admit(loop_, credentials_, is_revoked_, std::move(stream), done)};
+                         admit(loop_, credentials_, check_key_, std::move(stream), done)};
 }
 
 }  // namespace tarn::net

@@ -14,7 +14,7 @@ namespace tarn::net {
 class Listener {
  public:
   Listener(EventLoop& loop, std::unique_ptr<Stream> socket, Credentials credentials,
-           NodeTransport::Revoked is_revoked, std::function<void(Admitted)> on_admitted);
+           NodeTransport::KeyCheck check_key, std::function<void(Admitted)> on_admitted);
 
   std::uint16_t port() const;
 
@@ -31,7 +31,7 @@ class Listener {
   EventLoop& loop_;
   std::unique_ptr<Stream> socket_;
   Credentials credentials_;
-  NodeTransport::Revoked is_revoked_;
+  NodeTransport::KeyCheck check_key_;
   std::function<void(Admitted)> on_admitted_;
   std::map<std::uint64_t, Stranger> strangers_;  // In order of arrival.
   std::uint64_t arrivals_ = 0;

@@ -27,7 +27,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
         listener_(
             loop, std::move(socket), credentials,
             [this](const std::string& user, std::uint32_t generation) {
-              return is_revoked_ && is_revoked_(user, generation);
+              return check_key_(user, generation);
             },
             [this](Admitted admitted) { welcome(std::move(admitted)); }) {
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
@@ -57,8 +57,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     on_client_closed_ = std::move(hook);
   }
 
-  void set_revoked(Revoked is_revoked) override {
-    is_revoked_ = std::move(is_revoked);
+  void set_key_check(KeyCheck check_key) override {
+    check_key_ = std::move(check_key);
     for (const auto& [link, owned] : links()) close_if_revoked(*link);
   }
 
@@ -82,10 +82,9 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
 
   void close_if_revoked(Link& link) const {
     const Peer& peer = link.peer();
-    if (peer.caller.role == Caller::Role::kClient && is_revoked_ &&
-        is_revoked_(peer.caller.user, peer.generation)) {
-      link.close({Code::kDenied, "its key was revoked"});
-    }
+    if (peer.caller.role != Caller::Role::kClient) return;
+    if (const Status valid = check_key_(peer.caller.user, peer.generation); !valid.ok())
+      link.close(valid);
   }
 
   Status link_closed(Link& link, const Status& cause) override {
@@ -185,7 +184,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   absl::flat_hash_map<NodeId, Relay> relays_;
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;
-  Revoked is_revoked_;
+  KeyCheck check_key_ = [](const std::string&, std::uint32_t) { return Status{}; };
   Listener listener_;
 };
 

@@ -55,10 +55,11 @@ class NodeTransport : public Transport {
   // The client may still be alive, and connect again.
   virtual void on_client_closed(std::function<void(const Caller&)> hook) = 0;
 
-  // Keys for which `is_revoked` is true are refused, and their present connections are closed.
-  // Call this again whenever its answers change.
-  using Revoked = std::function<bool(const std::string& user, std::uint32_t generation)>;
-  virtual void set_revoked(Revoked is_revoked) = 0;
+  // Clients' keys for which `check_key` gives a fault are refused, and their present connections
+  // are closed. The client is told kDenied, or else kUnreachable. Call this again whenever its
+  // answers change.
+  using KeyCheck = std::function<Status(const std::string& user, std::uint32_t generation)>;
+  virtual void set_key_check(KeyCheck check_key) = 0;
 };
 
 // Listens at once, or fails with kIo naming the address. Connections are made when first needed.

@@ -137,6 +137,7 @@ class Node {
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
     server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
+    check_keys();
     server_->start([this](Result<Nothing> started) {
       serving_ = started.ok();
       failure_ = started.status();
@@ -154,6 +155,13 @@ class Node {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }
     transport_->set_nodes(std::move(nodes));
+    check_keys();
+  }
+
+  void check_keys() {
+    transport_->set_key_check([this](const std::string& user, std::uint32_t generation) {
+      return server_->check_key(user, generation);
+    });
   }
 
   Status start_supervisor() {

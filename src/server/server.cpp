@@ -5,14 +5,16 @@
 #include "blobs/service.hpp"
 #include "blocks/service.hpp"
 #include "catalog/placement.hpp"
+#include "catalog/rights.hpp"
+#include "server/gate.hpp"
 
 namespace tarn::server {
 
 struct Server::Parts {
-  Parts(NodeId self, net::Transport& transport, storage::Disk& disk, catalog::ClusterMap first,
+  Parts(NodeId self, net::Transport& unguarded, storage::Disk& disk, catalog::ClusterMap first,
         ServerOptions options)
       : self(self),
-        transport(transport),
+        transport(unguarded, [this]() -> catalog::Service& { return catalog; }),
         first(first),
         blobs(
             self, transport, disk, [this](GroupId group) { return host->members(group); },
@@ -61,7 +63,7 @@ struct Server::Parts {
   }
 
   NodeId self;
-  net::Transport& transport;
+  Gate transport;
   catalog::ClusterMap first;
   blobs::Service blobs;
   std::unique_ptr<replication::Host> host;
@@ -102,6 +104,10 @@ void Server::start(Done<> done) {
 }
 
 const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
+
+Status Server::check_key(const std::string& user, std::uint32_t generation) {
+  return parts_->catalog.rights().check_key(user, generation);
+}
 
 NodeStatus Server::status() {
   return {parts_->self, map().version, host().log_health(), host().status(),

@@ -39,6 +39,8 @@ class Server {
 
   // The newest map that this node has heard of. See also catalog::ServiceOptions::on_map.
   const catalog::ClusterMap& map() const;
+  // Whether a client's key is valid: see catalog::Rights.
+  Status check_key(const std::string& user, std::uint32_t generation);
   // Only once start() has succeeded.
   NodeStatus status();
   const replication::Host& host() const;

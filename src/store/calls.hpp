@@ -12,7 +12,7 @@ namespace tarn::store {
 
 class Calls {
  public:
-  explicit Calls(Cluster& cluster) : cluster_(cluster), sessions_(cluster.scheduler()) {}
+  explicit Calls(Cluster& cluster) : cluster_(cluster), sessions_(cluster) {}
 
   // See Client.
   void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);

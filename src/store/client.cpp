@@ -77,6 +77,15 @@ void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   parts_->cluster.call(catalog::List{std::move(prefix)}, std::move(done));
 }
 
+void Client::share(std::string name, std::string user, Right right, Done<> done) {
+  parts_->calls.edit(catalog::Share{std::move(name), std::move(user), right},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::change_user(catalog::ChangeUser change, Done<> done) {
+  parts_->calls.edit(std::move(change), ignoring_value<Outcome>(std::move(done)));
+}
+
 void Client::change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain,
                             Done<> done) {
   parts_->calls.edit(catalog::ChangeMembers{std::move(add), drain},

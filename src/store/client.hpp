@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "blocks/records.hpp"
-#include "catalog/records.hpp"
+#include "catalog/protocol.hpp"
 #include "net/transport.hpp"
 
 namespace tarn::store {
@@ -67,6 +67,9 @@ struct ClientOptions {
   std::optional<NodeId> near;
   // Called on the loop each time that the client learns a newer map, which may list new members.
   std::function<void(const catalog::ClusterMap&)> on_map;
+  // Whose key the transport has, or empty for the operator's. Only a client that begins calls or
+  // transactions needs it.
+  std::string user;
 };
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and
@@ -88,7 +91,7 @@ class Client {
   // anyway.
   void drain(Done<> done);
 
-  // kExists if the name is taken.
+  // kExists if the name is taken, and kNoSpace if the user's quota would be passed.
   void create(catalog::ArrayInfo array, Done<catalog::ArrayInfo> done);
   // kNotFound if there is no such array.
   void open(std::string name, Done<catalog::ArrayInfo> done);
@@ -97,6 +100,11 @@ class Client {
   // kNotFound, or kExists if `to` is taken.
   void rename(std::string from, std::string to, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
+  // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
+  // return, from every node that the catalog can reach. kNotFound: no such array or user.
+  void share(std::string name, std::string user, Right right, Done<> done);
+  // Only the operator may. On return, every node that the catalog can reach has heard of it.
+  void change_user(catalog::ChangeUser change, Done<> done);
 
   // Adds a node, starts to drain one, or replaces one by doing both. Only the operator may. It
   // returns once the change is recorded, and replicas then move in the background. A drained node

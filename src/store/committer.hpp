@@ -16,10 +16,7 @@ GroupId home_of(const catalog::ClusterMap& map, const std::string& name);
 class Committer {
  public:
   Committer(Cluster& cluster, Leases& leases, Background& background)
-      : cluster_(cluster),
-        leases_(leases),
-        background_(background),
-        sessions_(cluster.scheduler()) {}
+      : cluster_(cluster), leases_(leases), background_(background), sessions_(cluster) {}
 
   // See Client.
   Transaction begin(GroupId home, std::string name);

@@ -16,10 +16,7 @@ std::map<GroupId, std::vector<ArrayId>> by_group(const Scope& scope);
 class Locker {
  public:
   Locker(Cluster& cluster, Leases& leases, Background& background)
-      : cluster_(cluster),
-        leases_(leases),
-        background_(background),
-        sessions_(cluster.scheduler()) {}
+      : cluster_(cluster), leases_(leases), background_(background), sessions_(cluster) {}
 
   // See Client::lock.
   void lock(Scope scope, Done<Locks> done);

@@ -47,7 +47,7 @@ struct Replicas::Call {
   }
   static bool may_pass(Code code) {
     return code == Code::kUnreachable || code == Code::kNotLeader || code == Code::kBusy ||
-           code == Code::kCorrupt;
+           code == Code::kCorrupt || code == Code::kNoMajority;
   }
 };
 

@@ -11,13 +11,15 @@ constexpr std::int64_t kSessionSeconds = std::int64_t{60} * 60;
 }  // namespace
 
 CallId Sessions::open(GroupId group) {
-  const std::uint32_t now_s = scheduler_.unix_seconds();
+  const std::uint32_t now_s = cluster_.scheduler().unix_seconds();
   if (current_ != 0 &&
       std::abs(std::int64_t{now_s} - sessions_.at(current_).born_s) >= kSessionSeconds) {
     retire_current();
   }
-  while (current_ == 0) current_ = scheduler_.random();
-  Session& session = sessions_.try_emplace(current_, Session{now_s}).first->second;
+  while (current_ == 0) current_ = cluster_.scheduler().random();
+  const UserNumber user = cluster_.map().number_of(cluster_.options().user);
+  const Session fresh{now_s, std::uint64_t{number(user)} << kSequenceBits};
+  Session& session = sessions_.try_emplace(current_, fresh).first->second;
   session.open.insert(++session.last_sequence);
   return {current_, session.last_sequence, session.born_s, group};
 }

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/ids.hpp"
-#include "base/scheduler.hpp"
+#include "store/cluster.hpp"
 
 namespace tarn::store {
 
@@ -15,7 +15,7 @@ namespace tarn::store {
 // session too old, and after an unknown outcome, so that records don't pile up behind that call's.
 class Sessions {
  public:
-  explicit Sessions(Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit Sessions(Cluster& cluster) : cluster_(cluster) {}
 
   // A new call, whose outcome `group` records. Each must be closed once.
   CallId open(GroupId group);
@@ -37,7 +37,7 @@ class Sessions {
 
   void retire_current();
 
-  Scheduler& scheduler_;
+  Cluster& cluster_;
   std::map<std::uint64_t, Session> sessions_;  // The current one, and those with open calls.
   std::uint64_t current_ = 0;
 };

@@ -30,7 +30,7 @@ class CatalogState : public testing::Test {
   static Create create(std::string name) { return {{.name = std::move(name)}}; }
 
   std::vector<std::string> names(const std::string& prefix = "") const {
-    const auto arrays = state.directory().list(prefix);
+    const auto arrays = state.directory().list(prefix, "ann");
     std::vector<std::string> names;
     for (const ArrayInfo& array : *arrays) names.push_back(array.name);
     return names;
@@ -93,7 +93,7 @@ TEST_F(CatalogState, RenameKeepsTheArrayAndRefusesATakenName) {
   apply(2, create("run/b"));
   EXPECT_EQ(apply(3, Rename{"run/a", "run/b"}).status.code, Code::kExists);
   EXPECT_TRUE(apply(4, Rename{"run/a", "kept"}).status.ok());
-  EXPECT_EQ(state.directory().open("kept")->id, id);
+  EXPECT_EQ(state.directory().open("kept", "ann")->id, id);
   EXPECT_THAT(names("run/"), ElementsAre("run/b"));
 }
 
@@ -111,7 +111,7 @@ TEST_F(CatalogState, UnfinishedImportsAreHiddenAndRemovedAfterADay) {
   EXPECT_THAT(names(), IsEmpty());
   apply(3, Rename{".pending/y", "y"});
   state.apply(entry::Sweep{kStart + 23 * kHour});
-  EXPECT_TRUE(state.directory().open(".pending/x").ok());
+  EXPECT_TRUE(state.directory().open(".pending/x", "ann").ok());
   state.apply(entry::Sweep{kStart + 25 * kHour});
   EXPECT_THAT(state.directory().dropping(), ElementsAre(abandoned));
   EXPECT_THAT(names(), ElementsAre("y"));

@@ -107,8 +107,8 @@ TEST(Trust, ANodeThatMustEncryptRefusesPlainConnections) {
 TEST_F(TrustTest, RevokingAKeyEndsItsConnections) {
   const auto client = cluster.client("ada");
   const Answer pending = cluster.hold(*client, node_address(0));
-  cluster.nodes[0]->set_revoked([](const std::string& user, std::uint32_t generation) {
-    return user == "ada" && generation == 0;
+  cluster.nodes[0]->set_key_check([](const std::string& user, std::uint32_t generation) {
+    return user == "ada" && generation == 0 ? Status{Code::kDenied, "revoked"} : Status{};
   });
   EXPECT_EQ(cluster.await(pending).code(), Code::kUnreachable);
   EXPECT_THAT(echo(*client), FailsWith(Code::kDenied, "revoked"));

@@ -15,9 +15,8 @@ class Program {
  public:
   // With no `user`, it is the operator's.
   explicit Program(const testing::LocalCluster& cluster, const std::string& user = "") {
-    const auto settings = config::read_cluster(cluster.config());
-    const auto key = config::make_client_key(*config::read_node_key(settings->node_key), user, 0);
-    connection_ = std::make_unique<cli::Connection>(cluster.config(), *settings, *key);
+    connection_ = std::move(
+        *cli::Connection::open(user.empty() ? cluster.config() : cluster.issue_key(user)));
     id_ = ProgramId{connection_->transport().scheduler().random() | 1};
   }
 

@@ -68,7 +68,9 @@ Caller StoreTest::start_caller(const std::string& user, std::optional<NodeId> ne
   Tap& tap = process.make<Tap>(process);
   std::vector<NodeId> seeds(disks_.size());
   for (std::size_t node = 0; node < seeds.size(); ++node) seeds[node] = static_cast<NodeId>(node);
-  return {process, tap, process.make<Client>(tap, seeds, ClientOptions{kDeadline, near})};
+  return {process, tap,
+          process.make<Client>(tap, seeds,
+                               ClientOptions{.deadline = kDeadline, .near = near, .user = user})};
 }
 
 Caller StoreTest::connect(const std::string& user, std::optional<NodeId> near) {

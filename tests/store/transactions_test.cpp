@@ -15,7 +15,9 @@ constexpr GroupId kRight{4};
 
 class Transactions : public StoreTest {
  protected:
-  Transactions() : ann(found_and_connect()), bob(connect("bob")), array(create(ann, "a")) {}
+  Transactions() : ann(found_and_connect()), bob(connect("bob")), array(create(ann, "a")) {
+    EXPECT_THAT(run(ann, &Client::share, "a", kEverybody, Right::write), IsOk());
+  }
 
   Caller found_and_connect() {
     found({0, 1, 2, 3});

@@ -55,6 +55,14 @@ Outcome LocalCluster::tarn(std::vector<std::string> arguments) const {
   return run(command(std::move(arguments)));
 }
 
+std::filesystem::path LocalCluster::issue_key(const std::string& user) const {
+  const std::filesystem::path home = scratch_.path() / ("key-of-" + user);
+  std::filesystem::remove_all(home);
+  const Outcome outcome = tarn({"user", "key", user, "--to", home});
+  if (outcome.exit_code != 0) throw std::runtime_error(outcome.err);
+  return home / "cluster.toml";
+}
+
 pid_t LocalCluster::pid(int node) const {
   return std::stoi(read_text(node_folder(node) += ".pid"));
 }

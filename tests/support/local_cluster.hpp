@@ -31,6 +31,9 @@ class LocalCluster {
   // Runs `tarn ARGUMENTS` against this cluster.
   Outcome tarn(std::vector<std::string> arguments) const;
 
+  // Issues a key, and gives that user's value for TARN_CLUSTER.
+  std::filesystem::path issue_key(const std::string& user) const;
+
   pid_t pid(int node) const;
   void kill(int node) const;  // With SIGKILL. Returns once the node is gone.
   void pause(int node) const;

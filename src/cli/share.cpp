@@ -1,0 +1,58 @@
+// tarn share
+
+#include "cli/commands.hpp"
+#include "cli/store_connection.hpp"
+
+namespace tarn::cli {
+namespace {
+
+struct ShareOptions {
+  os::Path cluster_file;
+  std::string array;
+  std::vector<std::string> users;
+  bool everybody = false;
+  bool write = false;
+  bool stop = false;
+};
+
+void print_shares(const catalog::ArrayInfo& array) {
+  fmt::print("{} belongs to {}{}\n", array.name, catalog::name_of_user(array.owner),
+             array.shares.empty() ? ", and is private" : "");
+  for (const auto& [user, right] : array.shares) {
+    fmt::print("  {} may {}\n", user == kEverybody ? "everybody" : user,
+               right == Right::write ? "read and write" : "read");
+  }
+}
+
+Status share(ShareOptions options) {
+  if (options.everybody) options.users.emplace_back(kEverybody);
+  if (options.users.empty() && (options.write || options.stop)) {
+    return fault(Code::kInvalid, "name some users, or give --everybody. Nothing changed");
+  }
+  const auto store = StoreConnection::open(options.cluster_file);
+  if (!store.ok()) return store.status();
+  const Right given = options.write ? Right::write : Right::read;
+  for (const std::string& user : options.users) {
+    const auto shared = (*store)->ask(&store::Client::share, options.array, user,
+                                      options.stop ? Right::none : given);
+    if (!shared.ok()) return shared.status();
+  }
+  const auto array = (*store)->ask<catalog::ArrayInfo>(&store::Client::open, options.array);
+  if (array.ok()) print_shares(*array);
+  return array.status();
+}
+
+}  // namespace
+
+Action define_share(CLI::App& command) {
+  const auto options = std::make_shared<ShareOptions>();
+  add_cluster_options(command, options->cluster_file);
+  command.add_option("array", options->array, "The array's name")->required();
+  command.add_option("users", options->users, "Who may read it. With none, show who may");
+  command.add_flag("--everybody", options->everybody, "All users, present and future");
+  auto* write = command.add_flag("--write", options->write, "Let them write it too");
+  command.add_flag("--stop", options->stop, "Take their right away")->excludes(write);
+  return [options] { return share(*options); };
+}
+
+}  // namespace tarn::cli

@@ -1,0 +1,161 @@
+// tarn user key, revoke, quota and list
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "catalog/limits.hpp"
+#include "cli/commands.hpp"
+#include "cli/local_cluster.hpp"
+#include "cli/store_connection.hpp"
+#include "cli/survey.hpp"
+
+namespace tarn::cli {
+namespace {
+
+using catalog::ChangeUser;
+
+struct UserOptions {
+  os::Path cluster_file;
+  std::string user;
+  os::Path folder;
+  std::string quota;
+};
+
+void warn_of_uninformed_nodes(StoreConnection& store) {
+  std::vector<NodeId> uninformed;
+  Connection& connection = store.connection();
+  for (const auto& [id, status] : connection.ask_each(connection.node_ids(), node::GetStatus{})) {
+    if (!status.ok() || status->store.map_version < store.map().version) uninformed.push_back(id);
+  }
+  if (uninformed.empty()) return;
+  fmt::print(
+      stderr,
+      "Not confirmed by {}. A node that is running but cut off from the catalog takes the old "
+      "key until it is back in touch.\n",
+      name_of(uninformed));
+}
+
+Status apply(StoreConnection& store, const ChangeUser& change) {
+  const auto changed = store.ask(&store::Client::change_user, change);
+  return changed.ok() ? store.ask(&store::Client::refresh_map).status() : changed.status();
+}
+
+// All that can fail is tried first, as issuing a key revokes the user's last.
+Status check_can_issue(const config::NodeKey& secret, const UserOptions& options) {
+  if (const auto key = config::make_client_key(secret, options.user, 0); !key.ok()) {
+    return key.status();
+  }
+  if (Status made = os::make_folder(options.folder); !made.ok()) return made;
+  std::error_code error;
+  if (std::filesystem::is_empty(options.folder, error) &&
+      ::access(options.folder.c_str(), W_OK) == 0) {
+    return {};
+  }
+  return fault(Code::kExists, "{} is not an empty folder that you can write. No key was issued",
+               options.folder.string());
+}
+
+Status write_users_files(StoreConnection& store, const config::ClientKey& key,
+                         const os::Path& folder) {
+  const os::Path file = LocalCluster(folder).config_file();
+  config::Cluster cluster = store.file();
+  cluster.node_key = config::Cluster{}.node_key;
+  cluster.client_key = config::Cluster{}.client_key;
+  Status status = config::write_key(file.parent_path() / cluster.client_key, key);
+  if (status.ok()) status = config::write_cluster(file, cluster);
+  if (!status.ok()) return status;
+  fmt::print("Give the folder {} to {} alone, who then sets TARN_CLUSTER to its cluster.toml.\n",
+             folder.string(), key.user);
+  return {};
+}
+
+Status issue_key(StoreConnection& store, const UserOptions& options) {
+  if (!store.connection().user().empty()) {
+    return fault(Code::kDenied, "only the operator's key can issue keys");
+  }
+  const auto secret = config::read_node_key(store.file().node_key);
+  if (!secret.ok()) return secret.status();
+  Status status = check_can_issue(*secret, options);
+  if (status.ok()) status = apply(store, {ChangeUser::Kind::kIssueKey, options.user});
+  if (!status.ok()) return status;
+  const std::uint32_t generation = store.map().users.at(options.user).generation;
+  if (generation > 0) {
+    fmt::print("The earlier key of {} is revoked.\n", options.user);
+    warn_of_uninformed_nodes(store);
+  }
+  return write_users_files(store, *config::make_client_key(*secret, options.user, generation),
+                           options.folder);
+}
+
+Status revoke_key(StoreConnection& store, const UserOptions& options) {
+  if (Status status = apply(store, {ChangeUser::Kind::kRevokeKey, options.user}); !status.ok()) {
+    return status;
+  }
+  fmt::print("The key of {} is revoked, and their programs are stopped. Their arrays stay.\n",
+             options.user);
+  warn_of_uninformed_nodes(store);
+  return {};
+}
+
+Status set_quota(StoreConnection& store, const UserOptions& options) {
+  ChangeUser change{ChangeUser::Kind::kSetQuota, options.user};
+  if (options.quota != "none") {
+    const auto bytes = config::parse_size(options.quota);
+    if (!bytes.ok()) return bytes.status();
+    change.quota_bytes = *bytes;
+  }
+  return apply(store, change);
+}
+
+Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
+  const auto arrays =
+      store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
+  if (!arrays.ok()) return arrays.status();
+  std::map<std::string, std::uint64_t> used;
+  for (const catalog::ArrayInfo& array : *arrays) {
+    std::uint64_t& sum = used[array.owner];
+    sum += std::min(catalog::bytes_of(array), UINT64_MAX - sum);
+  }
+  const std::string& asker = store.connection().user();
+  fmt::print("{:<32} {:<8} {:>12} {:>12}\n", "USER", "KEY", "ARRAYS", "QUOTA");
+  for (const auto& [name, user] : store.map().users) {
+    fmt::print("{:<32} {:<8} {:>12} {:>12}\n", name, user.revoked ? "revoked" : "valid",
+               asker.empty() || asker == name ? format_bytes(used[name]) : "-",
+               user.quota_bytes ? format_bytes(*user.quota_bytes) : "none");
+  }
+  return {};
+}
+
+}  // namespace
+
+Action define_user(CLI::App& command) {
+  using Verb = Status (*)(StoreConnection&, const UserOptions&);
+  const auto options = std::make_shared<UserOptions>();
+  std::map<const CLI::App*, Verb> verbs;
+  const auto add = [&](const char* name, const char* summary, Verb verb) {
+    CLI::App* parser = command.add_subcommand(name, summary);
+    parser->set_version_flag("--version", kVersion);
+    add_cluster_options(*parser, options->cluster_file);
+    if (verb != list_users) parser->add_option("user", options->user, "Their name")->required();
+    verbs[parser] = verb;
+    return parser;
+  };
+  add("key", "Issue a user's key, which revokes any earlier one", issue_key)
+      ->add_option("--to", options->folder, "A new folder for the key and a cluster.toml")
+      ->type_name("DIR")
+      ->required();
+  add("revoke", "Revoke a user's key, and stop their programs", revoke_key);
+  add("quota", "Limit the total size of a user's arrays", set_quota)
+      ->add_option("size", options->quota, "Such as 500G, or none")
+      ->required();
+  add("list", "Show the users, their quotas and what they use", list_users);
+  command.require_subcommand(1);
+  return [options, verbs, &command] {
+    const auto store = StoreConnection::open(options->cluster_file);
+    if (!store.ok()) return store.status();
+    return verbs.at(command.get_subcommands().front())(**store, *options);
+  };
+}
+
+}  // namespace tarn::cli

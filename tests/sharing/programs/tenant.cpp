@@ -1,0 +1,82 @@
+// A user's program for the tests of a shared cluster: `tenant VERB ARRAY`.
+#include <unistd.h>
+
+#include <cstdio>
+#include <functional>
+#include <map>
+#include <string>
+#include <tarn/tarn.hpp>
+#include <vector>
+
+namespace {
+
+using tarn::Index;
+using Numbers = tarn::Array<Index, 1>;
+
+constexpr Index kSize = Index{1} << 17;  // 1 MiB.
+
+void fill(const Numbers& array) {
+  tarn::forall(array.domain(), [=](Index i) { array(i) = 2; });
+}
+
+void sum(const Numbers& array) {
+  const Index total =
+      tarn::reduce(array.domain(), tarn::sum, [=](Index i) -> Index { return array(i); });
+  std::printf("%ld\n", total);
+}
+
+// Shows that a right can be lost while a handle is held.
+void sum_forever(const Numbers& array) {
+  while (true) {
+    sum(array);
+    std::fflush(stdout);
+  }
+}
+
+void hang(const Numbers& array) {
+  tarn::forall(array.domain(), [=](Index i) {
+    array(i) = 3;
+    ::pause();
+  });
+}
+
+void hoard(const Numbers& array) {
+  tarn::on(array(0), [] {
+    static std::vector<char> held;
+    held.assign(std::size_t{400} << 20, 1);
+    ::pause();
+  });
+}
+
+void poll(const Numbers& array) {
+  while (true) {
+    tarn::forall(tarn::Domain{64}, [=](Index i) { tarn::on(array(i), [] {}); });
+    static_cast<void>(array(0).fetch_add(0));
+  }
+}
+
+void act(const std::string& verb, const std::string& name) {
+  if (verb == "create") return fill(tarn::create<Index>(name, tarn::Domain{kSize}));
+  if (verb == "publish") return tarn::share(name, tarn::kEverybody, tarn::Right::read);
+  if (verb == "remove") return static_cast<void>(tarn::remove(name));
+  if (verb == "list") {
+    for (const tarn::Description& array : tarn::list(name)) std::puts(array.name.c_str());
+    return;
+  }
+  const std::map<std::string, std::function<void(const Numbers&)>> verbs{
+      {"fill", fill}, {"sum", sum},     {"sum-forever", sum_forever},
+      {"hang", hang}, {"hoard", hoard}, {"poll", poll}};
+  verbs.at(verb)(tarn::open<Index, 1>(name));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    if (argc == 3) act(argv[1], argv[2]);
+    return argc == 3 ? 0 : 2;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,36 @@
+// A real cluster with two users, of whom Ann has the array "a".
+#pragma once
+
+#include "cli/checks.hpp"
+
+namespace tarn::testing {
+
+class TwoUsers : public ::testing::Test {
+ protected:
+  static constexpr const char* kSum = "262144\n";
+
+  void SetUp() override { ASSERT_THAT(run(tenant(ann, "create", "a")), succeeds()); }
+
+  static Command tenant(const std::string& user, const std::string& verb,
+                        const std::string& array) {
+    return {{built("tenant"), verb, array}, {{"TARN_CLUSTER", user}}};
+  }
+
+  static Outcome tarn_as(const std::string& user, std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), built("tarn"));
+    return run({std::move(arguments), {{"TARN_CLUSTER", user}}});
+  }
+
+  // Waits until `tarn status` shows a loop running.
+  bool runs_a_loop() const {
+    return eventually(
+        [&] { return cluster.tarn({"status"}).out.find("forall") != std::string::npos; });
+  }
+
+  LocalCluster cluster{3, {"--memory", "64M"}};
+  // Their values of TARN_CLUSTER.
+  std::string ann = cluster.issue_key("ann");
+  std::string bob = cluster.issue_key("bob");
+};
+
+}  // namespace tarn::testing

@@ -1,0 +1,121 @@
+// What one user can do to another's arrays and calls, with the catalog's `open` left out.
+#include "blobs/protocol.hpp"
+#include "replication/messages.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+using catalog::ChangeUser;
+
+constexpr GroupId kGroup{0};
+
+class Rights : public StoreTest {
+ protected:
+  Rights() : admin(enrol()), ann(connect("ann")), bob(connect("bob")), array(create(ann, "a")) {
+    EXPECT_THAT(fill(ann, array, kGroup, 7), IsOk());
+  }
+
+  Caller enrol() {
+    found({0, 1, 2, 3});
+    const Caller caller = connect("");
+    for (const char* user : {"ann", "bob"}) {
+      EXPECT_THAT(run(caller, &Client::change_user, ChangeUser{.user = user}), IsOk());
+    }
+    return caller;
+  }
+
+  void share(Right right) { ASSERT_THAT(run(ann, &Client::share, "a", "bob", right), IsOk()); }
+  Scope scope() const { return {{array, {kGroup}}}; }
+
+  template <class Message>
+  Code send(const Caller& caller, const Message& message) {
+    const auto start = [&](auto done) {
+      net::call(caller.tap, {ann.client.leader_of(kGroup)}, message, {}, done);
+    };
+    return world.await<typename Message::Reply>(start).code();
+  }
+
+  Caller admin;
+  Caller ann;
+  Caller bob;
+  ArrayId array;
+};
+
+TEST_F(Rights, GroupsRefuseAPrivateArray) {
+  const auto anns = run(ann, &Client::snapshot, scope(), std::nullopt);
+  EXPECT_EQ(read_at(bob, *anns, array, kGroup).code(), Code::kDenied);
+  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
+  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(fill(bob, array, kGroup, 1).code, Code::kDenied);
+  EXPECT_EQ(run(bob, &Client::snapshot, scope(), std::nullopt).code(), Code::kDenied);
+  EXPECT_EQ(run(bob, &Client::lock, scope()).code(), Code::kDenied);
+  const Commit across = patching(bob.client.begin(kGroup), array, {kGroup, GroupId{4}}, 1);
+  EXPECT_EQ(run(bob, &Client::commit, across).code(), Code::kDenied);
+  EXPECT_THAT(get(admin, array, kGroup), Gives(7));
+}
+
+TEST_F(Rights, AnArrayThatDoesNotExistYetCantBeWritten) {
+  const ArrayId next{number(array) + 1};
+  EXPECT_EQ(add(bob, next, kGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(create(ann, "next"), next);
+  EXPECT_THAT(get(ann, next, kGroup), Gives(0));
+}
+
+TEST_F(Rights, GivingAndTakingAwayActAtOnce) {
+  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
+  share(Right::read);
+  EXPECT_THAT(get(bob, array, kGroup), Gives(7));
+  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  share(Right::write);
+  EXPECT_THAT(add(bob, array, kGroup, 1), Gives(7));
+  EXPECT_EQ(run(bob, &Client::share, "a", kEverybody, Right::read).code(), Code::kDenied);
+  share(Right::none);
+  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
+}
+
+TEST_F(Rights, AUserCantSpeakForAnothersCall) {
+  const Commit commit = patching(ann.client.begin(kGroup), array, {kGroup}, 8);
+  const CallId call = commit.transaction.id;
+  const blobs::Blob blob = blobs::Blob::of(Buffer::adopt(std::string("forged")));
+  EXPECT_EQ(send(bob, blocks::Resolve{kGroup, call}), Code::kDenied);
+  EXPECT_EQ(send(bob, blobs::Upload{{kGroup, {call, 0}}, blob}), Code::kDenied);
+  EXPECT_EQ(run(bob, &Client::settle, text_of(call)).code(), Code::kDenied);
+
+  // Under his own number the session is another, so acknowledging its calls expires none of hers.
+  CallId own = bob.client.begin(kGroup).id;
+  own.session = call.session;
+  const auto write = op(blocks::ElementOp::Kind::kWrite, create(bob, "b"), kGroup);
+  EXPECT_EQ(send(bob, blocks::Element{kGroup, own, own.sequence, write}), Code::kOk);
+  EXPECT_THAT(run(ann, &Client::commit, commit), IsOk());
+  EXPECT_THAT(get(ann, array, kGroup), Gives(8));
+}
+
+TEST_F(Rights, AUserCantSendWhatIsForNodes) {
+  EXPECT_EQ(send(ann, blobs::Fetch{}), Code::kDenied);
+  EXPECT_EQ(send(ann, blobs::Copy{}), Code::kDenied);
+  EXPECT_EQ(send(ann, blobs::ListUnreferenced{}), Code::kDenied);
+  EXPECT_EQ(send(ann, blocks::DropArray{kGroup, array}), Code::kDenied);
+  EXPECT_EQ(send(ann, catalog::Probe{}), Code::kDenied);
+  EXPECT_EQ(send(ann, catalog::ReadGrants{}), Code::kDenied);
+  const auto raft = [&](auto done) { ann.tap.call({{}, replication::Bundle::kMethod}, {}, done); };
+  EXPECT_EQ(world.await<Buffer>(raft).code(), Code::kDenied);
+}
+
+TEST_F(Rights, ARestartedNodeTakesNoKeyUntilItHasHeardFromTheCatalog) {
+  const auto outside = std::ranges::find_if(first.members, [&](const catalog::Member& member) {
+    return std::ranges::count(first.catalog, member.id) == 0;
+  });
+  crash(outside->id);
+  const ChangeUser revocation{ChangeUser::Kind::kRevokeKey, "bob"};
+  ASSERT_THAT(run(admin, &Client::change_user, revocation), IsOk());
+  for (const auto& [id, server] : servers) EXPECT_FALSE(server->check_key("bob", 0).ok());
+  start_node(outside->id);
+  EXPECT_FALSE(servers.at(outside->id)->check_key("bob", 0).ok());
+  world.run_for(1s);
+  EXPECT_EQ(servers.at(outside->id)->check_key("bob", 0).code, Code::kDenied);
+  EXPECT_THAT(servers.at(outside->id)->check_key("ann", 0), IsOk());
+}
+
+}  // namespace
+}  // namespace tarn::store
