@@ -16,10 +16,14 @@ namespace tarn::faults {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::built;
+
 using testing::Process;
 
 constexpr auto kLongestWait = 120s;
+
+// Found beside this program, so that a copy of the build folder can go on while the original
+// changes.
+std::string built(const char* program) { return os::install_prefix() / "bin" / program; }
 
 std::filesystem::path made(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
