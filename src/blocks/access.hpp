@@ -25,6 +25,7 @@ struct Access {
   std::optional<CallId> locks;   // The caller's own.
   std::vector<ArrayId> to_lock;  // In order.
   bool prepares = false;         // Whether it goes on to hold its footprint.
+  std::vector<CallId> own;       // Earlier transactions of its caller, which it follows.
 };
 
 Access access_of(const ElementOp& op, const CallId& call);

@@ -25,6 +25,7 @@ void answer(Replica& replica, Prepare request, Done<> done) {
   }
   Access access = replica.state().access_of(request.part);
   access.prepares = true;
+  access.own = request.part.reads.own;
   write(replica, std::move(access), replica.node().options.prepare_patience, std::move(request),
         std::move(done));
 }

@@ -212,6 +212,16 @@ Obstacle GroupState::obstacle_to(const Access& access) const {
   return transactions_.hold_any_of(access.footprint) ? Obstacle::kPrepared : Obstacle::kNone;
 }
 
+// A lock's holder may be waiting to observe a group in which this transaction is prepared. Among
+// transactions, waits that all go from lower IDs to higher can't form a cycle.
+bool GroupState::must_give_way(const Access& access) const {
+  if (locks_.stop(access)) return !access.locks;
+  return std::ranges::any_of(transactions_.prepared(), [&](const auto& item) {
+    return item.first < *access.call && std::ranges::count(access.own, item.first) == 0 &&
+           collide(item.second.footprint, access.footprint);
+  });
+}
+
 bool GroupState::any_dropped(const BlockSets& blocks) const {
   return std::ranges::any_of(blocks, [this](const auto& item) { return is_dropped(item.first); });
 }

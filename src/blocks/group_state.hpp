@@ -34,6 +34,8 @@ class GroupState {
   Access access_of(const Part& part) const;
   // Nothing is in the way of a call that is repeated, as it will only be told its outcome.
   Obstacle obstacle_to(const Access& access) const;
+  // Whether what is in a prepare's way might be waiting for it in another group.
+  bool must_give_way(const Access& access) const;
   // kNotFound if the array was dropped.
   Status check_exists(ArrayId array) const;
   // kNotFound or kConflict.

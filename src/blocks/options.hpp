@@ -25,6 +25,8 @@ struct ServiceOptions {
   // The grace covers no more than this many log entries.
   std::uint64_t grace_entries = 100'000;
   Duration prepare_patience = std::chrono::milliseconds(250);
+  // How often a waiting prepare checks whether it might be in a deadlock, and should give way.
+  Duration give_way_after = std::chrono::milliseconds(10);
   // Later transactions may pass a request until it has waited this long.
   Duration overtake_for = std::chrono::milliseconds(50);
   std::size_t max_waiters = 4096;  // In each group, behind locks; and as many again in all.

@@ -18,6 +18,10 @@ Result<Bits> value_of(const Result<Outcome>& outcome) {
   return outcome->value;
 }
 
+Status gave_way() {
+  return {Code::kConflict, "it gave way to a lock or another commit. Nothing was written"};
+}
+
 Status waited_too_long() {
   return {Code::kBusy, "a lock or another commit stayed in the way. Nothing was written"};
 }
@@ -92,12 +96,22 @@ void Replica::write(Access access, std::optional<Duration> patience, MakeEntry m
   const auto write = std::make_shared<Write>(
       Write{waiters_.issue_ticket(), std::move(access), std::move(make_entry), std::move(done)});
   attempt(write);
+  if (write->access.prepares) watch_for_deadlock(write);
   if (!patience) return;
   node_.scheduler.after(*patience, [self = shared_from_this(), pending = std::weak_ptr(write)] {
     if (const auto late = pending.lock()) {
       late->out_of_patience = true;
       self->waiters_.fail(late->ticket, waited_too_long());
     }
+  });
+}
+
+void Replica::watch_for_deadlock(std::weak_ptr<Write> pending) {
+  node_.scheduler.after(node_.options.give_way_after, [self = shared_from_this(), pending] {
+    const auto write = pending.lock();
+    if (!write || write->out_of_patience) return;
+    if (self->state_.must_give_way(write->access)) self->waiters_.fail(write->ticket, gave_way());
+    self->watch_for_deadlock(pending);
   });
 }
 

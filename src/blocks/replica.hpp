@@ -64,6 +64,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
  private:
   struct Write;
 
+  void watch_for_deadlock(std::weak_ptr<Write> pending);
   void attempt(const std::shared_ptr<Write>& write);
   void submit(const std::shared_ptr<Write>& write, Buffer entry);
   void append(Buffer entry, Done<Outcome> done);

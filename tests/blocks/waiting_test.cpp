@@ -25,12 +25,26 @@ TEST_F(Waiting, RequestsGoOnWhenTheResolveIsApplied) {
 }
 
 TEST_F(Waiting, APrepareGivesUpAndMayBeSentAgain) {
-  ask(Prepare{kHome, part(call(1), patching(0, 1))});
-  const Prepare second{kHome, part(call(2), patching(0, 2))};
+  ask(Prepare{kHome, part(call(2), patching(0, 1))});
+  const Prepare second{kHome, part(call(1), patching(0, 2))};
   EXPECT_EQ(code_of(second), Code::kBusy);
   const auto again = send(second);
-  ask(Resolve{kHome, call(1), false});
+  ask(Resolve{kHome, call(2), false});
   EXPECT_TRUE(wait(again).ok());
+}
+
+TEST_F(Waiting, OfTwoPreparesThatBlockEachOtherOneGivesWay) {
+  ask(Prepare{kHome, part(call(1), patching(0, 1))});
+  ask(Prepare{kOther, part(call(2), patching(0, 2))});
+  const auto lower = send(Prepare{kOther, part(call(1), patching(0, 1))});
+  EXPECT_EQ(code_of(Prepare{kHome, part(call(2), patching(0, 2))}), Code::kConflict);
+  ask(Resolve{kOther, call(2), false});
+  EXPECT_TRUE(wait(lower).ok());
+}
+
+TEST_F(Waiting, APrepareGivesWayToALock) {
+  ask(Lock{kHome, call(2), 0, {kArray}});
+  EXPECT_EQ(code_of(Prepare{kHome, part(call(1), patching(0, 1))}), Code::kConflict);
 }
 
 TEST_F(Waiting, OverlappingTransactionsDoNotStarveAnObserver) {
