@@ -43,7 +43,8 @@ void Nemesis::run_round() {
       draw(node_deck_, {&Nemesis::kill_node, &Nemesis::kill_node_in_commit, &Nemesis::pause_node,
                         &Nemesis::cut_node, &Nemesis::cut_node, &Nemesis::cut_node_in_commit,
                         &Nemesis::empty_disk, &Nemesis::roll_back_disk, &Nemesis::corrupt_disk,
-                        below(2) == 0 ? &Nemesis::kill_all_nodes : &Nemesis::lose_majority});
+                        &Nemesis::fill_disk, &Nemesis::fill_all_disks, &Nemesis::kill_all_nodes,
+                        &Nemesis::lose_majority});
   (this->*fault)();
   status_ = rig_.await_health();
   run_lesser_faults(0ms, 600ms);
@@ -176,6 +177,26 @@ void Nemesis::corrupt_disk() {
     if (random() % 3 != 0) scribble_on(file, random);
   }
   rig_.start_node(corruptible_);
+}
+
+void Nemesis::fill_disk() {
+  const int node = draw_node();
+  count("fill a disk", std::to_string(node));
+  rig_.set_disk_full(node, true);
+  run_lesser_faults(1s, 4s);
+  rig_.set_disk_full(node, false);
+}
+
+// Whatever was acknowledged meanwhile without being saved is then lost with the nodes' memory.
+void Nemesis::fill_all_disks() {
+  count("fill every disk", "");
+  const Instant from = now();
+  for (int node = 0; node < rig_.size(); ++node) rig_.set_disk_full(node, true);
+  std::this_thread::sleep_for(2s);
+  if (below(2) == 0) kill_all_nodes();
+  for (int node = 0; node < rig_.size(); ++node) rig_.set_disk_full(node, false);
+  rig_.await_health();
+  rig_.note({from, now()});
 }
 
 void Nemesis::kill_all_nodes() {

@@ -41,6 +41,8 @@ class Nemesis {
   void empty_disk();
   void roll_back_disk();
   void corrupt_disk();
+  void fill_disk();
+  void fill_all_disks();
   void kill_all_nodes();
   void lose_majority();
 

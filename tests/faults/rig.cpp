@@ -1,6 +1,7 @@
 #include "faults/rig.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <fstream>
@@ -82,6 +83,13 @@ void Rig::kill_node(int node) {
 }
 
 void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(signal); }
+
+// A node takes a limit on the size of files for a full disk.
+void Rig::set_disk_full(int node, bool full) const {
+  const rlimit limit{full ? 0 : RLIM_INFINITY, RLIM_INFINITY};
+  if (::prlimit(nodes_.at(node)->pid(), RLIMIT_FSIZE, &limit, nullptr) == 0) return;
+  require(os::system_fault(errno, "limit a node's files"));
+}
 
 std::vector<pid_t> Rig::workers(int node) const {
   if (!nodes_.contains(node)) return {};

@@ -35,6 +35,8 @@ class Rig {
   void start_node(int node);
   void kill_node(int node);
   void signal_node(int node, int signal) const;
+  // While it is full, every write to a file fails.
+  void set_disk_full(int node, bool full) const;
   std::vector<pid_t> workers(int node) const;  // Its children.
 
   // Gives the new caller's number. `role` is one of fault-caller's.

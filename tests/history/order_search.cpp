@@ -12,6 +12,8 @@
 #include <set>
 #include <utility>
 
+#include "history/foresight.hpp"
+
 namespace tarn::history {
 
 namespace {
@@ -55,6 +57,15 @@ class Cells {
     return true;
   }
 
+  // Whether `test(cell, before, after)` holds for a cell that has changed since `mark`.
+  template <class Test>
+  bool any_change_since(std::size_t mark, Test test) const {
+    absl::flat_hash_set<Cell> seen;
+    return std::ranges::any_of(std::span(undo_).subspan(mark), [&](const auto& old) {
+      return seen.insert(old.first).second && test(old.first, old.second, at(old.first));
+    });
+  }
+
   void roll_back(std::size_t mark) {
     for (; undo_.size() > mark; undo_.pop_back()) set(undo_.back().first, undo_.back().second);
   }
@@ -72,9 +83,10 @@ class Cells {
 
 class Search {
  public:
-  explicit Search(std::vector<Window> windows) : windows_(std::move(windows)) {
+  Search(std::vector<Window> windows, bool guessing) : windows_(std::move(windows)) {
     std::ranges::stable_sort(windows_, {}, &Window::earliest);
     for (Position i = 0; i < windows_.size(); ++i) unplaced_.insert(unplaced_.end(), i);
+    if (guessing) foresight_.emplace(windows_);
   }
 
   SearchResult run() {
@@ -128,6 +140,9 @@ class Search {
         return {i};
       }
     }
+    for (const Position i : open) {
+      if (is_forced(i)) return {i};
+    }
     std::vector<Position> choices = entangled_with_urgent(open);
     const std::vector<Access> disputed = disputed_by(choices);
     if (windows_[open[0]].latest > furthest_ || failure_.stuck == nullptr) {
@@ -136,6 +151,19 @@ class Search {
     }
     drop_useless(choices, disputed);
     return choices;
+  }
+
+  // By the guess, an operation that fits now and has no rival may as well be placed now.
+  bool is_forced(Position i) {
+    const std::size_t mark = cells_.mark();
+    if (!foresight_ || !foresight_->is_unrivalled(i) || !cells_.apply(*windows_[i].operation)) {
+      return false;
+    }
+    foresight_->set_placed(i, true);
+    const bool doomed = is_doomed(i, mark);
+    foresight_->set_placed(i, false);
+    cells_.roll_back(mark);
+    return !doomed;
   }
 
   // The rest commute with all of these, so they may as well come later.
@@ -194,16 +222,24 @@ class Search {
       if (!cells_.apply(*windows_[i].operation)) continue;
       unplaced_.erase(i);
       placed_hash_ ^= fingerprint(1, i, 0);
-      if (reached_.insert(placed_hash_ ^ cells_.hash()).second) return true;
+      if (foresight_) foresight_->set_placed(i, true);
+      if (!is_doomed(i, step.mark) && reached_.insert(placed_hash_ ^ cells_.hash()).second)
+        return true;
       unplace(step);
     }
     return false;
+  }
+
+  bool is_doomed(Position i, std::size_t mark) const {
+    return foresight_ && cells_.any_change_since(
+                             mark, [&](auto... change) { return foresight_->dooms(i, change...); });
   }
 
   void unplace(const Step& step) {
     const Position i = step.choices[step.tried - 1];
     cells_.roll_back(step.mark);
     unplaced_.insert(i);
+    if (foresight_) foresight_->set_placed(i, false);
     placed_hash_ ^= fingerprint(1, i, 0);
   }
 
@@ -216,6 +252,7 @@ class Search {
   std::set<Position> unplaced_;
   std::uint64_t placed_hash_ = 0;
   Cells cells_;
+  std::optional<Foresight> foresight_;
   std::vector<Step> steps_;
   absl::flat_hash_set<std::uint64_t> reached_;
   Instant furthest_ = 0;
@@ -225,7 +262,13 @@ class Search {
 }  // namespace
 
 SearchResult search_for_order(std::vector<Window> windows) {
-  return Search(std::move(windows)).run();
+  // An order that is found by guessing is still an order. Only a plain search can rule all out.
+  SearchResult guess = Search(windows, true).run();
+  if (guess.verdict == SearchResult::Verdict::kOrdered) return guess;
+  SearchResult plain = Search(std::move(windows), false).run();
+  if (plain.verdict != SearchResult::Verdict::kGaveUp) return plain;
+  guess.verdict = plain.verdict;  // It has probably got nearer to the trouble.
+  return guess;
 }
 
 }  // namespace tarn::history
