@@ -16,6 +16,10 @@ namespace {
 constexpr std::int64_t kFormat = 1;
 constexpr mode_t kOwnerOnly = 0600;
 
+// A program's event loop may still be making a connection while the program exits.
+[[maybe_unused]] const int kOpenSslOutlivesExit =
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
 bool is_user_name(std::string_view user) {
   constexpr std::string_view kAllowed =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-@";
