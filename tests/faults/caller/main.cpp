@@ -184,13 +184,18 @@ class Caller {
 };
 
 int run(int argc, char** argv) {
-  const std::map<std::string, void (Caller::*)()> roles{
-      {"create", nullptr},     {"mix", &Caller::mix},     {"probe", &Caller::probe},
-      {"load", &Caller::load}, {"watch", &Caller::watch}, {"audit", &Caller::audit}, {"outage", &Caller::note_outage}};
+  const std::map<std::string, void (Caller::*)()> roles{{"create", nullptr},
+                                                        {"mix", &Caller::mix},
+                                                        {"probe", &Caller::probe},
+                                                        {"load", &Caller::load},
+                                                        {"watch", &Caller::watch},
+                                                        {"audit", &Caller::audit},
+                                                        {"outage", &Caller::note_outage}};
   Options options;
   CLI::App app(
       "Use the cluster, and record it. `create` comes first. `mix`, `probe`, `load` and `watch` "
-      "run together until SIGTERM, and `audit` comes last. Errors are excused while an `outage` runs.");
+      "run together until SIGTERM, and `audit` comes last. Errors are excused while an `outage` "
+      "runs.");
   app.add_option("role", options.role)->required()->check(CLI::IsMember(roles));
   app.add_option("record", options.folder, "The record's folder")
       ->required()

@@ -21,7 +21,9 @@ struct Collector {
   void operator()(const Attempt& attempt) { attempts[attempt.number] = attempt; }
   void operator()(const Settled& settled) { record.settled.push_back(settled); }
   void operator()(const Sighting& sighting) { record.sightings.push_back(sighting); }
-  void operator()(const Audited& audited) { record.audited = audited; }
+  void operator()(const Audited& audited) {
+    if (!record.audited || record.audited->at < audited.at) record.audited = audited;
+  }
   void operator()(const Outage& outage) { record.outages.push_back(outage); }
 };
 
