@@ -33,6 +33,7 @@ enum class Code : std::uint8_t {
   kNoWorker = 16,    // The program has no worker on that node, or it has ended.
   kBodyFailed = 17,  // A user's body threw, crashed or indexed out of bounds.
   kLimit = 18,       // A stated limit was passed.
+  kGaveWay = 19,     // Waiting might deadlock. Let go of what is held, and start again.
 };
 
 struct [[nodiscard]] Status {

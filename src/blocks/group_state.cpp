@@ -215,7 +215,10 @@ Obstacle GroupState::obstacle_to(const Access& access) const {
 // A lock's holder may be waiting to observe a group in which this transaction is prepared. Among
 // transactions, waits that all go from lower IDs to higher can't form a cycle.
 bool GroupState::must_give_way(const Access& access) const {
-  if (locks_.stop(access)) return !access.locks;
+  if (locks_.stop(access)) return true;
+  // Locks are taken so as not to be refused. No other lock is on these arrays, as none stops it.
+  const auto is_locked = [this](const auto& item) { return locks_.holders().contains(item.first); };
+  if (access.locks && std::ranges::all_of(access.footprint.writes, is_locked)) return false;
   return std::ranges::any_of(transactions_.prepared(), [&](const auto& item) {
     return item.first < *access.call && std::ranges::count(access.own, item.first) == 0 &&
            collide(item.second.footprint, access.footprint);

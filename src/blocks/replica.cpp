@@ -19,7 +19,7 @@ Result<Bits> value_of(const Result<Outcome>& outcome) {
 }
 
 Status gave_way() {
-  return {Code::kConflict, "it gave way to a lock or another commit. Nothing was written"};
+  return {Code::kGaveWay, "it gave way to a lock or another commit. Nothing was written"};
 }
 
 Status waited_too_long() {
