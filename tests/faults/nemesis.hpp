@@ -15,11 +15,13 @@ namespace tarn::faults {
 
 class Nemesis {
  public:
+  // This many rounds meet each fault of a node.
+  static constexpr int kRoundsPerDeck = 13;
+
   // Starts the callers. Each fault is told to `log` as a line.
   Nemesis(Rig& rig, std::function<void(const std::string&)> log);
 
-  // One fault of a node, with a few lesser ones during it and after it. Rounds go through the
-  // kinds in a shuffled order, so that a short run meets as many as it can.
+  // One fault of a node, with a few lesser ones during it and after it.
   void run_round();
 
   // Cuts every node off from every other for longer than the callers' deadline.

@@ -1,7 +1,7 @@
 // Short runs of the fault test on real processes. `./run bench faults` is the long one.
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <iostream>
 
 #include "faults/nemesis.hpp"
@@ -12,39 +12,74 @@ namespace {
 
 using history::Outcome;
 
+void print(const std::string& line) { std::cout << line << std::endl; }
+
 class Faults : public ::testing::Test {
  protected:
-  // The record of a run that has passed fault-check.
-  Record finish() {
-    const testing::Outcome verdict = rig.finish();
+  void start(int nodes) { rig.emplace(RigOptions{scratch.path() / "rig", 1, nodes}); }
+
+  std::ptrdiff_t count(const std::string& label, Outcome outcome) const {
+    return std::ranges::count_if(read_record(rig->record_folder()).attempts, [&](const Attempt& a) {
+      return a.operation.label == label && a.operation.outcome == outcome && a.operation.ended != 0;
+    });
+  }
+
+  bool succeeds_again(const std::string& label, int times) const {
+    const std::ptrdiff_t wanted = count(label, Outcome::kDone) + times;
+    return testing::eventually([&] { return count(label, Outcome::kDone) >= wanted; });
+  }
+
+  void expect_no_violation() {
+    const testing::Outcome verdict = rig->finish();
     EXPECT_EQ(verdict.exit_code, 0) << verdict;
-    return read_record(rig.record_folder());
   }
 
   testing::Scratch scratch;
-  Rig rig{{.folder = scratch.path() / "rig", .seed = 1}};
-  Nemesis nemesis{rig, [](const std::string& line) { std::cout << line << std::endl; }};
+  std::optional<Rig> rig;
 };
 
 TEST_F(Faults, OfEveryKindBreakNoPromise) {
-  for (int round = 0; round < 10; ++round) nemesis.run_round();
-  std::set<std::string> succeeded;
-  for (const Attempt& attempt : finish().attempts) {
-    if (attempt.operation.outcome == Outcome::kDone) succeeded.insert(attempt.operation.label);
+  start(5);
+  Nemesis nemesis(*rig, print);
+  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
+  expect_no_violation();
+  for (const char* label : {"fetch_add", "on", "forall", "reduce"}) {
+    EXPECT_GT(count(label, Outcome::kDone), 0) << label;
   }
-  EXPECT_THAT(succeeded, ::testing::IsSupersetOf({"fetch_add", "on", "forall", "reduce"}));
 }
 
 TEST_F(Faults, AMinorityAnswersNothingAndEveryUnknownOutcomeIsSettled) {
-  rig.start_caller("probe");
-  ASSERT_TRUE(testing::eventually([&] {
-    return std::ranges::count(read_record(rig.record_folder()).attempts, "fetch_add",
-                              [](const Attempt& attempt) { return attempt.operation.label; }) > 200;
-  }));
+  start(5);
+  Nemesis nemesis(*rig, print);
+  rig->start_caller("probe");
+  ASSERT_TRUE(succeeds_again("fetch_add", 500));
   nemesis.outlast_deadline();
-  EXPECT_TRUE(std::ranges::any_of(finish().attempts, [](const Attempt& attempt) {
-    return attempt.operation.outcome == Outcome::kUnknown && !attempt.error.empty();
-  })) << "no call threw OutcomeUnknown";
+  expect_no_violation();
+  EXPECT_GT(count("fetch_add", Outcome::kUnknown), 0);
+}
+
+TEST_F(Faults, OneFullDiskStopsNoNewProgram) {
+  start(5);
+  rig->set_disk_full(0, true);
+  rig->start_caller("mix");
+  EXPECT_TRUE(succeeds_again("forall", 3));
+  rig->set_disk_full(0, false);
+  expect_no_violation();
+}
+
+TEST_F(Faults, AProgramOutlivesAllItsWorkers) {
+  start(12);
+  const int caller = rig->start_caller("mix");
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(succeeds_again("forall", 3));
+    rig->signal_caller(caller, SIGSTOP);
+    for (int node = 0; node < rig->size(); ++node) {
+      ASSERT_TRUE(testing::eventually([&] { return rig->workers(node).empty(); }));
+    }
+    rig->signal_caller(caller, SIGCONT);
+  }
+  EXPECT_TRUE(succeeds_again("forall", 3));
+  expect_no_violation();
 }
 
 }  // namespace

@@ -1,0 +1,66 @@
+// The checker can fail. tests/history_checker shows the same for its search for a serial order.
+#include "faults/record/verdict.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tarn::faults {
+namespace {
+
+using history::Outcome;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// An increment from instant 10 to 20, and an audit that found `found`.
+Record record_of(Outcome outcome, history::Value found) {
+  return {.attempts = {{1, {"add", 10, 20, outcome, {history::add(0, 5)}}},
+                       {2, {"audit", 90, 95, Outcome::kDone, {history::read(0, found)}}}},
+          .audited = Audited{99}};
+}
+
+auto says(const char* text) { return ElementsAre(HasSubstr(text)); }
+
+TEST(Verdict, AnAcknowledgedWriteMustCountOnce) {
+  EXPECT_THAT(find_violations(record_of(Outcome::kDone, 5)), IsEmpty());
+  EXPECT_THAT(find_violations(record_of(Outcome::kDone, 0)), says("no serial order"));
+  EXPECT_THAT(find_violations(record_of(Outcome::kDone, 10)), says("no serial order"));
+}
+
+TEST(Verdict, ARecordNeedsAnAudit) { EXPECT_THAT(find_violations({}), says("audit")); }
+
+TEST(Verdict, OnlyAnOutageExcusesAnError) {
+  Record record = record_of(Outcome::kFailed, 0);
+  record.attempts[0].error = "no majority";
+  record.outages = {{21, 30}};
+  EXPECT_THAT(find_violations(record), says("an error while every group had a majority"));
+  record.outages = {{15, 30}};
+  EXPECT_THAT(find_violations(record), IsEmpty());
+}
+
+TEST(Verdict, NothingIsAnsweredInATotalOutage) {
+  Record record = record_of(Outcome::kDone, 5);
+  record.outages = {{5, 30, true}};
+  EXPECT_THAT(find_violations(record), says("an answer while no group had a majority"));
+}
+
+TEST(Verdict, AnUnknownOutcomeMustBeSettledTruly) {
+  Record record = record_of(Outcome::kUnknown, 5);
+  record.attempts[0].call = "call";
+  EXPECT_THAT(find_violations(record), says("never settled"));
+  record.settled = {{"call", {30, false}}};
+  EXPECT_THAT(find_violations(record), says("no serial order"));
+  record.settled = {{"call", {30, true}}};
+  EXPECT_THAT(find_violations(record), IsEmpty());
+}
+
+TEST(Verdict, ADeadCallersWritesComeWithTheirReceiptOrNotAtAll) {
+  Record record = record_of(Outcome::kUnknown, 5);
+  record.attempts[0].operation.ended = 0;
+  record.attempts[0].has_receipt = true;
+  EXPECT_THAT(find_violations(record), says("no serial order"));
+  record.sightings = {{1, 40}};
+  EXPECT_THAT(find_violations(record), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tarn::faults
