@@ -133,11 +133,10 @@ struct Part {
 
 // On success the group holds the blocks until the transaction is resolved.
 // kConflict: the claim fails, a batch is missing, or the transaction was aborted. kNotFound: an
-// array was dropped. After either, abort it. kConflict also comes quickly, with nothing recorded,
-// if waiting might deadlock. kBusy: a lock or a prepared transaction stayed in the way for a few
-// hundred milliseconds. Nothing was recorded, so it may be sent again; but two transactions that
-// each hold a group which the other needs go on only when one aborts, so don't retry for long
-// unless you hold locks.
+// array was dropped. After either, the group has aborted its part.
+// kGaveWay: what is in the way might be waiting for this transaction. Nothing was recorded.
+// kBusy: something else stayed in the way for a few hundred milliseconds. Nothing was recorded, so
+// it may be sent again; but don't retry for long unless you hold locks.
 struct Prepare {
   static constexpr net::Method kMethod = 305;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -88,7 +88,9 @@ void Committer::commit(Commit commit, Done<> done) {
                     [this, attempt](const Result<std::vector<Nothing>>& prepared) {
                       if (prepared.ok()) return decide(attempt);
                       if (prepared.code() == Code::kExpired) sessions_.keep_record(attempt->id());
-                      conclude(attempt, prepared.status(), false);
+                      Status refusal = prepared.status();
+                      if (refusal.code == Code::kGaveWay) refusal.code = Code::kBusy;
+                      conclude(attempt, refusal, false);
                     });
 }
 

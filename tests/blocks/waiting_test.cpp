@@ -37,14 +37,14 @@ TEST_F(Waiting, OfTwoPreparesThatBlockEachOtherOneGivesWay) {
   ask(Prepare{kHome, part(call(1), patching(0, 1))});
   ask(Prepare{kOther, part(call(2), patching(0, 2))});
   const auto lower = send(Prepare{kOther, part(call(1), patching(0, 1))});
-  EXPECT_EQ(code_of(Prepare{kHome, part(call(2), patching(0, 2))}), Code::kConflict);
+  EXPECT_EQ(code_of(Prepare{kHome, part(call(2), patching(0, 2))}), Code::kGaveWay);
   ask(Resolve{kOther, call(2), false});
   EXPECT_TRUE(wait(lower).ok());
 }
 
 TEST_F(Waiting, APrepareGivesWayToALock) {
   ask(Lock{kHome, call(2), 0, {kArray}});
-  EXPECT_EQ(code_of(Prepare{kHome, part(call(1), patching(0, 1))}), Code::kConflict);
+  EXPECT_EQ(code_of(Prepare{kHome, part(call(1), patching(0, 1))}), Code::kGaveWay);
 }
 
 TEST_F(Waiting, OverlappingTransactionsDoNotStarveAnObserver) {
