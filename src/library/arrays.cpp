@@ -140,6 +140,7 @@ bool remove(const std::string& name) {
                                  store.remove(name, std::move(done));
                                }));
   if (info.ok()) program.arrays.forget(info->id);
+  if (removed) program.note_garbage();
   return removed;
 }
 

@@ -13,7 +13,8 @@ constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbac
 constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
-constexpr int kMostUnlockedConflicts = 20;
+constexpr Duration kLongestUnlockedStruggle = 2s;
+constexpr Duration kLongestPause = 200ms;
 
 Status conflict() {
   return fault(Code::kConflict,
@@ -28,7 +29,17 @@ struct Chain::Setbacks {
   int faults = 0;
   int worker_deaths = 0;
   int widenings = 0;
-  int conflicts = 0;
+  bool waited_for_space = false;
+  std::optional<Time> first_conflict;
+
+  // Pauses before another try under the same locks, unless those have gone on for too long.
+  bool pause_after_conflict(Time now) {
+    if (!first_conflict) first_conflict = now;
+    const Duration waited = now - *first_conflict;
+    if (waited >= kLongestUnlockedStruggle) return false;
+    std::this_thread::sleep_for(std::min(waited / 2, kLongestPause));
+    return true;
+  }
 };
 
 Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
@@ -127,6 +138,7 @@ Status Chain::save(Step& step) {
   if (!status.ok()) doom_from(step, status);
   if (committed != CallId{}) basis_->own.push_back(committed);
   unsaved_.pop_front();
+  idle_.notify_all();
   if (status.ok() && !exclusive_ && basis_) {
     basis_->locks.reset();
     locked_.clear();
@@ -166,7 +178,13 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
   worker::SaveStep::Reply saved{.depends_on = step.effects.read};
   Outcome outcome =
       crew.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
-  if (!outcome.status.ok()) return outcome;
+  if (!outcome.status.ok()) {
+    static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
+      store.abandon(transaction, groups);
+      done(Nothing{});
+    }));
+    return outcome;
+  }
 
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.lock_id()};
@@ -176,7 +194,9 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
                        })
                        .status();
   if (outcome.status.code == Code::kBusy) outcome.status.code = Code::kConflict;
-  if (outcome.status.ok()) committed = transaction.id;
+  if (!outcome.status.ok()) return outcome;
+  committed = transaction.id;
+  program_.note_garbage();
   return outcome;
 }
 
@@ -200,6 +220,13 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     }
     if (outcome.status.ok()) continue;
     crew_ = nullptr;
+    // A new workspace won't hold the earlier steps once they are saved, and may have room.
+    if (outcome.status.code == Code::kLimit &&
+        (unsaved_.front().get() != &step || !basis_->own.empty())) {
+      idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
+      crew_ = nullptr;
+      continue;
+    }
     if (Status status = recover(outcome, step, setbacks); !status.ok()) return status;
   }
   return step.fate;
@@ -214,12 +241,13 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     return {};
   }
   const Status& status = outcome.status;
+  const Time now = program_.connection->loop().now();
   switch (status.code) {
     case Code::kConflict:
       basis_is_stale_ = true;
       // Letting go of exclusive locks in order to take more may let other writers in, so it is the
       // last resort.
-      if (exclusive_ && ++setbacks.conflicts < kMostUnlockedConflicts) return {};
+      if (exclusive_ && setbacks.pause_after_conflict(now)) return {};
       locks_are_stale_ = true;
       locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
       for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
@@ -234,12 +262,16 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     case Code::kExpired:
       basis_is_stale_ = true;
       break;
+    case Code::kNoSpace:
+      if (std::exchange(setbacks.waited_for_space, true) || now >= program_.garbage_gone_at.load())
+        return status;
+      std::this_thread::sleep_for(program_.garbage_gone_at.load() - now);
+      return {};
     case Code::kBusy:
       break;
     default:
       return status;
   }
-  const Time now = program_.connection->loop().now();
   if (!setbacks.first) setbacks.first = now;
   if (++setbacks.faults > kFewestTries) std::this_thread::sleep_for(100ms);
   if (setbacks.faults <= kFewestTries || now < *setbacks.first + kLongestStruggle) return {};

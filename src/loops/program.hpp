@@ -1,6 +1,8 @@
 // What all of a program's loops share.
 #pragma once
 
+#include <atomic>
+
 #include "cost/policy.hpp"
 #include "cost/queues.hpp"
 #include "loops/arrays.hpp"
@@ -17,11 +19,16 @@ struct Program {
   // workers have together.
   std::size_t most_kept_bytes() const;
 
+  // Blocks that were just replaced or removed stay on disk for a few seconds, so a write that finds
+  // the disks full is worth one more try after that.
+  void note_garbage() { garbage_gone_at = connection->loop().now() + std::chrono::seconds(5); }
+
   const std::unique_ptr<Connection> connection;
   const cost::Policy policy;
   Arrays arrays;
   Workers workers;
   cost::Queues queues;
+  std::atomic<Time> garbage_gone_at{};
 };
 
 std::size_t machine_memory_bytes();

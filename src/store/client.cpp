@@ -141,4 +141,8 @@ void Client::commit(Commit commit, Done<> done) {
   parts_->committer.commit(std::move(commit), std::move(done));
 }
 
+void Client::abandon(const Transaction& transaction, const std::set<GroupId>& groups) {
+  parts_->committer.abandon(transaction.id, groups);
+}
+
 }  // namespace tarn::store

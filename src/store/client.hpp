@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -150,6 +151,9 @@ class Client {
   // before), kNotFound (an array was removed) and any other fault but kOutcomeUnknown, they never
   // will be.
   void commit(Commit commit, Done<> done);
+  // In place of a commit: frees, in the background, what was uploaded to these groups, so that it
+  // doesn't fill their disks until the lease lapses.
+  void abandon(const Transaction& transaction, const std::set<GroupId>& groups);
 
  private:
   struct Parts;

@@ -130,6 +130,12 @@ void Committer::decide_abort(const AttemptPtr& attempt, const Status& failure) {
   });
 }
 
+void Committer::abandon(const CallId& transaction, const std::set<GroupId>& groups) {
+  for (const GroupId group : groups)
+    cluster_.call(blocks::Resolve{group, transaction, false},
+                  [finished = background_.start()](const Result<Nothing>&) { finished(); });
+}
+
 // `recorded` says that the home group has the decision, and so has resolved its own part.
 void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded) {
   std::vector<blocks::Resolve> requests;

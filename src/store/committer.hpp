@@ -21,6 +21,7 @@ class Committer {
   // See Client.
   Transaction begin(GroupId home, std::string name);
   void commit(Commit commit, Done<> done);
+  void abandon(const CallId& transaction, const std::set<GroupId>& groups);
 
  private:
   struct Attempt;

@@ -160,19 +160,37 @@ void Launch::send(net::Request request, std::function<Status(Buffer, Duration)> 
   });
 }
 
-Status Launch::accept(Deliver delivery) {
-  if (!is_first_copy(delivery.id)) return {};
+void Launch::accept(Deliver delivery, Done<> done) {
+  if (!is_first_copy(delivery.id)) return done(Nothing{});
+  std::vector<BlockKey> piled;
   for (workspace::BlockWrites& writes : delivery.writes) {
     const View* target = view(writes.slot);
     if (target == nullptr || !writes.fit(*target->array))
-      return fault(Code::kInvalid, "a worker was sent writes that fit no block");
+      return done(fault(Code::kInvalid, "a worker was sent writes that fit no block"));
+    const BlockKey key{writes.slot, writes.block};
     if (!writes.assignments.offsets.empty()) {
       const std::lock_guard lock(mutex_);
-      assigned_.emplace(writes.slot, writes.block);
+      assigned_.insert(key);
     }
-    workspace_->add_writes(std::move(writes), message_.turn);
+    if (workspace_->has_earlier_writes(key, message_.turn.launch)) piled.push_back(key);
+    if (Status status = workspace_->add_writes(std::move(writes), message_.turn); !status.ok())
+      return done(status);
   }
-  return {};
+  if (piled.empty()) return done(Nothing{});
+  const auto status = std::make_shared<Status>();
+  host_.loop.offload(
+      [self = shared_from_this(), piled = std::move(piled), status] {
+        for (std::size_t k = 0; k < piled.size() && status->ok(); ++k)
+          *status = self->workspace_->apply_earlier_writes(piled[k], self->message_.turn.launch);
+      },
+      [status, done = std::move(done)] { status->ok() ? done(Nothing{}) : done(*status); });
+}
+
+void Launch::keep(workspace::BlockWrites writes) {
+  Status status =
+      workspace_->apply_earlier_writes({writes.slot, writes.block}, message_.turn.launch);
+  if (status.ok()) status = workspace_->add_writes(std::move(writes), message_.turn);
+  if (!status.ok()) give_up(std::move(status));
 }
 
 void Launch::reply_to(Done<Outcome> done) {

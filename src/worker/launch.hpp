@@ -66,6 +66,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   bool bring_kept(const workspace::BlockKey& key);
   // Space for this launch's own elements of a block of this home. It may wait, like load().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
+  // Takes other writes to a block of this home. It too may wait.
+  void keep(workspace::BlockWrites writes);
 
   // Calls another worker. `done` runs on the loop's thread; after a fault it doesn't, and the
   // launch is given up.
@@ -86,7 +88,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   bool has_finished() const { return final_.has_value(); }
   bool is_first_copy(std::uint64_t message_id) { return message_ids_.insert(message_id).second; }
   void note_caller(NodeId node);
-  Status accept(Deliver delivery);
+  void accept(Deliver delivery, Done<> done);
   void reply_to(Done<Outcome> done);
 
   // Iterations above this need not run.

@@ -190,8 +190,7 @@ bool Run::deliver_writes() {
   outcome_.add(std::move(touched));
   for (auto& [node, delivery] : messages) {
     if (node == launch_->host().self.node) {
-      for (workspace::BlockWrites& writes : delivery.writes)
-        launch_->workspace().add_writes(std::move(writes), launch_->message().turn);
+      for (workspace::BlockWrites& writes : delivery.writes) launch_->keep(std::move(writes));
       continue;
     }
     ++deliveries_;

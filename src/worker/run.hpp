@@ -240,6 +240,7 @@ class Run {
 
   // run_elements.cpp
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
+  [[noreturn]] void refuse_writes();
   Bits read_own(const View& view, layout::Place place);
   workspace::OwnWrites& own_writes(Slot slot);
   const workspace::DenseWrites* own_element(const View& view, layout::Place place, bool create);
@@ -258,6 +259,7 @@ class Run {
   const std::shared_ptr<Launch> launch_;
   cost::Model model_;
   const BlockTargets no_targets_;
+  const std::size_t most_own_writes_ = launch_->workspace().most_own_writes();
   int* const errno_;
   void* const exceptions_;  // This thread's C++ exception state.
 

@@ -13,6 +13,11 @@ using layout::Place;
   refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
 }
 
+[[gnu::noinline]] void Run::refuse_writes() {
+  refuse(fmt::format("one iteration may write at most {} elements here. Spread them over a forall",
+                     most_own_writes_));
+}
+
 // It ends in tail calls, so that its frame is not part of a suspended stack.
 [[gnu::flatten]] Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   const View* view = nullptr;
@@ -93,6 +98,8 @@ workspace::OwnWrites& Run::own_writes(Slot slot) {
   context.written |= bit_of(slot);
   context.attention = true;
   if (strand_.writes == nullptr) strand_.writes = own_writes_.take();
+  if (strand_.writes->entries().size() > most_own_writes_) [[unlikely]]
+    refuse_writes();
   return *strand_.writes;
 }
 

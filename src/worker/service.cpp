@@ -59,9 +59,8 @@ Service::Service(Host& host) : host_(host) {
   serve_in_launch<RunPieces>([this](const auto& launch, const RunPieces& loan, auto done) {
     run_pieces(launch, loan, std::move(done));
   });
-  serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, const Done<>& done) {
-    const Status status = launch->accept(std::move(delivery));
-    status.ok() ? done(Nothing{}) : done(status);
+  serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, Done<> done) {
+    launch->accept(std::move(delivery), std::move(done));
   });
   connect();
 }

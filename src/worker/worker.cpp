@@ -12,8 +12,6 @@
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kCacheBytesWithoutLimit = std::size_t{4} << 30;
-
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
   // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
@@ -24,11 +22,9 @@ constexpr std::size_t kCacheBytesWithoutLimit = std::size_t{4} << 30;
   const auto transport = net::make_worker_transport(loop, setup.control_socket, setup.bulk_socket,
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
-  const std::size_t cache_bytes =
-      setup.memory_bytes > 0 ? setup.memory_bytes / 2 : kCacheBytesWithoutLimit;
-  workspace::BlockCache cache(loop, store, cache_bytes);
-  Host host{setup.address,  std::max(setup.threads, 1U), loop, *transport, store, cache,
-            cache_bytes / 4};
+  workspace::BlockCache cache(loop, store, setup.memory_bytes);
+  Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store,
+            cache,         cache.capacity_bytes() / 4};
   const Service service(host);
   loop.run();
   std::_Exit(EXIT_SUCCESS);

@@ -6,6 +6,7 @@
 namespace tarn::workspace {
 namespace {
 
+constexpr std::size_t kCapacityWithoutLimit = std::size_t{4} << 30;
 constexpr std::size_t kEntryOverheadBytes = 256;
 
 // Unwritten blocks all share one run of zeros.
@@ -66,15 +67,31 @@ std::optional<BlockCache::Version> BlockCache::find(const Key& key) {
 
 void BlockCache::keep(const Key& key, Version version) {
   const std::lock_guard lock(mutex_);
-  const auto drop = [this](Order::iterator entry) {
-    bytes_ -= bytes_held_by(entry->second.contents);
-    versions_.erase(entry->first);
-    order_.erase(entry);
-  };
   if (const auto found = versions_.find(key); found != versions_.end()) drop(found->second);
   bytes_ += bytes_held_by(version.contents);
   versions_[key] = order_.emplace(order_.begin(), key, std::move(version));
-  while (bytes_ > capacity_bytes_) drop(std::prev(order_.end()));
+  shrink();
+}
+
+void BlockCache::set_aside(std::ptrdiff_t bytes) {
+  const std::lock_guard lock(mutex_);
+  set_aside_ += bytes;
+  shrink();
+}
+
+void BlockCache::drop(Order::iterator entry) {
+  bytes_ -= bytes_held_by(entry->second.contents);
+  versions_.erase(entry->first);
+  order_.erase(entry);
+}
+
+std::size_t BlockCache::capacity_bytes() const {
+  return memory_bytes_ == 0 ? kCapacityWithoutLimit : memory_bytes_ / 2;
+}
+
+void BlockCache::shrink() {
+  const auto is_crowded = [&] { return memory_bytes_ > 0 && bytes_ + set_aside_ > memory_bytes_; };
+  while (bytes_ > capacity_bytes() || (bytes_ > 0 && is_crowded())) drop(std::prev(order_.end()));
 }
 
 }  // namespace tarn::workspace

@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace tarn::workspace {
+namespace {
+
+constexpr std::size_t kOverlayEntryBytes = 32;
+constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
+constexpr std::size_t kMemoryPerOwnWrite = 512;
+
+}  // namespace
+
+std::size_t Workspace::most_own_writes() const {
+  const std::size_t memory = cache_.memory_bytes();
+  return memory == 0 ? kMostOwnWrites : std::min(kMostOwnWrites, memory / kMemoryPerOwnWrite);
+}
 
 Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
   Block& held = block(key);
@@ -11,25 +23,41 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
   Result<Buffer> beneath = beneath_overlay(key, held);
   if (!beneath.ok() || held.overlay.empty()) return beneath;
   held.contents = with_overlay(*array(key.first), *beneath, std::exchange(held.overlay, {}));
-  return held.contents;
+  const Status status = recount(held);
+  return status.ok() ? Result<Buffer>(held.contents) : status;
 }
 
 Result<DenseWrites> Workspace::dense_writes(const BlockKey& key, Turn turn) {
+  if (Status status = apply_earlier_writes(key, turn.launch); !status.ok()) return status;
   Block& held = block(key);
-  {
-    // Otherwise a block that is rewritten but never read would pile up write sets.
-    const std::lock_guard lock(held.contents_mutex);
-    if (Status status = apply_before(key, held, turn.launch); !status.ok()) return status;
-  }
   const std::lock_guard lock(held.pending_mutex);
-  return write_set(key, held, turn).dense();
+  WriteSet& writes = write_set(key, held, turn);
+  const std::size_t before = writes.bytes();
+  const DenseWrites& dense = writes.dense();
+  const Status status = count(before, writes.bytes());
+  return status.ok() ? Result<DenseWrites>(dense) : status;
 }
 
-void Workspace::add_writes(BlockWrites writes, Turn turn) {
+Status Workspace::add_writes(BlockWrites writes, Turn turn) {
   const BlockKey key{writes.slot, writes.block};
   Block& held = block(key);
   const std::lock_guard lock(held.pending_mutex);
-  write_set(key, held, turn).add(std::move(writes));
+  WriteSet& all = write_set(key, held, turn);
+  const std::size_t before = all.bytes();
+  all.add(std::move(writes));
+  return count(before, all.bytes());
+}
+
+bool Workspace::has_earlier_writes(const BlockKey& key, std::uint32_t launch) {
+  Block& held = block(key);
+  const std::lock_guard lock(held.pending_mutex);
+  return !held.pending.empty() && held.pending.front().first.launch < launch;
+}
+
+Status Workspace::apply_earlier_writes(const BlockKey& key, std::uint32_t launch) {
+  Block& held = block(key);
+  const std::lock_guard lock(held.contents_mutex);
+  return apply_before(key, held, launch);
 }
 
 bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
@@ -55,6 +83,7 @@ Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step,
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
   Change change = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
+  static_cast<void>(recount(held));  // It has not grown.
   if (!change.whole.empty())
     change.whole = with_overlay(*array(key.first), change.whole, std::exchange(change.overlay, {}));
   return change;
@@ -82,7 +111,10 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
       if (block.pending.empty() || block.pending.front().first.launch >= launch) break;
       oldest.splice(oldest.begin(), block.pending, block.pending.begin());
     }
-    block.fault = apply(key, block, oldest.front().first.step, oldest.front().second);
+    auto& [turn, writes] = oldest.front();
+    static_cast<void>(count(writes.bytes(), 0));
+    block.fault = apply(key, block, turn.step, writes);
+    if (block.fault.ok()) block.fault = recount(block);
   }
   return block.fault;
 }
@@ -128,6 +160,29 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
     block.overlay = unsaved.overlay = {};
   }
   return status;
+}
+
+Status Workspace::count(std::size_t before, std::size_t after) {
+  if (before == after) return {};
+  const auto change = static_cast<std::ptrdiff_t>(after - before);
+  cache_.set_aside(change);
+  const auto held = static_cast<std::size_t>(held_bytes_ += change);
+  const std::size_t limit = cache_.memory_bytes() / 4 * 3;
+  if (limit == 0 || held <= limit) return {};
+  return fault(
+      Code::kLimit,
+      "its unsaved writes would take more than the {} MiB that a node has for them. It has "
+      "written nothing. Write less in one loop or step, or give the nodes more with --memory",
+      limit >> 20);
+}
+
+Status Workspace::recount(Block& block) {
+  std::size_t bytes = block.contents.size() + block.overlay.size() * kOverlayEntryBytes;
+  for (const auto& [step, change] : block.unsaved) {
+    bytes += change.overlay.size() * kOverlayEntryBytes;
+    if (change.whole.data() != block.contents.data()) bytes += change.whole.size();
+  }
+  return count(std::exchange(block.counted_bytes, bytes), bytes);
 }
 
 }  // namespace tarn::workspace

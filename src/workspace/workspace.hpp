@@ -8,6 +8,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <list>
 #include <map>
 #include <memory>
@@ -34,13 +35,22 @@ using BlockKey = std::pair<Slot, BlockNumber>;
 class Workspace : public Snapshot {
  public:
   Workspace(WorkspaceSpec spec, BlockCache& cache) : Snapshot(std::move(spec)), cache_(cache) {}
+  ~Workspace() { cache_.set_aside(-held_bytes_); }
+
+  // Unsaved writes may take three quarters of the worker's memory, and past that the members below
+  // fail with kLimit. This bounds those of one iteration, which are kept apart until it ends.
+  std::size_t most_own_writes() const;
 
   // The block as this launch sees it.
   Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
 
   // Space for a launch's own elements, which several threads may fill at once.
   Result<DenseWrites> dense_writes(const BlockKey& key, Turn turn);
-  void add_writes(BlockWrites writes, Turn turn);
+  Status add_writes(BlockWrites writes, Turn turn);
+  // A block that is written but never read would pile up write sets, unless those of earlier
+  // launches were applied when more arrive.
+  bool has_earlier_writes(const BlockKey& key, std::uint32_t launch);
+  Status apply_earlier_writes(const BlockKey& key, std::uint32_t launch);
   // Whether a launch's dense writes replace the whole block.
   bool is_covered(const BlockKey& key, std::uint32_t launch);
 
@@ -55,6 +65,7 @@ class Workspace : public Snapshot {
     Overlay overlay;                          // On top of `contents`.
     std::map<std::uint32_t, Change> unsaved;  // By step.
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
+    std::size_t counted_bytes = 0;  // Of the above, in held_bytes_.
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
@@ -67,7 +78,12 @@ class Workspace : public Snapshot {
   Result<Buffer> beneath_overlay(const BlockKey& key, const Block& block);
   Status apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes);
 
+  // Notes that `before` bytes have become `after`.
+  Status count(std::size_t before, std::size_t after);
+  Status recount(Block& block);  // Needs its contents_mutex.
+
   BlockCache& cache_;
+  std::atomic<std::ptrdiff_t> held_bytes_ = 0;
 
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;

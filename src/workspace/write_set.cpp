@@ -43,7 +43,14 @@ DenseWrites& WriteSet::dense() {
   return *dense_;
 }
 
+std::size_t WriteSet::bytes() const {
+  constexpr std::size_t kAssignmentBytes = sizeof(std::uint32_t) + sizeof(Bits) + sizeof(Index);
+  return (dense_ ? array_->shape.bytes() + array_->shape.elements() : 0) +
+         assignment_count_ * kAssignmentBytes + increments_.count() * 2 * sizeof(Bits);
+}
+
 void WriteSet::add(BlockWrites writes) {
+  assignment_count_ += writes.assignments.offsets.size();
   if (!writes.assignments.offsets.empty()) assignments_.push_back(std::move(writes.assignments));
   increments_.add(std::move(writes.increments));
   if (!writes.box) return;
@@ -73,8 +80,8 @@ bool WriteSet::covers_block() const {
 Change WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
                          absl::FunctionRef<Buffer()> old_block) {
   if (covers_block()) return resolve_many(true, old_block);
-  std::size_t count = increments_.count() + (dense_ ? dense_->count_marks() : 0);
-  for (const Assignments& batch : assignments_) count += batch.offsets.size();
+  const std::size_t count =
+      assignment_count_ + increments_.count() + (dense_ ? dense_->count_marks() : 0);
   return count <= overlay_limit(*array_) ? resolve_few(old_element)
                                          : resolve_many(false, old_block);
 }

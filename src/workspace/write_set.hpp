@@ -78,6 +78,8 @@ class WriteSet {
   DenseWrites& dense();
   void add(BlockWrites writes);
 
+  std::size_t bytes() const;
+
   // Whether the dense writes replace every element.
   bool covers_block() const;
 
@@ -97,6 +99,7 @@ class WriteSet {
   BlockNumber block_;
   std::optional<DenseWrites> dense_;
   std::vector<Assignments> assignments_;
+  std::size_t assignment_count_ = 0;
   Increments increments_;
 };
 

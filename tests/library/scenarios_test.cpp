@@ -14,6 +14,7 @@ struct Setting {
   const char* policy = "adaptive";
   int threads = 2;
   const char* memory = "4G";
+  const char* disk = "0";
 };
 
 std::string name_of(const Setting& setting) {
@@ -26,8 +27,8 @@ class Scenarios : public ::testing::TestWithParam<Setting> {};
 
 TEST_P(Scenarios, Pass) {
   const Setting& setting = GetParam();
-  const LocalCluster cluster(
-      setting.nodes, {"--threads", std::to_string(setting.threads), "--memory", setting.memory});
+  const LocalCluster cluster(setting.nodes, {"--threads", std::to_string(setting.threads),
+                                             "--memory", setting.memory, "--disk", setting.disk});
   Command command =
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
@@ -45,9 +46,18 @@ std::vector<Setting> settings() {
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.
       {"Steps", 4},
+      {"Scattered", 5},
+      {"Scattered", 4, "fetch", 3},
       {"OverlappedSteps", 4},
       {"Programs", 4, "random"},
       {"Threads", 4, "random"},
+      {"SmallMemory", 3, "adaptive", 2, "64M"},
+      {"SmallDisks", 3, "adaptive", 2, "4G", "128M"},
+      {"Callers", 3},
+      {"Faults", 4, "ship"},
+      {"Faults", 5, "fetch"},
+      {"PowerCuts", 4},
+      {"Outages", 3},
       {"Random", 3, "adaptive", 1},
       {"Random", 4, "ship", 3},
       {"Random", 5, "fetch", 2},

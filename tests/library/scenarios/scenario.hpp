@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "support/process.hpp"
+#include "support/scratch.hpp"
 
 namespace tarn::scenario {
 

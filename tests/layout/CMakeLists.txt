@@ -1,0 +1,1 @@
+tarn_test(layout tarn_layout)

@@ -1,0 +1,256 @@
+// Loops and steps while their nodes, workers or caller fail. The cluster is this test's own.
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "scenario.hpp"
+
+namespace tarn::scenario {
+namespace {
+
+using testing::eventually;
+using testing::is_running;
+
+constexpr Index kSize = 640;
+using Line = Array<Index, 1>;
+
+std::filesystem::path cluster_folder() {
+  return std::filesystem::path(std::getenv("TARN_CLUSTER")).parent_path();
+}
+
+std::string tarn_command(const std::string& command, std::vector<std::string> options = {}) {
+  options.insert(options.begin(), {testing::built("tarn"), command});
+  const testing::Outcome outcome =
+      testing::run({options, {{"TARN_CLUSTER", cluster_folder() / "cluster.toml"}}});
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  return outcome.out;
+}
+
+nlohmann::json cluster_status() {
+  return nlohmann::json::parse(tarn_command("status", {"--json"}));
+}
+void restart_nodes() { tarn_command("up", {"--dir", cluster_folder()}); }
+
+pid_t pid_of(int node) {
+  return std::stoi(
+      testing::read_text(cluster_folder() / ("node-" + std::to_string(node) + ".pid")));
+}
+
+std::vector<pid_t> workers() {
+  const nlohmann::json status = cluster_status();
+  std::vector<pid_t> pids;
+  for (const auto& node : status["nodes"])
+    for (const auto& worker : node.value("workers", nlohmann::json::array()))
+      pids.push_back(worker["pid"]);
+  return pids;
+}
+
+void send(pid_t process, int signal) {
+  ASSERT_GT(process, 0);
+  ASSERT_EQ(kill(process, signal), 0);
+  if (signal == SIGKILL) {
+    ASSERT_TRUE(eventually([&] { return !is_running(process); }));
+  }
+}
+
+bool is_in_a_loop() {
+  return cluster_status()["programs"].dump().find("forall at") != std::string::npos;
+}
+
+// Adds 1 to every element, slowly, with reads, calls and increments that cross nodes.
+void add_slowly(const Line& a) {
+  forall(a.domain(), [=](Index i) {
+    usleep(20'000);
+    const Index far = (i + 16) % kSize;
+    on(a(far), [=] { a(far) += 1 + a(far) - a(i); });
+  });
+}
+
+void add_quickly(const Line& a) {
+  forall(a.domain(), [=](Index i) { a(i) = a(kSize - 1 - i) + 1; });
+}
+
+// The fault strikes in the middle of a loop, and then between the parts of a step.
+void expect_ride_through(const std::function<void(int)>& strike,
+                         const std::function<void(int)>& mend) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  add_quickly(a);
+  int victim = a.domain().owner(0);
+  std::future<void> loop = std::async(std::launch::async, [&] { add_slowly(a); });
+  ASSERT_TRUE(eventually(is_in_a_loop));
+  strike(victim);
+  loop.get();
+  EXPECT_THAT(a.get(), Each(2));
+  mend(victim);
+
+  int runs = 0;
+  victim = a.domain().owner(16);
+  step_async([&] { add_quickly(a); });
+  step([&] {
+    ++runs;
+    add_quickly(a);
+    for (Index i = 0; i < kSize; ++i) a(i) = a(i) + 1;
+    add_quickly(a);
+    strike(victim);
+    add_quickly(a);
+  });
+  EXPECT_EQ(runs, 1);
+  EXPECT_THAT(a.get(), Each(7));
+  mend(victim);
+
+  victim = a.domain().owner(32);
+  step([&] {
+    add_quickly(a);
+    strike(victim);
+  });
+  EXPECT_THAT(a.get(), Each(8));
+  mend(victim);
+}
+
+TEST(Faults, AKilledWorkerCostsOnlyTime) {
+  const auto kill_its_worker = [](int node) {
+    const nlohmann::json status = cluster_status();
+    for (const auto& worker : status["nodes"][node]["workers"]) send(worker["pid"], SIGKILL);
+  };
+  expect_ride_through(kill_its_worker, [](int) {});
+}
+
+TEST(Faults, AKilledNodeCostsOnlyTime) {
+  expect_ride_through([](int node) { send(pid_of(node), SIGKILL); }, [](int) { restart_nodes(); });
+}
+
+TEST(Faults, APausedNodeCostsOnlyTime) {
+  expect_ride_through([](int node) { send(pid_of(node), SIGSTOP); },
+                      [](int node) {
+                        send(pid_of(node), SIGCONT);
+                        restart_nodes();
+                      });
+}
+
+void cut_power() {
+  for (int node = 0; node < 4; ++node) send(pid_of(node), SIGKILL);
+}
+
+TEST(PowerCuts, LeaveEachLoopWholeOrAbsent) {
+  const Domain grid{600, 700};
+  fresh<double>("field", grid);
+  double saved = 0;
+  for (int cut = 0; cut < 3; ++cut) {
+    const auto writer = start_program([](int) {
+      const auto field = open<double, 2>("field");
+      while (true) {
+        forall(field.domain(), [=](Index y, Index x) { field(y, x) = field(599 - y, x) + 1; });
+        std::printf("%.0f\n", double(field(0, 0)));
+        std::fflush(stdout);
+      }
+    });
+    ASSERT_TRUE(eventually([&] { return std::ranges::count(writer->out(), '\n') > 2 + cut; }));
+    cut_power();
+    writer->signal(SIGKILL);
+    std::istringstream lines(writer->wait().out);
+    for (double line = 0; lines >> line;) saved = line;
+    restart_nodes();
+
+    const auto field = open<double, 2>("field");
+    const auto [least, most] =
+        reduce(grid, std::tuple(min, max), [=](Index y, Index x) { return field(y, x); });
+    EXPECT_EQ(least, most);
+    EXPECT_THAT(least, ::testing::AnyOf(saved, saved + 1));
+  }
+}
+
+TEST(PowerCuts, AreRiddenOutByAStep) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  step([&] {
+    add_quickly(a);
+    cut_power();
+    restart_nodes();
+    add_quickly(a);
+  });
+  EXPECT_THAT(a.get(), Each(2));
+}
+
+TEST(Outages, EndInAnErrorThatNamesTheNodesAndCanBeSettled) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line b = fresh<Index>("b", Domain{1});
+  add_quickly(a);
+  b(0) = 0;
+  const int left = b.domain().owner(0);
+  for (const int node : {left + 1, left + 2}) send(pid_of(node % 3), SIGSTOP);
+  CallName unknown;
+  in_threads(2, [&](int role) {
+    if (role == 0) {
+      EXPECT_THAT(error_from([&] { add_quickly(a); }), HasSubstr("not answering"));
+      return;
+    }
+    try {
+      b(0) += 1;
+      ADD_FAILURE() << "one node of three saved a write";
+    } catch (const OutcomeUnknown& error) {
+      unknown = error.id();
+    }
+  });
+  for (const int node : {left + 1, left + 2}) send(pid_of(node % 3), SIGCONT);
+  const bool applied = settle(unknown);
+  EXPECT_EQ(Index(b(0)), applied ? 1 : 0);
+  EXPECT_EQ(settle(unknown), applied);
+  EXPECT_THAT(a.get(), Each(1));
+}
+
+void hold_a_lock_for_ever(int /*role*/) {
+  const Line a = open<Index, 1>("a");
+  step(exclusive(a), [&] {
+    forall(a.domain(), [=](Index i) {
+      a(i) = 99;
+      while (true) usleep(10'000);
+    });
+  });
+}
+
+TEST(Callers, ThatEndTakeTheirWorkersAndLocksWithThem) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  for (const int signal : {SIGINT, SIGKILL}) {
+    const auto caller = start_program(hold_a_lock_for_ever);
+    ASSERT_TRUE(eventually([] { return is_in_a_loop() && workers().size() == 3; }));
+    const std::vector<pid_t> pids = workers();
+    caller->signal(signal);
+    EXPECT_EQ(caller->wait().exit_code, 128 + signal);
+    EXPECT_TRUE(eventually([&] { return std::ranges::none_of(pids, is_running); }));
+    EXPECT_EQ(a(0).fetch_add(0), 0);
+  }
+}
+
+TEST(Callers, ThatAreCancelledGetAnError) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const auto caller = start_program([](int) {
+    EXPECT_THAT(error_from([] { hold_a_lock_for_ever(0); }), HasSubstr("cancelled"));
+  });
+  ASSERT_TRUE(eventually(is_in_a_loop));
+  tarn_command("cancel", {cluster_status()["programs"][0]["id"].get<std::string>()});
+  const testing::Outcome outcome = caller->wait();
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_EQ(a(0).fetch_add(0), 0);
+}
+
+TEST(Callers, ThatAreSuspendedInAStepCarryOnLater) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const auto caller = start_program([](int) {
+    const Line mine = open<Index, 1>("a");
+    step(exclusive(mine), [&] {
+      add_quickly(mine);
+      add_slowly(mine);
+    });
+  });
+  ASSERT_TRUE(eventually(is_in_a_loop));
+  caller->signal(SIGSTOP);
+  EXPECT_TRUE(eventually([] { return workers().empty(); }));
+  caller->signal(SIGCONT);
+  const testing::Outcome outcome = caller->wait();
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_THAT(a.get(), Each(2));
+}
+
+}  // namespace
+}  // namespace tarn::scenario

@@ -1,0 +1,107 @@
+// What happens when memory or disks are too small.
+#include "scenario.hpp"
+
+namespace tarn::scenario {
+namespace {
+
+constexpr Index kMebi = Index{1} << 20;
+using Line = Array<std::uint64_t, 1>;
+
+// With values that don't compress.
+void fill(const Line& a, Index first, Index count, std::uint64_t salt) {
+  if (first == 0 && count == a.domain().size())
+    return forall(a.domain(), [=](Index i) { a(i) = mix(i, salt); });
+  forall(Domain{count}, [=](Index i) { a(first + i) = mix(first + i, salt); });
+}
+
+void expect_filled(const Line& a, std::uint64_t salt) {
+  EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return Index{a(i) != mix(i, salt)}; }), 0);
+}
+
+// Three nodes have 64 MiB each.
+const auto kNoRoom = AllOf(HasSubstr("48 MiB"), HasSubstr("--memory"));
+
+TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
+  const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
+  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) = 1; }); }), kNoRoom);
+  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i ^ 1) = 1; }); }), kNoRoom);
+  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) += 1; }); }), kNoRoom);
+  // These are few, but each block that they change is held whole.
+  EXPECT_THAT(error_from([&] { forall(Domain{kMebi}, [=](Index i) { a(i * 32) = 1; }); }), kNoRoom);
+  EXPECT_THAT(a.get({{0}, {100}}), Each(0));
+}
+
+TEST(SmallMemory, RefusesAnIterationThatWritesTooMuch) {
+  const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
+  const auto everything = [=] {
+    for (Index i = 0; i < a.domain().size(); ++i) a(i) = 1;
+  };
+  EXPECT_THAT(error_from([&] { on(a(0), everything); }), HasSubstr("at most 131072 elements"));
+}
+
+TEST(SmallMemory, LetsAStepGoOnAfterARefusal) {
+  const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
+  step([&] {
+    a(0) = 5;
+    EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) = 1; }); }), kNoRoom);
+    a(1) = a(0);
+  });
+  EXPECT_THAT(a.get({{0}, {3}}), ElementsAre(5, 5, 0));
+}
+
+TEST(SmallMemory, RefusesAStepThatKeepsTooMuch) {
+  const Line a = fresh<std::uint64_t>("a", Domain{kMebi});
+  const std::vector<std::uint64_t> values(kMebi, 7);
+  const auto put_for_ever = [&] {
+    while (true) a.put(values);
+  };
+  EXPECT_THAT(error_from([&] { step(put_for_ever); }), HasSubstr("may keep 192 MiB"));
+  EXPECT_THAT(a.get(), Each(0));
+}
+
+TEST(SmallMemory, HoldsAStepThatIncrementsTheSameElementsManyTimes) {
+  const Line a = fresh<std::uint64_t>("a", Domain{kMebi / 2});
+  step([&] {
+    for (int round = 0; round < 40; ++round)
+      forall(a.domain(), [=](Index i) { a(kMebi / 2 - 1 - i) += 1; });
+  });
+  EXPECT_THAT(a.get(), Each(40));
+}
+
+TEST(SmallMemory, TakesMoreThanItHoldsInOverlappedSteps) {
+  constexpr Index kSlab = 2 * kMebi;
+  const Line a = fresh<std::uint64_t>("a", spread(16 * kSlab, kMebi / 8));
+  const std::vector<std::uint64_t> values(kSlab, 1);
+  for (Index first = 0; first < a.domain().size(); first += kSlab)
+    step_async([&] { a.put({{first}, {kSlab}}, values); });
+  EXPECT_EQ(reduce(Domain{16}, sum, [=](Index slab) { return a(slab * kSlab); }), 16);
+}
+
+TEST(SmallMemory, RefusesArgumentsThatAreTooLarge) {
+  const Line a = fresh<std::uint64_t>("a", Domain{1});
+  const std::string huge(513 * kMebi, 'x');
+  EXPECT_THAT(error_from([&] {
+                on(
+                    a(0), [](const std::string&) {}, huge);
+              }),
+              HasSubstr("the limit is 512 MiB"));
+}
+
+// Three nodes have 128 MiB each, and each holds every block.
+TEST(SmallDisks, RefuseAWriteThatTheyCannotHoldAndThenServeOn) {
+  const Line large = fresh<std::uint64_t>("large", Domain{24 * kMebi});
+  EXPECT_THAT(error_from([&] { fill(large, 0, 24 * kMebi, 0); }), HasSubstr("disk"));
+  EXPECT_EQ(reduce(large.domain(), max, [=](Index i) { return large(i); }), 0);
+  EXPECT_TRUE(testing::eventually(
+      [&] { return error_from([&] { fill(large, 0, kMebi, 0); }) == "no error"; }));
+  tarn::remove("large");
+}
+
+TEST(SmallDisks, HoldAnArrayThatIsRewrittenManyTimes) {
+  const Line a = fresh<std::uint64_t>("a", Domain{kMebi / 2});
+  for (std::uint64_t round = 1; round <= 100; ++round) fill(a, 0, kMebi / 2, round);
+  expect_filled(a, 100);
+}
+
+}  // namespace
+}  // namespace tarn::scenario

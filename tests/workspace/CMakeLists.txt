@@ -1,0 +1,1 @@
+tarn_test(workspace tarn_loops)

@@ -1,0 +1,121 @@
+// However a launch's writes are batched and ordered on their way to a block, they change it alike.
+#include "workspace/write_set.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <limits>
+#include <random>
+
+#include "loops/sums.hpp"
+#include "workspace/outbox.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+using detail::to_bits;
+
+constexpr std::uint32_t kElements = 256;
+constexpr double kMax = std::numeric_limits<double>::max();
+constexpr std::array kSpecial{0.0, -0.0, HUGE_VAL, -HUGE_VAL, kMax, -kMax, 0x1p-1074, 1.0};
+
+OpenArray one_block(ElementType type) {
+  const detail::AnyDomain domain{1, Distribution::block, {1, 1, 1, kElements}};
+  return OpenArray({.slot = 1, .type = type, .layout = *layout::plan(domain, 1, 1)});
+}
+
+// Some rounds have only zeros, whose signs would otherwise be lost.
+Bits random_term(std::mt19937_64& random, int round) {
+  if (round % 3 == 0) return to_bits(random() % 16 == 0 ? 0.0 : -0.0);
+  if (round % 3 == 1 && random() % 8 == 0) return to_bits(kSpecial.at(random() % kSpecial.size()));
+  return to_bits(std::ldexp(static_cast<double>(static_cast<std::int64_t>(random())),
+                            static_cast<int>(random() % 300) - 200));
+}
+
+Change resolved(const OpenArray& array, WriteSet& writes, const Buffer& old) {
+  return writes.resolve([&](std::uint32_t offset) { return array.load(old.data(), offset); },
+                        [&] { return old; });
+}
+
+void check_random_writes(const OpenArray& array, int round) {
+  std::mt19937_64 random(round);
+  std::vector<Bits> winners(kElements);
+  for (Bits& value : winners) value = random_term(random, round);
+  const Buffer old = Buffer::copy_of(std::as_bytes(std::span(winners)));
+
+  std::vector<std::vector<Bits>> terms(kElements);
+  std::array<Outbox, 3> senders;
+  const Index iterations = Index{1} << (round % 14);
+  for (Index iteration = 0; iteration < iterations; ++iteration) {
+    const Place place{0, static_cast<std::uint32_t>(random() % (round % 5 == 0 ? 3 : kElements))};
+    OwnWrites own;
+    if (random() % 4 == 0) own.assign(1, place, winners[place.offset] = random_term(random, round));
+    for (auto left = random() % 4; left > 0; --left)
+      own.add(array, place, terms[place.offset].emplace_back(random_term(random, round)));
+    for (const auto& entry : own.entries()) senders.at(random() % 3).add(array, entry, iteration);
+  }
+
+  WriteSet writes(array, 0);
+  for (Outbox& sender : senders)
+    for (BlockWrites& batch : sender.take()) writes.add(std::move(batch));
+  const Change change = resolved(array, writes, old);
+  const Buffer block =
+      with_overlay(array, change.whole.empty() ? old : change.whole, change.overlay);
+  for (std::uint32_t offset = 0; offset < kElements; ++offset)
+    ASSERT_EQ(array.load(block.data(), offset),
+              add_terms(array.spec.type, winners[offset], terms[offset]))
+        << "at " << offset << " in round " << round;
+}
+
+TEST(WriteSet, GivesTheLastAssignmentPlusEveryIncrement) {
+  for (const ElementType type : {ElementType::float64, ElementType::int64})
+    for (int round = 0; round < 420; ++round) check_random_writes(one_block(type), round);
+}
+
+TEST(WriteSet, UsesOldContentsOnlyIfItMust) {
+  const OpenArray array = one_block(ElementType::int64);
+  const auto uses_old = [&](BlockWrites given) {
+    WriteSet writes(array, 0);
+    writes.add(std::move(given));
+    return resolved(array, writes, zero_block(array.shape.bytes())).uses_old;
+  };
+  const auto box_of = [](Index count) {
+    return BoxWrite{{}, {1, 1, 1, count}, zero_block(count * 8)};
+  };
+  EXPECT_FALSE(uses_old({.assignments = {{7}, {1}, {0}}}));
+  EXPECT_FALSE(uses_old({.assignments = {{7}, {1}, {0}}, .increments = {{7}, {1}}}));
+  EXPECT_TRUE(uses_old({.assignments = {{7}, {1}, {0}}, .increments = {{8}, {1}}}));
+  EXPECT_TRUE(uses_old({.box = box_of(kElements - 1)}));
+  EXPECT_FALSE(uses_old({.increments = {{8}, {1}}, .box = box_of(kElements)}));
+}
+
+TEST(WriteSet, IsGivenOnlyWritesThatFit) {
+  const OpenArray array = one_block(ElementType::int8);
+  EXPECT_TRUE((BlockWrites{.assignments = {{kElements - 1}, {1}, {0}}}.fit(array)));
+  EXPECT_FALSE((BlockWrites{.assignments = {{kElements}, {1}, {0}}}.fit(array)));
+  EXPECT_FALSE((BlockWrites{.increments = {{1, 2}, {1}}}.fit(array)));
+  EXPECT_FALSE((BlockWrites{.block = 1}.fit(array)));
+  EXPECT_FALSE(
+      (BlockWrites{.box = BoxWrite{{0, 0, 0, 250}, {1, 1, 1, 7}, zero_block(7)}}.fit(array)));
+}
+
+TEST(Increments, CanStandForAnySumThatWasRoundedInTurn) {
+  constexpr ElementType kType = ElementType::float64;
+  for (const double before : kSpecial) {
+    for (const double first : kSpecial) {
+      for (const double second : kSpecial) {
+        const std::array terms{to_bits(first), to_bits(second)};
+        const Bits after = loops::add_in_turn(kType, to_bits(before), terms);
+        const double expected = before + first + second;
+        EXPECT_TRUE(std::isnan(expected) ? std::isnan(detail::from_bits<double>(after))
+                                         : after == to_bits(expected));
+        TermList list;
+        loops::add_difference(kType, to_bits(before), after, 0, list);
+        EXPECT_EQ(add_terms(kType, to_bits(before), list.terms), after);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tarn::workspace
