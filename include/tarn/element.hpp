@@ -97,6 +97,7 @@ class Element {
       const std::uintptr_t base = context.tables[slot_][block_];
       if (base != 0) [[likely]]
         return *reinterpret_cast<const T*>(base + place_ * sizeof(T));
+      return detail::from_bits<T>(detail::read_absent(slot_, block_, place_));
     }
     return detail::from_bits<T>(detail::read(slot_, index_[0], index_[1], index_[2], index_[3]));
   }

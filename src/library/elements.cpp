@@ -56,6 +56,10 @@ Bits read(Slot slot, Index i, Index j, Index k, Index l) {
                          : read_in_caller(slot, i, j, k, l);
 }
 
+Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
+  return worker::Run::current().read_absent(slot, block, place, __builtin_return_address(0));
+}
+
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
   if (context.in_body) return worker::Run::current().assign(slot, {i, j, k, l}, value);
   in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);

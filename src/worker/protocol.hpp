@@ -162,9 +162,23 @@ inline constexpr int kOffsetBits = 21;
 inline std::uint64_t address_of(layout::Place place) {
   return place.block << kOffsetBits | place.offset;
 }
-inline layout::Place place_at(std::uint64_t address) {
-  return {address >> kOffsetBits, static_cast<std::uint32_t>(address & ((1U << kOffsetBits) - 1))};
-}
+
+// How an array's addresses are sent: in four bytes each, where they fit.
+struct AddressForm {
+  explicit AddressForm(const workspace::OpenArray& array)
+      : offset_bits(std::bit_width(array.shape.elements() - 1)),
+        size(array.layout.block_count() << offset_bits <= std::uint64_t{1} << 32 ? 4 : 8) {}
+
+  Buffer pack(std::span<const std::uint64_t> addresses) const;
+  layout::Place unpack(const std::byte*& in) const {
+    const std::uint64_t word =
+        size == 4 ? detail::unpack<std::uint32_t>(in) : detail::unpack<std::uint64_t>(in);
+    return {word >> offset_bits, static_cast<std::uint32_t>(word & ((1U << offset_bits) - 1))};
+  }
+
+  int offset_bits;
+  std::size_t size;
+};
 
 struct Gather {
   static constexpr net::Method kMethod = 601;

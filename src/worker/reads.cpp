@@ -81,6 +81,7 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   if (home == nullptr) run_.abandon();
   Route& known = routes_[slot][block];
   known.located = true;
+  known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = home->node;
   if (home->node == run_.launch().host().self.node) return known;
   known.kept = run_.launch().has_kept({slot, block});
@@ -125,7 +126,7 @@ void Reads::send(Batch& batch) {
   const auto abandoned = std::make_shared<Abandoned>(batch.abandoned);
   batch.abandoned.clear();
   const Gather gather{run_.launch().ref(), batch.slot,
-                      Buffer::copy_of(std::as_bytes(std::span(batch.addresses)))};
+                      AddressForm(*run_.launch().view(batch.slot)->array).pack(batch.addresses)};
   batch.addresses.clear();
   const std::size_t weight = count + (kSuspendedWeight - 1) * suspended;
   sent_ += weight;

@@ -33,6 +33,7 @@ class Reads {
     float spent_ns;  // On reading single elements of it.
     cost::BlockUse use;
     std::uint32_t misses;
+    std::uint32_t shift;  // The low bits of Layout::shift_of().
     NodeId home;
     bool located;
     bool kept;   // An earlier launch left a copy.
@@ -43,14 +44,13 @@ class Reads {
 
   // From a fiber, which they may suspend.
   Bits read(const View& view, layout::Place place) {
-    Batch* batch = batch_for(view, place.block);
+    Batch* batch = batch_for(view, place.block, route(view, place.block));
     return batch != nullptr ? await(*batch, place) : read_whole(view, place);
   }
   // Null if the block is at hand, or should be brought there.
-  Batch* batch_for(const View& view, BlockNumber block) {
+  Batch* batch_for(const View& view, BlockNumber block, Route& known) {
     if (view.find(block) != nullptr) return nullptr;
     const Slot slot = view.array->spec.slot;
-    Route& known = route(view, block);
     if (!known.noted) [[unlikely]]
       note(known, {slot, block});
     // Scattered reads of a copy would miss the cache one by one, which costs about what gathering

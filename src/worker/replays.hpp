@@ -22,9 +22,10 @@ using Abandoned = std::vector<std::uint64_t>;
 
 class Replays {
  public:
-  // Names an element in one word.
-  static std::uint64_t key_of(Slot slot, Index position) {
-    return std::uint64_t{slot} << kPositionBits | static_cast<std::uint64_t>(position);
+  // Names an element in one word, unless its slot is too high.
+  static std::uint64_t key_of(Slot slot, layout::Place place) {
+    return slot >> kSlotBits != 0 ? kNoKey
+                                  : (place.block << kOffsetBits | place.offset) << kSlotBits | slot;
   }
 
   // Returns false if an iteration was abandoned, which is then the one in Context::index.
@@ -39,9 +40,9 @@ class Replays {
   void forget() { known_words_ = 0; }
 
   // Whether the iteration that called for a read, from `return_address`, has nothing to clean up.
-  bool may_abandon(Slot slot, const void* return_address) {
-    if (known_words_ == known_.size() || detail::context.written != 0 ||
-        slot >> (64 - kPositionBits) != 0 || globals::heap::allocations != allocations_)
+  bool may_abandon(std::uint64_t key, const void* return_address) {
+    if (known_words_ == known_.size() || detail::context.written != 0 || key == kNoKey ||
+        globals::heap::allocations != allocations_)
       return false;
     return return_address == bare_[0] || return_address == bare_[1] || is_bare(return_address);
   }
@@ -70,7 +71,8 @@ class Replays {
   }
 
  private:
-  static constexpr int kPositionBits = 44;
+  static constexpr int kSlotBits = 12;
+  static constexpr std::uint64_t kNoKey = 0;
   static constexpr std::size_t kMostReplays = 3;  // Each repeats all that went before.
 
   struct Ready {

@@ -109,6 +109,7 @@ class Run {
   // From a fiber.
 
   Bits read(Slot slot, Index i, Index j, Index k, Index l);
+  Bits read_absent(Slot slot, BlockNumber block, std::uint64_t shifted, const void* return_address);
   void assign(Slot slot, const Point4& index, Bits value);
   void add(Slot slot, const Point4& index, Bits increment);
   void end_iteration();

@@ -18,24 +18,26 @@ using layout::Place;
                      most_own_writes_));
 }
 
+Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
+  const Point4 index{i, j, k, l};
+  const View& view = checked_view(slot, index);
+  const Place place = view.array->layout.place_of(index);
+  return (context.written & bit_of(slot)) == 0 ? reads_.read(view, place) : read_own(view, place);
+}
+
 // It ends in tail calls, so that its frame is not part of a suspended stack.
-[[gnu::flatten]] Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
-  const View* view = nullptr;
-  Place place;
-  std::uint64_t key = 0;
-  {
-    const Point4 index{i, j, k, l};
-    view = &checked_view(slot, index);
-    key = Replays::key_of(slot, view->array->layout.position_of(index));
-    const Bits* known = replays_.find(key);
-    if (known != nullptr && (context.written & bit_of(slot)) == 0) return *known;
-    place = view->array->layout.place_of(index);
-  }
-  if ((context.written & bit_of(slot)) != 0) return read_own(*view, place);
-  Reads::Batch* batch = reads_.batch_for(*view, place.block);
+[[gnu::flatten]] Bits Run::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted,
+                                       const void* return_address) {
+  const View* view = launch_->view(slot);
+  if (view == nullptr) [[unlikely]]
+    refuse_index(view, 0, 0, 0, 0);
+  Reads::Route& route = reads_.route(*view, block);
+  const Place place{block, static_cast<std::uint32_t>(shifted) - route.shift};
+  const std::uint64_t key = Replays::key_of(slot, place);
+  if (const Bits* known = replays_.find(key)) return *known;
+  Reads::Batch* batch = reads_.batch_for(*view, block, route);
   if (batch == nullptr) return reads_.read_whole(*view, place);
-  if (strand_.kind > Strand::Kind::kReplays ||
-      !replays_.may_abandon(slot, __builtin_return_address(0)))
+  if (strand_.kind > Strand::Kind::kReplays || !replays_.may_abandon(key, return_address))
     return reads_.await(*batch, place);
   if (strand_.kind == Strand::Kind::kRows) cursor_.finish_iteration();
   const Index position =

@@ -17,7 +17,8 @@ Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const det
 // Gives the values, or else the blocks that must be brought to hand first.
 Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& missing) {
   const workspace::OpenArray& array = *view.array;
-  const std::size_t count = addresses.size() / sizeof(std::uint64_t);
+  const AddressForm form(array);
+  const std::size_t count = addresses.size() / form.size;
   const MutableBuffer values(count * sizeof(Bits));
   auto* out = reinterpret_cast<Bits*>(values.data());
   const std::uint64_t blocks = array.layout.block_count();
@@ -25,7 +26,7 @@ Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& 
   // Finding every address first leaves the second loop free to have many cache misses in flight.
   const std::byte* in = addresses.data();
   for (std::size_t k = 0; k < count; ++k) {
-    const layout::Place place = place_at(detail::unpack<std::uint64_t>(in));
+    const layout::Place place = form.unpack(in);
     if (place.block >= blocks || place.offset >= elements) return no_such_element();
     const std::byte* block = view.find(place.block);
     if (block == nullptr) missing.insert(place.block);

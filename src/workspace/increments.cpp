@@ -53,6 +53,7 @@ void merge_term(ElementType type, Terms& terms, Bits term) {
 }
 
 void Increments::add(TermList more) {
+  if (more.terms.size() == 1) more.terms.resize(more.offsets.size(), Bits{more.terms.front()});
   if (count() == 0) {
     listed_ = std::move(more);
     return;

@@ -29,7 +29,7 @@ void merge_term(ElementType type, Terms& terms, Bits term);
 
 struct TermList {
   std::vector<std::uint32_t> offsets;
-  std::vector<Bits> terms;
+  std::vector<Bits> terms;  // On its way to another worker, a single one stands for all.
   TARN_FIELDS(offsets, terms)
 };
 

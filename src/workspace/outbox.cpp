@@ -1,5 +1,8 @@
 #include "workspace/outbox.hpp"
 
+#include <algorithm>
+#include <functional>
+
 namespace tarn::workspace {
 
 Outbox::Pending& Outbox::start(const OpenArray& array, BlockNumber block) {
@@ -18,6 +21,9 @@ std::vector<BlockWrites> Outbox::take() {
   for (Pending& pending : pending_) {
     all.push_back(
         {pending.slot, pending.block, std::move(pending.assignments), pending.increments.take()});
+    std::vector<Bits>& terms = all.back().increments.terms;
+    if (!terms.empty() && std::ranges::adjacent_find(terms, std::not_equal_to{}) == terms.end())
+      terms.resize(1);
     tables_[pending.slot][pending.block] = nullptr;
   }
   pending_.clear();

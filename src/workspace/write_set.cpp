@@ -9,11 +9,11 @@ bool BlockWrites::fit(const OpenArray& array) const {
     return offsets.empty() ||
            *std::max_element(offsets.begin(), offsets.end()) < array.shape.elements();
   };
-  const bool fits = block < array.layout.block_count() && inside(assignments.offsets) &&
-                    inside(increments.offsets) &&
-                    assignments.values.size() == assignments.offsets.size() &&
-                    assignments.iterations.size() == assignments.offsets.size() &&
-                    increments.terms.size() == increments.offsets.size();
+  const bool fits =
+      block < array.layout.block_count() && inside(assignments.offsets) &&
+      inside(increments.offsets) && assignments.values.size() == assignments.offsets.size() &&
+      assignments.iterations.size() == assignments.offsets.size() &&
+      (increments.terms.size() == increments.offsets.size() || increments.terms.size() == 1);
   return fits && (!box || (array.has_box(box->first, box->count) &&
                            box->values.size() ==
                                detail::Lattice{.count = box->count}.size() * array.element_size));

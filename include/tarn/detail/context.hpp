@@ -98,6 +98,10 @@ Bits read(Slot slot, Index i, Index j, Index k, Index l);
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value);
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment);
 
+// In a body: an element that the iteration has not written, of a block that is not in its table.
+// `place` is from the block's shifted address.
+Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place);
+
 // Each returns the value that it found.
 Bits fetch_add(Slot slot, const Point4& index, Bits increment);
 Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desired);
