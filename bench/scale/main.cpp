@@ -150,6 +150,12 @@ void large_results(const Bench& bench) {
   tarn::remove("scale/flag");
 }
 
+void time_restart(const Bench& bench) {
+  bench.cluster.kill(1);
+  fmt::print("restarting a node, until it has caught up: {:.0f} ms\n",
+             milliseconds_of([&] { bench.cluster.restart(); }));
+}
+
 void vast_array(const Bench& bench) {
   constexpr Index kLevels = 128;
   constexpr Index kRows = 131'072;
@@ -172,37 +178,62 @@ void vast_array(const Bench& bench) {
            require(vast[point(next)] == static_cast<double>(next), "a read");
          }));
   report("a node's resident MiB", bench.each_node(resident_bytes), kMiB);
-  bench.cluster.kill(1);
-  fmt::print("restarting a node: {:.0f} ms\n", milliseconds_of([&] { bench.cluster.restart(); }));
+  time_restart(bench);
   tarn::remove("scale/vast");
 }
 
-void nightly(const Bench& bench) {
+void run_nightly(const Bench& bench) {
   std::vector<std::string> arguments = bench.nightly_options;
   arguments.insert(arguments.begin(), built("nightly"));
+  const Outcome outcome = Process(bench.cluster.command(arguments)).wait(30min);
+  fmt::print("{}{}", outcome.out, outcome.err);
+  require(outcome.exit_code == 0, "the nightly run");
+}
+
+// One node is killed, and then another is paused. Both stay away until the run has ended.
+void nightly_with_faults(const Bench& bench) {
+  const int far_node = bench.cluster.size() / 2;
+  std::jthread faults([&] {
+    std::this_thread::sleep_for(3s);
+    bench.cluster.kill(0);
+    std::this_thread::sleep_for(3s);
+    bench.cluster.pause(far_node);
+  });
+  run_nightly(bench);
+  faults.join();
+  bench.cluster.resume(far_node);
+  bench.cluster.restart();
+}
+
+void nightly(const Bench& bench) {
   std::map<pid_t, std::size_t> sockets;
   std::jthread watcher([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(1s))
       for (const pid_t node : bench.nodes)
         sockets[node] = std::max(sockets[node], socket_count(node));
   });
-  const Outcome outcome = Process(bench.cluster.command(arguments)).wait(30min);
+  run_nightly(bench);
   watcher = {};
-  fmt::print("{}{}", outcome.out, outcome.err);
   report("a busy node's sockets", bench.each_node([&](pid_t node) { return sockets[node]; }));
   report("a busy node's resident MiB", bench.each_node(peak_resident_bytes), kMiB);
   const auto status = nlohmann::json::parse(bench.cluster.tarn({"status", "--json"}).out);
   Samples held;
   for (const auto& node : status["nodes"]) held.add(node.value("bytes_held", 0.0));
   report("MiB of blocks on a node", held, kMiB);
+  time_restart(bench);
 }
 
 }  // namespace
 
 int main(int count, char** arguments) try {
   const std::map<std::string, void (*)(const Bench&)> parts{
-      {"idle", idle},       {"loops", loops},     {"results", large_results},
-      {"nightly", nightly}, {"vast", vast_array}, {"faults", faults}};
+      {"idle", idle},
+      {"loops", loops},
+      {"results", large_results},
+      {"nightly", nightly},
+      {"vast", vast_array},
+      {"faults", faults},
+      {"nightly-faults", nightly_with_faults}};
   int nodes = 200;
   std::string lat = "512";
   std::string lon = "640";
