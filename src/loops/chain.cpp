@@ -29,6 +29,7 @@ struct Chain::Setbacks {
   int faults = 0;
   int worker_deaths = 0;
   int widenings = 0;
+  std::set<NodeId> suspects;
   bool waited_for_space = false;
   std::optional<Time> first_conflict;
 
@@ -256,6 +257,8 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       if (++setbacks.worker_deaths < kMostWorkerDeaths) return {};
       return fault(Code::kBodyFailed, "its workers keep ending: {}", status.message);
     case Code::kUnreachable:
+      // A new suspect is passed over. One that comes up again may be merely slow.
+      if (outcome.suspect && setbacks.suspects.insert(*outcome.suspect).second) break;
       patience_ = std::min(2 * patience_, kLongestPatience);
       break;
     case Code::kSnapshotLost:

@@ -29,6 +29,10 @@ std::vector<NodeId> nodes_in(const std::map<NodeId, std::uint64_t>& running) {
   return nodes;
 }
 
+bool is_disk_fault(const Status& status) {
+  return status.code == Code::kNoSpace || status.code == Code::kIo;
+}
+
 }  // namespace
 
 Workers::Workers(Connection& connection, bool own_executable)
@@ -78,13 +82,18 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
           } else if (reply.code() == Code::kNotFound && message.executable.empty()) {
             lacking.push_back(node);
           } else {
-            note_fault(reply.status(), node);
+            note_fault(is_disk_fault(reply.status()) ? Status{Code::kUnreachable} : reply.status(),
+                       node);
             outcome.add({.status = reply.status(), .suspect = node});
           }
           return true;
         });
     asked = std::move(lacking);
   }
+  // A node that can't store the executable is passed over, unless none can.
+  const std::lock_guard lock(mutex_);
+  if (is_disk_fault(outcome.status) && (nodes.size() == 1 || !running_.empty()))
+    outcome.status.code = Code::kUnreachable;
   return outcome;
 }
 
@@ -114,7 +123,8 @@ bool Workers::were_stopped(const Roll& roll) const {
 
 void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
-  if (status.code == Code::kNoWorker) running_.erase(node);
+  // Workers often end together, so all are started again. That does nothing to one that lives.
+  if (status.code == Code::kNoWorker) running_.clear();
   if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now();
 }
 
@@ -146,6 +156,9 @@ void Workers::keep_alive() {
       requests_for(nodes, {}, node::KeepWorker{program_, activity_}), {},
       [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
         const std::lock_guard relock(mutex_);
+        // A launch stops at its first silent node. This finds the others in the meantime.
+        if (reply.code() == Code::kUnreachable)
+          suspected_.try_emplace(nodes[position], connection_.loop().now());
         const auto found = running_.find(nodes[position]);
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);

@@ -54,6 +54,7 @@ std::vector<Setting> settings() {
       {"SmallMemory", 3, "adaptive", 2, "64M"},
       {"SmallDisks", 3, "adaptive", 2, "4G", "128M"},
       {"Callers", 3},
+      {"ManyNodes", 16, "adaptive", 1},
       {"Faults", 4, "ship"},
       {"Faults", 5, "fetch"},
       {"PowerCuts", 4},

@@ -129,6 +129,15 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
                       });
 }
 
+TEST(ManyNodes, ReplaceAllTheirWorkersAtOnce) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  for (int round = 0; round < 3; ++round) {
+    add_quickly(a);
+    for (const pid_t worker : workers()) kill(worker, SIGKILL);
+  }
+  EXPECT_THAT(a.get(), Each(3));
+}
+
 void cut_power() {
   for (int node = 0; node < 4; ++node) send(pid_of(node), SIGKILL);
 }

@@ -81,7 +81,7 @@ TEST_F(Scattered, ReadsConflictLikeAnyOthers) {
   const auto closure = [&] {
     forall(Domain{40},
            [table = table_, out = out_](Index k) { out(k) = table(k * (kTable / 40)); });
-    from_outside([&] { table_(kTable / 2) += 0; });
+    from_outside([&] { table_(20 * (kTable / 40)) += 0; });
   };
   EXPECT_THROW(step(closure), Conflict);
 }
