@@ -15,11 +15,10 @@
 #include "support/samples.hpp"
 #include "support/usage.hpp"
 
+namespace tarn::testing {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace tarn::testing;
-using tarn::Index;
 
 constexpr double kMiB = 1 << 20;
 constexpr int kRepeats = 21;
@@ -223,9 +222,7 @@ void nightly(const Bench& bench) {
   time_restart(bench);
 }
 
-}  // namespace
-
-int main(int count, char** arguments) try {
+int measure(int count, char** arguments) {
   const std::map<std::string, void (*)(const Bench&)> parts{
       {"idle", idle},
       {"loops", loops},
@@ -258,6 +255,14 @@ int main(int count, char** arguments) try {
     for (int node = 0; node < nodes; ++node) bench.nodes.push_back(cluster->pid(node));
     parts.at(part)(bench);
   }
+  return 0;
+}
+
+}  // namespace
+}  // namespace tarn::testing
+
+int main(int count, char** arguments) try {
+  return tarn::testing::measure(count, arguments);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -13,12 +13,11 @@
 
 #include "support/samples.hpp"
 
-namespace users {
+namespace tarn::testing {
 namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;  // The same in every process.
-using tarn::Index;
 
 constexpr Index kCounters = 8;
 constexpr Index kCellsPerClient = 256;
@@ -42,8 +41,8 @@ struct Record {
 };
 
 struct Latencies {
-  tarn::testing::Samples all;
-  tarn::testing::Samples reads;
+  Samples all;
+  Samples reads;
 
   void add(const Record& record) {
     all.add(record.taken_ms);
@@ -114,17 +113,17 @@ void run_client(int number) {
   }
 }
 
-Clients::Clients(const tarn::testing::LocalCluster& cluster, int count) {
+Clients::Clients(const LocalCluster& cluster, int count) {
   tarn::create<Index>("users/counters", tarn::Domain{kCounters * kStride});
   // A block is a row, so each client's cells are spread over the cluster.
   tarn::create<Index>("users/cells", tarn::Domain{kCellsPerClient, kMostClients}.distributed(
                                          tarn::Distribution::block, {1, kMostClients}));
   for (int number = 0; number < count; ++number) {
     processes_.emplace_back(
-        cluster.command({tarn::testing::built("bench-users"), "--client", std::to_string(number)}));
+        cluster.command({built("bench-users"), "--client", std::to_string(number)}));
   }
   for (const auto& process : processes_) {
-    if (!tarn::testing::eventually([&] { return !process.out().empty(); }))
+    if (!eventually([&] { return !process.out().empty(); }))
       throw std::runtime_error("a client did not start: " + process.err());
   }
 }
@@ -137,7 +136,7 @@ void Clients::finish() {
   std::map<double, Latencies> latencies;
   std::array<std::vector<Index>, kCounters> befores;
   for (auto& process : processes_) {
-    const tarn::testing::Outcome outcome = process.wait();
+    const Outcome outcome = process.wait();
     if (outcome.exit_code != 0) throw std::runtime_error("a client failed: " + outcome.err);
     std::istringstream lines(outcome.out.substr(outcome.out.find('\n')));
     for (Record one;
@@ -162,4 +161,4 @@ void Clients::finish() {
   std::puts("no client had an error or a wrong answer, and every increment counted once");
 }
 
-}  // namespace users
+}  // namespace tarn::testing

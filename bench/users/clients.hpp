@@ -7,7 +7,7 @@
 
 #include "support/local_cluster.hpp"
 
-namespace users {
+namespace tarn::testing {
 
 // The whole life of one client: 100 operations a second until SIGTERM. Half are writes, and half
 // are on a few hot counters. It prints each, and throws at an error or a stale answer.
@@ -15,7 +15,7 @@ void run_client(int number);
 
 class Clients {
  public:
-  Clients(const tarn::testing::LocalCluster& cluster, int count);
+  Clients(const LocalCluster& cluster, int count);
 
   // The operations that start from now on are reported under this name.
   void begin_phase(std::string name);
@@ -25,8 +25,8 @@ class Clients {
   void finish();
 
  private:
-  std::list<tarn::testing::Process> processes_;
+  std::list<Process> processes_;
   std::map<double, std::string> phases_;  // By the time at which they began.
 };
 
-}  // namespace users
+}  // namespace tarn::testing

@@ -10,12 +10,10 @@
 #include "clients.hpp"
 #include "support/samples.hpp"
 
-namespace users {
+namespace tarn::testing {
 namespace {
 
 using namespace std::chrono_literals;
-using namespace tarn::testing;
-using tarn::Index;
 
 struct Options {
   int nodes = 16;
@@ -147,11 +145,7 @@ void element_clients(const LocalCluster& cluster, const Options& options) {
   nightly.finish();
 }
 
-}  // namespace
-}  // namespace users
-
-int main(int count, char** arguments) try {
-  using namespace users;
+int measure(int count, char** arguments) {
   const std::map<std::string, void (*)(const LocalCluster&, const Options&)> parts{
       {"programs", equal_programs}, {"tiny", tiny_loops}, {"clients", element_clients}};
   Options options;
@@ -177,6 +171,14 @@ int main(int count, char** arguments) try {
   const LocalCluster cluster(options.nodes, {"--threads", std::to_string(options.threads)});
   setenv("TARN_CLUSTER", cluster.config().c_str(), 1);
   for (const std::string& part : chosen) parts.at(part)(cluster, options);
+  return 0;
+}
+
+}  // namespace
+}  // namespace tarn::testing
+
+int main(int count, char** arguments) try {
+  return tarn::testing::measure(count, arguments);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

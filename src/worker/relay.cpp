@@ -50,10 +50,11 @@ void relay(Host& host, RelayLaunch request, Done<Outcome> done) {
   for (const NodeId node : request.nodes)
     requests.push_back(start_on({node, host.self.program}, request.launch));
   const net::CallOptions options{.patience = std::chrono::milliseconds(request.patience_ms)};
+  const std::size_t count = requests.size();
   host.transport.call_each(
       std::move(requests), options,
-      [&host, left = request.nodes.size(), request = std::move(request), all = Outcome{},
-       done = std::move(done)](std::size_t position, Result<Buffer> bytes) mutable {
+      [&host, left = count, request = std::move(request), all = Outcome{}, done = std::move(done)](
+          std::size_t position, Result<Buffer> bytes) mutable {
         if (!done) return;
         Result<Outcome> reply = net::parse<Outcome>(std::move(bytes));
         all.add(reply.ok() ? std::move(*reply)
