@@ -72,7 +72,7 @@ void single(Workload& workload, Index callers) {
 // Enough calls for about 0.2 s on 16 nodes under the better pure policy, or 1 s under the worse.
 Index calls_for(const Shape& shape) {
   const Index ship_ns = shape.body_ns + 500 + 3 * shape.argument_bytes;
-  const Index fetch_ns = shape.body_ns + 50 * shape.reads;
+  const Index fetch_ns = shape.body_ns + 500 + 50 * shape.reads;
   const auto [better, worse] = std::minmax(ship_ns, fetch_ns);
   return 16 * std::min(200'000'000 / (better + shape.reads), 1'000'000'000 / worse) /
          (shape.skewed ? 2 : 1);
@@ -95,7 +95,7 @@ void grid(Workload& workload, Index percent) {
 
 // Short loops, one after another, for TARN_REPORT=2 to record while faults are made.
 void steady(Workload& workload, Index seconds) {
-  const Shape shape{.argument_bytes = 4 << 10, .reads = 128, .body_ns = 40'000};
+  const Shape shape{.argument_bytes = 4 << 10, .reads = 64, .body_ns = 60'000, .passes = 32};
   const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(seconds);
   print("started", 0);
   while (std::chrono::steady_clock::now() < end) workload.reduce_calls(1 << 15, shape);

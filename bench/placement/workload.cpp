@@ -49,11 +49,12 @@ Point point_of(const Size& size, Index k, bool skewed) {
 
 // Adds up elements of the tile that holds `p`.
 template <class Read>
-Word footprint(Point p, Index reads, const Read& at) {
+Word footprint(Point p, Index reads, Index passes, const Read& at) {
   Word sum = 0;
-  for (Index k = 0; k < reads; ++k)
-    sum +=
-        at((p.level + k / (kTile * kTile)) % kLevels, p.y ^ (k / kTile % kTile), p.x ^ (k % kTile));
+  for (Index pass = 0; pass < passes; ++pass)
+    for (Index k = 0; k < reads; ++k)
+      sum += at((p.level + k / (kTile * kTile)) % kLevels, p.y ^ (k / kTile % kTile),
+                p.x ^ (k % kTile));
   return sum;
 }
 
@@ -61,9 +62,9 @@ Word footprint(Point p, Index reads, const Read& at) {
 template <int kSite>
 Word call(const Field& field, const Size& size, Index k, const Shape& shape) {
   const Point p = point_of(size, k, shape.skewed);
-  const auto body = [field, p, reads = shape.reads,
+  const auto body = [field, p, reads = shape.reads, passes = shape.passes,
                      ns = shape.body_ns](const std::vector<Word>& words) {
-    return work(std::reduce(words.begin(), words.end(), footprint(p, reads, field)), ns);
+    return work(std::reduce(words.begin(), words.end(), footprint(p, reads, passes, field)), ns);
   };
   return tarn::on(field(p.level, p.y, p.x), body,
                   std::vector<Word>(shape.argument_bytes / sizeof(Word), k));
@@ -71,9 +72,10 @@ Word call(const Field& field, const Size& size, Index k, const Shape& shape) {
 
 Word expected(const Size& size, Index k, const Shape& shape) {
   const auto at = [&](Index level, Index y, Index x) { return nightly::flat(size, {level, y, x}); };
-  return work_quickly(footprint(point_of(size, k, shape.skewed), shape.reads, at) +
-                          shape.argument_bytes / sizeof(Word) * k,
-                      shape.body_ns);
+  return work_quickly(
+      footprint(point_of(size, k, shape.skewed), shape.reads, 1, at) * shape.passes +
+          shape.argument_bytes / sizeof(Word) * k,
+      shape.body_ns);
 }
 
 Shape shape_in_mix(Index k) {

@@ -19,6 +19,7 @@ struct Shape {
   Index reads = 1;  // Elements of one block.
   Index body_ns = 0;
   bool skewed = false;  // Placed as the nightly run's are, or else evenly.
+  Index passes = 1;     // How often it reads each element.
 };
 
 class Workload {

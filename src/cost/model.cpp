@@ -13,6 +13,10 @@ constexpr double kMissNs = 40;
 constexpr double kServeNs = 10;
 constexpr double kMissBytes = 16;
 constexpr double kShipNs = 250;
+// Likewise to fetch a part of a block, and for each read of it.
+constexpr double kPartNs = 400;
+constexpr double kPartReadNs = 6;
+constexpr std::size_t kCallsSharingAWait = 1000;
 
 constexpr double kCrowded = 1.05;  // A queue counts from this many times the usual one,
 constexpr double kDeviations = 2;  // and this much more than chance would add.
@@ -36,6 +40,15 @@ double price_of(double crowding) { return std::max(1.0, crowding * crowding); }
 
 }  // namespace
 
+void Site::note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_t bytes,
+                      int missed) {
+  reach.add(touched);
+  misses.add(missed);
+  if (elements == 0) return;
+  reads.add(static_cast<double>(elements));
+  bytes_per_read.add(static_cast<double>(bytes) / static_cast<double>(elements));
+}
+
 Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
     : loop_(loop),
       links_(links),
@@ -45,6 +58,7 @@ Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
 void Model::observe(double progress, double backlog_ns, double now_ns) {
   reuse_ = std::clamp((1 - progress) / (progress + 1e-9), kLeastReuse, kMostReuse);
   backlog_ns_ = backlog_ns;
+  miss_ns_ = miss_ns(kCallsSharingAWait);
   now_ns_ = now_ns;
 }
 
@@ -135,8 +149,12 @@ Model::Priced Model::best_fetch(const Site& site, const BlockUse& use, const Cal
                                 double own_price, double owner_price) const {
   const double congestion = peer(call.owner).ns_per_byte - kCpuNsPerByte;
   const double body_ns = own_price * site.body_ns.value();
-  const double elements_ns =
-      site.reads.value() * (own_price * kMissNs + owner_price * kServeNs + kMissBytes * congestion);
+  const double bytes =
+      site.reads.value() * site.bytes_per_read.value() + site.misses.value() * kMissBytes;
+  const double each_end_ns = (kPartNs + bytes * kCpuNsPerByte) / 2;
+  const double elements_ns = own_price * (each_end_ns + site.reads.value() * kPartReadNs +
+                                          site.misses.value() * miss_ns_) +
+                             owner_price * each_end_ns + bytes * congestion;
   const double block_ns = copy_ns(call.block_bytes) * (own_price + owner_price) / 2 +
                           static_cast<double>(call.block_bytes) * congestion;
   const double uses = 1 + (use.calls - 1.0) * reuse_ * loop_.threads;
@@ -205,6 +223,13 @@ void Model::assign(NodeId node, double work_ns) {
 double Model::assign_reads(NodeId owner, std::size_t count) {
   const double work_ns = static_cast<double>(count) * kServeNs;
   note_demand(owner, work_ns);
+  assign(owner, work_ns);
+  return work_ns;
+}
+
+double Model::assign_parts(NodeId owner, std::size_t count, std::size_t bytes) {
+  const double work_ns =
+      (static_cast<double>(count) * kPartNs + static_cast<double>(bytes) * kCpuNsPerByte) / 2;
   assign(owner, work_ns);
   return work_ns;
 }

@@ -13,6 +13,7 @@
 #include "cost/average.hpp"
 #include "cost/links.hpp"
 #include "cost/policy.hpp"
+#include "cost/reach.hpp"
 
 namespace tarn::cost {
 
@@ -31,7 +32,15 @@ struct Site {
   Average body_ns{2000};
   Average reads{256};  // The elements that a call reads.
   Average result_bytes{8};
+  // Of calls that fetch: the box that they read, the bytes fetched for each read, and the reads
+  // that took a round trip of their own.
+  RecentReach reach;
+  Average bytes_per_read{8};
+  Average misses{0};
   std::uint64_t runs = 0;  // On this thread.
+
+  void note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_t bytes, int missed);
+
   struct Climb {
     double fraction = 0.5;
     double step = 0.1;
@@ -58,7 +67,7 @@ struct Call {
 struct Choice {
   enum class Kind : std::uint8_t {
     kHere,        // The data is here.
-    kFetch,       // Run here, and fetch the elements that the body reads.
+    kFetch,       // Run here, and fetch the part of the block that the body reads.
     kCopy,        // Run here, on a copy of the block.
     kShip,        // To the owner.
     kShipToCopy,  // To another node, which takes a copy of the block.
@@ -97,6 +106,7 @@ class Model {
   void assign(NodeId node, double work_ns);
   // Likewise for reads of a node's elements. Returns the work.
   double assign_reads(NodeId owner, std::size_t count);
+  double assign_parts(NodeId owner, std::size_t count, std::size_t bytes);
   // All that has been assigned, and not yet answered.
   double work_awaited_ns() const { return all_.work_ns; }
 
@@ -156,6 +166,7 @@ class Model {
   double sharers_ = 1;  // How many nodes probably send a node what this one does.
   double reuse_ = 1;    // A block's calls to come, for each so far.
   double backlog_ns_ = 0;
+  double miss_ns_ = 0;
   double now_ns_ = 0;
   std::uint64_t decisions_ = 0;
   double per_usual_ns_ = 0;  // One over the longest queue that is not crowded.

@@ -37,7 +37,11 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   // A long call is queued even here, so that it runs with the others that name its block.
   const bool is_long = site.estimates->body_ns.measured() &&
                        site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
-  if (stays && (choice.kind == Kind::kFetch || !is_long || run_.launch().pieces() == nullptr)) {
+  if (choice.kind == Kind::kFetch) {
+    run_.begin_fetching_call(*site.estimates, anchor);
+    return nullptr;
+  }
+  if (stays && (!is_long || run_.launch().pieces() == nullptr)) {
     if (copies) run_.reads().copy(view, block);
     run_.begin_call(*site.estimates);
     return nullptr;

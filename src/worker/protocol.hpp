@@ -194,6 +194,25 @@ struct Gather {
   };
 };
 
+struct FetchParts {
+  static constexpr net::Method kMethod = 621;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Part {
+    std::uint32_t block;
+    std::array<std::uint32_t, kMaxRank> first;
+    std::array<std::uint32_t, kMaxRank> count;
+
+    detail::Lattice box() const {
+      return {{first[0], first[1], first[2], first[3]}, {count[0], count[1], count[2], count[3]}};
+    }
+  };
+  LaunchRef launch;
+  Slot slot = 0;
+  Buffer parts;
+  TARN_FIELDS(launch, slot, parts)
+  using Reply = Gather::Reply;  // Each part's elements, packed.
+};
+
 // A worker that is not the block's home takes a copy first, and passes it on.
 struct FetchBlock {
   static constexpr net::Method kMethod = 602;

@@ -72,6 +72,12 @@ class Reads {
   }
   bool has_full() const { return full_ != nullptr; }
   void copy(const View& view, BlockNumber block);
+  // Notes the block as read.
+  NodeId home_for_reading(const View& view, BlockNumber block) {
+    Route& known = route(view, block);
+    note(known, {view.array->spec.slot, block});
+    return known.home;
+  }
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = routes_[view.array->spec.slot];
     return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);

@@ -85,7 +85,8 @@ bool Run::advance() {
   // else's.
   const bool served = start_calls();
   if (start_tile() || start_iterations() || served) return true;
-  const bool sent = reads_.send_all();
+  bool sent = reads_.send_all();
+  sent |= parts_.send_all();
   return calls_.send_all() || lanes_.run_all() || sent || report_if_done();
 }
 

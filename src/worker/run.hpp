@@ -17,6 +17,7 @@
 #include "worker/incoming.hpp"
 #include "worker/lanes.hpp"
 #include "worker/partials.hpp"
+#include "worker/parts.hpp"
 #include "worker/reads.hpp"
 #include "workspace/outbox.hpp"
 
@@ -138,6 +139,7 @@ class Run {
 
   // Around a call that runs here, to measure some of them.
   void begin_call(cost::Site& site);
+  void begin_fetching_call(cost::Site& site, const detail::Anchor& anchor);
   void end_call();
   void note_wait();
   void note_shared_work(double ns);
@@ -158,7 +160,8 @@ class Run {
     bool counts_reads = false;  // Or else it is timed.
     std::int32_t waits = 0;
     std::uint64_t reads = 0;
-    Time started;  // Moved on by the time that it is suspended.
+    Time started;              // Moved on by the time that it is suspended.
+    std::optional<Part> part;  // Of a call that fetches. It is neither timed nor counted.
   };
 
   // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
@@ -242,6 +245,7 @@ class Run {
   // run_elements.cpp
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
   [[noreturn]] void refuse_writes();
+  const std::byte* read_from_part(const View& view, const Point4& index);
   Bits read_own(const View& view, layout::Place place);
   workspace::OwnWrites& own_writes(Slot slot);
   const workspace::DenseWrites* own_element(const View& view, layout::Place place, bool create);
@@ -270,6 +274,7 @@ class Run {
   Cursor cursor_;
   Replays replays_;
   Reads reads_{*this};
+  Parts parts_{*this};
   Calls calls_{*this};
   Lanes lanes_{*this};
   workspace::Outbox outbox_;

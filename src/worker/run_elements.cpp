@@ -18,9 +18,23 @@ using layout::Place;
                      most_own_writes_));
 }
 
+// Null unless the call fetches, and its part has the element as the iteration sees it. A part is
+// never of a block of this home, so no dense write can hide it.
+const std::byte* Run::read_from_part(const View& view, const Point4& index) {
+  Sample* call = strand_.sample;
+  const Slot slot = view.array->spec.slot;
+  if (call == nullptr || !call->part || call->part->slot != slot) return nullptr;
+  if (increment_.array != nullptr) log_increment();
+  if (strand_.writes != nullptr &&
+      strand_.writes->find(slot, view.array->layout.place_of(index)) != nullptr)
+    return nullptr;
+  return parts_.read(*call->part, *call->site, view, index);
+}
+
 Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   const Point4 index{i, j, k, l};
   const View& view = checked_view(slot, index);
+  if (const std::byte* value = read_from_part(view, index)) return view.array->load(value, 0);
   const Place place = view.array->layout.place_of(index);
   return (context.written & bit_of(slot)) == 0 ? reads_.read(view, place) : read_own(view, place);
 }

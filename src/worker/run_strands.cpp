@@ -138,7 +138,8 @@ const void* Run::suspend(Parked& into) {
   if (increment_.array != nullptr) log_increment();
   if (strand_.sample != nullptr) [[unlikely]] {
     ++strand_.sample->waits;
-    strand_.sample->started -= launch_->host().loop.now().time_since_epoch();
+    if (!strand_.sample->part)
+      strand_.sample->started -= launch_->host().loop.now().time_since_epoch();
   }
   auto& exceptions = *static_cast<ExceptionState*>(exceptions_);
   const struct {
@@ -166,7 +167,7 @@ const void* Run::suspend(Parked& into) {
           .inlined.data();
   exceptions = {saved.caught, saved.uncaught};
   *errno_ = saved.error;
-  if (strand_.sample != nullptr) [[unlikely]]
+  if (strand_.sample != nullptr && !strand_.sample->part) [[unlikely]]
     strand_.sample->started += launch_->host().loop.now().time_since_epoch();
   return value;
 }
@@ -182,6 +183,7 @@ void Run::stopped(Fibers::Ending ending) {
   if (ending == Fibers::Ending::kSuspended) {
     ++suspended_;
     reads_.send_full();
+    parts_.send_full();
     calls_.send_full();
     lanes_.run_full();
     return;
@@ -253,14 +255,26 @@ void Run::begin_call(cost::Site& site) {
                      .started = launch_->host().loop.now()};
 }
 
+void Run::begin_fetching_call(cost::Site& site, const detail::Anchor& anchor) {
+  ++strand_.depth;
+  if (strand_.sample != nullptr) return;
+  context.written |= bit_of(anchor.slot);  // So that read() is given its reads' indices.
+  strand_.sample = samples_.take();
+  *strand_.sample = {
+      .site = &site, .depth = strand_.depth, .part = Part{anchor.slot, anchor.index}};
+}
+
 void Run::end_call() {
   Sample* sample = strand_.sample;
   if (sample != nullptr && sample->depth == strand_.depth) {
     cost::Site& site = *sample->site;
-    const Duration taken = launch_->host().loop.now() - sample->started;
-    if (sample->counts_reads) {
+    if (const std::optional<Part> part = std::exchange(sample->part, {})) {
+      site.note_fetch(part->touched, part->reads, part->bytes_fetched,
+                      std::max(0, sample->waits - part->fetches));
+    } else if (sample->counts_reads) {
       site.reads.add(static_cast<double>(sample->reads));
     } else if (sample->waits == 0 || !site.body_ns.measured()) {
+      const Duration taken = launch_->host().loop.now() - sample->started;
       site.body_ns.add_time(static_cast<double>(taken.count()), kMostBodyGrowth);
     }
     samples_.give(std::exchange(strand_.sample, nullptr));

@@ -15,7 +15,8 @@ Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const det
 }
 
 // Gives the values, or else the blocks that must be brought to hand first.
-Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& missing) {
+Result<Buffer> gather(const View& view, const Gather& request, std::set<BlockNumber>& missing) {
+  const Bytes addresses = request.addresses.bytes();
   const workspace::OpenArray& array = *view.array;
   const AddressForm form(array);
   const std::size_t count = addresses.size() / form.size;
@@ -38,10 +39,37 @@ Result<Buffer> gather(const View& view, Bytes addresses, std::set<BlockNumber>& 
   return values.freeze();
 }
 
-void answer(const std::shared_ptr<Launch>& launch, const Gather& request, Time arrived,
+Result<Buffer> gather(const View& view, const FetchParts& request, std::set<BlockNumber>& missing) {
+  const workspace::OpenArray& array = *view.array;
+  std::vector<FetchParts::Part> parts(request.parts.size() / sizeof(FetchParts::Part));
+  const std::byte* in = request.parts.data();
+  std::size_t bytes = 0;
+  for (FetchParts::Part& part : parts) {
+    part = detail::unpack<FetchParts::Part>(in);
+    const detail::Lattice box = part.box();
+    if (part.block >= array.layout.block_count() || !array.has_box(box.first, box.count) ||
+        bytes > kMaxPackedBytes)
+      return no_such_element();
+    bytes += box.size() * array.element_size;
+    if (view.find(part.block) == nullptr) missing.insert(part.block);
+  }
+  if (!missing.empty()) return Buffer();
+  const MutableBuffer values(bytes);
+  std::byte* out = values.data();
+  for (const FetchParts::Part& part : parts) {
+    const detail::Lattice box = part.box();
+    layout::copy(view.find(part.block), {array.spec.layout.block, box}, out,
+                 layout::Selection::packed(box.count), array.element_size);
+    out += box.size() * array.element_size;
+  }
+  return values.freeze();
+}
+
+template <class Request>
+void answer(const std::shared_ptr<Launch>& launch, const Request& request, Time arrived,
             Done<Gather::Reply> done) {
   std::set<BlockNumber> missing;
-  Result<Buffer> values = gather(*launch->view(request.slot), request.addresses.bytes(), missing);
+  Result<Buffer> values = gather(*launch->view(request.slot), request, missing);
   if (!values.ok()) return done(values.status());
   if (missing.empty()) return done(Gather::Reply{launch->load_since(arrived), std::move(*values)});
 
@@ -58,6 +86,12 @@ void answer(const std::shared_ptr<Launch>& launch, const Gather& request, Time a
 }  // namespace
 
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
+  if (launch->view(request.slot) == nullptr) return done(no_such_element());
+  answer(launch, request, launch->host().loop.now(), std::move(done));
+}
+
+void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
+           Done<FetchParts::Reply> done) {
   if (launch->view(request.slot) == nullptr) return done(no_such_element());
   answer(launch, request, launch->host().loop.now(), std::move(done));
 }

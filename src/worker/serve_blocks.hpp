@@ -8,6 +8,8 @@
 namespace tarn::worker {
 
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done);
+void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
+           Done<FetchParts::Reply> done);
 void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
            Done<FetchBlock::Reply> done);
 

@@ -146,7 +146,7 @@ TEST(Model, SparesASlowLinkOnlyWhileBytesQueueForIt) {
   constexpr std::size_t kBatchBytes = 256 << 10;
   for (const double ns_per_byte : {1.0, 30.0}) {
     Caller caller;
-    Site site = site_with(1000, 128);
+    Site site = site_with(1000, 400);
     const Model::Answer answer{kBatchBytes, kBatchBytes * ns_per_byte};
     caller.model.answered(caller.model.sent(NodeId{3}, 0, kBatchBytes), answer);
     const Model::Exchange queued = caller.model.sent(NodeId{3}, 0, kBatchBytes);

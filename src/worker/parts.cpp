@@ -1,0 +1,92 @@
+#include "worker/parts.hpp"
+
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kBatchParts = 512;
+constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
+constexpr int kMostFetches = 12;  // For one call.
+constexpr Index kReadAhead = 4;   // Times the distance of a read that was not foreseen.
+constexpr double kMostElementsPerRead = 32;
+
+// In the block's own coordinates, in which the call's element is at `anchor`.
+FetchParts::Part box_for(const Part& part, const cost::Site& site, const Point4& anchor,
+                         const Point4& block_extents) {
+  FetchParts::Part box{};
+  for (int a = 0; a < kMaxRank; ++a) {
+    const auto [low, high] = site.reach.along(a);
+    const auto [least, most] = part.touched.along(a);
+    const Index first = std::max<Index>(anchor[a] + (least < low ? kReadAhead * least : low), 0);
+    const Index last = anchor[a] + (most > high ? kReadAhead * most : high);
+    box.first[a] = static_cast<std::uint32_t>(first);
+    box.count[a] = static_cast<std::uint32_t>(std::min(last + 1, block_extents[a]) - first);
+  }
+  return box;
+}
+
+}  // namespace
+
+const std::byte* Parts::fetch(Part& part, const cost::Site& site, const View& view,
+                              const Point4& index) {
+  const workspace::OpenArray& array = *view.array;
+  if (part.fetches == kMostFetches || array.layout.is_cyclic()) return nullptr;
+  const BlockNumber block = array.layout.place_of(index).block;
+  if (block != array.layout.place_of(part.anchor).block) return nullptr;
+  Point4 anchor{};
+  for (int a = 0; a < kMaxRank; ++a)
+    anchor[a] = part.anchor[a] -
+                static_cast<Index>(array.layout.axes()[a].block_extent.divide(part.anchor[a])) *
+                    array.spec.layout.block[a];
+  FetchParts::Part wanted = box_for(part, site, anchor, array.spec.layout.block);
+  wanted.block = static_cast<std::uint32_t>(block);
+  const Index elements = wanted.box().size();
+  if (static_cast<double>(elements) >
+      kMostElementsPerRead * std::max(site.reads.value(), static_cast<double>(part.reads)))
+    return nullptr;
+
+  const NodeId home = run_.reads().home_for_reading(view, block);
+  const std::size_t bytes = elements * array.element_size;
+  Batch& batch = batches_[{home, part.slot}];
+  batch.node = home;
+  batch.slot = part.slot;
+  batch.parts.push_back(wanted);
+  batch.offsets.push_back(std::exchange(batch.bytes, batch.bytes + bytes));
+  if (batch.parts.size() == kBatchParts || batch.bytes >= kBatchBytes) full_ = &batch;
+  for (int a = 0; a < kMaxRank; ++a) {
+    part.box.first[a] = part.anchor[a] - anchor[a] + wanted.first[a];
+    part.box.extents[a] = wanted.count[a];
+  }
+  ++part.fetches;
+  part.bytes_fetched += bytes;
+  run_.traffic().elements_fetched += elements;
+  const auto* values = static_cast<const std::byte*>(run_.suspend(batch.fibers));
+  part.values.assign(values, values + bytes);
+  return part.find(index, array.element_size);
+}
+
+bool Parts::send_all() {
+  bool sent = false;
+  for (auto& [key, batch] : batches_) {
+    if (batch.parts.empty()) continue;
+    send(batch);
+    sent = true;
+  }
+  return sent;
+}
+
+void Parts::send(Batch& batch) {
+  const FetchParts fetch{run_.launch().ref(), batch.slot,
+                         Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
+  const double load_ns = run_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);
+  batch.parts.clear();
+  run_.exchange<FetchParts>(
+      batch.node, fetch,
+      {std::move(batch.fibers), load_ns, fetch.parts.size(), std::exchange(batch.bytes, 0)},
+      [offsets = std::exchange(batch.offsets, {})](FetchParts::Reply& reply) {
+        return Answers{.values = std::move(reply.values), .offsets = offsets};
+      });
+}
+
+}  // namespace tarn::worker
