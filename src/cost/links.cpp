@@ -4,7 +4,7 @@ namespace tarn::cost {
 namespace {
 
 constexpr std::uint64_t kLatencyBoundBytes = 16 << 10;
-constexpr std::uint64_t kBandwidthBoundBytes = 512 << 10;
+constexpr std::uint64_t kBandwidthBoundBytes = 128 << 10;
 
 }  // namespace
 
@@ -26,7 +26,8 @@ void Links::end(const Mark& mark, std::size_t bytes, double waited_ns) {
   } else {
     round_trip_ns_.add(std::clamp(waited_ns, 0.0, 1.25 * round_trip_ns()));
   }
-  if (from_all >= kBandwidthBoundBytes)
+  // Smaller messages go at the pace of whatever makes them.
+  if (bytes >= kBandwidthBoundBytes)
     all_.ns_per_byte.add(std::min(rate(from_all), 1.25 * ns_per_byte()));
 }
 

@@ -50,6 +50,7 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   Batch& batch = site.batches[choice.node];
   batch.site = &site;
   batch.node = choice.node;
+  batch.is_urgent |= run_.is_in_shipped_call();
   batch.load_ns += site.estimates->body_ns.value();
   run_.model().assign(choice.node, site.estimates->body_ns.value());
   shipping_ = &batch;
@@ -114,11 +115,15 @@ std::size_t Calls::result_bytes(const Batch& batch) {
          static_cast<std::size_t>(batch.site->estimates->result_bytes.value());
 }
 
+// While iterations are held back, each reply lets a few start. Their calls wait for company, unless
+// the node would run out of work, or batches would shrink to single calls.
 bool Calls::send_all() {
+  const bool more_will_come = run_.has_iterations_to_start();
   bool sent = false;
   for (auto& [kernel, site] : sites_) {
     for (auto& [node, batch] : site.batches) {
-      if (batch.fibers.count() == 0) continue;
+      if (batch.fibers.count() == 0 || (more_will_come && batch.requests > 0 && !batch.is_urgent))
+        continue;
       send(batch);
       sent = true;
     }
@@ -128,12 +133,15 @@ bool Calls::send_all() {
 
 void Calls::send(Batch& batch) {
   const std::size_t reply_bytes = result_bytes(batch);
+  ++batch.requests;
+  batch.is_urgent = false;
   const RunCalls calls{run_.launch().ref(), run_.launch().host().self.node, batch.site->address,
                        static_cast<std::uint32_t>(batch.fibers.count()), batch.records.take()};
   run_.exchange<RunCalls>(
       batch.node, calls,
       {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
-      [this, estimates = batch.site->estimates](RunCalls::Reply& reply) {
+      [this, &batch, estimates = batch.site->estimates](RunCalls::Reply& reply) {
+        --batch.requests;
         if (reply.given_up) {
           run_.launch().report(std::move(*reply.given_up));
           return Answers{};

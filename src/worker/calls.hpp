@@ -39,6 +39,8 @@ class Calls {
     CallRecords records;
     Parked fibers;
     double load_ns = 0;
+    std::uint32_t requests = 0;  // On their way.
+    bool is_urgent = false;      // Another worker waits for one of its calls.
   };
   struct Site {
     const detail::Kernel* kernel = nullptr;

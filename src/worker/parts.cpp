@@ -66,10 +66,11 @@ const std::byte* Parts::fetch(Part& part, const cost::Site& site, const View& vi
   return part.find(index, array.element_size);
 }
 
+// A batch that is not full waits for company while a reply is due.
 bool Parts::send_all() {
   bool sent = false;
   for (auto& [key, batch] : batches_) {
-    if (batch.parts.empty()) continue;
+    if (batch.parts.empty() || batch.requests > 0) continue;
     send(batch);
     sent = true;
   }
@@ -81,10 +82,12 @@ void Parts::send(Batch& batch) {
                          Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
   const double load_ns = run_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);
   batch.parts.clear();
+  ++batch.requests;
   run_.exchange<FetchParts>(
       batch.node, fetch,
       {std::move(batch.fibers), load_ns, fetch.parts.size(), std::exchange(batch.bytes, 0)},
-      [offsets = std::exchange(batch.offsets, {})](FetchParts::Reply& reply) {
+      [&batch, offsets = std::exchange(batch.offsets, {})](FetchParts::Reply& reply) {
+        --batch.requests;
         return Answers{.values = std::move(reply.values), .offsets = offsets};
       });
 }

@@ -64,6 +64,7 @@ class Parts {
     std::vector<std::uint32_t> offsets;  // In the reply.
     std::size_t bytes = 0;
     Parked fibers;
+    std::uint32_t requests = 0;  // On their way.
   };
 
   const std::byte* fetch(Part& part, const cost::Site& site, const View& view, const Point4& index);

@@ -68,6 +68,9 @@ class Run {
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
 
+  bool has_iterations_to_start() const { return !cursor_.is_exhausted(); }
+  bool is_in_shipped_call() const { return strand_.kind == Strand::Kind::kCall; }
+
   // From the scheduler.
 
   // Does a little of what can be done now, and returns whether there was any.
