@@ -53,8 +53,7 @@ Word footprint(Point p, Index reads, Index passes, const Read& at) {
   Word sum = 0;
   for (Index pass = 0; pass < passes; ++pass)
     for (Index k = 0; k < reads; ++k)
-      sum += at((p.level + k / (kTile * kTile)) % kLevels, p.y ^ (k / kTile % kTile),
-                p.x ^ (k % kTile));
+      sum += at(p.level ^ (k / (kTile * kTile)), p.y ^ (k / kTile % kTile), p.x ^ (k % kTile));
   return sum;
 }
 

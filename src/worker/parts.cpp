@@ -46,10 +46,15 @@ const std::byte* Parts::fetch(Part& part, const cost::Site& site, const View& vi
       kMostElementsPerRead * std::max(site.reads.value(), static_cast<double>(part.reads)))
     return nullptr;
 
-  const NodeId home = run_.reads().home_for_reading(view, block);
   const std::size_t bytes = elements * array.element_size;
-  Batch& batch = batches_[{home, part.slot}];
-  batch.node = home;
+  const std::optional<NodeId> home = run_.reads().source_of_part(view, block, bytes);
+  if (!home) {
+    part.fetches = kMostFetches;
+    part.bytes_fetched += bytes;
+    return nullptr;
+  }
+  Batch& batch = batches_[{*home, part.slot}];
+  batch.node = *home;
   batch.slot = part.slot;
   batch.parts.push_back(wanted);
   batch.offsets.push_back(std::exchange(batch.bytes, batch.bytes + bytes));

@@ -73,6 +73,17 @@ void Reads::copy(const View& view, BlockNumber block) {
   run_.suspend(waiting->second);
 }
 
+std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,
+                                            std::size_t bytes) {
+  const Slot slot = view.array->spec.slot;
+  Route& known = route(view, block);
+  note(known, {slot, block});
+  known.spent_ns +=
+      static_cast<float>(static_cast<double>(bytes) * run_.model().links().ns_per_byte());
+  if (known.spent_ns > copy_after_ns_[slot]) copy(view, block);
+  return view.find(block) == nullptr ? std::optional(known.home) : std::nullopt;
+}
+
 Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   const Slot slot = view.array->spec.slot;
   if (routes_[slot].data() == nullptr)

@@ -72,12 +72,9 @@ class Reads {
   }
   bool has_full() const { return full_ != nullptr; }
   void copy(const View& view, BlockNumber block);
-  // Notes the block as read.
-  NodeId home_for_reading(const View& view, BlockNumber block) {
-    Route& known = route(view, block);
-    note(known, {view.array->spec.slot, block});
-    return known.home;
-  }
+  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is once its parts
+  // have cost enough.
+  std::optional<NodeId> source_of_part(const View& view, BlockNumber block, std::size_t bytes);
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = routes_[view.array->spec.slot];
     return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);
