@@ -2,6 +2,7 @@
 // lanes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <concepts>
@@ -33,8 +34,24 @@ struct Pack {
   using Vector = typename VectorOf<T, Bytes>::Type;
   static constexpr int kPerVector = Bytes / sizeof(T);
   static constexpr int kLanes = kVectorsInPack * kPerVector;
+  using Bits = decltype(Vector{} < Vector{});
+
+  // A condition in each lane. Both sides of && and || are always evaluated.
   struct Mask {
-    decltype(Vector{} < Vector{}) parts[kVectorsInPack];
+    friend Mask operator&&(Mask a, const Mask& b) {
+      each([&](int k) { a.parts[k] &= b.parts[k]; });
+      return a;
+    }
+    friend Mask operator||(Mask a, const Mask& b) {
+      each([&](int k) { a.parts[k] |= b.parts[k]; });
+      return a;
+    }
+    friend Mask operator!(Mask a) {
+      each([&](int k) { a.parts[k] = ~a.parts[k]; });
+      return a;
+    }
+
+    Bits parts[kVectorsInPack];
   };
 
   Pack() = default;
@@ -81,6 +98,7 @@ struct Pack {
 #undef TARN_PACK_ARITHMETIC
 #undef TARN_PACK_COMPARISON
 
+  friend Pack operator+(const Pack& a) { return a; }
   friend Pack operator-(const Pack& a) {
     Pack result;
     each([&](int k) { result.parts[k] = -a.parts[k]; });
@@ -94,7 +112,10 @@ struct Pack {
   friend Pack min(const Pack& a, const Pack& b) { return where(b < a, b, a); }
   friend Pack max(const Pack& a, const Pack& b) { return where(a < b, b, a); }
   friend Pack abs(const Pack& a) {
-    return a.map([](T value) { return std::abs(value); });
+    const Pack sign = -T{0};
+    Pack result;
+    each([&](int k) { result.parts[k] = Vector(Bits(a.parts[k]) & ~Bits(sign.parts[k])); });
+    return result;
   }
   friend Pack sqrt(const Pack& a) {
     return a.map([](T value) { return std::sqrt(value); });
