@@ -21,6 +21,8 @@ enum class Edge : std::uint8_t {
   fixed,    // Nothing. Elements within the radius of the end keep their values.
 };
 
+inline constexpr Index kLargestRadius = 64;
+
 template <int Rank>
 struct Stencil {
   // The same radius along every axis.
@@ -84,7 +86,9 @@ class Neighbourhood {
     for (int a = kMaxRank - Rank; a < kMaxRank; ++a) {
       const Index distance = offset[a] < 0 ? -offset[a] : offset[a];
       reach_[a] = distance > reach_[a] ? distance : reach_[a];
-      place += a == kMaxRank - 1 ? offset[a] : input_.places[a][offset[a]];
+      // The loop fails once the reach is known. Until then, it must not crash.
+      const Index safe = distance > kLargestRadius ? 0 : offset[a];
+      place += a == kMaxRank - 1 ? safe : input_.places[a][safe];
     }
     return reinterpret_cast<const T*>(input_.values)[place];
   }

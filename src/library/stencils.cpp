@@ -7,8 +7,6 @@
 namespace tarn::detail {
 namespace {
 
-constexpr Index kLargestRadius = 64;
-
 Status check(loops::Program& program, const AnyStencil& stencil) {
   const loops::Arrays::Pointer swept = library::array_in(program, stencil.arrays.front());
   for (std::size_t k = 0; k < stencil.arrays.size(); ++k) {

@@ -8,8 +8,8 @@ namespace {
 
 constexpr Index kAlignment = 64;  // In bytes, and so in elements of every type.
 
-// A body that reaches this far beyond its radius reads nonsense, and is told so, rather than crash.
-constexpr Index kSlack = 16;
+// A body that reaches beyond its radius reads nonsense, and is told so, rather than crash.
+constexpr Index kSlack = kLargestRadius;
 
 Index round_up(Index count, Index grain) { return layout::divide_up(count, grain) * grain; }
 Index end_of(const Region& region, int axis) { return region.first[axis] + region.extents[axis]; }
@@ -64,13 +64,16 @@ class Wave {
 
  private:
   // Tables and rows reach one radius beyond the loaded region, for what stands in at the edges.
-  Index origin(int axis) const { return regions_.front().first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack); }
+  Index origin(int axis) const {
+    return regions_.front().first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack);
+  }
 
   template <class PlaceOf>
   std::vector<Index> table_for(int axis, PlaceOf place_of) const {
     const Region& loaded = regions_.front();
     std::vector<Index> table;
-    for (Index index = origin(axis); index < end_of(loaded, axis) + pass_.radius[axis] + kSlack; ++index)
+    for (Index index = origin(axis); index < end_of(loaded, axis) + pass_.radius[axis] + kSlack;
+         ++index)
       table.push_back(place_of(
           std::clamp<Index>(stand_in(index, extents_[axis], pass_.edges[axis]) - loaded.first[axis],
                             0, loaded.extents[axis] - 1)));
@@ -111,7 +114,7 @@ class Wave {
 
     thread_local MutableBuffer scratch(0);
     size += kSlack * sizeof(double);
-if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
+    if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
     auto start = starts.begin();
     for (std::vector<Ring>* rings : {&sweeps_, &others_})
       for (Ring& ring : *rings) ring.values = scratch.data() + *start++;
@@ -246,7 +249,6 @@ if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
     for (int a = 0; a < kMaxRank; ++a)
       detail::context.index[a] = wrapped(a == axis_ ? plane : region.first[a], extents_[a]);
 
-    
     for_each_row(region, plane, [&](const Point4& index) {
       row_.out = row_of(after, index);
       bool moves = true;
@@ -263,7 +265,6 @@ if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
               {places(ring, 0, index[0]), places(ring, 1, index[1]), places(ring, 2, index[2])}};
         }
         sweep_row_(row_);
-        
       }
       if (has_ends) fill_row_ends(after, region, index);
     });
