@@ -1,0 +1,106 @@
+// The nightly run prints the reference's lines, whatever the policy and whatever dies.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <thread>
+
+#include "support/local_cluster.hpp"
+
+namespace tarn::testing {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+
+struct Size {
+  const char* name;
+  int nodes;
+  int lat;
+  int lon;
+  int cycles = 4;
+  int sweeps = 20;
+  int seed = 1;
+};
+
+void PrintTo(const Size& size, std::ostream* stream) { *stream << size.name; }
+
+std::string reference_lines(const Size& size) {
+  Command command{{built("nightly-reference")}};
+  for (const int number : {size.lat, size.lon, size.cycles, size.sweeps, size.seed})
+    command.arguments.push_back(std::to_string(number));
+  const Outcome outcome = run(command);
+  EXPECT_EQ(std::ranges::count(outcome.out, '\n'), size.cycles) << outcome;
+  return outcome.out;
+}
+
+Command nightly(const LocalCluster& cluster, const Size& size) {
+  return cluster.command({built("nightly"), "--lat", std::to_string(size.lat), "--lon",
+                          std::to_string(size.lon), "--cycles", std::to_string(size.cycles),
+                          "--sweeps", std::to_string(size.sweeps), "--seed",
+                          std::to_string(size.seed)});
+}
+
+void expect_lines(const Outcome& outcome, const std::string& lines) {
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_EQ(outcome.out, lines);
+  EXPECT_THAT(outcome.err, ContainsRegex("\nseconds=[0-9.]+\n$"));
+}
+
+void await_first_line(const Process& program) {
+  for (int tries = 0; tries < 60'000 && program.out().empty(); ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+}
+
+class Sizes : public ::testing::TestWithParam<Size> {};
+
+TEST_P(Sizes, MatchTheReferenceUnderEveryPolicy) {
+  const std::string lines = reference_lines(GetParam());
+  const LocalCluster cluster(GetParam().nodes);
+  for (const char* policy : {"adaptive", "ship", "fetch", "random"}) {
+    SCOPED_TRACE(policy);
+    Command command = nightly(cluster, GetParam());
+    command.environment["TARN_POLICY"] = policy;
+    expect_lines(run(command), lines);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Sizes,
+                         ::testing::Values(Size{"tiny", 3, 256, 320}, Size{"small", 4, 512, 640},
+                                           Size{"unlisted", 7, 768, 320, 3, 13, 90210}));
+
+constexpr Size kLong{"long", 5, 256, 320, 12, 7, 5};
+
+TEST(Nightly, OutlivesANode) {
+  const std::string lines = reference_lines(kLong);
+  const LocalCluster cluster(kLong.nodes);
+  Process program(nightly(cluster, kLong));
+  await_first_line(program);
+  cluster.kill(1);
+  EXPECT_NE(program.out(), lines) << "the run ended before the node did";
+  expect_lines(program.wait(), lines);
+}
+
+TEST(Nightly, ResumesAfterItsCallerIsKilled) {
+  const std::string lines = reference_lines(kLong);
+  const LocalCluster cluster(kLong.nodes);
+  Process first(nightly(cluster, kLong));
+  await_first_line(first);
+  first.signal(SIGKILL);
+  const Outcome killed = first.wait();
+  ASSERT_EQ(killed.exit_code, 128 + SIGKILL) << killed;
+  EXPECT_THAT(lines, ::testing::StartsWith(killed.out));
+
+  Command resume = nightly(cluster, kLong);
+  resume.arguments.emplace_back("--resume");
+  expect_lines(run(resume), lines);
+  expect_lines(run(resume), lines);  // Now with nothing left to do.
+
+  resume.arguments.insert(resume.arguments.end(), {"--seed", "6"});
+  const Outcome refused = run(resume);
+  EXPECT_EQ(refused.exit_code, 1);
+  EXPECT_THAT(refused.err, HasSubstr("had other options"));
+}
+
+}  // namespace
+}  // namespace tarn::testing
