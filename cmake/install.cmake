@@ -21,3 +21,6 @@ foreach(target tarn_cli tarn-node tarn-confine tarn-worker nightly tarn tarn_mai
 endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tarn DESTINATION include)
 install(DIRECTORY ${package_folder} DESTINATION lib/cmake)
+install(FILES ${PROJECT_SOURCE_DIR}/packaging/tarn-node@.service DESTINATION lib/systemd/system)
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/packaging/tarn.slurm DESTINATION share/tarn)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tarn)

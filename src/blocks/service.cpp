@@ -52,6 +52,7 @@ void make_private(std::string& name, const std::string& user) {
 struct Service::Parts {
   Surroundings node;
   std::map<GroupId, Member> members{};
+  HotBlocks hot{node.scheduler.now()};
 
   template <class... Messages>
   void serve(net::Transport& transport) {
@@ -73,6 +74,10 @@ struct Service::Parts {
       return done(not_leader(request.group, std::nullopt));
     }
     if constexpr (requires { request.name; }) make_private(request.name, caller.user);
+    if constexpr (std::is_same_v<Message, Element>) hot.count(request.op.array, request.op.block);
+    if constexpr (std::is_same_v<Message, Read>) {
+      for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);
+    }
     answer(*member->second.replica, std::move(request), std::move(done));
   }
 
@@ -99,6 +104,7 @@ struct Service::Parts {
   void tick() {
     node.leases.tick();
     node.cache.tick();
+    hot.tick(node.scheduler.now());
     remove_retired();
     for (const auto& [group, member] : members) {
       member.collector->tick();
@@ -126,5 +132,7 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine(GroupId g
   parts_->members.emplace(group, Member{replica});
   return std::make_unique<ReplicaMachine>(replica);
 }
+
+const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }
 
 }  // namespace tarn::blocks

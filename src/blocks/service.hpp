@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "blocks/hot_blocks.hpp"
 #include "blocks/options.hpp"
 #include "blocks/router.hpp"
 #include "net/transport.hpp"
@@ -30,6 +31,8 @@ class Service {
 
   // What the host's StateMachineFactory gives for a data group.
   std::unique_ptr<replication::StateMachine> make_state_machine(GroupId group);
+
+  const std::vector<HotBlock>& hot_blocks() const;
 
  private:
   struct Parts;

@@ -23,6 +23,7 @@ constexpr std::array kCommands = {
     Command{"init", "Make the keys and cluster.toml for a list of hosts", define_init},
     Command{"node", "Run one node in the foreground", define_node},
     Command{"status", "Show nodes, replicas and running programs", define_status},
+    Command{"top", "Watch load, hot blocks and where programs' calls run", define_top},
     Command{"cancel", "Stop a running program", define_cancel},
     Command{"user", "Issue and revoke users' keys, and set their quotas", define_user},
     Command{"share", "Let other users read or write an array", define_share},

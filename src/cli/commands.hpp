@@ -24,6 +24,7 @@ Action define_down(CLI::App& command);
 Action define_init(CLI::App& command);
 Action define_node(CLI::App& command);
 Action define_status(CLI::App& command);
+Action define_top(CLI::App& command);
 Action define_cancel(CLI::App& command);
 Action define_user(CLI::App& command);
 Action define_share(CLI::App& command);

@@ -83,7 +83,7 @@ void gather_programs(Survey& survey) {
       ProgramSurvey& program = survey.programs[worker.program];
       program.label = worker.label;
       program.user = worker.user;
-      if (program.activity.empty()) program.activity = worker.activity;
+      if (program.activity.empty()) program.activity = worker.activity.text;
       program.nodes.push_back(id);
       program.memory_bytes += worker.memory_bytes;
     }

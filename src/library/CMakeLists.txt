@@ -9,6 +9,7 @@ set_source_files_properties(extremes.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
 add_library(tarn_main STATIC programs/wrap_main.cpp)
 target_link_libraries(tarn_main PUBLIC tarn)
+target_compile_definitions(tarn_main PRIVATE TARN_VERSION="${PROJECT_VERSION}")
 
 # What a user's program links.
 add_library(tarn_program INTERFACE)
@@ -18,6 +19,7 @@ target_link_libraries(tarn_program INTERFACE tarn_main tarn_program_options)
 target_compile_features(tarn_program INTERFACE cxx_std_20)
 
 add_executable(tarn-worker programs/stock_worker.cpp)
+target_compile_definitions(tarn-worker PRIVATE TARN_VERSION="${PROJECT_VERSION}")
 # Nothing here calls tarn_dynamic, but it holds the bodies that such callers run.
 target_link_libraries(tarn-worker PRIVATE -Wl,--push-state,--no-as-needed tarn_dynamic
                       -Wl,--pop-state tarn::tarn)

@@ -1,5 +1,6 @@
 #include "library/launches.hpp"
 
+#include "library/progress_line.hpp"
 #include "library/report.hpp"
 #include "library/runtime.hpp"
 #include "library/steps.hpp"
@@ -17,7 +18,9 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
   }
   const Time start = program.connection->loop().now();
   program.workers.set_activity(describe_activity(what));
-  const std::shared_ptr<void> at_end(nullptr, [&](void*) { program.workers.set_activity(""); });
+  const std::shared_ptr<void> at_end(
+      nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
+  const ProgressLine progress(program, what);
   worker::Outcome outcome;
   in_step(what, reach, [&](loops::OpenStep& step) {
     Result<worker::Outcome> result = step.run(operation);

@@ -89,9 +89,11 @@ void note_loop(const std::string& loop, Duration taken, const worker::Outcome& o
   }
 }
 
-std::string describe_activity(const std::string& loop) {
+node::Activity describe_activity(const std::string& loop) {
   const std::lock_guard lock(totals().mutex);
-  return fmt::format("{}; calls so far: {}", loop, decisions(totals().all_sites));
+  const worker::SiteReport& all = totals().all_sites;
+  return {loop.empty() ? loop : fmt::format("{}; calls so far: {}", loop, decisions(all)), all.here,
+          all.fetched, all.shipped + all.shipped_to_copy};
 }
 
 void print_report() {

@@ -3,13 +3,15 @@
 
 #include <string>
 
+#include "node/worker_protocol.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::library {
 
 // Any thread may call these. `loop` is a verb and a source line.
 void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome);
-std::string describe_activity(const std::string& loop);
+// `loop` is empty between loops.
+node::Activity describe_activity(const std::string& loop);
 // TARN_REPORT: 1 asks for the totals at exit, and 2 also for a line as each loop ends.
 int report_level();
 void print_report();

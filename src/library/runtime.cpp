@@ -75,7 +75,14 @@ loops::Program* connect() {
 
 }  // namespace
 
-void before_main() {
+void before_main(const char* built_with) {
+  if (std::string_view(built_with) != TARN_VERSION) {
+    fmt::print(stderr,
+               "{} was built with Tarn {}, but the library that it has loaded is Tarn {}. Nothing "
+               "was run; build it again\n",
+               program_invocation_short_name, built_with, TARN_VERSION);
+    std::_Exit(EXIT_FAILURE);
+  }
   globals::mark_start();
   worker::serve_if_worker();
   has_own_executable = true;

@@ -8,7 +8,8 @@
 namespace tarn::library {
 
 // In a worker, serves and never returns.
-void before_main();
+// It ends the process unless `built_with`, from the program, is this library's version.
+void before_main(const char* built_with);
 
 // Connects on first use. `what` names the operation, which is refused inside a body.
 loops::Program& program(std::string_view what);

@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kKeepEvery = 500ms;
+constexpr std::size_t kAskedForProgress = 16;
 constexpr auto kSuspectFor = 2s;  // At least, and then until it answers.
 
 ProgramId new_program_id() {
@@ -141,9 +142,28 @@ void Workers::stop() {
   program_ = new_program_id();
 }
 
-void Workers::set_activity(std::string activity) {
+void Workers::set_activity(node::Activity activity) {
   const std::lock_guard lock(mutex_);
   activity_ = std::move(activity);
+}
+
+void Workers::ask_progress(std::function<void(std::optional<double>)> done) {
+  std::unique_lock lock(mutex_);
+  std::vector<NodeId> nodes = nodes_in(running_);
+  nodes.resize(std::min(nodes.size(), kAskedForProgress));
+  std::vector<net::Request> requests = requests_for(nodes, program_, worker::GetProgress{});
+  lock.unlock();
+  if (nodes.empty()) return done(std::nullopt);
+  const auto replies = std::make_shared<std::pair<std::size_t, std::optional<double>>>();
+  connection_.transport().call_each(
+      std::move(requests), {},
+      [replies, asked = nodes.size(), done = std::move(done)](std::size_t, Result<Buffer> bytes) {
+        auto& [count, least] = *replies;
+        const auto reply = net::parse<worker::GetProgress::Reply>(std::move(bytes));
+        if (const auto part = reply.ok() ? *reply : std::nullopt)
+          least = std::min(least.value_or(1), *part);
+        if (++count == asked) done(least);
+      });
 }
 
 void Workers::keep_alive() {

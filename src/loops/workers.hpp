@@ -38,7 +38,10 @@ class Workers {
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
 
-  void set_activity(std::string activity);
+  void set_activity(node::Activity activity);
+  // Only on the loop. Gives how far the slowest of a few workers is through its part of the running
+  // loop, from 0 to 1, if any of them can tell.
+  void ask_progress(std::function<void(std::optional<double>)> done);
 
   // A worker has one set of globals, so launches that need different ones must take turns.
   std::shared_ptr<void> wait_for_globals(const Buffer& globals);
@@ -61,7 +64,7 @@ class Workers {
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
   std::map<NodeId, Time> suspected_;
-  std::string activity_;
+  node::Activity activity_;
 
   std::condition_variable globals_free_;
   Buffer globals_;

@@ -6,6 +6,7 @@
 
 #include "catalog/records.hpp"
 #include "net/transport.hpp"
+#include "node/worker_protocol.hpp"
 #include "server/protocol.hpp"
 
 namespace tarn::node {
@@ -14,10 +15,11 @@ struct WorkerStatus {
   ProgramId program{};
   std::string label;
   std::string user;
-  std::string activity;  // Only for its own user and the operator.
+  Activity activity;  // Its text is only for its own user and the operator.
   std::int32_t pid = 0;
   std::uint64_t memory_bytes = 0;
-  TARN_FIELDS(program, label, user, activity, pid, memory_bytes)
+  double processor_seconds = 0;
+  TARN_FIELDS(program, label, user, activity, pid, memory_bytes, processor_seconds)
 };
 
 struct NodeStatus {
@@ -27,7 +29,8 @@ struct NodeStatus {
   bool confines_workers = false;
   std::vector<WorkerStatus> workers;
   server::NodeStatus store;
-  TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store)
+  double processor_seconds = 0;  // Its own, without its workers'.
+  TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds)
 };
 
 // Fails with kBusy while the node is reading its disk.

@@ -10,11 +10,13 @@
 #include <csignal>
 #include <thread>
 
+#include "base/await.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/identity.hpp"
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
+#include "node/metrics.hpp"
 #include "node/supervisor.hpp"
 #include "server/server.hpp"
 #include "storage/posix_disk.hpp"
@@ -60,7 +62,7 @@ class Node {
 
   Status run() {
     for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
-                            &Node::start_store, &Node::start_supervisor}) {
+                            &Node::start_store, &Node::start_supervisor, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -182,6 +184,15 @@ class Node {
     return {};
   }
 
+  Status start_metrics() {
+    if (options_.metrics.empty()) return {};
+    auto serving = serve_metrics(options_.metrics, [this] {
+      return await<NodeStatus>(loop_, [this](const auto& done) { done(status({})); });
+    });
+    if (serving.ok()) metrics_ = std::move(*serving);
+    return serving.status();
+  }
+
   Result<NodeStatus> status(const net::Caller& caller) {
     if (!serving_) return fault(Code::kBusy, "it is still reading its disk");
     const auto uptime = std::chrono::duration_cast<std::chrono::seconds>(loop_.now() - started_);
@@ -190,7 +201,8 @@ class Node {
                       .threads = cluster_.threads,
                       .confines_workers = confinement_.ok(),
                       .workers = supervisor_->status(caller),
-                      .store = server_->status()};
+                      .store = server_->status(),
+                      .processor_seconds = os::processor_seconds(::getpid())};
   }
 
   NodeOptions options_;
@@ -206,6 +218,7 @@ class Node {
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
+  std::shared_ptr<void> metrics_;
   bool serving_ = false;
   Status failure_;
 };

@@ -19,6 +19,7 @@ struct NodeOptions {
   std::optional<std::uint64_t> disk_bytes;
   bool one_user = false;           // See WorkerOptions.
   std::vector<os::Path> readable;  // For workers, beyond the system's own files.
+  std::string metrics;             // If set, the HOST:PORT at which to serve them.
   os::Path pid_file;               // If set, it is locked for as long as the node lives.
   os::Path idle_file;              // If set, see IdleExit.
 };

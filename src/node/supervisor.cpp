@@ -66,9 +66,9 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   std::vector<WorkerStatus> all;
   for (const auto& [program, worker] : workers_) {
     if (worker->pid == 0) continue;
-    all.push_back({program, worker->label, worker->owner.user,
-                   may_control(caller, worker->owner) ? worker->activity : "", worker->pid,
-                   os::private_memory(worker->pid)});
+    all.push_back({program, worker->label, worker->owner.user, worker->activity, worker->pid,
+                   os::private_memory(worker->pid), os::processor_seconds(worker->pid)});
+    if (!may_control(caller, worker->owner)) all.back().activity.text.clear();
   }
   return all;
 }
@@ -112,7 +112,8 @@ Status Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
   const auto worker = find(caller, message.program);
   if (!worker.ok()) return worker.status();
   (*worker)->silent_ticks = 0;
-  (*worker)->activity = printable(message.activity, kMaxActivityBytes);
+  (*worker)->activity = message.activity;
+  (*worker)->activity.text = printable(message.activity.text, kMaxActivityBytes);
   return {};
 }
 

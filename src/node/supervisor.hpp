@@ -32,7 +32,7 @@ class Supervisor {
     ProgramId program{};
     net::Caller owner;
     std::string label;
-    std::string activity;
+    Activity activity;
     std::vector<Done<>> waiting;  // For it to start.
     ExecutableCache::Executable executable;
     pid_t pid = 0;  // 0 unless the process exists.

@@ -40,13 +40,23 @@ struct StartWorker {
   using Reply = Nothing;
 };
 
+// What a program is doing, for `tarn status` and `tarn top`.
+struct Activity {
+  std::string text;  // The running loop and its decisions.
+  // Where the `on` calls of its finished loops ran.
+  std::uint64_t local = 0;
+  std::uint64_t fetched = 0;
+  std::uint64_t shipped = 0;
+  TARN_FIELDS(text, local, fetched, shipped)
+};
+
 // Sent twice a second. A node ends a worker that goes three seconds without one. Fails with
 // kNoWorker, saying how it ended, if there is no worker.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
   static constexpr net::Lane kLane = net::Lane::kControl;
   ProgramId program{};
-  std::string activity;  // The running loop and its decisions, for `tarn status`.
+  Activity activity;
   TARN_FIELDS(program, activity)
   using Reply = Nothing;
 };

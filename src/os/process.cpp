@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <ctime>
 #include <fstream>
 
 namespace tarn::os {
@@ -119,6 +120,13 @@ std::uint64_t private_memory(pid_t process) {
   std::uint64_t shared = 0;
   std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
   return (resident - std::min(resident, shared)) * ::sysconf(_SC_PAGESIZE);
+}
+
+double processor_seconds(pid_t process) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &used) != 0) return 0;
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
 }
 
 void allow_many_files() {

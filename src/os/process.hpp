@@ -48,6 +48,9 @@ std::uint64_t available_memory();
 // The bytes of memory that a process holds and no file backs, or 0 if it is gone.
 std::uint64_t private_memory(pid_t process);
 
+// The processor time that all its threads have used, or 0 if it is gone.
+double processor_seconds(pid_t process);
+
 // Raises the limit on open files as far as it goes.
 void allow_many_files();
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "blobs/protocol.hpp"
+#include "blocks/hot_blocks.hpp"
 #include "net/transport.hpp"
 #include "replication/host.hpp"
 
@@ -15,7 +16,8 @@ struct NodeStatus {
   Status log_health;  // While it is not ok, the node acknowledges nothing.
   std::vector<replication::ReplicaStatus> replicas;
   blobs::NodeStatus blobs;
-  TARN_FIELDS(node, map_version, log_health, replicas, blobs)
+  std::vector<blocks::HotBlock> hot_blocks;
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks)
 };
 
 // kBusy while the node is still reading its disk.

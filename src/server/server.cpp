@@ -110,8 +110,8 @@ Status Server::check_key(const std::string& user, std::uint32_t generation) {
 }
 
 NodeStatus Server::status() {
-  return {parts_->self, map().version, host().log_health(), host().status(),
-          parts_->blobs.status()};
+  return {parts_->self,    map().version,          host().log_health(),
+          host().status(), parts_->blobs.status(), parts_->blocks.hot_blocks()};
 }
 
 const replication::Host& Server::host() const { return *parts_->host; }

@@ -109,6 +109,13 @@ class Launch : public std::enable_shared_from_this<Launch> {
   bool is_over() const { return over_.load(std::memory_order_relaxed); }
   Outcome why_over();
 
+  // As GetProgress gives it.
+  std::optional<double> progress() const {
+    const auto* loop = std::get_if<Loop>(&message_.kind);
+    if (loop == nullptr || loop->stencil || !pieces_) return std::nullopt;
+    return pieces_->progress();
+  }
+
  private:
   void send(net::Request request, std::function<Status(Buffer, Duration)> done);
   void install(const workspace::BlockKey& key, Buffer contents);

@@ -309,6 +309,15 @@ struct CloseWorkspace {
   using Reply = Nothing;
 };
 
+// Gives about what fraction of this worker's part of its newest loop has been started. A stencil
+// can't tell.
+struct GetProgress {
+  static constexpr net::Method kMethod = 640;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::optional<double>;
+  TARN_FIELDS()
+};
+
 std::size_t bytes_in(const workspace::BlockWrites& writes);
 void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more);
 

@@ -48,6 +48,10 @@ Service::Service(Host& host) : host_(host) {
         close(request.workspace);
         done(Nothing{});
       });
+  net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
+    const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;
+    done(newest ? newest->progress() : std::nullopt);
+  });
   const auto serve_blocks = [](const auto& launch, const auto& request, auto done) {
     serve(launch, request, std::move(done));
   };

@@ -13,7 +13,7 @@ using ::testing::Not;
 
 TEST(CommandsTest, AllHaveHelp) {
   EXPECT_EQ(tarn({"--version"}).out, "tarn " TARN_VERSION "\n");
-  for (const std::string command : {"up", "down", "init", "node", "status", "cancel", "user",
+  for (const std::string command : {"up", "down", "init", "node", "status", "top", "cancel", "user",
                                     "share", "add", "drain", "recover", "c++"}) {
     EXPECT_THAT(tarn({"--help"}).out, HasSubstr("  " + command + " "));
     EXPECT_THAT(tarn({command, "--help"}).out, HasSubstr("Usage: tarn " + command));

@@ -39,7 +39,9 @@ class Program {
   Status start_cached() {
     return call(StartWorker{id_, "probe", digest_of(probe_worker().bytes())}).status();
   }
-  Status keep(const std::string& activity = "") { return call(KeepWorker{id_, activity}).status(); }
+  Status keep(const std::string& activity = "") {
+    return call(KeepWorker{id_, {activity}}).status();
+  }
 
   // The worker's answer, or the fault's message.
   std::string probe(const std::string& action, const std::string& argument = "") {

@@ -134,7 +134,7 @@ TEST_F(SupervisorTest, KeepsUsersFromEachOthersWorkers) {
   EXPECT_EQ(bob.call(StopWorker{alice.id()}).code(), Code::kDenied);
   EXPECT_EQ(bob.call(CancelProgram{alice.id()}).code(), Code::kDenied);
   EXPECT_EQ(bob.call(Probe{"pid"}, alice.id()).code(), Code::kDenied);
-  EXPECT_EQ(bob.call(GetStatus{})->workers.at(0).activity, "");
+  EXPECT_EQ(bob.call(GetStatus{})->workers.at(0).activity.text, "");
   EXPECT_EQ(alice.probe("thread"), "ok");
 }
 

@@ -33,6 +33,8 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
   app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
       ->check(CLI::ExistingPath);
   app.add_flag("--one-user", options.one_user, "Trust the operator's programs with their files");
+  app.add_option("--metrics", options.metrics, "Serve Prometheus metrics at this address")
+      ->type_name("HOST:PORT");
   app.add_option("--log", log_file, "Log to this file, not to standard error")->type_name("FILE");
   app.add_option("--pid-file", options.pid_file, "Keep the process ID in this file")
       ->type_name("FILE");

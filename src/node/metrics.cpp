@@ -1,0 +1,124 @@
+#include "node/metrics.hpp"
+
+#include <prometheus/collectable.h>
+#include <prometheus/counter.h>
+#include <prometheus/exposer.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+
+#include <algorithm>
+
+namespace tarn::node {
+namespace {
+
+using prometheus::Labels;
+using replication::Role;
+
+// One scrape's figures. The library escapes the labels' values.
+class Figures {
+ public:
+  template <class Number>
+  void gauge(const char* name, const char* help, Number value, const Labels& labels = {}) {
+    prometheus::BuildGauge().Name(name).Help(help).Register(registry_).Add(labels).Set(
+        static_cast<double>(value));
+  }
+
+  template <class Number>
+  void counter(const char* name, const char* help, Number value, const Labels& labels = {}) {
+    prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add(labels).Increment(
+        static_cast<double>(value));
+  }
+
+  std::vector<prometheus::MetricFamily> all() const { return registry_.Collect(); }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+// Prometheus drops a whole scrape that is not valid UTF-8, and a program's name can be any bytes.
+std::string in_ascii(const std::string& name) {
+  std::string text;
+  for (const unsigned char byte : name) {
+    text += byte > '~' || byte == '%' ? fmt::format("%{:02X}", byte)
+                                      : std::string(1, static_cast<char>(byte));
+  }
+  return text;
+}
+
+void add_store(Figures& figures, const server::NodeStatus& store) {
+  const auto count = [&](Role role) {
+    return std::ranges::count(store.replicas, role, &replication::ReplicaStatus::role);
+  };
+  std::uint64_t missing = 0;
+  for (const auto& [group, blobs] : store.blobs.missing) missing += blobs;
+  figures.gauge("tarn_log_writable", "Whether the node can write its log", store.log_health.ok());
+  figures.gauge("tarn_replicas", "Replicas held", store.replicas.size());
+  figures.gauge("tarn_replicas_leading", "Groups led", count(Role::kLeader));
+  figures.gauge("tarn_replicas_recovering", "Replicas not caught up", count(Role::kRecovering));
+  figures.gauge("tarn_held_bytes", "Block data on the disk", store.blobs.bytes_held);
+  figures.gauge("tarn_blobs_missing", "Blocks still to be copied from other nodes", missing);
+  figures.counter("tarn_written_bytes_total", "Block data written", store.blobs.bytes_written);
+  figures.counter("tarn_blobs_corrupt_total", "Blocks found damaged", store.blobs.corrupt_found);
+}
+
+void add_worker(Figures& figures, const WorkerStatus& worker) {
+  const Labels labels{{"program", fmt::format("{:016x}", number(worker.program))},
+                      {"name", in_ascii(worker.label)},
+                      {"user", worker.user}};
+  figures.gauge("tarn_worker_memory_bytes", "A worker's own memory", worker.memory_bytes, labels);
+  figures.counter("tarn_worker_cpu_seconds_total", "A worker's processor time",
+                  worker.processor_seconds, labels);
+  const Activity& calls = worker.activity;
+  for (const auto& [place, count] :
+       {std::pair("local", calls.local), {"fetched", calls.fetched}, {"shipped", calls.shipped}}) {
+    Labels placed = labels;
+    placed["place"] = place;
+    figures.counter("tarn_program_calls_total", "A program's calls, on all nodes together", count,
+                    placed);
+  }
+}
+
+class Source final : public prometheus::Collectable {
+ public:
+  explicit Source(std::function<Result<NodeStatus>()> status) : status_(std::move(status)) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    const Result<NodeStatus> status = status_();
+    Figures figures;
+    figures.gauge("tarn_serving", "Whether the node has read its disk", status.ok(),
+                  {{"version", TARN_VERSION}});
+    if (!status.ok()) return figures.all();
+    figures.gauge("tarn_uptime_seconds", "Time since the node started", status->uptime_s);
+    figures.counter("tarn_cpu_seconds_total", "The node's processor time, without its workers'",
+                    status->processor_seconds);
+    add_store(figures, status->store);
+    for (const WorkerStatus& worker : status->workers) add_worker(figures, worker);
+    return figures.all();
+  }
+
+ private:
+  std::function<Result<NodeStatus>()> status_;
+};
+
+struct Endpoint {
+  std::shared_ptr<Source> source;
+  prometheus::Exposer exposer;
+
+  Endpoint(const std::string& address, std::function<Result<NodeStatus>()> status)
+      : source(std::make_shared<Source>(std::move(status))), exposer(address) {
+    exposer.RegisterCollectable(source);
+  }
+};
+
+}  // namespace
+
+Result<std::shared_ptr<void>> serve_metrics(const std::string& address,
+                                            std::function<Result<NodeStatus>()> status) {
+  try {
+    return std::shared_ptr<void>(std::make_shared<Endpoint>(address, std::move(status)));
+  } catch (const std::exception&) {
+    return fault(Code::kIo, "cannot serve metrics at {}, which must be a free HOST:PORT", address);
+  }
+}
+
+}  // namespace tarn::node
