@@ -80,7 +80,8 @@ TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
     ask(put(call(sequence), 1, sequence));
   world.run_for(10s);
   start(2);
-  EXPECT_EQ(read(2, 0, 0).ok(), nodes[2]->host->caught_up(kHome));
+  const bool answered = read(2, 0, 0).ok();
+  EXPECT_EQ(answered, nodes[2]->host->caught_up(kHome));
   world.run_for(10s);
 
   EXPECT_EQ(read(2, old, 0).code(), Code::kSnapshotLost);
