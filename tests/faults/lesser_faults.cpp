@@ -112,8 +112,10 @@ void Nemesis::pause_caller_in_commit() {
     rig_.signal_caller(victim = caller, SIGSTOP);
   });
   if (!paused) return;
+  const Instant from = now();
   std::this_thread::sleep_for(1ms * below(4000));
   rig_.signal_caller(victim, SIGCONT);
+  rig_.note_silence(victim, from);
 }
 
 void Nemesis::cut_caller() {
@@ -124,8 +126,10 @@ void Nemesis::cut_caller() {
         return from == victim || to == victim || (also && also(from, to));
       },
       below(2) == 0);
+  const Instant from = now();
   std::this_thread::sleep_for(1ms * below(4000));
   rig_.proxy().set_cut(node_cut_);
+  rig_.note_silence(victim.number, from);
 }
 
 void Nemesis::break_connections() {

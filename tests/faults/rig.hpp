@@ -53,6 +53,10 @@ class Rig {
   nlohmann::json await_health() const;
 
   void note(const Outage& outage) const { recorder_.add(outage); }
+  // From `from` until now.
+  void note_silence(int caller, Instant from) const {
+    recorder_.add(Silence{static_cast<std::uint32_t>(caller), from, now()});
+  }
 
   // Lets the callers finish, has the cluster audited, and runs fault-check on the record.
   testing::Outcome finish();

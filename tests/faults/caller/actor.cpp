@@ -6,11 +6,11 @@ namespace tarn::faults {
 
 using history::Outcome;
 
-Actor::Actor(const Recorder& recorder, std::uint32_t id, std::uint64_t seed)
-    : recorder_(recorder), id_(id), random_(seed << 20 | id) {}
+Actor::Actor(const Recorder& recorder, std::uint32_t caller, std::uint32_t id, std::uint64_t seed)
+    : recorder_(recorder), caller_(caller), id_(id), random_(seed << 20 | id) {}
 
 Attempt Actor::plan(std::string label, Accesses writes) {
-  return {unique(), {.label = std::move(label), .accesses = std::move(writes)}};
+  return {next_number(), {.label = std::move(label), .accesses = std::move(writes)}, caller_};
 }
 
 ReceiptSlot Actor::receipt_for(Attempt& attempt, const Tables& tables) const {
@@ -34,7 +34,7 @@ bool Actor::finish(Attempt& attempt, const std::function<void()>& call, bool may
     attempt.error = unknown.what();
   } catch (const Conflict& conflict) {
     outcome = Outcome::kFailed;
-    attempt.conflict = may_conflict;
+    attempt.conflict = true;
     if (!may_conflict) attempt.error = std::string("Conflict: ") + conflict.what();
   } catch (const Error& error) {
     outcome = Outcome::kFailed;

@@ -24,11 +24,11 @@ struct ReceiptSlot {
 class Actor {
  public:
   // `id` is unique in the record, and below kColumns if the actor asks for receipts.
-  Actor(const Recorder& recorder, std::uint32_t id, std::uint64_t seed);
+  Actor(const Recorder& recorder, std::uint32_t caller, std::uint32_t id, std::uint64_t seed);
 
   Index below(Index limit) { return static_cast<Index>(random_() % limit); }
-  Value unique() { return id_ << 32 | ++count_; }
-  Value increment() { return 1 + below(1'000'000); }
+  // Different sums of these differ too, so no wrong order of writes gives the right value.
+  Value unique() { return scrambled(next_number()); }
 
   // `writes` are what the operation does if it takes effect, leaving out what it reads.
   Attempt plan(std::string label, Accesses writes = {});
@@ -48,7 +48,10 @@ class Actor {
   const Recorder& recorder() const { return recorder_; }
 
  private:
+  std::uint64_t next_number() { return id_ << 32 | ++count_; }
+
   const Recorder& recorder_;
+  std::uint32_t caller_;
   std::uint64_t id_;
   std::uint64_t count_ = 0;
   std::mt19937_64 random_;

@@ -60,7 +60,7 @@ void remove_name(Actor& actor, Index name) {
 
 void add_to_counter(Actor& actor, const Table& table, Index row) {
   const Cell cell = table.cell(row, kCounter);
-  const Value increment = actor.increment();
+  const Value increment = actor.unique();
   Attempt attempt = actor.plan("fetch_add", {history::add(cell, increment)});
   actor.perform(attempt, [&] {
     note_reads(attempt, {history::read(cell, table.grid(row, kCounter).fetch_add(increment))});

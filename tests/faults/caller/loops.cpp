@@ -121,7 +121,7 @@ void call_on(Actor& actor, const Tables& tables, const Table& table) {
   const Index row = actor.below(kRows);
   const Index other = actor.below(2) == 0 ? row : actor.below(kRows);
   const Value value = actor.unique();
-  const Value increment = actor.increment();
+  const Value increment = actor.unique();
   Attempt attempt = actor.plan("on", {history::write(table.cell(other, kRegister), value),
                                       history::add(table.cell(row, kCounter), increment)});
   const ReceiptSlot slot = actor.receipt_for(attempt, tables);

@@ -53,7 +53,7 @@ class Caller {
     const Domain domain{options_.bulk_mebibytes << 17};
     const auto bulk = create<Value>("faults/bulk", domain);
     repeat(1, [&](Actor& actor, int) {
-      const Value increment = actor.increment();
+      const Value increment = actor.unique();
       Attempt rewrite = actor.plan("bulk forall", {history::add(kBulkCell, increment)});
       actor.perform(rewrite, [&] {
         forall(domain, [=](Index k) { bulk(k) = Value(bulk(k)) + increment * factor(k); });
@@ -161,7 +161,7 @@ class Caller {
     threads.reserve(count);
     for (int thread = 0; thread < count; ++thread) {
       threads.emplace_back([&, thread] {
-        Actor actor(recorder_, id_of(thread), options_.seed);
+        Actor actor(recorder_, options_.number, id_of(thread), options_.seed);
         work(actor, thread);
       });
     }
@@ -178,7 +178,7 @@ class Caller {
 
   Options options_;
   Recorder recorder_;
-  Actor main_actor_{recorder_, id_of(kRows), options_.seed};
+  Actor main_actor_{recorder_, options_.number, id_of(kRows), options_.seed};
   Tables tables_;
   std::set<Receipt> seen_;
 };

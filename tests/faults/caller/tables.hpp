@@ -26,11 +26,14 @@ enum Column : Index { kRegister, kCounter, kBody, kCellsPerRow };
 using Grid = Array<Value, 2>;
 using Row = std::array<Value, kCellsPerRow>;
 
-constexpr Value factor(Index position) {
-  auto bits = static_cast<Value>(position + 1) * 0x9e3779b97f4a7c15;
+// One to one.
+constexpr Value scrambled(Value bits) {
+  bits *= 0x9e3779b97f4a7c15;
   bits = (bits ^ (bits >> 31)) * 0xbf58476d1ce4e5b9;
-  return position == kBody ? 1 : (bits ^ (bits >> 29)) | 1;
+  return bits ^ (bits >> 29);
 }
+
+constexpr Value factor(Index position) { return position == kBody ? 1 : scrambled(position) | 1; }
 
 // `at(column)` reads one element.
 template <class At>

@@ -24,6 +24,7 @@ struct Collector {
   void operator()(const Audited& audited) {
     if (!record.audited || record.audited->at < audited.at) record.audited = audited;
   }
+  void operator()(const Silence& silence) { record.silences.push_back(silence); }
   void operator()(const Outage& outage) { record.outages.push_back(outage); }
 };
 

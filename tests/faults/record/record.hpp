@@ -25,12 +25,13 @@ using Receipt = std::uint64_t;
 struct Attempt {
   std::uint64_t number = 0;  // Unique in the record.
   history::Operation operation;
+  std::uint32_t caller = 0;
   std::string call;          // What `settle` takes, if that is known.
   bool has_receipt = false;  // Its number is then its receipt.
-  bool conflict = false;     // It threw Conflict, as it was entitled to.
+  bool conflict = false;     // It threw Conflict. That is also an error unless it was entitled to.
   std::string error;         // What it threw that only an outage can excuse.
   std::string wrong;         // What it did that nothing can excuse.
-  TARN_FIELDS(number, operation, call, has_receipt, conflict, error, wrong)
+  TARN_FIELDS(number, operation, caller, call, has_receipt, conflict, error, wrong)
 };
 
 struct Settled {
@@ -59,7 +60,15 @@ struct Outage {
   TARN_FIELDS(from, to, total)
 };
 
-using Entry = std::variant<Attempt, Settled, Sighting, Audited, Outage>;
+// A time in which a caller was paused or cut off, and so may have lost its locks.
+struct Silence {
+  std::uint32_t caller = 0;
+  Instant from = 0;
+  Instant to = 0;
+  TARN_FIELDS(caller, from, to)
+};
+
+using Entry = std::variant<Attempt, Settled, Sighting, Audited, Outage, Silence>;
 
 // Adds a file to a record. Safe from any thread. An entry outlives the process once add() returns.
 class Recorder {
@@ -76,6 +85,7 @@ struct Record {
   std::vector<Settled> settled;
   std::vector<Sighting> sightings;
   std::vector<Outage> outages;
+  std::vector<Silence> silences;
   std::optional<Audited> audited;
 };
 

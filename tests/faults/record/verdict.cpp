@@ -17,6 +17,15 @@ bool meets_outage(const Record& record, const Operation& operation) {
   });
 }
 
+// Locks last for three seconds without a renewal, and renewals may be up to a second apart.
+bool may_have_lost_locks(const Record& record, const Attempt& attempt) {
+  constexpr Instant kLongEnough = 2'000'000'000;
+  return std::ranges::any_of(record.silences, [&](const Silence& silence) {
+    return silence.caller == attempt.caller && silence.to - silence.from >= kLongEnough &&
+           attempt.operation.began <= silence.to && silence.from <= attempt.operation.ended;
+  });
+}
+
 bool is_within_total_outage(const Record& record, const Operation& operation) {
   return std::ranges::any_of(record.outages, [&](const Outage& outage) {
     return outage.total && outage.from <= operation.began && operation.ended <= outage.to;
@@ -50,7 +59,8 @@ history::History history_of(const Record& record) {
 
 std::string fault_in(const Record& record, const Attempt& attempt, const Operation& settled) {
   if (!attempt.wrong.empty()) return attempt.wrong;
-  if (!attempt.error.empty() && !meets_outage(record, settled)) {
+  if (!attempt.error.empty() && !meets_outage(record, settled) &&
+      !(attempt.conflict && may_have_lost_locks(record, attempt))) {
     return "an error while every group had a majority: " + attempt.error;
   }
   if (settled.outcome == Outcome::kDone && !settled.accesses.empty() &&
