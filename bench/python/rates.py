@@ -7,7 +7,7 @@ import time
 import numpy as np
 import tarn
 
-ROUNDS = 7
+ROUNDS = 5
 
 
 def measure(maps: int) -> None:

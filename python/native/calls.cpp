@@ -14,7 +14,7 @@ namespace py = pybind11;
 using namespace std::chrono_literals;
 
 struct Call {
-  Effect effect;
+  Effect effect = Effect::kReads;
   std::function<void()> work;
   std::shared_future<void> done;
   std::atomic<bool> is_abandoned = false;
@@ -79,7 +79,9 @@ Memory::Memory(const py::buffer& buffer, bool writable) {
 void run(Effect effect, std::function<void()> work) {
   refuse_after_fork();
   await_abandoned_writes();
-  auto call = std::make_unique<Call>(effect, std::move(work));
+  auto call = std::make_unique<Call>();
+  call->effect = effect;
+  call->work = std::move(work);
   std::packaged_task<void()> task([running = call.get()] {
     current = running;
     running->work();

@@ -15,7 +15,6 @@ namespace tarn::python {
 namespace {
 
 namespace py = pybind11;
-using dynamic::Region;
 using dynamic::Shape;
 using enum Effect;
 

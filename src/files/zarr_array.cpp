@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 
-#include <cmath>
 #include <cstring>
 #include <numeric>
 
@@ -23,7 +22,8 @@ ElementType type_named(const std::string& name, const std::string& variable) {
 }
 
 Values fill_of(const Json& fill, ElementType type) {
-  if (fill.is_null()) return Values::of(type, {is_float(type) ? NAN : 0});
+  // With no fill value, zarr-python leaves out chunks of zeros.
+  if (fill.is_null()) return Values::zeros(type, 1);
   if (fill.is_boolean()) return Values::of(type, {fill.get<bool>() ? 1.0L : 0.0L});
   if (fill.is_number()) {
     const auto given = std::get<Values>(attributes_of({{"fill", fill}}).at("fill"));
@@ -76,7 +76,7 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   codecs.push_back(metadata.value("compressor", Json()));
   for (const Json& codec : codecs)
     if (!codec.is_null()) array.pipeline.codecs.push_back(codec_for(codec.at("id"), codec));
-  if (metadata.value("dimension_separator", Json()) == "/") array.separator = "/";
+  if (metadata.value("dimension_separator", Json()) == "/") array.separator = std::string("/");
   return array;
 }
 

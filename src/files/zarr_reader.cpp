@@ -12,8 +12,8 @@ using zarr::Json;
 Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t element_size) {
   const std::size_t size = count * element_size;
   const std::size_t limit = size + size / 64 + 1024;  // One codec may follow another.
-  for (auto codec = pipeline.codecs.rbegin(); codec != pipeline.codecs.rend(); ++codec)
-    data = (*codec)(std::move(data), limit);
+  for (std::size_t left = pipeline.codecs.size(); left > 0; --left)
+    data = pipeline.codecs[left - 1](std::move(data), limit);
   if (data.size() != size)
     fail("it is truncated or damaged: it holds {} bytes, not {}", data.size(), size);
   for (std::size_t at = 0; pipeline.big_endian && at < size; at += element_size)
@@ -24,8 +24,10 @@ Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t 
 Shape strides_in(const zarr::Pipeline& pipeline, const Shape& extents) {
   Shape strides(extents.size());
   Index stride = 1;
-  for (auto axis = pipeline.axis_order.rbegin(); axis != pipeline.axis_order.rend(); ++axis)
-    strides[*axis] = std::exchange(stride, stride * extents[*axis]);
+  for (std::size_t left = extents.size(); left > 0; --left) {
+    const std::size_t axis = pipeline.axis_order[left - 1];
+    strides[axis] = std::exchange(stride, stride * extents[axis]);
+  }
   return strides;
 }
 

@@ -74,6 +74,13 @@ Field stored_field(const Description& array) {
   const std::string reference = reference_in(array.attributes);
   if (reference.empty()) return {};
   std::string packed;
+  if (is_stored_field(reference) && !find(reference)) {
+    fmt::print(stderr,
+               "tarn: \"{}\" is used without its coordinates, which are in the array {}. Ask its "
+               "owner to share that too\n",
+               array.name, reference);
+    return {};
+  }
   if (is_stored_field(reference)) {
     const std::vector<std::uint8_t> bytes = open<std::uint8_t, 1>(reference).get();
     packed.assign(bytes.begin(), bytes.end());

@@ -30,7 +30,7 @@ std::optional<Description> find(const std::string& name);
 bool remove_with_field(const std::string& name);
 
 // Describes any array, imported or not, with those of its labels that fit its axes. The variable's
-// name is the last part of the array's.
+// name is the last part of the array's. If this user can't read the labels, it warns and has none.
 Field load(const Description& array);
 
 std::vector<std::string> dimensions_of(const Description& array);

@@ -55,6 +55,11 @@ def test_version_2_from_xarray(tmp_path: Path) -> None:
     np.testing.assert_array_equal(values_in(tmp_path / "in.zarr"), values)
 
 
+def test_an_absent_chunk_with_no_fill_value_holds_zeros(tmp_path: Path) -> None:
+    zarr.open_group(tmp_path / "in.zarr").create("v", shape=2, dtype="f4", fill_value=None)
+    assert list(values_in(tmp_path / "in.zarr")) == [0, 0]
+
+
 def test_refusals(tmp_path: Path) -> None:
     group = zarr.open_group(tmp_path)
     group.array("bz", VALUES, compressor=numcodecs.BZ2())
