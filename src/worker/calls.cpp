@@ -9,9 +9,9 @@ using Kind = cost::Choice::Kind;
 
 constexpr std::size_t kBatchCalls = 256;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
-constexpr double kBatchWorkNs = 2e6;
+constexpr double kBatchWorkNs = 4e6;
 constexpr double kLongCallNs = 2000;
-constexpr double kMostWorkAwaitedNs = 150e6;
+constexpr double kMostWorkAwaitedNs = 250e6;
 constexpr double kFewestCallsPerNode = 4;  // Under way, however long they are.
 
 }  // namespace

@@ -31,7 +31,7 @@ void Lender::begin() {
 void Lender::review_later() {
   if (launch_.pieces()->left() == 0 || launch_.is_over()) return;
   const Duration age(static_cast<std::int64_t>(launch_.age_ns()));
-  launch_.host().loop.after(std::clamp(age / 16, kFirstReview, kLongestBetweenReviews),
+  launch_.host().loop.after(std::clamp(age / 8, kFirstReview, kLongestBetweenReviews),
                             [this, launch = launch_.weak_from_this()] {
                               const std::shared_ptr<Launch> held = launch.lock();
                               if (!held) return;

@@ -7,8 +7,9 @@ namespace {
 
 constexpr std::size_t kBatchParts = 512;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
-constexpr int kMostFetches = 12;  // For one call.
-constexpr Index kReadAhead = 4;   // Times the distance of a read that was not foreseen.
+constexpr double kBatchWorkNs = 4e6;  // More would pile up unseen, and make the loop end late.
+constexpr int kMostFetches = 12;      // For one call.
+constexpr Index kReadAhead = 4;       // Times the distance of a read that was not foreseen.
 constexpr double kMostElementsPerRead = 32;
 
 // In the block's own coordinates, in which the call's element is at `anchor`.
@@ -58,7 +59,10 @@ const std::byte* Parts::fetch(Part& part, const cost::Site& site, const View& vi
   batch.slot = part.slot;
   batch.parts.push_back(wanted);
   batch.offsets.push_back(std::exchange(batch.bytes, batch.bytes + bytes));
-  if (batch.parts.size() == kBatchParts || batch.bytes >= kBatchBytes) full_ = &batch;
+  batch.body_ns += site.body_ns.value();
+  if (batch.parts.size() == kBatchParts || batch.bytes >= kBatchBytes ||
+      batch.body_ns >= kBatchWorkNs)
+    full_ = &batch;
   for (int a = 0; a < kMaxRank; ++a) {
     part.box.first[a] = part.anchor[a] - anchor[a] + wanted.first[a];
     part.box.extents[a] = wanted.count[a];
@@ -87,6 +91,7 @@ void Parts::send(Batch& batch) {
                          Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
   const double load_ns = run_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);
   batch.parts.clear();
+  batch.body_ns = 0;
   ++batch.requests;
   run_.exchange<FetchParts>(
       batch.node, fetch,

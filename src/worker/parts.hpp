@@ -63,6 +63,7 @@ class Parts {
     std::vector<FetchParts::Part> parts;
     std::vector<std::uint32_t> offsets;  // In the reply.
     std::size_t bytes = 0;
+    double body_ns = 0;  // Of the calls that wait for it.
     Parked fibers;
     std::uint32_t requests = 0;  // On their way.
   };
