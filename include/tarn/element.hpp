@@ -39,9 +39,8 @@ class Element {
 
   // NOLINTBEGIN(misc-unconventional-assign-operator): an element must not become an lvalue.
   [[gnu::always_inline]] T operator=(T value) && { return assign(value); }
-  [[gnu::always_inline]] T operator=(Element&& other) && {
-    return assign(other.read());
-  }  // NOLINT(*-noexcept-move-*)
+  // NOLINTNEXTLINE(performance-noexcept-move-constructor): it reads and writes, which may throw.
+  [[gnu::always_inline]] T operator=(Element&& other) && { return assign(other.read()); }
   // NOLINTEND(misc-unconventional-assign-operator)
 
   // In a loop, increments from all iterations count. Integers wrap, and floats are summed exactly.

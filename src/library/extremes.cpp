@@ -42,7 +42,10 @@ template <class T>
   return position;
 }
 
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default"), gnu::flatten]] Index find_extreme(
+#ifndef __clang__  // It refuses these two together.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default"), gnu::flatten]]
+#endif
+Index find_extreme(
     ElementType type, const void* values, Index count, bool greatest, bool skip_nan) {
   return with_element_type(type, [&]<class T>(T) {
     return position_in(static_cast<const T*>(values), count, greatest, skip_nan);

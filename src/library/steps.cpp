@@ -40,7 +40,7 @@ struct ThreadState {
 
   ~ThreadState() {
     // In a forked child, destroying the save would join a thread that is not there.
-    if (is_forked_child()) static_cast<void>(new auto(std::move(last_save)));
+    if (is_forked_child()) static_cast<void>(new (std::nothrow) auto(std::move(last_save)));
     try {
       finish_saves();
     } catch (const Error& error) {

@@ -320,11 +320,11 @@ Status Chain::renew_basis() {
   if (!fresh.ok()) return fresh.status();
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok() || step->effects.read.empty()) continue;
-    const Status status = program_.connection
-                              ->ask([&](store::Client& store, auto done) {
-                                store.validate(basis_->claim(step->effects.read), std::move(done));
-                              })
-                              .status();
+    Status status = program_.connection
+                        ->ask([&](store::Client& store, auto done) {
+                          store.validate(basis_->claim(step->effects.read), std::move(done));
+                        })
+                        .status();
     if (status.code == Code::kConflict) {
       doom_from(*step, conflict());
     } else if (!status.ok()) {

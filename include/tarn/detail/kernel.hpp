@@ -87,6 +87,7 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
 // The element that an `on` call is about.
 struct Anchor {
   template <class T, int Rank>
+  // NOLINTNEXTLINE(google-explicit-constructor): the conversion is what notes the line.
   Anchor(Element<T, Rank>&& element, const char* file = __builtin_FILE(),
          int line = __builtin_LINE())
       : slot(element.slot()), index(element.index()), source{file, line} {}
@@ -113,6 +114,7 @@ void examine_window();
 // A domain, and the line of the loop that runs over it.
 template <int Rank>
 struct LoopOver {
+  // NOLINTNEXTLINE(google-explicit-constructor): the conversion is what notes the line.
   LoopOver(const Domain<Rank>& domain, const char* file = __builtin_FILE(),
            int line = __builtin_LINE())
       : domain(domain), source{file, line} {}

@@ -175,6 +175,7 @@ class RandomProgram {
     const auto [total, least, most, wrapped] =
         reduce(domain, std::tuple(sum, minloc, max, sum), body_for<Rank>(handles_, script, values));
     std::vector<Bits> reals;
+    reals.reserve(hashes.size());
     for (const std::uint64_t hash : hashes) reals.push_back(detail::to_bits(real_from(hash)));
     EXPECT_EQ(detail::to_bits(total), sum_of(ElementType::float64, detail::to_bits(-0.0), reals));
     const auto lowest =
