@@ -23,8 +23,7 @@ constexpr double kHaloNsPerByte = 1;
 constexpr double kLaunchNs = 500'000;
 
 std::size_t cache_bytes() {
-  static const std::size_t kBytes =
-      std::max<long>(sysconf(_SC_LEVEL2_CACHE_SIZE), 512 << 10) * 3 / 4;
+  static const std::size_t kBytes = std::max<long>(sysconf(_SC_LEVEL2_CACHE_SIZE), 1 << 20) * 3 / 4;
   return kBytes;
 }
 

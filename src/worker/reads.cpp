@@ -134,8 +134,7 @@ void Reads::send(Batch& batch) {
   batch.addresses.insert(batch.addresses.end(), batch.abandoned_addresses.begin(),
                          batch.abandoned_addresses.end());
   batch.abandoned_addresses.clear();
-  const auto abandoned = std::make_shared<Abandoned>(batch.abandoned);
-  batch.abandoned.clear();
+  const auto abandoned = std::make_shared<Abandoned>(batch.abandoned.take());
   const Gather gather{run_.launch().ref(), batch.slot,
                       AddressForm(*run_.launch().view(batch.slot)->array).pack(batch.addresses)};
   batch.addresses.clear();

@@ -95,7 +95,7 @@ class Reads {
   std::vector<workspace::BlockKey>& unreported() { return unreported_; }
 
  private:
-  static constexpr std::size_t kBatchReplays = 4096;
+  static constexpr std::size_t kBatchReplays = 8192;
   static constexpr float kScatteredShare = 0.02F;
   static constexpr std::uint32_t kHotMisses = 1500;
 

@@ -18,7 +18,30 @@
 namespace tarn::worker {
 
 // Abandoned iterations, each with the values that it has had and the key of the one that it lacks.
-using Abandoned = std::vector<std::uint64_t>;
+class Abandoned {
+ public:
+  const std::uint64_t* data() const { return words_.data(); }
+  std::size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  // Adds `count` words, in space for at least `room`.
+  std::uint64_t* append(std::size_t count, std::size_t room) {
+    if (size_ + room > words_.size()) [[unlikely]]
+      words_.resize(2 * (size_ + room));
+    return words_.data() + std::exchange(size_, size_ + count);
+  }
+  // Keeps the space here for the next batch.
+  Abandoned take() {
+    Abandoned taken;
+    taken.words_.assign(data(), data() + size_);
+    taken.size_ = std::exchange(size_, 0);
+    return taken;
+  }
+
+ private:
+  std::vector<std::uint64_t> words_;
+  std::size_t size_ = 0;
+};
 
 class Replays {
  public:
@@ -28,8 +51,11 @@ class Replays {
                                   : (place.block << kOffsetBits | place.offset) << kSlotBits | slot;
   }
 
-  // Returns false if an iteration was abandoned, which is then the one in Context::index.
-  bool run_row(const detail::Kernel& kernel, const void* state, const detail::Row& row);
+  // `driver` is the function that calls the kernel's rows. It must pass exit() to __builtin_setjmp
+  // first.
+  explicit Replays(const void* driver) : driver_(driver) {}
+  void** exit() { return exit_.data(); }
+  void begin_row() { allocations_ = globals::heap::allocations; }
 
   // A value that the iteration being replayed waited for, or null.
   const Bits* find(std::uint64_t key) const {
@@ -47,8 +73,14 @@ class Replays {
     return return_address == bare_[0] || return_address == bare_[1] || is_bare(return_address);
   }
 
-  // Leaves through run_row().
-  [[noreturn]] void abandon(Abandoned& into, OpenPiece& piece, Index position, std::uint64_t key);
+  [[noreturn]] void abandon(Abandoned& into, OpenPiece& piece, Index position, std::uint64_t key) {
+    std::uint64_t* record = into.append(3 + known_words_, 3 + known_.size());
+    record[0] = reinterpret_cast<std::uintptr_t>(&piece);
+    record[1] = static_cast<std::uint64_t>(position) << 8 | (known_words_ + 2);
+    if (known_words_ > 0) std::memcpy(record + 2, known_.data(), sizeof known_);
+    record[2 + known_words_] = key;
+    leave();
+  }
 
   // `values` has one for each iteration.
   void add(Abandoned iterations, Buffer values) {
@@ -60,7 +92,11 @@ class Replays {
     Ready& ready = ready_.front();
     const std::uint64_t* record = ready.iterations.data() + ready.words_taken;
     known_words_ = record[1] & 0xff;
-    for (std::size_t k = 0; k + 1 < known_words_; ++k) known_[k] = record[2 + k];
+    known_[0] = record[2];
+    for (std::size_t k = 2; k < known_words_; k += 2) {
+      known_[k - 1] = record[k + 1];
+      known_[k] = record[k + 2];
+    }
     std::memcpy(&known_[known_words_ - 1], ready.values.data() + ready.taken++ * sizeof(Bits),
                 sizeof(Bits));
     const std::pair next(reinterpret_cast<OpenPiece*>(record[0]),
@@ -83,6 +119,9 @@ class Replays {
   };
 
   bool is_bare(const void* return_address);
+  [[noreturn, gnu::noinline]] void leave();
+
+  const void* const driver_;
 
   std::array<void*, 5> exit_{};  // For __builtin_setjmp.
   std::uint64_t allocations_ = 0;

@@ -234,7 +234,7 @@ class Run {
   static void enter(void* run);
   void start(Strand strand);
   void run_rows();
-  void run_replays();
+  static void drive(Run& run);
   void run_call();
   void run_fold();
   void run_tile();
@@ -275,7 +275,7 @@ class Run {
   Increment increment_;
   std::size_t suspended_ = 0;
   Cursor cursor_;
-  Replays replays_;
+  Replays replays_{reinterpret_cast<const void*>(&drive)};
   Reads reads_{*this};
   Parts parts_{*this};
   Calls calls_{*this};

@@ -53,10 +53,12 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   if (batch == nullptr) return reads_.read_whole(*view, place);
   if (strand_.kind > Strand::Kind::kReplays || !replays_.may_abandon(key, return_address))
     return reads_.await(*batch, place);
-  if (strand_.kind == Strand::Kind::kRows) cursor_.finish_iteration();
-  const Index position =
-      strand_.kind == Strand::Kind::kRows ? cursor_.position() : strand_.position;
-  replays_.abandon(reads_.await_replay(*batch, place), *strand_.piece, position, key);
+  Abandoned& waiting = reads_.await_replay(*batch, place);
+  if (strand_.kind == Strand::Kind::kReplays)
+    replays_.abandon(waiting, *std::exchange(strand_.piece, nullptr), strand_.position, key);
+  cursor_.finish_iteration();
+  ++strand_.piece->holders;
+  replays_.abandon(waiting, *strand_.piece, cursor_.position(), key);
 }
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {

@@ -59,31 +59,33 @@ void Run::start(Strand strand) {
   const bool in_rows = strand.kind == Strand::Kind::kRows;
   context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
   static constexpr std::array<void (*)(void*), 6> kEntries{
-      enter<&Run::run_rows>, enter<&Run::run_replays>, nullptr,
-      enter<&Run::run_call>, enter<&Run::run_fold>,    enter<&Run::run_tile>};
+      enter<&Run::run_rows>, enter<&Run::run_rows>, nullptr,
+      enter<&Run::run_call>, enter<&Run::run_fold>, enter<&Run::run_tile>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(strand.kind)], this));
 }
 
-void Run::run_rows() {
-  while (cursor_.find_row()) {
-    if (replays_.run_row(launch_->kernel(), launch_->state(), cursor_.row())) {
-      cursor_.finish_row();
-    } else if (reads_.has_full()) {
-      reads_.send_full();
-    }
-  }
-}
+void Run::run_rows() { drive(*this); }
 
-void Run::run_replays() {
-  while (replays_.has_ready()) {
-    const auto [piece, position] = replays_.take();
-    strand_.piece = piece;
-    strand_.position = position;
+// An abandoned iteration comes back here with a jump, and the loop goes on with the next. Returning
+// from a function after such a jump would cost a mispredicted branch for each.
+[[gnu::noipa]] void Run::drive(Run& run) {
+  __builtin_setjmp(run.replays_.exit());
+  if (run.reads_.has_full()) run.reads_.send_full();
+  const auto run_row = run.launch_->kernel().run_row;
+  const void* state = run.launch_->state();
+  while (run.strand_.kind == Strand::Kind::kRows && run.cursor_.find_row()) {
+    run.replays_.begin_row();
+    run_row(state, run.cursor_.row());
+    run.cursor_.finish_row();
+  }
+  while (run.strand_.kind == Strand::Kind::kReplays && run.replays_.has_ready()) {
+    const auto [piece, position] = run.replays_.take();
+    run.strand_.piece = piece;
+    run.strand_.position = position;
     context.targets = piece->targets->inlined.data();
-    if (!replays_.run_row(launch_->kernel(), launch_->state(), cursor_.row_at(*piece, position)) &&
-        reads_.has_full())
-      reads_.send_full();
-    cursor_.release(*std::exchange(strand_.piece, nullptr));
+    run.replays_.begin_row();
+    run_row(state, run.cursor_.row_at(*piece, position));
+    run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
   }
 }
 
