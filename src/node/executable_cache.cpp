@@ -17,9 +17,7 @@ Status write_verified(const os::Path& file, const Digest& digest, const Buffer& 
   const Status written = opened.ok() ? os::write_all(*opened, contents.text()) : opened.status();
   if (written.ok()) return {};
   ::unlink(file.c_str());
-  // The program can run all the same, if it goes round this node as it does round a silent one.
-  return fault(Code::kUnreachable, "a node could not keep the program's executable: {}",
-               written.message);
+  return fault(written.code, "a node could not keep the program's executable: {}", written.message);
 }
 
 }  // namespace
