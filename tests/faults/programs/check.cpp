@@ -5,8 +5,10 @@
 
 #include "faults/record/verdict.hpp"
 
-int main(int argc, char** argv) {
-  using namespace tarn::faults;
+namespace tarn::faults {
+namespace {
+
+int run(int argc, char** argv) {
   constexpr std::size_t kMostShown = 12;
   std::string folder;
   bool list = false;
@@ -17,7 +19,7 @@ int main(int argc, char** argv) {
 
   const Record record = read_record(folder);
   for (const Attempt& attempt : list ? record.attempts : std::vector<Attempt>{}) {
-    fmt::print("#{:x} {} {}\n", attempt.number, tarn::history::describe(attempt.operation),
+    fmt::print("#{:x} {} {}\n", attempt.number, history::describe(attempt.operation),
                attempt.error);
   }
   const std::vector<std::string> violations = find_violations(record);
@@ -29,3 +31,8 @@ int main(int argc, char** argv) {
              record.settled.size(), violations.size());
   return violations.empty() ? 0 : 1;
 }
+
+}  // namespace
+}  // namespace tarn::faults
+
+int main(int argc, char** argv) { return tarn::faults::run(argc, argv); }
