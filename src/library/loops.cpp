@@ -49,7 +49,7 @@ std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t pa
 const std::byte* ship_call() { return worker::Run::current().calls().ship(); }
 bool in_window() noexcept { return worker::Run::in_window(); }
 void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
-void leave_window() noexcept { worker::Run::current().leave_window(); }
+void leave_window() { worker::Run::current().leave_window(); }
 void end_call() { worker::Run::current().end_call(); }
 void fail_call() { worker::Run::current().fail_with_current_exception(); }
 std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }

@@ -87,7 +87,9 @@ struct Context {
 // version of every access inlined there to keep. Wherever it is really asked again, the general
 // version runs, and is right too.
 [[gnu::const]] bool in_window() noexcept;
-[[noreturn, gnu::cold]] void leave_window() noexcept;
+// It never throws. But were it noexcept, a body with destructors would have no table of them to be
+// found by.
+[[noreturn, gnu::cold]] void leave_window();
 
 [[gnu::always_inline]] inline void assume_no_window() {
   if (in_window()) __builtin_unreachable();
