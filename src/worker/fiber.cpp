@@ -30,6 +30,23 @@ constexpr std::size_t kMappingBytes = kSignalStackBytes + kGuardBytes + kBodySta
 constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
 constexpr std::size_t kHeaderBytes = 16;  // Holds a parked stack's size, and keeps it aligned.
 
+struct Stack {
+  const void* bottom = nullptr;
+  std::size_t size = 0;
+};
+
+// AddressSanitizer clears its marks from frames that a throw skips only if it knows which stack is
+// in use. Returns the one that it knew before.
+Stack tell_sanitizer([[maybe_unused]] Stack next) {
+  Stack previous;
+#ifdef __SANITIZE_ADDRESS__
+  void* fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&fake_stack, next.bottom, next.size);
+  __sanitizer_finish_switch_fiber(fake_stack, &previous.bottom, &previous.size);
+#endif
+  return previous;
+}
+
 }  // namespace
 
 struct alignas(16) Parked::Chunk {
@@ -155,10 +172,13 @@ Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
 }
 
 Fibers::Ending Fibers::run(void* fiber, const void* value) {
+  const Stack own = tell_sanitizer({top_ - kBodyStackBytes, kBodyStackBytes});
   const auto* bottom =
       static_cast<const std::byte*>(jump_fcontext(fiber, const_cast<void*>(value)).fctx);
   scheduler_ = nullptr;
-  if (ending_ != Ending::kCrashed) ASAN_UNPOISON_MEMORY_REGION(bottom, top_ - bottom);
+  tell_sanitizer(own);
+  if (ending_ == Ending::kCrashed) bottom = top_ - kBodyStackBytes;
+  ASAN_UNPOISON_MEMORY_REGION(bottom, top_ - bottom);
   if (ending_ == Ending::kSuspended) park(bottom);
   return ending_;
 }

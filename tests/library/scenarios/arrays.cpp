@@ -7,6 +7,11 @@
 
 #include "scenario.hpp"
 
+const pid_t kFirstProcess = getpid();
+
+// To LeakSanitizer, a forked child has leaked all that its parent's other threads held.
+extern "C" int __lsan_is_turned_off() { return getpid() != kFirstProcess; }
+
 namespace tarn::scenario {
 namespace {
 
