@@ -1,7 +1,5 @@
 #include "history/foresight.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 namespace tarn::history {
@@ -27,7 +25,9 @@ Foresight::Foresight(std::span<const Window> windows) : windows_(windows), place
     }
   }
   for (const auto& [holding, count] : assignments) {
-    if (count > 1) readers_.erase(holding);
+    if (count == 1) continue;
+    readers_.erase(holding);
+    recurring_.insert(holding.first);
   }
 }
 
@@ -52,6 +52,7 @@ bool Foresight::is_unrivalled(std::size_t position) const {
   absl::flat_hash_set<Cell> read;
   for (const Access& access : window.operation->accesses) {
     if (access.kind == Kind::kRead) read.insert(access.cell);
+    if (access.changes() && recurring_.contains(access.cell)) return false;
     if (!access.changes() || read.contains(access.cell)) continue;
     for (const auto& [earliest, rival] : changes_.at(access.cell).opening) {
       if (earliest > window.latest) break;

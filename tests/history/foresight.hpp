@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
 #include <span>
@@ -42,6 +43,7 @@ class Foresight {
   std::vector<bool> placed_;
   absl::flat_hash_map<Holding, std::vector<std::size_t>> readers_;
   absl::flat_hash_map<Cell, Changes> changes_;
+  absl::flat_hash_set<Cell> recurring_;  // Those that are assigned some value twice.
 };
 
 }  // namespace tarn::history
