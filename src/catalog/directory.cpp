@@ -6,6 +6,9 @@ namespace tarn::catalog {
 namespace {
 
 constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
+// How labels/stored.hpp names the array that holds another's large coordinates.
+constexpr const char* kCoordinatesKey = "tarn:field";
+constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
 
 Status taken(const std::string& name) {
   return fault(Code::kExists,
@@ -56,11 +59,27 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
 
 Result<Right> Directory::share(const Share& share, const Origin& origin) {
   if (Status status = check_owned(share.name, origin); !status.ok()) return status;
-  Grant& grant = grants_.at(entries_.at(share.name).array.id);
-  const Right before = grant.shared_with(share.user);
-  grant.shares[share.user] = share.right;
-  if (share.right == Right::none) grant.shares.erase(share.user);
+  const ArrayInfo& array = entries_.at(share.name).array;
+  const Right before = grants_.at(array.id).shared_with(share.user);
+  grants_.at(array.id).share_with(share.user, share.right);
+  if (const ArrayInfo* coordinates = coordinates_of(array)) {
+    const bool needed = std::ranges::any_of(entries_, [&](const auto& item) {
+      const ArrayInfo& other = item.second.array;
+      return grants_.at(other.id).shared_with(share.user) != Right::none &&
+             coordinates_of(other) == coordinates;
+    });
+    grants_.at(coordinates->id).share_with(share.user, needed ? Right::read : Right::none);
+  }
   return before;
+}
+
+const ArrayInfo* Directory::coordinates_of(const ArrayInfo& array) const {
+  const auto name = array.attributes.find(kCoordinatesKey);
+  if (name == array.attributes.end() || !name->second.starts_with(kCoordinatesPrefix))
+    return nullptr;
+  const auto found = entries_.find(name->second);
+  if (found == entries_.end() || found->second.array.owner != array.owner) return nullptr;
+  return &found->second.array;
 }
 
 Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {

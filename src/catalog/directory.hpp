@@ -23,7 +23,8 @@ class Directory {
   Outcome create(ArrayInfo array, const Origin& origin);
   Outcome remove(const std::string& name, const Origin& origin);
   Outcome rename(const std::string& from, const std::string& to, const Origin& origin);
-  // Gives the right that the user had before.
+  // Gives the right that the user had before. They may read the array's coordinates for as long as
+  // some array that has those is shared with them.
   Result<Right> share(const Share& share, const Origin& origin);
 
   // `user` is empty for the operator.
@@ -53,6 +54,8 @@ class Directory {
   };
 
   Status check_owned(const std::string& name, const Origin& origin) const;
+  // Null unless its owner keeps them in an array of their own.
+  const ArrayInfo* coordinates_of(const ArrayInfo& array) const;
   ArrayInfo with_shares(ArrayInfo array) const;
   void insert(ArrayInfo array, const Origin& origin);
   ArrayInfo extract(const std::string& name);

@@ -20,6 +20,11 @@ struct Grant {
     return std::max(shared_with(user), shared_with(kEverybody));
   }
 
+  void share_with(const std::string& user, Right right) {
+    shares[user] = right;
+    if (right == Right::none) shares.erase(user);
+  }
+
   Right shared_with(const std::string& user) const {
     const auto found = shares.find(user);
     return found == shares.end() ? Right::none : found->second;

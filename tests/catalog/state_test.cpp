@@ -39,6 +39,25 @@ class CatalogState : public testing::Test {
   State state;
 };
 
+TEST_F(CatalogState, CoordinatesAreSharedAlongWithTheirOwnersArrays) {
+  const auto with_coordinates = [](std::string name) {
+    return Create{{.name = std::move(name), .attributes = {{"tarn:field", ".coordinates/x"}}}};
+  };
+  const auto right = [&] { return state.directory().grant_of(ArrayId{1}).right_of("carol"); };
+  apply(1, create(".coordinates/x"));
+  apply(2, with_coordinates("a"));
+  apply(3, with_coordinates("b"));
+  apply(4, with_coordinates("bobs"), "bob");
+  apply(5, Share{"bobs", kEverybody, Right::read}, "bob");
+  EXPECT_EQ(right(), Right::none);
+  apply(6, Share{"a", kEverybody, Right::write});
+  apply(7, Share{"b", kEverybody, Right::read});
+  apply(8, Share{"b", kEverybody, Right::none});
+  EXPECT_EQ(right(), Right::read);
+  apply(9, Share{"a", kEverybody, Right::none});
+  EXPECT_EQ(right(), Right::none);
+}
+
 TEST_F(CatalogState, ADuplicateGetsTheFirstOutcomeAndChangesNothing) {
   const Outcome created = apply(1, create("a"));
   EXPECT_EQ(apply(1, create("a")).array, created.array);
