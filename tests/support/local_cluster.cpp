@@ -57,7 +57,7 @@ Outcome LocalCluster::tarn(std::vector<std::string> arguments) const {
 
 std::filesystem::path LocalCluster::issue_key(const std::string& user) const {
   const std::filesystem::path home = scratch_.path() / ("key-of-" + user);
-  std::filesystem::remove_all(home);
+  if (std::filesystem::exists(home)) return home / "cluster.toml";
   const Outcome outcome = tarn({"user", "key", user, "--to", home});
   if (outcome.exit_code != 0) throw std::runtime_error(outcome.err);
   return home / "cluster.toml";

@@ -31,7 +31,7 @@ class LocalCluster {
   // Runs `tarn ARGUMENTS` against this cluster.
   Outcome tarn(std::vector<std::string> arguments) const;
 
-  // Issues a key, and gives that user's value for TARN_CLUSTER.
+  // Issues a user's key, unless it has already, and gives their value for TARN_CLUSTER.
   std::filesystem::path issue_key(const std::string& user) const;
 
   pid_t pid(int node) const;
