@@ -24,7 +24,9 @@ class Cases:
     cluster_file: Path
     bed: Bed | None  # Without one, faults are for the operator to make.
     policies: list[str]
-    amount: int | None  # Replaces a case's own number of seeds, rounds, callers, percent or seconds.
+    amount: (
+        int | None
+    )  # Replaces a case's own number of seeds, rounds, callers, percent or seconds.
     out: Path
 
     def run(self, policy: str, *command: str, report: str = "") -> subprocess.CompletedProcess[str]:
@@ -96,7 +98,7 @@ class Cases:
         ratios = defaultdict(list)
         print(" " * 36, *(f"{policy:>8}" for policy in seconds), " over the best fraction")
         for point in seconds["ship"]:
-            row = {policy: times[point][0] for policy, times in seconds.items()}
+            row = {policy: statistics.median(times[point]) for policy, times in seconds.items()}
             for rule in rules:
                 ratios[rule].append(row[rule] / min(row[policy] for policy in FRACTIONS))
             over = (f"{ratios[rule][-1]:6.2f}" for rule in rules)

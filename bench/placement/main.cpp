@@ -79,14 +79,17 @@ Index calls_for(const Shape& shape) {
 }
 
 void grid(Workload& workload, Index percent) {
+  const char* only = std::getenv("PLACEMENT_POINTS");
   for (const Index argument_bytes : {0, 4 << 10, 64 << 10}) {
     for (const Index reads : {1, 128, 8192}) {
       for (const Index body_ns : {1000, 50'000}) {
         for (const bool skewed : {false, true}) {
           const Shape shape{argument_bytes, reads, body_ns, skewed};
-          print(std::to_string(argument_bytes) + " B, " + std::to_string(reads) + " reads, " +
-                    std::to_string(body_ns / 1000) + " us, " + (skewed ? "skewed" : "even"),
-                workload.calls(calls_for(shape) * percent / 100, shape));
+          const std::string name = std::to_string(argument_bytes) + " B, " + std::to_string(reads) +
+                                   " reads, " + std::to_string(body_ns / 1000) + " us, " +
+                                   (skewed ? "skewed" : "even");
+          for (int round = 0; round < 3 && (only == nullptr || name.starts_with(only)); ++round)
+            print(name, workload.calls(calls_for(shape) * percent / 100, shape));
         }
       }
     }

@@ -67,7 +67,9 @@ def draw(trace: Path) -> None:
     for second in range(0, int(end - start) + 1, 2):
         parts.append(text(x_of(start + second), bottom + 16, f"{second} s", "middle"))
     size = f'width="{LEFT + WIDTH + 20}" height="{bottom + 26}"'
-    head = f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
+    head = (
+        f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
+    )
     picture = trace.with_suffix(".svg")
     picture.write_text("\n".join([head, *parts, "</svg>\n"]))
     print(f"faults: {len(loops)} loops are listed in {trace} and drawn in {picture}")

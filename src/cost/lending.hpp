@@ -30,4 +30,10 @@ inline std::int64_t iterations_to_lend(const Pace& pace) {
          static_cast<std::int64_t>(std::min(kLoanNs / iteration_ns, left / (pace.borrowers + 2)));
 }
 
+// Asking around costs a little, so a node does it seldom unless its threads are kept from running.
+inline double ns_until_review(const Pace& pace, std::uint32_t threads) {
+  const bool is_hindered = pace.cpu_ns < 0.6 * pace.elapsed_ns * threads;
+  return std::clamp(pace.elapsed_ns / (is_hindered ? 16 : 3), 15e6, 1e9);
+}
+
 }  // namespace tarn::cost

@@ -44,8 +44,8 @@ void Site::note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_
                       int missed) {
   reach.add(touched);
   misses.add(missed);
-  if (elements == 0) return;
   reads.add(static_cast<double>(elements));
+  if (elements == 0) return;
   bytes_per_read.add(static_cast<double>(bytes) / static_cast<double>(elements));
 }
 
@@ -55,38 +55,21 @@ Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
       random_(seed),
       peers_(number(std::max(loop.self, std::ranges::max(loop.nodes))) + 1) {}
 
-void Model::observe(double progress, double backlog_ns, double now_ns) {
+void Model::observe(double progress, double backlog_ns) {
   reuse_ = std::clamp((1 - progress) / (progress + 1e-9), kLeastReuse, kMostReuse);
   backlog_ns_ = backlog_ns;
   miss_ns_ = miss_ns(kCallsSharingAWait);
-  now_ns_ = now_ns;
 }
 
 [[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
   ++use.calls;
   note_demand(call.owner, site.body_ns.value());
   if (loop_.policy.kind == Policy::Kind::kAdaptive) return choose_adaptively(site, use, call);
-  if (loop_.policy.kind == Policy::Kind::kClimb) return choose_by_climbing(site, use, call);
   const double chance = static_cast<double>(draw() >> 11) * 0x1p-53;
   const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
   if (at_random && chance < 0.2)
     return settled({Kind::kShipToCopy, holder(call.block_key, below(3, draw() >> 32))}, call);
   if (chance < (at_random ? 0.6 : loop_.policy.shipped))
-    return settled({Kind::kShip, call.owner}, call);
-  return settled(best_fetch(site, use, call, 1, 1), call);
-}
-
-// Moves the fraction on in the same direction for as long as calls get quicker.
-Choice Model::choose_by_climbing(Site& site, BlockUse& use, const Call& call) {
-  Site::Climb& climb = site.climb;
-  const double elapsed_ns = now_ns_ - climb.since_ns;
-  if (++climb.calls >= 64 && elapsed_ns >= 20e6) {
-    const double rate = climb.calls / elapsed_ns;
-    climb.step = rate < climb.last_rate ? -climb.step / 2 : climb.step * 1.5;
-    climb.step = std::copysign(std::clamp(std::abs(climb.step), 0.02, 0.25), climb.step);
-    climb = {std::clamp(climb.fraction + climb.step, 0.0, 1.0), climb.step, rate, now_ns_, 0};
-  }
-  if (!call.block_is_here && static_cast<double>(draw() >> 11) * 0x1p-53 < climb.fraction)
     return settled({Kind::kShip, call.owner}, call);
   return settled(best_fetch(site, use, call, 1, 1), call);
 }
@@ -151,7 +134,8 @@ Model::Priced Model::best_fetch(const Site& site, const BlockUse& use, const Cal
   const double body_ns = own_price * site.body_ns.value();
   const double bytes =
       site.reads.value() * site.bytes_per_read.value() + site.misses.value() * kMissBytes;
-  const double each_end_ns = (kPartNs + bytes * kCpuNsPerByte) / 2;
+  const double each_end_ns =
+      (kPartNs * std::min(1.0, site.reads.value()) + bytes * kCpuNsPerByte) / 2;
   const double elements_ns = own_price * (each_end_ns + site.reads.value() * kPartReadNs +
                                           site.misses.value() * miss_ns_) +
                              owner_price * each_end_ns + bytes * congestion;
@@ -256,14 +240,15 @@ void Model::answered(const Exchange& exchange, const Answer& answer) {
   price_link(node);
 }
 
-// A link costs nothing until bytes queue for it. Then a byte costs its time on the link, and more
-// if this link holds up more than its share. An empty link is therefore always tried again.
+// A link costs nothing until the bytes under way would take it about as long as the work under way
+// takes the nodes. Then a byte costs its time on the link, and more if this link holds up more than
+// its share. An empty link is therefore always tried again.
 void Model::price_link(NodeId node) {
   Peer& known = peer(node);
   const double ns_per_byte = links_.ns_per_byte(node, sharers_);
-  const double fullness = std::min(1.0, known.bytes * ns_per_byte / kFullLinkNs);
+  const double fullness = std::min(1.0, known.bytes * ns_per_byte / (kFullLinkNs + all_.work_ns));
   const double share = std::max(1 / sharers_, known.bytes / (all_.bytes + 1));
-  known.ns_per_byte = std::max(kCpuNsPerByte, ns_per_byte * share * fullness);
+  known.ns_per_byte = std::max(kCpuNsPerByte, ns_per_byte * share * fullness * fullness);
 }
 
 std::uint64_t Model::draw() { return mix(++random_); }

@@ -40,14 +40,6 @@ struct Site {
   std::uint64_t runs = 0;  // On this thread.
 
   void note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_t bytes, int missed);
-
-  struct Climb {
-    double fraction = 0.5;
-    double step = 0.1;
-    double last_rate = 0;
-    double since_ns = 0;
-    std::uint32_t calls = 0;
-  } climb;
 };
 
 // What one thread's calls in one loop have made of a block. All zeros at first.
@@ -90,7 +82,7 @@ class Model {
   Model(const Loop& loop, Links& links, std::uint64_t seed);
 
   // What fraction of this node's iterations have started, and the work that waits here.
-  void observe(double progress, double backlog_ns, double now_ns);
+  void observe(double progress, double backlog_ns);
 
   Choice choose(Site& site, BlockUse& use, const Call& call);
 
@@ -149,7 +141,6 @@ class Model {
   void price_link(NodeId node);
 
   Choice choose_adaptively(const Site& site, BlockUse& use, const Call& call);
-  Choice choose_by_climbing(Site& site, BlockUse& use, const Call& call);
   std::pair<NodeId, double> least_busy_server(const BlockUse& use, const Call& call);
   Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
                     double owner_price) const;
@@ -167,7 +158,6 @@ class Model {
   double reuse_ = 1;    // A block's calls to come, for each so far.
   double backlog_ns_ = 0;
   double miss_ns_ = 0;
-  double now_ns_ = 0;
   std::uint64_t decisions_ = 0;
   double per_usual_ns_ = 0;  // One over the longest queue that is not crowded.
   double own_price_ = 1;

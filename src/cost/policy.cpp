@@ -6,7 +6,6 @@ namespace tarn::cost {
 
 Result<Policy> parse_policy(std::string_view text) {
   if (text.empty() || text == "adaptive") return Policy{};
-  if (text == "climb") return Policy{Policy::Kind::kClimb};
   if (text == "random") return Policy{Policy::Kind::kRandom};
   if (text == "ship") return Policy{Policy::Kind::kFraction, 1};
   if (text == "fetch") return Policy{Policy::Kind::kFraction, 0};

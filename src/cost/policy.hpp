@@ -9,7 +9,7 @@
 namespace tarn::cost {
 
 struct Policy {
-  enum class Kind : std::uint8_t { kAdaptive, kFraction, kRandom, kClimb };
+  enum class Kind : std::uint8_t { kAdaptive, kFraction, kRandom };
   Kind kind = Kind::kAdaptive;
   double shipped = 0;  // For kFraction: 1 is `ship`, and 0 is `fetch`.
   TARN_FIELDS(kind, shipped)

@@ -98,8 +98,7 @@ void Calls::count(Site& site, const cost::Choice& choice, std::size_t size) {
 void Calls::begin_slice() {
   const Launch& launch = run_.launch();
   run_.model().observe(launch.pieces() != nullptr ? launch.pieces()->progress() : 0.5,
-                       static_cast<double>(launch.host().backlog_ns),
-                       static_cast<double>(launch.host().loop.now().time_since_epoch().count()));
+                       static_cast<double>(launch.host().backlog_ns));
 }
 
 bool Calls::has_enough_under_way() const {

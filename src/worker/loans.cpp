@@ -2,14 +2,11 @@
 
 #include <ctime>
 
-#include "cost/lending.hpp"
 #include "worker/launch.hpp"
 
 namespace tarn::worker {
 namespace {
 
-constexpr Duration kFirstReview = std::chrono::milliseconds(15);
-constexpr Duration kLongestBetweenReviews = std::chrono::milliseconds(100);
 constexpr int kAskedAtOnce = 2;  // Each that accepts leads to as many more.
 
 double process_cpu_ns() {
@@ -30,8 +27,8 @@ void Lender::begin() {
 
 void Lender::review_later() {
   if (launch_.pieces()->left() == 0 || launch_.is_over()) return;
-  const Duration age(static_cast<std::int64_t>(launch_.age_ns()));
-  launch_.host().loop.after(std::clamp(age / 8, kFirstReview, kLongestBetweenReviews),
+  const double wait_ns = cost::ns_until_review(pace(), launch_.host().threads);
+  launch_.host().loop.after(Duration(static_cast<std::int64_t>(wait_ns)),
                             [this, launch = launch_.weak_from_this()] {
                               const std::shared_ptr<Launch> held = launch.lock();
                               if (!held) return;
@@ -40,14 +37,18 @@ void Lender::review_later() {
                             });
 }
 
-Index Lender::loan_size() const {
-  if (launch_.message().policy.kind != cost::Policy::Kind::kAdaptive) return 0;
+cost::Pace Lender::pace() const {
   const Pieces& pieces = *launch_.pieces();
-  return cost::iterations_to_lend({.started = pieces.handed_out() - lent_,
-                                   .left = pieces.left(),
-                                   .elapsed_ns = launch_.age_ns(),
-                                   .cpu_ns = process_cpu_ns() - cpu_ns_at_first_,
-                                   .borrowers = static_cast<std::uint32_t>(asked_.size())});
+  return {.started = pieces.handed_out() - lent_,
+          .left = pieces.left(),
+          .elapsed_ns = launch_.age_ns(),
+          .cpu_ns = process_cpu_ns() - cpu_ns_at_first_,
+          .borrowers = static_cast<std::uint32_t>(asked_.size())};
+}
+
+Index Lender::loan_size() const {
+  const bool adapts = launch_.message().policy.kind == cost::Policy::Kind::kAdaptive;
+  return adapts ? cost::iterations_to_lend(pace()) : 0;
 }
 
 // A loan of nothing asks whether a worker is idle.

@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "cost/lending.hpp"
 #include "worker/pieces.hpp"
 
 namespace tarn::worker {
@@ -24,6 +25,7 @@ class Lender {
 
  private:
   void review_later();
+  cost::Pace pace() const;
   Index loan_size() const;
   void canvass();
   void lend(NodeId node, Index iterations);

@@ -5,6 +5,7 @@
 #include "cost/lending.hpp"
 #include "cost/links.hpp"
 #include "cost/queues.hpp"
+#include "cost/reach.hpp"
 
 namespace tarn::cost {
 namespace {
@@ -37,6 +38,19 @@ TEST(Links, DoesNotMistakeItsOwnQueueForASlowLink) {
     for (const Links::Mark& mark : marks) links.end(mark, 1 << 20, waited_ns += 3.2 * (1 << 20));
   }
   EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
+}
+
+TEST(RecentReach, HoldsRecentCallsAndForgetsAnOutlier) {
+  Reach usual;
+  usual.include(1, -3);
+  Reach outlier;
+  outlier.include(1, 5000);
+  RecentReach reach;
+  reach.add(outlier);
+  reach.add(usual);
+  EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 5000)));
+  for (int k = 0; k < 600; ++k) reach.add(usual);
+  EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 0)));
 }
 
 TEST(Lending, MovesOnlyIterationsThatAreWorthIt) {

@@ -42,7 +42,7 @@ class Caller {
   void run_loop(Site site, double hot_share, Take take) {
     constexpr int kCalls = 20'000;
     for (int k = 0; k < kCalls; ++k) {
-      model.observe(static_cast<double>(k) / kCalls, 0, 0);
+      model.observe(static_cast<double>(k) / kCalls, 0);
       const std::uint64_t block = std::bernoulli_distribution(hot_share)(random_)
                                       ? 5 * kBlocksPerNode + random_() % 10
                                       : random_() % (kNodes * kBlocksPerNode);
@@ -78,6 +78,12 @@ TEST(Model, ShipsSmallArgumentsToMuchData) {
 TEST(Model, FetchesLittleDataForLargeArguments) {
   Site site = site_with(1000, 4);
   EXPECT_EQ(Caller().call(site, kFarBlock, 64 << 10).kind, Kind::kFetch);
+}
+
+TEST(Model, MovesNothingForCallsThatOnlyWrite) {
+  Caller().run_loop(site_with(50, 0), 0.6, [](std::uint64_t, Choice choice) {
+    ASSERT_TRUE(choice.kind == Kind::kFetch || choice.kind == Kind::kHere);
+  });
 }
 
 TEST(Model, CopiesABlockOnceReuseWillPayForIt) {

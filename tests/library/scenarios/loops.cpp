@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <limits>
 #include <numeric>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -251,6 +252,51 @@ TEST(Calls, ShareTheirIterationsViewAndWrites) {
   });
   expect_elements(a, [](Index i) { return 1 - i; });
   expect_elements(b, [](Index i) { return (i + 333) % kSize - i + 10 + 2 * (1 - i); });
+}
+
+// Fetching takes boxes of blocks at first, and then copies, which one loop leaves to the next.
+TEST(Calls, ReadAroundTheirElementsAsTheStepHasLeftThem) {
+  constexpr Index kSide = 500;
+  const auto a = fresh<std::int32_t>(
+      "a", Domain{Index{3}, kSide, kSide}.distributed(Distribution::block, {3, 96, 112}));
+  const auto value = [](Index round, Index level, Index y, Index x) {
+    return static_cast<std::int32_t>(mix(round * 3 + level, y * kSide + x));
+  };
+  const auto misread = [=](Index round, Index calls) {
+    return reduce(spread(calls), sum, [=](Index k) {
+      const Index y = static_cast<Index>(mix(k, 1) % kSide);
+      const Index x = static_cast<Index>(mix(k, 2) % kSide);
+      return on(a(k % 3, y, x), [=] {
+        Index wrong = 0;
+        for (Index step = 0; step < k % 20; ++step) {
+          const Point<3> at{step % 3, (y + step / 4) % kSide, std::max<Index>(x - step, 0)};
+          wrong += Index{std::int32_t{a[at]} != value(round, at[0], at[1], at[2])};
+        }
+        return wrong;
+      });
+    });
+  };
+  step([&] {
+    for (Index round = 0; round < 3; ++round) {
+      forall(a.domain(),
+             [=](Index level, Index y, Index x) { a(level, y, x) = value(round, level, y, x); });
+      for (const Index calls : {300, 30'000, 300}) EXPECT_EQ(misread(round, calls), 0);
+    }
+  });
+}
+
+// Under the adaptive policy the others finish first, and borrow from the node with the slow part.
+TEST(Calls, AndIterationsCountOnceInAnUnevenLoop) {
+  constexpr Index kIterations = 40'000;
+  const auto a = fresh<Index>("a", Domain{kIterations});
+  const auto total = fresh<Index>("total", Domain{Index{1}});
+  forall(a.domain(), [=](Index i) {
+    if (i < kIterations / 10) std::this_thread::sleep_for(std::chrono::microseconds(100));
+    a(i) = i;
+    on(total(0), [=] { total(0) += 1; });
+  });
+  EXPECT_EQ(Index(total(0)), kIterations);
+  EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return Index{Index(a(i)) == i}; }), kIterations);
 }
 
 TEST(Calls, AssignInTheirIterationsTurn) {
