@@ -152,9 +152,10 @@ bool Run::start_calls() {
 bool Run::start_iterations() {
   if (outbox_.count() >= kWritesPerFlush) deliver_writes();
   // The first test lets one iteration run however much other launches on this thread have parked.
-  if ((suspended_ > 0 && Fibers::parked_bytes() >= kMostParkedBytes) || reads_.is_crowded() ||
-      bytes_awaited_ >= kMostBytesAwaited || deliveries_ >= kMostDeliveries ||
-      calls_.has_enough_under_way())
+  if ((suspended_ > 0 &&
+       Fibers::parked_bytes() + thread_locals_.bytes_held() >= kMostParkedBytes) ||
+      reads_.is_crowded() || bytes_awaited_ >= kMostBytesAwaited ||
+      deliveries_ >= kMostDeliveries || calls_.has_enough_under_way())
     return false;
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
   for (int turn = 0;

@@ -19,6 +19,7 @@
 #include "worker/partials.hpp"
 #include "worker/parts.hpp"
 #include "worker/reads.hpp"
+#include "worker/thread_locals.hpp"
 #include "workspace/outbox.hpp"
 
 namespace tarn::worker {
@@ -264,6 +265,7 @@ class Run {
 
   Executor& executor_;
   Fibers& fibers_;
+  ThreadLocals thread_locals_;
   const std::shared_ptr<Launch> launch_;
   cost::Model model_;
   const BlockTargets no_targets_;

@@ -157,9 +157,11 @@ const void* Run::suspend(Parked& into) {
           std::exchange(exceptions.caught, nullptr),
           std::exchange(exceptions.uncaught, 0),
           *errno_};
+  ThreadLocals::Set* locals = thread_locals_.exist() ? thread_locals_.take() : nullptr;
 
   const void* value = fibers_.suspend(into);
 
+  if (locals != nullptr) thread_locals_.put_back(locals);
   strand_ = saved.strand;
   context.index = saved.index;
   context.written = saved.written;

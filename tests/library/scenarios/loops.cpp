@@ -206,6 +206,20 @@ TEST(Loops, KeepEachIterationsExceptionsAndErrnoWhileItWaits) {
   EXPECT_THAT(seen.get(), Each(kSize - 1));
 }
 
+TEST(Loops, KeepEachIterationsThreadLocalsWhileItWaits) {
+  const auto a = counting("a");
+  const auto seen = fresh<Index>("seen", a.domain());
+  forall(a.domain(), [=](Index i) {
+    thread_local std::vector<Index> scratch;
+    thread_local Index offset = 7;
+    scratch.assign(1, i);
+    scratch.push_back(a(kSize - 1 - i));
+    scratch.push_back(on(a(kSize - 1 - i), [=] { return offset; }));
+    seen(i) = scratch[0] + scratch[1] + scratch[2] + std::ssize(scratch);
+  });
+  EXPECT_THAT(seen.get(), Each(kSize - 1 + 7 + 3));
+}
+
 TEST(Loops, OverNothingDoNothing) {
   forall(Domain{5, 0, 3}, [](Index, Index, Index) { std::abort(); });
   EXPECT_TRUE(fresh<float>("a", Domain{0, 7}).get().empty());
