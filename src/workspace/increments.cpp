@@ -24,6 +24,25 @@ double add_exactly(double& sum, double term) {
   return dropped;
 }
 
+// A counting sort, on as few of an offset's bits at a time as keep its counts in cache.
+TermList by_offset(TermList list, std::size_t elements) {
+  if (std::ranges::is_sorted(list.offsets)) return list;
+  constexpr int kDigitBits = 9;
+  TermList moved = list;
+  for (int shift = 0; (elements - 1) >> shift != 0; shift += kDigitBits) {
+    std::array<std::size_t, 1 << kDigitBits> next{};
+    for (const std::uint32_t offset : list.offsets) ++next[(offset >> shift) % next.size()];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), std::size_t{0});
+    for (std::size_t k = 0; k < list.offsets.size(); ++k) {
+      const std::size_t place = next[(list.offsets[k] >> shift) % next.size()]++;
+      moved.offsets[place] = list.offsets[k];
+      moved.terms[place] = list.terms[k];
+    }
+    std::swap(list, moved);
+  }
+  return list;
+}
+
 }  // namespace
 
 Bits add_terms(ElementType type, Bits value, std::span<const Bits> terms) {
@@ -100,23 +119,17 @@ TermList Increments::take() {
 
 void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
                        absl::FunctionRef<void(std::uint32_t, Bits)> store) {
-  const TermList all = take();
+  TermList all = take();
   if (!is_float(type_)) {
     for (std::size_t k = 0; k < all.terms.size(); ++k)
       store(all.offsets[k], add_terms(type_, load(all.offsets[k]), {&all.terms[k], 1}));
     return;
   }
-  std::vector<std::pair<std::uint32_t, Bits>> sorted(all.terms.size());
-  for (std::size_t k = 0; k < sorted.size(); ++k) sorted[k] = {all.offsets[k], all.terms[k]};
-  const auto by_offset = [](const auto& a, const auto& b) { return a.first < b.first; };
-  if (!std::is_sorted(sorted.begin(), sorted.end(), by_offset))
-    std::sort(sorted.begin(), sorted.end(), by_offset);
-  std::vector<Bits> terms;
-  for (auto next = sorted.begin(); next != sorted.end();) {
-    const std::uint32_t offset = next->first;
-    terms.clear();
-    for (; next != sorted.end() && next->first == offset; ++next) terms.push_back(next->second);
-    store(offset, add_terms(type_, load(offset), terms));
+  const TermList sorted = by_offset(std::move(all), elements_);
+  for (std::size_t first = 0, end = 0; first < sorted.terms.size(); first = end) {
+    const std::uint32_t offset = sorted.offsets[first];
+    while (end < sorted.terms.size() && sorted.offsets[end] == offset) ++end;
+    store(offset, add_terms(type_, load(offset), {&sorted.terms[first], end - first}));
   }
 }
 

@@ -29,13 +29,35 @@ DenseWrites::DenseWrites(const OpenArray& array, BlockNumber block)
 std::size_t DenseWrites::count_marks() const {
   const auto bytes = marks_.bytes();
   if (std::memchr(bytes.data(), 0, bytes.size()) == nullptr) return bytes.size();
-  return std::count(bytes.begin(), bytes.end(), std::byte{1});
+  // Marks are 0 or 1, so a multiplication sums a word of them into its top byte.
+  std::size_t count = 0;
+  std::size_t next = 0;
+  for (std::uint64_t word = 0; next + sizeof word <= bytes.size(); next += sizeof word) {
+    std::memcpy(&word, &bytes[next], sizeof word);
+    count += word * 0x0101010101010101 >> 56;
+  }
+  return count + std::count(bytes.begin() + next, bytes.end(), std::byte{1});
 }
 
 void DenseWrites::mark(const layout::Selection& box) const {
   layout::for_each_row(box, [&](Index offset) {
     std::fill_n(marks() + offset, box.elements.count[3], detail::Mark::kWritten);
   });
+}
+
+// Marks mostly come in long runs, so those are skipped or copied whole.
+void DenseWrites::fill_unmarked(const OpenArray& array, const std::byte* old) const {
+  const std::size_t size = array.element_size;
+  const std::size_t count = marks_.bytes().size();
+  const auto find = [&](std::size_t from, detail::Mark mark) {
+    const auto* found = static_cast<const detail::Mark*>(
+        std::memchr(marks() + from, static_cast<int>(mark), count - from));
+    return found == nullptr ? count : static_cast<std::size_t>(found - marks());
+  };
+  for (std::size_t first = 0, end = 0; (first = find(end, detail::Mark::kUnwritten)) < count;) {
+    end = find(first, detail::Mark::kWritten);
+    std::memcpy(values() + first * size, old + first * size, (end - first) * size);
+  }
 }
 
 DenseWrites& WriteSet::dense() {
@@ -127,9 +149,8 @@ Change WriteSet::resolve_many(bool covered, absl::FunctionRef<Buffer()> old_bloc
   };
   if (!covered) {
     const Buffer old = old_block();
-    if (!dense_) std::ranges::copy(old.bytes(), block.data());
-    for (std::uint32_t offset = 0; dense_ && offset < array.shape.elements(); ++offset)
-      if (!dense_->is_marked(offset)) store(offset, array.load(old.data(), offset));
+    dense_ ? dense_->fill_unmarked(array, old.data())
+           : void(std::ranges::copy(old.bytes(), block.data()));
   }
   std::vector<Index> latest(assignments_.empty() ? 0 : array.shape.elements());
   play_assignments(latest, store);

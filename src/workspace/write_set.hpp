@@ -53,6 +53,8 @@ class DenseWrites {
   std::size_t count_marks() const;
   // Marks a box of elements whose values have been filled in.
   void mark(const layout::Selection& box) const;
+  // Gives the elements that are not marked their old values.
+  void fill_unmarked(const OpenArray& array, const std::byte* old) const;
   const BlockMemory& memory() const { return values_; }
 
  private:
