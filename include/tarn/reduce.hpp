@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <concepts>
-#include <optional>
 
 #include "tarn/array.hpp"
+#include "tarn/detail/axes.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/reducers.hpp"
 
@@ -83,68 +83,21 @@ requires(!kIsAlong<Operator>) auto reduce(const LoopOver<Rank>& loop, const Oper
   return answer<AnyReducer, typename State::Value, Rank>(&partial);
 }
 
-// Which axes of rank 4 are kept, in order. Throws unless the axes and the result's extents fit the
-// domain.
-Point4 kept_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result);
-
-// Reduces a lattice within one iteration, in row-major order.
-template <int Rank, class AnyReducer, class Function>
-auto reduce_serially(const Lattice& lattice, const AnyReducer& reducer, const Function& function) {
-  using Value = decltype(function(Point<Rank>{}));
-  constexpr Index kChunk = 32;  // Small, because a suspended iteration's stack is copied.
-  std::optional<typename AnyReducer::template Partial<Value>> total;
-  std::array<Value, kChunk> values;
-  Point4 index = lattice.first;
-  for (Index begin = 0; begin < lattice.size(); begin += kChunk) {
-    const Stretch stretch{lattice, begin, std::min(kChunk, lattice.size() - begin)};
-    for (Index k = 0; k < stretch.count; ++k) {
-      values[k] = function(narrow<Rank>(index));
-      for (int a = kMaxRank - 1; a >= 0 && ++index[a] == lattice.first[a] + lattice.count[a]; --a)
-        index[a] = lattice.first[a];
-    }
-    const auto partial = reducer.fold(values.data(), stretch);
-    total ? reducer.template merge<Value>(*total, partial) : void(total = partial);
-  }
-  return answer<AnyReducer, Value, Rank>(total ? &*total : nullptr);
-}
-
-// A loop over the results, each of which reduces its own part of the domain.
-template <int Rank, class T, int Kept, class AnyReducer, class BoundBody>
-struct AxisReduction {
-  static constexpr bool kIsPlain = false;
-
-  Point4 extents;
-  Point4 kept;
-  Array<T, Kept> into;
-  AnyReducer reducer;
-  BoundBody body;
-
-  static AxisReduction unpacked(const std::byte*& in) {
-    return {unpack<Point4>(in), unpack<Point4>(in), unpack<Array<T, Kept>>(in),
-            unpack<AnyReducer>(in), BoundBody::unpacked(in)};
-  }
-
-  void operator()(const Point<Kept>& index) const {
-    Lattice lattice{.count = extents};
-    for (int a = 0; a < Kept; ++a) {
-      lattice.first[kept[a]] = index[a];
-      lattice.count[kept[a]] = 1;
-    }
-    into[index] = static_cast<T>(reduce_serially<Rank>(lattice, reducer, body));
-  }
-};
-
 template <int Rank, int Count, class T, int Kept, class Operator, class Body, class... Arguments>
 void reduce(const LoopOver<Rank>& loop, const Along<Count, Array<T, Kept>>& along,
             const Operator& given, const Body& body, const Arguments&... arguments) {
   static_assert(Count + Kept == Rank, "the result must have one axis for each that is not reduced");
   check_captures<Body>();
-  const Point4 kept = kept_axes(loop.domain.erased(), along.axes, along.into.domain().erased());
+  const AnyDomain domain = loop.domain.erased();
+  const AxisPlan plan = plan_axes(domain, along.axes, along.into.domain().erased());
   const auto reducer = reducer_for(given);
   using State = AxisReduction<Rank, T, Kept, std::remove_const_t<decltype(reducer)>,
                               Bound<Rank, Body, Arguments...>>;
-  run_loop("reduce", loop.source, kLoopKernel<Kept, State>, along.into.domain().erased(),
-           packed(loop.domain.erased().extents, kept, along.into, reducer, body, arguments...));
+  if (run_slices(loop.source, kLoopKernel<Rank, Iterating<State, &State::run_slice>>, domain, plan,
+                 packed(along.into, reducer, body, arguments...)))
+    return;
+  run_loop("reduce", loop.source, kLoopKernel<Kept, Iterating<State, &State::run_result>>,
+           along.into.domain().erased(), packed(plan, along.into, reducer, body, arguments...));
 }
 
 }  // namespace detail

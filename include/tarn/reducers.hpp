@@ -9,9 +9,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <tuple>
 #include <type_traits>
-#include <vector>
 
 #include "tarn/detail/exact_sum.hpp"
 #include "tarn/detail/kernel.hpp"
@@ -56,6 +56,10 @@ bool is_nan(T value) {
   return value != value;  // NOLINT(misc-redundant-expression)
 }
 
+// Adds the values that are not NaN, and returns how many those are.
+Index add_numbers(ExactSum& sum, const double* values, Index count);
+Index add_numbers(ExactSum& sum, const float* values, Index count);
+
 enum class Total { kSum, kMean, kCount };
 
 template <Total kWanted, bool kSkipNan>
@@ -76,13 +80,7 @@ struct Totals : Reducer {
       for (Index k = 0; k < stretch.count; ++k) sum += values[k];
       partial.sum = sum;
     } else if constexpr (kSkipNan) {
-      std::vector<T> kept(stretch.count);
-      partial.count = 0;
-      for (Index k = 0; k < stretch.count; ++k) {
-        kept[partial.count] = values[k];
-        partial.count += !is_nan(values[k]);
-      }
-      partial.sum.add(kept.data(), partial.count);
+      partial.count = add_numbers(partial.sum, values, stretch.count);
     } else {
       partial.sum.add(values, stretch.count);
     }
@@ -245,9 +243,9 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
   template <std::size_t K, class T>
   auto fold_part(const T* values, const Stretch& stretch) const {
     if constexpr (Product<T>) {
-      std::vector<Part<K, T>> parts(stretch.count);
+      const auto parts = std::make_unique_for_overwrite<Part<K, T>[]>(stretch.count);
       for (Index k = 0; k < stretch.count; ++k) parts[k] = part<K>(values[k]);
-      return item<K>(reducers).fold(parts.data(), stretch);
+      return item<K>(reducers).fold(parts.get(), stretch);
     } else {
       return item<K>(reducers).fold(values, stretch);
     }

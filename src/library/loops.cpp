@@ -1,7 +1,6 @@
 // The entry points of forall, reduce and on.
 #include "library/launches.hpp"
 #include "library/runtime.hpp"
-#include "tarn/reduce.hpp"
 #include "worker/run.hpp"
 
 namespace tarn::detail {
@@ -53,23 +52,5 @@ void leave_window() { worker::Run::current().leave_window(); }
 void end_call() { worker::Run::current().end_call(); }
 void fail_call() { worker::Run::current().fail_with_current_exception(); }
 std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }
-
-Point4 kept_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result) {
-  Point4 kept{};
-  int count = 0;
-  bool fits = true;
-  for (int axis = 0; axis < domain.rank; ++axis) {
-    if (std::ranges::count(reduced, axis) > 0) continue;
-    kept.at(count) = kMaxRank - domain.rank + axis;
-    fits = fits && count < result.rank &&
-           result.extents.at(kMaxRank - result.rank + count) == domain.extents.at(kept.at(count));
-    ++count;
-  }
-  if (!fits)
-    throw Error(
-        "reduce along axes needs different axes from 0 up to the domain's rank, and a result whose "
-        "extents are those of the other axes");
-  return kept;
-}
 
 }  // namespace tarn::detail
