@@ -1,0 +1,24 @@
+# As in tests/library, stencil_test starts the clusters and runs these programs on them.
+add_library(stencil_scenario_main OBJECT ../library/scenarios/scenario.cpp)
+target_include_directories(stencil_scenario_main PUBLIC ../library/scenarios)
+target_link_libraries(stencil_scenario_main PUBLIC tarn::tarn tarn_test_support GTest::gmock)
+
+tarn_test(stencil tarn_test_support)
+target_compile_definitions(stencil_test PRIVATE PROGRAMS="${PROJECT_BINARY_DIR}/tests/stencil-")
+
+function(add_scenarios name folder level)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  add_executable(stencil-${name} ${sources})
+  target_link_libraries(stencil-${name} PRIVATE stencil_scenario_main)
+  target_compile_options(stencil-${name} PRIVATE -g0 -${level})
+  set_target_properties(stencil-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                   ${PROJECT_BINARY_DIR}/tests)
+  add_dependencies(stencil_test stencil-${name})
+endfunction()
+
+add_scenarios(scenarios scenarios O2)
+# What these check depends on how the compiler treats a body.
+foreach(level O0 O2 O3)
+  add_scenarios(${level} compiled ${level})
+endforeach()
+set_target_properties(stencil-O0 stencil-O3 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)

@@ -1,0 +1,221 @@
+// The worker jumps out of a body to replay it after a remote read, and when a shipped call strays
+// from its block. Neither may change an answer or skip a destructor. Nodes have one thread here.
+#include <cstdlib>
+
+#include "../serial.hpp"
+
+namespace tarn::scenario {
+namespace {
+
+using Word = std::uint64_t;
+constexpr Index kSize = 1 << 21;  // Far more than the reads, so that few blocks are fetched whole.
+constexpr Index kBlock = 1 << 14;
+constexpr Index kIterations = 6000;
+
+// How many things this worker's bodies have begun and not ended.
+thread_local volatile Index unfinished = 0;
+
+struct Guard {
+  Guard() { unfinished = unfinished + 1; }
+  Guard(const Guard&) = delete;
+  ~Guard() { unfinished = unfinished - 1; }
+};
+
+Word value_at(Index index) { return mix(index, 7); }
+Index anywhere(Word bits) { return static_cast<Index>(bits % kSize); }
+Index start_of(Index k) { return anywhere(mix(k, 1)); }
+
+// Follows `links` dependent reads. They stay in the first one's block unless `strays`.
+template <class Read>
+[[gnu::always_inline]] inline Word chain(const Read& read, Index k, int links, bool strays) {
+  Word hash = k;
+  Index at = start_of(k);
+  for (int link = 0; link < links; ++link) {
+    hash = mix(hash, read(at));
+    at = strays ? anywhere(hash) : at / kBlock * kBlock + anywhere(hash) % kBlock;
+  }
+  return hash;
+}
+
+class Shortcuts : public ::testing::Test {
+ protected:
+  static void SetUpTestSuite() {
+    const auto table = fresh<Word>("table", spread(kSize, kBlock));
+    forall(table.domain(), [=](Index i) { table(i) = value_at(i); });
+  }
+
+  static Index most_unfinished() {
+    return reduce(spread(4096), max, [](Index) -> Index { return std::exchange(unfinished, 0); });
+  }
+
+  // Runs `work(read, k, strays)` as an iteration and as a call. The caller's answer is the model.
+  template <class Work>
+  void expect_right(Work work, Index unfinished_after_call = 0) {
+    const auto read = [table = table](Index i) -> Word { return table(i); };
+    for (const Index one_stray_in : {1, 50, 1'000'000}) {
+      std::vector<Word> expected(kIterations);
+      for (Index k = 0; k < kIterations; ++k)
+        expected[k] = work(value_at, k, k % one_stray_in == 0);
+
+      forall(out.domain(),
+             [=, out = out](Index k) { out(k) = work(read, k, k % one_stray_in == 0); });
+      EXPECT_TRUE(same_bits(out.get(), expected));
+      EXPECT_EQ(most_unfinished(), 0);
+
+      forall(out.domain(), [=, table = table, out = out](Index k) {
+        out(k) = ~on(table(start_of(k)), [=] { return work(read, k, k % one_stray_in == 0); });
+      });
+      for (Word& word : expected) word = ~word;
+      EXPECT_TRUE(same_bits(out.get(), expected));
+      EXPECT_LE(most_unfinished(), unfinished_after_call);
+    }
+  }
+
+  const Array<Word, 1> table = open<Word, 1>("table");
+  const Array<Word, 1> out = fresh<Word>("out", spread(kIterations, 500));
+};
+
+TEST_F(Shortcuts, FollowChainsOfEveryLength) {
+  expect_right([](const auto& read, Index k, bool strays) {
+    return chain(read, k, k % 100 == 0 ? 60 : k % 7, strays);
+  });
+}
+
+TEST_F(Shortcuts, ReadOneElementTwice) {
+  expect_right([](const auto& read, Index k, bool strays) {
+    return chain(read, k, 2, strays) + chain(read, k, 3, strays);
+  });
+}
+
+TEST_F(Shortcuts, SkipNoDestructor) {
+  expect_right([](const auto& read, Index k, bool strays) {
+    const Word before = chain(read, k, 1, strays);
+    const Guard guard;
+    return before + chain(read, k, 3, strays);
+  });
+}
+
+template <class Read>
+[[gnu::noinline]] Word guarded_chain(const Read& read, Index k, bool strays) {
+  const Guard guard;
+  return chain(read, k, 3, strays);
+}
+
+template <class Read>
+[[gnu::noinline]] Word distant_chain(const Read& read, Index k, bool strays) {
+  return chain(read, k, 3, strays);
+}
+
+TEST_F(Shortcuts, SkipNoDestructorInAnotherFrame) {
+  expect_right([](const auto& read, Index k, bool strays) {
+    const Word first = guarded_chain(read, k, strays);
+    const Guard guard;
+    return first + distant_chain(read, k + 1, strays);
+  });
+}
+
+TEST_F(Shortcuts, SkipNoDestructorWhereNothingMayThrow) {
+  expect_right([](const auto& read, Index k, bool strays) noexcept {
+    const Guard guard;
+    return chain(read, k, 3, strays);
+  });
+}
+
+TEST_F(Shortcuts, KeepVectorsAndStrings) {
+  expect_right([](const auto& read, Index k, bool strays) {
+    std::vector<Word> words(k % 5 + 1, k);
+    std::string text(k % 40, 'x');
+    for (Word& word : words) text += std::to_string(word = chain(read, k, 2, strays));
+    return std::hash<std::string>{}(text) + words.back();
+  });
+}
+
+// A call that strays with memory in hand loses it, but only once in a launch.
+TEST_F(Shortcuts, FreeWhatTheyAllocated) {
+  expect_right(
+      [](const auto& read, Index k, bool strays) {
+        auto* volatile held = static_cast<Word*>(std::malloc(sizeof(Word)));
+        unfinished = unfinished + 1;
+        *held = chain(read, k, 3, strays);
+        const Word hash = *held;
+        std::free(held);
+        unfinished = unfinished - 1;
+        return hash;
+      },
+      1);
+}
+
+TEST_F(Shortcuts, ReadInHandlers) {
+  expect_right([](const auto& read, Index k, bool strays) -> Word {
+    try {
+      const Word first = chain(read, k, 2, strays);
+      if (first % 4 != 0) return first;
+      throw std::runtime_error(std::to_string(first));
+    } catch (const std::runtime_error& error) {
+      const Word second = chain(read, k, 3, strays);
+      return second + std::stoull(error.what()) + std::uncaught_exceptions();
+    }
+  });
+}
+
+TEST_F(Shortcuts, CountEachWriteOnceWhereverItComes) {
+  const auto counts = fresh<Index>("counts", spread(64, 4));
+  const auto read = [table = table](Index i) -> Word { return table(i); };
+  const auto work = [=, out = out](Index k) {
+    if (k % 5 == 0) counts(k % 64) += 1;
+    if (k % 5 == 1) out(k) = 3;
+    const Word first = chain(read, k, 2, k % 16 == 0);
+    if (k % 5 == 2) counts(k % 64) += 1;
+    out(k) = out(k) + first + chain(read, k, 3, k % 32 == 1);
+  };
+  forall(out.domain(), work);
+  forall(out.domain(), [=, table = table](Index k) { on(table(start_of(k)), work, k); });
+
+  std::vector<Word> expected(kIterations);
+  std::vector<Index> expected_counts(64);
+  for (Index k = 0; k < kIterations; ++k) {
+    const Word once = chain(value_at, k, 2, k % 16 == 0) + chain(value_at, k, 3, k % 32 == 1);
+    expected[k] = k % 5 == 1 ? 3 + once : 2 * once;
+    if (k % 5 == 0 || k % 5 == 2) expected_counts[k % 64] += 2;
+  }
+  EXPECT_TRUE(same_bits(out.get(), expected));
+  EXPECT_EQ(counts.get(), expected_counts);
+}
+
+TEST_F(Shortcuts, LetACallReadWhatItWroteInItsBlock) {
+  const auto copy = fresh<Word>("copy", spread(kIterations, 100));
+  forall(copy.domain(), [=](Index i) { copy(i) = i; });
+  const Word total = reduce(copy.domain(), sum, [=](Index k) {
+    const Index i = k * 7 % kIterations;
+    return on(copy(i), [=]() -> Word {
+      const Word old = copy(i);
+      k % 2 == 0 ? void(copy(i) = old + 1) : copy(i) += 1;
+      return copy(i) - old;
+    });
+  });
+  EXPECT_EQ(total, kIterations);
+}
+
+TEST_F(Shortcuts, GiveAReductionEachValueOnce) {
+  const auto read = [table = table](Index i) -> Word { return table(i); };
+  const auto grid = Domain{60, 100}.distributed(Distribution::cyclic);
+  Word expected = 0;
+  for (Index k = 0; k < grid.size(); ++k) expected += chain(value_at, k, k % 6, true);
+  const auto body = [=](Index y, Index x) {
+    return chain(read, y * 100 + x, (y * 100 + x) % 6, true);
+  };
+  EXPECT_EQ(reduce(grid, sum, body), expected);
+  EXPECT_EQ(reduce(grid, std::plus<>(), body), expected);
+}
+
+TEST_F(Shortcuts, ReportAStrayOutOfBounds) {
+  const auto body = [table = table](Index k) {
+    const Index i = kSize - 1 - k % 9;
+    on(table(i), [=]() -> Word { return table(i) + table(k == 777 ? kSize : i); });
+  };
+  EXPECT_THAT(error_from([&] { forall(out.domain(), body); }),
+              AllOf(HasSubstr("at index (777)"), HasSubstr("out of bounds")));
+}
+
+}  // namespace
+}  // namespace tarn::scenario

@@ -1,0 +1,87 @@
+// Runs each suite of scenarios/ and compiled/ on real clusters.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "support/local_cluster.hpp"
+
+namespace tarn::testing {
+namespace {
+
+struct Setting {
+  const char* program;
+  const char* suite;
+  int nodes = 4;
+  int threads = 1;
+  const char* policy = "adaptive";
+};
+
+void PrintTo(const Setting& setting, std::ostream* stream) {
+  *stream << fmt::format("{}_{}_{}x{}_{}", setting.suite, setting.program, setting.nodes,
+                         setting.threads, setting.policy);
+}
+
+Command command_for(const LocalCluster& cluster, const Setting& setting) {
+  Command command = cluster.command(
+      {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
+  command.environment["TARN_POLICY"] = setting.policy;
+  command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
+  return command;
+}
+
+void expect_passed(const Outcome& outcome) {
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_THAT(outcome.out, ::testing::HasSubstr("[       OK ]"));
+}
+
+class Scenarios : public ::testing::TestWithParam<Setting> {};
+
+TEST_P(Scenarios, Pass) {
+  const LocalCluster cluster(GetParam().nodes, {"--threads", std::to_string(GetParam().threads)});
+  expect_passed(run(command_for(cluster, GetParam())));
+}
+
+std::vector<Setting> settings() {
+  std::vector<Setting> all{{"scenarios", "RandomStencils", 3, 1},
+                           {"scenarios", "RandomStencils", 4, 3, "ship"},
+                           {"scenarios", "RandomStencils", 7, 2, "random"},
+                           {"scenarios", "RandomStencils", 16, 1, "fetch"},
+                           {"scenarios", "LargeStencils", 3, 1},
+                           {"scenarios", "LargeStencils", 6, 4},
+                           {"scenarios", "FailingStencils", 4, 2},
+                           {"scenarios", "Axes", 3, 1},
+                           {"scenarios", "Axes", 8, 2, "random"}};
+  for (const char* level : {"O0", "O2", "O3"}) {
+    all.push_back({level, "VectorStencils", 4, 2});
+    for (const char* policy : {"ship", "fetch", "adaptive"}) {
+      all.push_back({level, "Lanes", 4, 2, policy});
+      all.push_back({level, "Shortcuts", 4, 1, policy});
+    }
+  }
+  return all;
+}
+
+INSTANTIATE_TEST_SUITE_P(, Scenarios, ::testing::ValuesIn(settings()));
+
+class KilledNode : public ::testing::TestWithParam<int> {};
+
+TEST_P(KilledNode, ChangesNoBit) {
+  const LocalCluster cluster(5);
+  const std::filesystem::path stop = cluster.folder() / "stop";
+  Command command = command_for(cluster, {"scenarios", "EndlessStencils"});
+  command.environment["STOP_FILE"] = stop;
+  Process program(command);
+  for (int tries = 0; tries < 6000 && program.out().find("round 3") == std::string::npos; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  cluster.kill(GetParam());
+  std::ofstream{stop};  // NOLINT(bugprone-unused-raii): it only has to exist.
+  expect_passed(program.wait());
+}
+
+INSTANTIATE_TEST_SUITE_P(, KilledNode, ::testing::Values(0, 2, 4));
+
+}  // namespace
+}  // namespace tarn::testing
