@@ -23,8 +23,8 @@ inline constexpr int kVectorsInPack = 4;
 
 template <class T, int Bytes>
 struct VectorOf {
-  typedef T Type __attribute__((
-      vector_size(Bytes)));  // NOLINT(modernize-use-using): an alias would drop the size.
+  // NOLINTNEXTLINE(modernize-use-using): an alias would drop the size.
+  typedef T Type __attribute__((vector_size(Bytes)));
 };
 
 // One number from each of many calls. Each operation rounds every lane as it would the number

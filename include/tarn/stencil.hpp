@@ -160,8 +160,9 @@ struct Sweep {
 // A stencil, and the line that runs it.
 template <int Rank>
 struct StencilAt {
+  // NOLINTNEXTLINE(google-explicit-constructor): the conversion is what notes the line.
   StencilAt(const Stencil<Rank>& stencil, const char* file = __builtin_FILE(),
-            int line = __builtin_LINE())  // NOLINT(google-explicit-constructor)
+            int line = __builtin_LINE())
       : stencil(stencil), source{file, line} {}
 
   Stencil<Rank> stencil;

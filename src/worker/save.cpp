@@ -102,6 +102,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
   void stage(GroupId group, std::map<ArrayId, blocks::ArrayWrites> arrays) {
     std::vector<blocks::ArrayWrites> writes;
+    writes.reserve(arrays.size());
     for (auto& [array, part] : arrays) writes.push_back(std::move(part));
     ++calls_;
     host_.store.stage(

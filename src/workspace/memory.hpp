@@ -36,6 +36,7 @@ class BlockTable {
  public:
   BlockTable() = default;
   explicit BlockTable(std::size_t blocks)
+      // NOLINTNEXTLINE(bugprone-sizeof-expression): entries may be pointers.
       : entries_(static_cast<T*>(std::calloc(blocks + 1, sizeof(T)))) {
     if (!entries_) throw std::bad_alloc();
   }
