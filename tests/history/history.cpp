@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "history/order_search.hpp"
@@ -54,6 +55,26 @@ Window window_of(const Operation& operation) {
   return {&operation, operation.began, latest};
 }
 
+// The definition, with none of the search's code, so that no shortcut there can pass a bad history.
+bool is_serial_order(const std::vector<Window>& order, const std::vector<Window>& windows) {
+  std::map<Cell, Value> cells;
+  std::set<const Operation*> placed;
+  Instant now = 0;
+  for (const Window& window : order) {
+    now = std::max(now, window.earliest);
+    if (now > window.latest || !placed.insert(window.operation).second) return false;
+    for (const Access& access : window.operation->accesses) {
+      Value& held = cells[access.cell];
+      if (access.kind == Access::Kind::kRead && held != access.value) return false;
+      if (access.kind == Access::Kind::kReadOther && held == access.value) return false;
+      held = access.after(held);
+    }
+  }
+  return std::ranges::all_of(windows, [&](const Window& window) {
+    return window.latest == kNever || placed.contains(window.operation);
+  });
+}
+
 std::string explain(const History& history, const SearchResult& result) {
   std::string text = fmt::format("{}\n  {}\nThe best order had:",
                                  result.verdict == SearchResult::Verdict::kGaveUp
@@ -98,9 +119,10 @@ std::optional<std::string> find_violation(const History& history) {
       windows.push_back(window_of(operation));
     }
   }
-  const SearchResult result = search_for_order(std::move(windows));
-  if (result.verdict == SearchResult::Verdict::kOrdered) return std::nullopt;
-  return explain(history, result);
+  const SearchResult result = search_for_order(windows);
+  if (result.verdict != SearchResult::Verdict::kOrdered) return explain(history, result);
+  if (is_serial_order(result.order, windows)) return std::nullopt;
+  return "the search gave an order that does not explain the history";
 }
 
 }  // namespace tarn::history

@@ -99,7 +99,9 @@ class Search {
         unplace(steps_.back());
       }
     }
-    return {};
+    SearchResult found;
+    for (const Step& step : steps_) found.order.push_back(windows_[step.choices[step.tried - 1]]);
+    return found;
   }
 
  private:

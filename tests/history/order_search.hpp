@@ -25,6 +25,7 @@ struct SearchResult {
   // the cells that it or those concurrent with it read differently.
   const Operation* stuck = nullptr;
   std::vector<Access> expected;
+  std::vector<Window> order;  // If there is one.
 };
 
 SearchResult search_for_order(std::vector<Window> windows);
