@@ -22,6 +22,13 @@ Status conflict() {
                "step again, or lock the arrays first with tarn::exclusive");
 }
 
+Status lost_locks() {
+  return fault(Code::kExpired,
+               "it lost its locks, because the cluster heard nothing from this program for several "
+               "seconds, and another program then changed data that it had read. Nothing was "
+               "written. Run the step again once this program is no longer paused or cut off");
+}
+
 }  // namespace
 
 struct Chain::Setbacks {
@@ -48,6 +55,7 @@ Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
       exclusive_(!exclusive.empty()),
       reach_(std::move(reach)),
       locked_(std::move(exclusive)),
+      guarded_(locked_),
       patience_(500ms + 5ms * program.connection->map()->members.size()) {}
 
 Result<std::shared_ptr<Step>> Chain::begin(Step step) {
@@ -162,12 +170,7 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
 
   Connection& connection = *program_.connection;
   const std::set<GroupId>& groups = step.effects.groups_written;
-  if (groups.empty() && step.name.empty())
-    return {.status = connection
-                          .ask([&](store::Client& store, auto done) {
-                            store.validate(basis.claim(step.effects.read), std::move(done));
-                          })
-                          .status()};
+  if (groups.empty() && step.name.empty()) return {.status = validate(basis, step.effects.read)};
 
   const GroupId home =
       groups.empty() ? GroupId{}
@@ -249,6 +252,11 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       // Letting go of exclusive locks in order to take more may let other writers in, so it is the
       // last resort.
       if (exclusive_ && setbacks.pause_after_conflict(now)) return {};
+      if (has_lost_locks(step)) {
+        doom_from(step, lost_locks());
+        return step.fate;
+      }
+      guarded_.clear();
       locks_are_stale_ = true;
       locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
       for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
@@ -320,13 +328,9 @@ Status Chain::renew_basis() {
   if (!fresh.ok()) return fresh.status();
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok() || step->effects.read.empty()) continue;
-    Status status = program_.connection
-                        ->ask([&](store::Client& store, auto done) {
-                          store.validate(basis_->claim(step->effects.read), std::move(done));
-                        })
-                        .status();
+    Status status = validate(*basis_, step->effects.read);
     if (status.code == Code::kConflict) {
-      doom_from(*step, conflict());
+      doom_from(*step, has_lost_locks(*step) ? lost_locks() : conflict());
     } else if (!status.ok()) {
       return status;
     }
@@ -335,6 +339,21 @@ Status Chain::renew_basis() {
   basis_is_stale_ = false;
   crew_ = nullptr;
   return {};
+}
+
+Status Chain::validate(const Basis& basis, const blocks::BlockSets& read) const {
+  return program_.connection
+      ->ask([&](store::Client& store, auto done) {
+        store.validate(basis.claim(read), std::move(done));
+      })
+      .status();
+}
+
+// Nobody can change a locked array, so a change to one shows that the lock has lapsed.
+bool Chain::has_lost_locks(const Step& step) const {
+  blocks::BlockSets read = step.effects.read;
+  std::erase_if(read, [&](const auto& entry) { return !guarded_.contains(entry.first); });
+  return !read.empty() && validate(*basis_, read).code == Code::kConflict;
 }
 
 void Chain::doom_from(const Step& first, const Status& cause) {

@@ -62,6 +62,8 @@ class Chain {
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
   worker::Outcome rebuild();
   Status renew_basis();
+  Status validate(const Basis& basis, const blocks::BlockSets& read) const;
+  bool has_lost_locks(const Step& step) const;
   worker::Outcome commit(Crew& crew, const Step& step, CallId& committed);
   void doom_from(const Step& first, const Status& cause);
   static void record(Step& step, const worker::Outcome& outcome);
@@ -73,6 +75,7 @@ class Chain {
   std::condition_variable idle_;
   Reach reach_;
   std::set<ArrayId> locked_;
+  std::set<ArrayId> guarded_;  // The exclusive arrays, unless the chain has ever let go of them.
   std::optional<Basis> basis_;
   bool basis_is_stale_ = true;
   bool locks_are_stale_ = false;

@@ -18,8 +18,13 @@ bool meets_outage(const Record& record, const Operation& operation) {
 }
 
 // Locks last for three seconds without a renewal, and renewals may be up to a second apart.
-bool may_have_lost_locks(const Record& record, const Attempt& attempt) {
+bool rightly_lost_locks(const Record& record, const Attempt& attempt) {
   constexpr Instant kLongEnough = 2'000'000'000;
+  if (attempt.conflict || attempt.operation.outcome != Outcome::kFailed ||
+      !attempt.operation.label.starts_with("exclusive") ||
+      attempt.error.find("lost its locks") == std::string::npos) {
+    return false;
+  }
   return std::ranges::any_of(record.silences, [&](const Silence& silence) {
     return silence.caller == attempt.caller && silence.to - silence.from >= kLongEnough &&
            attempt.operation.began <= silence.to && silence.from <= attempt.operation.ended;
@@ -60,7 +65,7 @@ history::History history_of(const Record& record) {
 std::string fault_in(const Record& record, const Attempt& attempt, const Operation& settled) {
   if (!attempt.wrong.empty()) return attempt.wrong;
   if (!attempt.error.empty() && !meets_outage(record, settled) &&
-      !(attempt.conflict && may_have_lost_locks(record, attempt))) {
+      !rightly_lost_locks(record, attempt)) {
     return "an error while every group had a majority: " + attempt.error;
   }
   if (settled.outcome == Outcome::kDone && !settled.accesses.empty() &&

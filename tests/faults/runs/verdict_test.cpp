@@ -37,6 +37,27 @@ TEST(Verdict, OnlyAnOutageExcusesAnError) {
   EXPECT_THAT(find_violations(record), IsEmpty());
 }
 
+TEST(Verdict, OnlyASilentCallerMayLoseItsLocksAndNeverWithAConflict) {
+  constexpr Instant kSecond = 1'000'000'000;
+  Record record = record_of(Outcome::kFailed, 0);
+  Attempt& attempt = record.attempts[0];
+  attempt.caller = 7;
+  attempt.operation.label = "exclusive step";
+  attempt.error = "it lost its locks";
+  for (const Silence other :
+       {Silence{8, 15, 4 * kSecond}, Silence{7, 15, kSecond}, Silence{7, 21, 4 * kSecond}}) {
+    record.silences = {other};
+    EXPECT_THAT(find_violations(record), says("an error while"));
+  }
+  record.silences = {{7, 15, 4 * kSecond}};
+  EXPECT_THAT(find_violations(record), IsEmpty());
+  attempt.conflict = true;
+  EXPECT_THAT(find_violations(record), says("an error while"));
+  attempt.conflict = false;
+  attempt.error = "no majority";
+  EXPECT_THAT(find_violations(record), says("an error while"));
+}
+
 TEST(Verdict, NothingIsAnsweredInATotalOutage) {
   Record record = record_of(Outcome::kDone, 5);
   record.outages = {{5, 30, true}};

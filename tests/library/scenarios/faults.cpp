@@ -243,6 +243,35 @@ TEST(Callers, ThatAreCancelledGetAnError) {
   EXPECT_EQ(a(0).fetch_add(0), 0);
 }
 
+TEST(Callers, ThatLoseTheirLocksGetAnErrorThatIsNoConflict) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line has_read = fresh<Index>("b", spread(kSize));
+  const auto caller = start_program([](int) {
+    const Line mine = open<Index, 1>("a");
+    const Line flag = open<Index, 1>("b");
+    const auto add_one = [&] {
+      const Index before = mine(0);
+      std::async(std::launch::async, [&] { flag(0) = 1; }).get();
+      EXPECT_EQ(raise(SIGSTOP), 0);
+      mine(1) = before + 1;
+    };
+    const auto run = [&] {
+      try {
+        step(exclusive(mine), add_one);
+      } catch (const Conflict& conflict) {
+        ADD_FAILURE() << conflict.what();
+      }
+    };
+    EXPECT_THAT(error_from(run), HasSubstr("lost its locks"));
+  });
+  ASSERT_TRUE(eventually([&] { return Index(has_read(0)) == 1; }));
+  a(0) = 5;  // Waits until the lock has lapsed.
+  caller->signal(SIGCONT);
+  const testing::Outcome outcome = caller->wait();
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  EXPECT_EQ(Index(a(1)), 0);
+}
+
 TEST(Callers, ThatAreSuspendedInAStepCarryOnLater) {
   const Line a = fresh<Index>("a", spread(kSize));
   const auto caller = start_program([](int) {
