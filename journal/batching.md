@@ -54,6 +54,15 @@ nothing. A flag in thread-local storage did not select the version either, as g+
 loop. A `const` function does. A branch-free version that reads a wrong element and is thrown away would
 vectorise, but a body could index its own memory with that value, so we didn't build it.
 
+## Changes that gained nothing
+
+Three alternated runs each, in seconds over four cycles:
+
+| change | phase | before | after |
+|---|---|---|---|
+| sort a block's calls by where in it they point | patch | 1.34 to 1.48 | 1.33 to 1.42 |
+| twice as many reads in flight, and four times as many writes in a flush | lookup | 2.83 to 3.12 | 2.80 to 3.00 |
+
 ## What we would try next
 
 An abandoned iteration is only an index, so it could be sent to the owner of the block that it missed, and

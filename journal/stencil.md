@@ -28,6 +28,18 @@ too far is told so afterwards. In the second version each vector was its own loo
 across lanes every eight elements. And the planner had chosen a depth of 20, with rings of 1.6 MB, because nothing
 charged it for a tile that couldn't be cut small enough.
 
+## How large the rings may be
+
+We assumed that they must fit the core's second-level cache. On a processor with 512 KiB of it, the medium nightly's
+sweeps took, in alternated pairs of three runs each:
+
+| rings, KiB | sweeps, s | against |
+|---|---|---|
+| 768 | 1.35, 1.37, 1.48 | 1.71, 1.75, 2.14 with 384 |
+| **1,536** | 1.27, 1.28, 1.33 | 1.37, 1.42, 1.49 with 768 |
+
+Fewer passes mean fewer halos and copies, and that outweighs the slower cache. The size is now a constant.
+
 ## What is left
 
 Copying planes in from blocks and out again costs a third to a half as much as the arithmetic, and each row pays

@@ -1,7 +1,5 @@
 #include "stencil/plan.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <limits>
 
@@ -22,10 +20,9 @@ constexpr double kMemoryNsPerByte = 0.15;
 constexpr double kHaloNsPerByte = 1;
 constexpr double kLaunchNs = 500'000;
 
-std::size_t cache_bytes() {
-  static const std::size_t kBytes = std::max<long>(sysconf(_SC_LEVEL2_CACHE_SIZE), 1 << 20) * 3 / 4;
-  return kBytes;
-}
+// Rings may outgrow a core's own cache. A deeper pass saves more in memory traffic than the next
+// level costs.
+constexpr std::size_t kRingBytes = std::size_t{3} << 19;
 
 double volume(const Region& region) {
   double product = 1;
@@ -52,7 +49,7 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
     Region plane = grown({region.first, cut.tile}, extents, pass, pass.depth);
     plane.extents[cut.wave_axis] = 1;
     if (volume(plane) * planes * static_cast<double>(element_size) <=
-        static_cast<double>(cache_bytes()))
+        static_cast<double>(kRingBytes))
       return cut;
     // Cutting a tile smaller than its halo saves little, and multiplies the work.
     Point4 slack{};
