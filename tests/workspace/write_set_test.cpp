@@ -93,7 +93,9 @@ TEST(WriteSet, IsGivenOnlyWritesThatFit) {
   const OpenArray array = one_block(ElementType::int8);
   EXPECT_TRUE((BlockWrites{.assignments = {{kElements - 1}, {1}, {0}}}.fit(array)));
   EXPECT_FALSE((BlockWrites{.assignments = {{kElements}, {1}, {0}}}.fit(array)));
-  EXPECT_FALSE((BlockWrites{.increments = {{1, 2}, {1}}}.fit(array)));
+  EXPECT_FALSE((BlockWrites{.increments = {{1, 2, 3}, {1, 1}}}.fit(array)));
+  EXPECT_FALSE((BlockWrites{.increments = {{1, 2}, {}}}.fit(array)));
+  EXPECT_TRUE((BlockWrites{.increments = {{1, 2}, {1}}}.fit(array)));  // One term for all.
   EXPECT_FALSE((BlockWrites{.block = 1}.fit(array)));
   EXPECT_FALSE(
       (BlockWrites{.box = BoxWrite{{0, 0, 0, 250}, {1, 1, 1, 7}, zero_block(7)}}.fit(array)));
