@@ -12,6 +12,7 @@ struct Pace {
   double elapsed_ns = 0;
   double cpu_ns = 0;  // Of all its threads.
   std::uint32_t borrowers = 0;
+  double round_trip_ns = 0;
 };
 
 // Zero if the node is about to finish, or if sending an iteration's data and taking its writes back
@@ -19,13 +20,15 @@ struct Pace {
 // together.
 inline std::int64_t iterations_to_lend(const Pace& pace) {
   constexpr double kLeastIterationNs = 150;
-  constexpr double kLeastLeftNs = 10e6;
+  // A loan takes several round trips, and its writes several more.
+  const double least_left_ns = 20e6 + 20 * pace.round_trip_ns;
   constexpr double kLoanNs = 25e6;
   if (pace.started == 0 || pace.left == 0) return 0;
   const auto started = static_cast<double>(pace.started);
   const auto left = static_cast<double>(pace.left);
   const double iteration_ns = pace.cpu_ns / started;
-  if (iteration_ns < kLeastIterationNs || left * pace.elapsed_ns / started < kLeastLeftNs) return 0;
+  if (iteration_ns < kLeastIterationNs || left * pace.elapsed_ns / started < least_left_ns)
+    return 0;
   return 1 +
          static_cast<std::int64_t>(std::min(kLoanNs / iteration_ns, left / (pace.borrowers + 2)));
 }

@@ -38,7 +38,7 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   const bool is_long = site.estimates->body_ns.measured() &&
                        site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
   if (choice.kind == Kind::kFetch) {
-    run_.begin_fetching_call(*site.estimates, anchor);
+    run_.begin_fetching_call(*site.estimates, anchor, size);
     return nullptr;
   }
   if (stays && (!is_long || run_.launch().pieces() == nullptr)) {

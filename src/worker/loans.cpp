@@ -43,7 +43,8 @@ cost::Pace Lender::pace() const {
           .left = pieces.left(),
           .elapsed_ns = launch_.age_ns(),
           .cpu_ns = process_cpu_ns() - cpu_ns_at_first_,
-          .borrowers = static_cast<std::uint32_t>(asked_.size())};
+          .borrowers = static_cast<std::uint32_t>(asked_.size()),
+          .round_trip_ns = round_trip_ns_.value()};
 }
 
 Index Lender::loan_size() const {
@@ -69,8 +70,9 @@ void Lender::lend(NodeId node, Index iterations) {
     lent += piece->iterations.count;
   }
   lent_ += lent;
-  launch_.call<RunPieces>(node, loan, [this, node, lent](RunPieces::Reply reply, Duration) {
+  launch_.call<RunPieces>(node, loan, [this, node, lent](RunPieces::Reply reply, Duration taken) {
     asked_.erase(node);
+    if (lent == 0) round_trip_ns_.add_time(static_cast<double>(taken.count()), 1.5);
     if (const Index more = reply.idle ? loan_size() : 0; more > 0) {
       lend(node, more);
       if (lent == 0) canvass();

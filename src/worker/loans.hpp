@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "cost/average.hpp"
 #include "cost/lending.hpp"
 #include "worker/pieces.hpp"
 
@@ -35,6 +36,7 @@ class Lender {
 
   const double cpu_ns_at_first_;
   Index lent_ = 0;
+  cost::Average round_trip_ns_{0};
   std::set<NodeId> asked_;
 };
 

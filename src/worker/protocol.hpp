@@ -196,7 +196,7 @@ struct Gather {
 
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
-  static constexpr net::Lane kLane = net::Lane::kControl;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Part {
     std::uint32_t block;
     std::array<std::uint32_t, kMaxRank> first;

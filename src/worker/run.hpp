@@ -143,7 +143,7 @@ class Run {
 
   // Around a call that runs here, to measure some of them.
   void begin_call(cost::Site& site);
-  void begin_fetching_call(cost::Site& site, const detail::Anchor& anchor);
+  void begin_fetching_call(cost::Site& site, const detail::Anchor& anchor, std::size_t size);
   void end_call();
   void note_wait();
   void note_shared_work(double ns);
@@ -164,8 +164,9 @@ class Run {
     bool counts_reads = false;  // Or else it is timed.
     std::int32_t waits = 0;
     std::uint64_t reads = 0;
-    Time started;              // Moved on by the time that it is suspended.
-    std::optional<Part> part;  // Of a call that fetches. It is neither timed nor counted.
+    Time started;                // Moved on by the time that it is suspended.
+    std::size_t bytes_held = 0;  // As counted among the bytes awaited.
+    std::optional<Part> part;    // Of a call that fetches. It is neither timed nor counted.
   };
 
   // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
@@ -241,6 +242,7 @@ class Run {
   void run_tile();
   void stopped(Fibers::Ending ending);
   void end_strand();
+  void drop_sample();
   void fail(std::string cause, bool crashed);
 
   // run_windows.cpp

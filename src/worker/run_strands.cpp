@@ -205,7 +205,7 @@ void Run::stopped(Fibers::Ending ending) {
 // Fibers that ran rows end at their piece's end, or at a failure, which makes the rest needless.
 void Run::end_strand() {
   drop_writes();
-  if (strand_.sample != nullptr) samples_.give(std::exchange(strand_.sample, nullptr));
+  if (strand_.sample != nullptr) drop_sample();
   if (strand_.kind == Strand::Kind::kRows) return cursor_.leave_piece();
   if (strand_.kind <= Strand::Kind::kIteration && strand_.piece != nullptr)
     return cursor_.release(*strand_.piece);
@@ -259,13 +259,24 @@ void Run::begin_call(cost::Site& site) {
                      .started = launch_->host().loop.now()};
 }
 
-void Run::begin_fetching_call(cost::Site& site, const detail::Anchor& anchor) {
+// Its arguments and its part count as awaited, or thousands of calls would start before the first
+// had shown how much they fetch.
+void Run::begin_fetching_call(cost::Site& site, const detail::Anchor& anchor, std::size_t size) {
+  constexpr double kUnknownPartBytes = 64 << 10;
   ++strand_.depth;
   if (strand_.sample != nullptr) return;
   context.written |= bit_of(anchor.slot);  // So that read() is given its reads' indices.
   strand_.sample = samples_.take();
   *strand_.sample = {
       .site = &site, .depth = strand_.depth, .part = Part{anchor.slot, anchor.index}};
+  const double part_bytes =
+      site.misses.measured() ? site.reads.value() * site.bytes_per_read.value() : kUnknownPartBytes;
+  bytes_awaited_ += strand_.sample->bytes_held = size + static_cast<std::size_t>(part_bytes);
+}
+
+void Run::drop_sample() {
+  bytes_awaited_ -= strand_.sample->bytes_held;
+  samples_.give(std::exchange(strand_.sample, nullptr));
 }
 
 void Run::end_call() {
@@ -281,7 +292,7 @@ void Run::end_call() {
       const Duration taken = launch_->host().loop.now() - sample->started;
       site.body_ns.add_time(static_cast<double>(taken.count()), kMostBodyGrowth);
     }
-    samples_.give(std::exchange(strand_.sample, nullptr));
+    drop_sample();
   }
   --strand_.depth;
 }

@@ -62,13 +62,16 @@ TEST(Lending, MovesOnlyIterationsThatAreWorthIt) {
   Pace nearly_done = behind;
   nearly_done.left = 100;
   EXPECT_EQ(iterations_to_lend(nearly_done), 0);
+  Pace far_away = behind;
+  far_away.round_trip_ns = 50e6;
+  EXPECT_EQ(iterations_to_lend(far_away), 0);
   EXPECT_EQ(iterations_to_lend({.left = 1000}), 0);
 }
 
 TEST(Lending, SharesTheLastIterationsOut) {
   EXPECT_EQ(
       iterations_to_lend(
-          {.started = 10'000, .left = 1600, .elapsed_ns = 100e6, .cpu_ns = 50e6, .borrowers = 14}),
+          {.started = 10'000, .left = 1600, .elapsed_ns = 200e6, .cpu_ns = 50e6, .borrowers = 14}),
       101);
 }
 
