@@ -1,0 +1,60 @@
+# Choosing where a call runs
+
+## The problem
+
+Always shipping overloads a hot block's owner, and always fetching moves far too much data. On 16 nodes, skewed
+50 µs calls took four times as long to ship as even ones, and a mix of call sites took 29 s to fetch.
+
+## Two rules
+
+Commit ca9da50 added both. Commit 90f0fac is the one to check out to run the second, as `TARN_POLICY=climb`.
+
+1. **Prices**: estimate what each choice adds to the loop's finishing time, from queues, bytes and the body.
+2. **A hill-climbed fraction**: each call site ships a random fraction. Every 20 ms it moves the fraction on if
+   calls got quicker, and back by half a step if not. It had the same batches, parts and copies.
+
+Seconds, on 16 one-core virtual machines with a 2.4 ms round trip and 1.1 Gbit/s, in one session:
+
+| case | prices | fraction | ship | fetch |
+|---|---|---|---|---|
+| skewed 50 µs calls | 2.33 | 8.50 | 9.91 | 2.71 |
+| even 50 µs calls | 2.21 | 3.32 | 2.50 | 2.42 |
+| skewed writes | 0.53 | 1.29 | 1.66 | 0.41 |
+| the mix | 1.20 | 30.0 | 4.40 | 28.7 |
+| the nightly's columns and patches, 2 cycles | 3.12 | 88.5 | 5.28 | 111 |
+
+Prices won every case, and the fraction was removed. We think that it lost for two reasons. A thread places tens of
+thousands of calls before the first reply, so most loops are decided before a step can be judged. And one number
+for a site can't say "move the hot blocks' calls, and leave the rest". It was not tuned further. Counting fetching
+calls in a thread's window later cut the nightly's 111 s to 45 s, in which every node copies the whole field; the
+fraction was not run again.
+
+## What was wrong at first
+
+- **Batching was thought to make dependent reads free.** It hides them in throughput, but a loop ends with a tail
+  of as many round trips as one call has reads. Loops of calls with 128 reads took 3 s on a loaded test bed. A fetch
+  now takes a box. Reads outside it enlarge it fourfold, so the first calls need no training.
+- **Footprints were learned by fetching now and then**, which copied a block for each try. Now a sampled call is
+  sent down the slow path where it runs anyway, and its reads are counted.
+- **Any large enough total of bytes measured the rate.** A phase of small reads, limited by the processor, drove
+  the estimate to 44 MB/s, and hot blocks then seemed too dear to copy. Two cycles of columns took 5.5 s, and
+  1.4 s once only large messages counted and batches were kept from shrinking.
+- **A link was called full at 10 ms of queue.** A burst of calls does that to any link: 40% of calls fetched on a
+  healthy network. Comparing the link's queue with the nodes' brought that to 10 to 15%.
+- **A fixed margin on queues** copied blocks for 1.6% of perfectly even calls in a unit test. The margin is now
+  two standard deviations of a count.
+- **Lending whenever 10 ms was left** made an even loop 7% slower, since a loan takes several round trips.
+  With a threshold of 20 ms and 20 round trips, the two took the same time.
+
+## Lending, not stealing
+
+Both were only reasoned about. A thief has already reported, so its work would need a second report and a count
+of pieces at the caller. A lender just waits for its borrowers before it reports, and a piece is never taken
+back, so it runs exactly once. `TARN_POLICY=random` lends a quarter of every loop, which puts this path under the
+whole test suite.
+
+## Not done
+
+- A paused node costs a replay after 0.6 s. A shorter patience would replay whole steps on a busy machine's
+  hiccups, and hedging needs a second home for unsaved blocks. Neither was tried.
+- Messages have no price. At 200 nodes batches hold ten calls, and always fetching beat the model by 1.7x.
