@@ -77,7 +77,10 @@ void Increments::add(TermList more) {
     listed_ = std::move(more);
     return;
   }
-  for (std::size_t k = 0; k < more.terms.size(); ++k) add(more.offsets[k], more.terms[k]);
+  if (high_.empty() && count() + more.terms.size() >= elements_) merge_listed();
+  if (!high_.empty()) return add_merged(more);
+  listed_.offsets.insert(listed_.offsets.end(), more.offsets.begin(), more.offsets.end());
+  listed_.terms.insert(listed_.terms.end(), more.terms.begin(), more.terms.end());
 }
 
 // Adding -0 to a float changes nothing, not even the sign of a zero.
@@ -97,12 +100,25 @@ std::ptrdiff_t Increments::add_merged(std::uint32_t offset, Bits term) {
   return 1;
 }
 
+// Nearly every term misses the cache, so later ones are asked for early.
+void Increments::add_merged(const TermList& list) {
+  constexpr std::size_t kAhead = 32;
+  const std::size_t count = list.terms.size();
+  for (std::size_t k = 0; k < count + kAhead; ++k) {
+    if (k < count) __builtin_prefetch(&high_[list.offsets[k]], 1);
+    if (k >= kAhead) add_merged(list.offsets[k - kAhead], list.terms[k - kAhead]);
+  }
+}
+
 std::ptrdiff_t Increments::merge_listed() {
   const TermList listed = std::exchange(listed_, {});
-  high_.assign(elements_, nothing());
-  if (is_float(type_)) low_.assign(elements_, 0);
-  for (std::size_t k = 0; k < listed.terms.size(); ++k)
-    add_merged(listed.offsets[k], listed.terms[k]);
+  const std::size_t lows = is_float(type_) ? elements_ : 0;
+  std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
+  high_ = {reinterpret_cast<Bits*>(sums), elements_};
+  low_ = {reinterpret_cast<double*>(sums) + elements_, lows};
+  std::ranges::fill(high_, nothing());
+  std::ranges::fill(low_, 0);
+  add_merged(listed);
   // Merged sums stay as they are until the loop ends, so they don't count towards a flush.
   return std::ssize(listed_.terms) - std::ssize(listed.terms);
 }
@@ -114,6 +130,7 @@ TermList Increments::take() {
   }
   high_ = {};
   low_ = {};
+  sums_.reset();
   return std::exchange(listed_, {});
 }
 

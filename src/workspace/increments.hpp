@@ -6,10 +6,12 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "workspace/array.hpp"
+#include "workspace/memory.hpp"
 
 namespace tarn::workspace {
 
@@ -63,6 +65,7 @@ class Increments {
     listed_.terms.push_back(term);
   }
   std::ptrdiff_t add_merged(std::uint32_t offset, Bits term);
+  void add_merged(const TermList& list);
   std::ptrdiff_t merge_listed();
   Bits nothing() const;
 
@@ -70,8 +73,9 @@ class Increments {
   std::size_t elements_;
   TermList listed_;
   // Each element's sum is high + low + its listed terms. Integers need only `high_`.
-  std::vector<Bits> high_;
-  std::vector<double> low_;
+  std::span<Bits> high_;
+  std::span<double> low_;
+  std::optional<BlockMemory> sums_;  // Holds both, in huge pages, as they are touched at random.
 };
 
 }  // namespace tarn::workspace
