@@ -42,7 +42,7 @@ constexpr auto kEverything = [](const auto& a, const auto& b) {
                                 where(a < b, a, c),
                                 where(a <= b, c, b),
                                 where(a == b, Number(1), c),
-                                where(a != a, b, a),
+                                where(a != b, c, a),
                                 where(a > 0 && b >= 1, a, b),
                                 where(a > 0 || b > 0, a, b),
                                 where(!(a < b), a, b)};
