@@ -13,7 +13,8 @@ constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbac
 constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
-constexpr Duration kLongestUnlockedStruggle = 2s;
+// Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
+constexpr Duration kLongestUnlockedStruggle = 30s;
 constexpr Duration kLongestPause = 200ms;
 
 Status conflict() {
