@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 constexpr Duration kPauseStep = 5ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kMapCheckInterval = 250ms;
+// A node finds that its disk has room again only at its next try, and its leader later still.
+constexpr Duration kPauseForSpace = 250ms;
+constexpr int kMostPausesForSpace = 4;
 
 // How many seeds are asked at once, each time that all those before have failed.
 constexpr std::array<std::size_t, 3> kWaves{2, 32, std::numeric_limits<std::size_t>::max()};
@@ -126,10 +129,12 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
 }
 
 void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
-  if (reply.code() != Code::kBusy || scheduler().now() >= call.busy_until) {
+  Duration pause = kPauseForSpace;
+  if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
+    pause = pause_after(++call.refusals);
+  } else if (reply.code() != Code::kNoSpace || ++call.pauses_for_space > kMostPausesForSpace) {
     return done(std::move(reply));
   }
-  const Duration pause = pause_after(++call.refusals);
   scheduler().after(pause, [this, call = std::move(call), done] { attempt(call, done); });
 }
 

@@ -76,6 +76,7 @@ class Cluster {
     net::Request request;
     Time busy_until{};
     int refusals = 0;
+    int pauses_for_space = 0;
   };
 
   void attempt(const Call& call, Done<Buffer> done);
