@@ -47,7 +47,15 @@ On 200 nodes the medium run's lookups made 1.02 million arrivals of read request
 each step through the grid. Allowing 512 reads under way for each node, rather than 16,384 in all, cut
 that to 0.32 million. The guess was that the nodes' processor time would fall likewise. It fell from 73 s
 to 67 s. A profile showed no single cause: sending on sockets, waking up, and faulting in the pages of
-buffers each took a fifth to a third.
+buffers each took a part. The change was dropped, since abandoning iterations keeps 131,072
+reads under way anyway.
+
+## Separate machines
+
+The expectation was that local runs had shown the costs. On 32 machines and more, busy workers were also
+taken for silent, and steps were replayed. A worker's pings take the same relays and connections as its
+reads, and its patience is fixed by the number of nodes. Pings that go direct, or a patience that follows
+the measured round trip, have not been tried.
 
 ## Latency beside a nightly run
 
