@@ -48,7 +48,40 @@ No wrong answer and no lost write. It did find these.
 | When many workers ended at once, a loop learned of one at each try and ran out of tries | it starts them all again |
 | One node's full disk failed every new program, as the executable could not be kept there | the loop goes round that node |
 | With a machine of 8 nodes cut off, a 1 s loop took 9 to 10 s, finding one silent node at each try | keep-alives mark all silent nodes. This has not been timed again |
-| An exclusive step conflicted after its caller was cut off for 3.4 s | none: locks must lapse if dead callers are not to hold them for ever. It is now a stated limit, and the checker allows it for that caller alone |
+| An exclusive step conflicted after its caller was cut off for 3.4 s | locks must lapse if dead callers are not to hold them for ever. The checker was at first relaxed to allow this, which was wrong. The step now fails with a plain `Error`, which the checker allows to that caller alone |
+| Exclusive steps of connected callers conflicted. They let go of their locks after 2 s of refusals on an unlisted array, but a silent caller's commit stands in the way for 3.5 s | they let go after 30 s, which is now what a real deadlock of two such steps costs |
+| Writes failed about 0.1 s after full disks had room again, as nodes had not yet tried their logs | a call waits up to 1 s for space |
 
 The first rule for giving way refused lock holders too, which broke their guarantee of getting through.
 A test of the store caught it.
+
+## A second pair of eyes
+
+Somebody who wrote neither the system nor the test reviewed the three changes that were made to the
+test after it had failed.
+
+| change | verdict |
+|---|---|
+| allowing `Conflict` to a silent caller's exclusive step | less strict, and undone |
+| scrambling the values | at least as strict. Values are still unique, and increments now are too, and wrap |
+| the search's guesses | as strict: they only prune, and giving up fails the run. So that this needs no trust in the search, the order that it finds is now replayed by separate code |
+
+Three early runs of over 500 faults were reported as violations because the search gave up. Their
+author says that later versions of the search ordered them, but for seed 3 only a version that was never
+shipped. Those records were not kept, so this can't be confirmed. The excerpt that seed 3 printed has a
+valid order (`+=`, `:=`, `+=`, then the read), and the unshipped version only dropped a guess about
+sums, which suggests coinciding sums. Two of these runs also had exclusive steps that conflicted, and
+it is not known which of the two causes above each had. Seed 3 was run again after the scrambling, and
+that record passes the strict checker.
+
+These are all the runs of the second check. Each four ran side by side on 12 cores, with five nodes
+each, as `fault-test faults --seed SEED --count COUNT`.
+
+| commit | seeds | faults | result |
+|---|---|---|---|
+| e5db3eb, with the changes of 224ed8e and 8b81fde | 11 to 14 | 609 | **all four failed**, though each history had a serial order. Seed 14 had two conflicts of exclusive steps, and seed 12 four errors just after full disks: see above. Seeds 11 to 13 had eight errors for want of a majority while other work took the machine's load past 650, and all four rigs froze together for 15 to 50 s at a time. That cause is inferred from the timing |
+| a758512, with the changes of 8053b2c and 444ecfa | 21, 22 | 306 | no violation in 37,067 operations |
+| the same | 23, 24 | about 50 | **both failed**, unchecked: a paused caller got SIGHUP when the shell that had started the runs in the background ended. A paused `sleep` does too |
+| 50c1ab3 | 31 to 34 | 613 | no violation in 58,473 operations |
+
+`COUNT` was 150. The failed seeds were not run again; the new ones followed the fixes.

@@ -33,7 +33,7 @@ covers that with bodies written by hand.
 | A forked child hung | reading, then a test | a clear error |
 | An overlapped save that failed as the program ended left exit code 0 | reading, then a test | exit code 1 |
 | `exit` in a body was tried six times, and the error named no iteration | a test | the linker wraps `exit` |
-| An exclusive step gave `Conflict` after 20 refusals on an array that it only wrote | reading, and the fault test | it retries for 2 s, then locks everything and validates |
+| An exclusive step gave `Conflict` after 20 refusals on an array that it only wrote | reading, and the fault test | it retries for 30 s (at first 2 s, which was too short), then locks everything and validates |
 | A thread that kept opening arrays could restart another's loop for ever | reading only | new arrays are looked for once in each operation |
 | Overlapped steps, their list of commits, and a step's kept puts had no bound | reading only | each has one |
 | A tuple of sums threw on an empty domain; an empty domain could have strides that overflow; `get()` of 30 TB threw `bad_alloc` | tests | |
