@@ -1,8 +1,14 @@
 #include "store/locker.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tarn::store {
+namespace {
+
+constexpr Duration kGateCheckInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 std::map<GroupId, std::vector<ArrayId>> by_group(const Scope& scope) {
   std::map<GroupId, std::vector<ArrayId>> arrays_in;
@@ -20,6 +26,7 @@ struct Locker::Attempt {
   Locks locks;
   Done<Locks> done;
   ArrayId gated{};  // The gates of the arrays up to this one are locked, or being locked.
+  bool ended = false;
 };
 
 // Callers may want different parts of one array, so the group at which they all queue first depends
@@ -53,8 +60,27 @@ void Locker::lock_rest(const std::shared_ptr<Attempt>& attempt) {
     if (!arrays.empty()) requests.push_back(request(group, attempt->locks.id, std::move(arrays)));
   }
   cluster_.call_all(requests, [this, attempt](const Result<std::vector<Nothing>>& locked) {
+    if (std::exchange(attempt->ended, true)) return;
     if (!locked.ok()) return fail(*attempt, locked.status());
     attempt->done(std::move(attempt->locks));
+  });
+  watch_gates(attempt);
+}
+
+// A gate whose lease lapsed lets a second caller through, and then each of the two may hold a lock
+// that the other waits for. So a caller that waits long asks whether the gates are still its own.
+void Locker::watch_gates(const std::shared_ptr<Attempt>& attempt) {
+  cluster_.scheduler().after(kGateCheckInterval, [this, attempt] {
+    if (attempt->ended) return;
+    std::vector<blocks::Lock> requests;
+    for (const auto& [array, groups] : attempt->scope) {
+      requests.push_back(request(gate_of(array), attempt->locks.id, {array}));
+    }
+    cluster_.call_all(requests, [this, attempt](const Result<std::vector<Nothing>>& held) {
+      const bool lost = held.code() == Code::kConflict || held.code() == Code::kExpired;
+      if (!lost) return watch_gates(attempt);
+      if (!std::exchange(attempt->ended, true)) fail(*attempt, held.status());
+    });
   });
 }
 

@@ -32,6 +32,7 @@ class Locker {
   void unlock(const CallId& id);
   void pass_gate(const std::shared_ptr<Attempt>& attempt);
   void lock_rest(const std::shared_ptr<Attempt>& attempt);
+  void watch_gates(const std::shared_ptr<Attempt>& attempt);
   void fail(Attempt& attempt, const Status& failure);
   blocks::Lock request(GroupId group, const CallId& id, std::vector<ArrayId> arrays) const;
   GroupId gate_of(ArrayId array) const;
