@@ -128,7 +128,8 @@ void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
     if (!missing.ok() || *missing == 0) return done(result_of(missing.status()));
     done(fault(Code::kBusy, "node {} has {} blobs to copy", number(self_), *missing));
   };
-  host_.await_applied(
+  // A replica that forgot the last change could later form a majority with one that has left.
+  host_.await_saved(
       group, request.index, kCatchUpPatience, [=, this](const Result<Nothing>& applied) {
         if (!applied.ok() || group == kCatalogGroup) return done(applied);
         net::call(transport_, {.node = self_}, blobs::CountMissing{group}, {}, on_count);

@@ -61,6 +61,12 @@ class NodeHost final : public Host {
     replica->await_applied(index, scheduler_.now() + patience, std::move(done));
   }
 
+  void await_saved(GroupId group, LogIndex index, Duration patience, Done<> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_saved(index, scheduler_.now() + patience, std::move(done));
+  }
+
   void transfer_leadership(GroupId group, NodeId to, Done<> done) override {
     Replica* replica = touch(group);
     if (replica == nullptr) return refuse(group, std::move(done));

@@ -128,6 +128,8 @@ class Host {
 
   // Succeeds once `index` is applied here and caught_up(). Fails with kNotLeader after `patience`.
   virtual void await_applied(GroupId group, LogIndex index, Duration patience, Done<> done) = 0;
+  // The same, but `index` must also be durable here. An entry may be applied before it is.
+  virtual void await_saved(GroupId group, LogIndex index, Duration patience, Done<> done) = 0;
 
   // A hint.
   virtual std::optional<NodeId> leader_of(GroupId group) const = 0;

@@ -59,6 +59,7 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
+  LogIndex saved() const { return local_.saved; }
   // Whether it leads followers that keep up, or follows a leader that it has just heard.
   bool calm() const;
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }

@@ -58,6 +58,11 @@ void Replica::await_applied(LogIndex index, Time deadline, Done<> done) {
   first_deadline_ = std::min(first_deadline_, deadline);
 }
 
+void Replica::await_saved(LogIndex index, Time deadline, Done<> done) {
+  applied_waiters_.emplace(index, AppliedWaiter{deadline, std::move(done), true});
+  first_deadline_ = std::min(first_deadline_, deadline);
+}
+
 Replica::Effects Replica::advance(Time now) {
   note_lost_leadership();
   apply_committed();
@@ -158,10 +163,14 @@ void Replica::answer_handovers() {
 }
 
 void Replica::answer_applied_waiters(Time now) {
-  while (raft_.caught_up() && !applied_waiters_.empty() &&
-         applied_waiters_.begin()->first <= applied_) {
-    answer<Nothing>(std::move(applied_waiters_.begin()->second.done), Nothing{});
-    applied_waiters_.erase(applied_waiters_.begin());
+  auto next = applied_waiters_.begin();
+  while (raft_.caught_up() && next != applied_waiters_.end() && next->first <= applied_) {
+    if (next->second.needs_saved && next->first > raft_.saved()) {
+      ++next;
+      continue;
+    }
+    answer<Nothing>(std::move(next->second.done), Nothing{});
+    next = applied_waiters_.erase(next);
   }
   if (now < first_deadline_) return;
   first_deadline_ = Time::max();

@@ -28,6 +28,7 @@ class Replica {
   void await_round(Result<Round> round, Done<LogIndex> done);
   void await_handover(const Status& begun, Done<> done);
   void await_applied(LogIndex index, Time deadline, Done<> done);
+  void await_saved(LogIndex index, Time deadline, Done<> done);
 
   struct Effects {
     std::optional<Record> record;  // Call raft().on_saved() once it is durable.
@@ -49,6 +50,7 @@ class Replica {
   struct AppliedWaiter {
     Time deadline;
     Done<> done;
+    bool needs_saved = false;
   };
 
   template <class T>
