@@ -125,7 +125,7 @@ class NodeHost final : public Host {
     for (Task& answer : entry.mapped()->abandon()) {
       scheduler_.post(lifetime_.guard(std::move(answer)));
     }
-    dropped_.insert(group);
+    dropped_[group] = {entry.mapped()->raft().entries().last()};
     checkpoint(group);
   }
 
@@ -139,7 +139,7 @@ class NodeHost final : public Host {
                      number(group));
       }
       if (stored->dropped) {
-        dropped_.insert(group);
+        dropped_[group] = *stored->dropped;
         continue;
       }
       auto machine = factory_(group);
@@ -214,14 +214,19 @@ class NodeHost final : public Host {
     if (Replica* replica = touch(group)) {
       replica->receive(from, std::move(message));
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
-      enqueue(group, {from, {0, Report{.asker = query->asker}}});
+      enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = tombstone(group).last}}});
       advance_soon();
     }
   }
 
+  Tombstone tombstone(GroupId group) const {
+    const auto found = dropped_.find(group);
+    return found != dropped_.end() ? found->second : Tombstone{};
+  }
+
   void checkpoint(GroupId group) {
     if (Replica* replica = touch(group)) return replica->want_checkpoint();
-    log_.append(encode_record(group, Tombstone{}), [] {});
+    log_.append(encode_record(group, tombstone(group)), [] {});
   }
 
   void tick_after(Duration delay) {
@@ -286,7 +291,7 @@ class NodeHost final : public Host {
 
   bool started_ = false;
   std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
-  std::set<GroupId> dropped_;
+  std::map<GroupId, Tombstone> dropped_;
   std::set<GroupId> touched_;
   bool advance_posted_ = false;
   int calm_ticks_ = 0;  // Since the last write, read or sign of trouble.

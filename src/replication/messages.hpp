@@ -119,7 +119,8 @@ struct Report {
   Condition condition = Condition::kDamaged;
   Position last;
   Membership members;
-  TARN_FIELDS(asker, reporter, condition, last, members)
+  Position dropped;  // The end of the log that it had when it left the group, if it did.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped)
 };
 
 struct Message {

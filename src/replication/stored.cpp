@@ -25,7 +25,7 @@ bool replay_record(Record record, Stored& stored) {
     stored.state = std::move(snapshot.state);
     return replay_update(std::move(checkpoint->update), stored);
   }
-  stored.dropped = true;
+  stored.dropped = std::get<Tombstone>(record);
   return true;
 }
 

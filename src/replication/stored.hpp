@@ -24,7 +24,8 @@ struct Checkpoint {
 
 // The replica was dropped.
 struct Tombstone {
-  TARN_FIELDS()
+  Position last;  // Of its log.
+  TARN_FIELDS(last)
 };
 
 using Record = std::variant<Update, Checkpoint, Tombstone>;
@@ -38,7 +39,7 @@ struct Stored {
   LogIndex commit = 0;
   Entries entries;
   Buffer state;  // The state machine's, at the base of `entries`.
-  bool dropped = false;
+  std::optional<Tombstone> dropped;
   bool needs_checkpoint = true;
 };
 

@@ -72,7 +72,13 @@ bool Survey::best_of_all_suffices() const {
   if (all == 0 || count(Condition::kDamaged) < all) return false;
   const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
   const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
-  return group_is_new || every_majority_has_an_intact_log || accepts_loss_;
+  // A voter that left gave up its log by no fault, so another's may be rolled back too. If its log
+  // went
+  // further than the best, the group has moved on to members that none of these know of.
+  const bool group_has_moved = count_voters(members, [&](NodeId voter) {
+                                 return answers_.at(voter).report.dropped > best.last;
+                               }) > 0;
+  return group_is_new || (every_majority_has_an_intact_log && !group_has_moved) || accepts_loss_;
 }
 
 std::optional<Survey::Verdict> Survey::verdict() const {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/cluster.hpp"
+#include "replication/survey.hpp"
 
 namespace tarn::replication {
 namespace {
@@ -129,6 +130,19 @@ TEST(Recovery, TheOperatorCannotVouchForAnEmptyDisk) {
   cluster.world().run_for(seconds(1));
   EXPECT_THAT(cluster.host(1).force_recovery(), IsEmpty());
   EXPECT_FALSE(cluster.write_within(seconds(5)));
+}
+
+TEST(Recovery, MembersThatTheGroupHasLeftBehindDoNotResumeIt) {
+  const Membership old{.voters = {NodeId{0}, NodeId{1}, NodeId{2}}};
+  Survey survey;
+  survey.record(NodeId{0}, 11, {.condition = Condition::kIntact, .last = {9, 89}, .members = old});
+  survey.record(NodeId{1}, 5, {.condition = Condition::kIntact, .last = {2, 42}, .members = old});
+  survey.record(NodeId{2}, 0, {.dropped = {11, 120}});
+  EXPECT_FALSE(survey.verdict());
+
+  // It left long ago and was added again, and its disk was then rolled back to that time.
+  survey.record(NodeId{2}, 0, {.dropped = {1, 7}});
+  EXPECT_TRUE(survey.verdict());
 }
 
 TEST(Recovery, TwoEmptyDisksAreNotTakenForANewGroup) {
