@@ -36,6 +36,7 @@ struct Chain::Setbacks {
   std::optional<Time> first;
   int faults = 0;
   int worker_deaths = 0;
+  std::set<NodeId> bereaved;
   int widenings = 0;
   std::set<NodeId> suspects;
   bool waited_for_space = false;
@@ -263,7 +264,10 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
       return step.rerunnable ? conflict() : Status{};
     case Code::kNoWorker:
-      if (++setbacks.worker_deaths < kMostWorkerDeaths) return {};
+      // Many that ended together are found one by one. Only a worker that ends again points to the
+      // body.
+      if (outcome.suspect && setbacks.bereaved.insert(*outcome.suspect).second) return {};
+      if (++setbacks.worker_deaths + 1 < kMostWorkerDeaths) return {};
       return fault(Code::kBodyFailed, "its workers keep ending: {}", status.message);
     case Code::kUnreachable:
       // A new suspect is passed over. One that comes up again may be merely slow.
