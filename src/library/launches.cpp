@@ -4,6 +4,7 @@
 #include "library/report.hpp"
 #include "library/runtime.hpp"
 #include "library/steps.hpp"
+#include "worker/mathematics.hpp"
 
 namespace tarn::library {
 
@@ -41,7 +42,8 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
 }
 
 worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {
-  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), capture_globals()};
+  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), capture_globals(),
+          worker::mathematics_fingerprint()};
 }
 
 }  // namespace tarn::library

@@ -53,7 +53,8 @@ struct Job {
   CodeAddress kernel;
   Buffer packed;
   Buffer globals;
-  TARN_FIELDS(kernel, packed, globals)
+  std::uint64_t mathematics = 0;  // The caller's fingerprint.
+  TARN_FIELDS(kernel, packed, globals, mathematics)
 };
 
 struct Failure {

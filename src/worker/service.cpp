@@ -1,6 +1,7 @@
 #include "worker/service.hpp"
 
 #include "globals/globals.hpp"
+#include "worker/mathematics.hpp"
 #include "worker/relay.hpp"
 #include "worker/run.hpp"
 #include "worker/save.hpp"
@@ -108,6 +109,13 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
 // The caller never runs launches with different globals at once.
 Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
   if (std::holds_alternative<Idle>(message.kind)) return nullptr;
+  if (mathematics_fingerprint() != 0 && mathematics_fingerprint() != message.job.mathematics) {
+    return fault(Code::kInvalid,
+                 "the mathematics library of node {} rounds exp, sin and the like differently from "
+                 "this machine's, so where a body ran would change its output. Use machines with "
+                 "one glibc that all have, or all lack, FMA",
+                 number(host_.self.node));
+  }
   if (open_.size() == 1 || globals_ != message.job.globals) {
     globals_.reset();
     if (Status status = globals::apply(message.job.globals); !status.ok())
