@@ -31,6 +31,18 @@ None gave a wrong answer. The rates are from the runs in which each first showed
 | Every new client's writes were refused after clocks were mended | 1 in 30,000 | A session born and expired while clocks were ahead put the floor on birth times in the future | Keep the set of expired birth times, and not a floor |
 | A commit that held its locks was refused, with no fault at all | 1 in 200,000 | A chained commit had prepared a read in one group and waited for the lock in another. Both gave up after the same 3 s | The lock holder waits twice as long. The stall of 3 s remains |
 
+A second sweep of 200,000 seeds, after access control and quieter heartbeats had changed every schedule, found
+three more. Two broke safety, and both needed a change of members and a rolled-back disk together.
+
+| symptom | seed at 50c1ab3 | cause | fix |
+|---|---|---|---|
+| Acknowledged writes were lost | 136389 | A node that had left the group counted as the one log that may be lost, so a stale member and a rolled-back one resumed the group between them | A node that left reports where its log ended (ca85857) |
+| A group's log forked | 33411 | A voter was removed once the others had applied the promotion, though one had failed to sync it | Wait until they have saved it (535a2ac) |
+| Callers waited for locks for ever | 49327 | A gate's lease lapsed unnoticed and let a second caller through | Waiting callers check their gates (0b76c4f) |
+
+Only the first has a scripted test. So one clean sweep proves little about the next version: these turn up about
+once in 100,000 seeds.
+
 The parts' own seeded tests found some of the replication bugs at about the same time.
 
 ## Wrong guesses
