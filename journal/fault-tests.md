@@ -85,3 +85,11 @@ each, as `fault-test faults --seed SEED --count COUNT`.
 | 50c1ab3 | 31 to 34 | 613 | no violation in 58,473 operations |
 
 `COUNT` was 150. The failed seeds were not run again; the new ones followed the fixes.
+
+## After the last fixes
+
+The simulator then found [three more bugs](simulator.md), so the check was repeated on 8098402: seeds 41 to 46, 525
+faults and 46,305 operations, with no violation. The slowest operation took 22.5 s, at a load of up to 64 on 32 cores.
+
+Under the address sanitizer, `ManyNodes` failed once: sixteen workers killed together were found dead one at a time,
+and used up the loop's six tries. Only a repeated death on one node counts now (970bc99).
