@@ -57,7 +57,7 @@ A test of the store caught it.
 
 ## A second pair of eyes
 
-Somebody who wrote neither the system nor the test reviewed the three changes that were made to the
+A separate check, by a model that wrote neither the system nor the test, reviewed the three changes that were made to the
 test after it had failed.
 
 | change | verdict |
