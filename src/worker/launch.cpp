@@ -75,14 +75,36 @@ const workspace::Home* Launch::home_of(const BlockKey& key) {
   return home;
 }
 
-Status Launch::load(const BlockKey& key) {
+Result<Buffer> Launch::hold(const BlockKey& key) {
   Result<Buffer> contents = workspace_->read(key, message_.turn.launch);
-  if (contents.ok()) {
-    install(key, std::move(*contents));
-  } else {
-    give_up(contents.status());
-  }
+  if (!contents.ok()) give_up(contents.status());
+  return contents;
+}
+
+Status Launch::load(const BlockKey& key) {
+  Result<Buffer> contents = hold(key);
+  if (contents.ok()) install(key, std::move(*contents));
   return contents.status();
+}
+
+bool Launch::bring(const BlockKey& key) {
+  if (views_[key.first].find(key.second) != nullptr || bring_kept(key)) return true;
+  const workspace::Home* home = home_of(key);
+  return home != nullptr && home->node == host_.self.node && load(key).ok();
+}
+
+void Launch::ask_ahead(const BlockKey& /*key*/) {}
+
+std::size_t Launch::working_bytes() const {
+  return host_.cache.capacity_bytes() / 2 / host_.threads;
+}
+
+Result<workspace::BlockMemory> Launch::whole_writes(const BlockKey& key) {
+  const Result<workspace::DenseWrites> dense = dense_writes(key);
+  if (!dense.ok()) return dense.status();
+  const workspace::OpenArray& array = *views_[key.first].array;
+  dense->mark({array.spec.layout.block, {.count = array.layout.indices_of(key.second).count}});
+  return dense->memory();
 }
 
 void Launch::install(const BlockKey& key, Buffer contents) {

@@ -54,9 +54,18 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   // Null, once the launch has been given up, if the block's group is not in the snapshot.
   const workspace::Home* home_of(const workspace::BlockKey& key);
-  // Brings a block of this home to hand. It may wait for the store, so it is not for the loop's
-  // thread.
+  // A block of this home, which stays in memory until the buffer is dropped. It may wait for the
+  // disk or the store, so it is not for the loop's thread. A fault gives the launch up.
+  Result<Buffer> hold(const workspace::BlockKey& key);
+  // Like hold(), but brings the block to this thread's hand. It stays there at least until the
+  // thread brings another, or its fiber is suspended or ends.
   Status load(const workspace::BlockKey& key);
+  // Like load(), if that needs no wait: the block, or a copy of another home's, is in memory.
+  bool bring(const workspace::BlockKey& key);
+  // Starts to read a block of this home into memory, as it will soon be held or loaded.
+  void ask_ahead(const workspace::BlockKey& key);
+  // How much one thread may hold at once, in blocks and in buffers of its own.
+  std::size_t working_bytes() const;
   // On the loop's thread: brings any block to hand, from `source` if this is not its home.
   void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<> done);
   Buffer contents(const workspace::BlockKey& key);  // Of a block at hand.
@@ -64,8 +73,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // it is wanted, so that the read is noted.
   bool has_kept(const workspace::BlockKey& key) const { return kept_.contains(key); }
   bool bring_kept(const workspace::BlockKey& key);
-  // Space for this launch's own elements of a block of this home. It may wait, like load().
+  // Space for this launch's own elements of a block of this home. It is held as by hold().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
+  // The same without marks, for a launch that writes every element of the block, or fails.
+  Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
   // Takes other writes to a block of this home. It too may wait.
   void keep(workspace::BlockWrites writes);
 

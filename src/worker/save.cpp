@@ -60,8 +60,8 @@ class Save : public std::enable_shared_from_this<Save> {
   // Off the loop's thread.
   void encode(Encoded& block) const {
     const workspace::OpenArray& array = *workspace_->array(block.key.first);
-    const Result<workspace::Change> change =
-        workspace_->take_change(block.key, request_.step, request_.after.number);
+    const Result<workspace::Change> change = workspace_->take_change(
+        block.key, request_.step, request_.after.number, request_.transaction);
     block.status = change.status();
     if (!change.ok()) return;
     block.uses_old = change->uses_old || (request_.depends_on_all && change->whole.empty());
@@ -71,7 +71,6 @@ class Save : public std::enable_shared_from_this<Save> {
     }
     if (change->whole.empty()) return;
     block.blob = codec::encode(array.shape, change->whole.bytes());
-    host_.cache.remember(array.spec.id, block.key.second, request_.transaction, change->whole);
   }
 
   void add(Encoded block) {

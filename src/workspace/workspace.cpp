@@ -76,16 +76,17 @@ std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
   return keys;
 }
 
-Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step,
-                                      std::uint32_t launch) {
+Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                                      const blocks::Stamp& stamp) {
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
   Change change = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
   static_cast<void>(recount(held));  // It has not grown.
-  if (!change.whole.empty())
-    change.whole = with_overlay(*array(key.first), change.whole, std::exchange(change.overlay, {}));
+  if (change.whole.empty()) return change;
+  change.whole = with_overlay(*array(key.first), change.whole, std::exchange(change.overlay, {}));
+  cache_.remember(array(key.first)->spec.id, key.second, stamp, change.whole);
   return change;
 }
 

@@ -55,8 +55,11 @@ class Workspace : public Snapshot {
   bool is_covered(const BlockKey& key, std::uint32_t launch);
 
   std::vector<BlockKey> written_in(std::uint32_t step);
-  // What a step, whose launches all come before `launch`, did to a block. It is given once.
-  Result<Change> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch);
+  // What a step, whose launches all come before `launch`, did to a block. It is given once,
+  // and a whole block stays in memory until it is dropped. The cache notes that the block will have
+  // `stamp` if its transaction commits.
+  Result<Change> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                             const blocks::Stamp& stamp);
 
  private:
   struct Block {
