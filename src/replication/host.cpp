@@ -125,7 +125,7 @@ class NodeHost final : public Host {
     for (Task& answer : entry.mapped()->abandon()) {
       scheduler_.post(lifetime_.guard(std::move(answer)));
     }
-    dropped_[group] = {entry.mapped()->raft().entries().last()};
+    dropped_[group] = entry.mapped()->raft().tombstone();
     checkpoint(group);
   }
 
@@ -139,7 +139,7 @@ class NodeHost final : public Host {
                      number(group));
       }
       if (stored->dropped) {
-        dropped_[group] = *stored->dropped;
+        dropped_[group] = stored->tombstone.value_or(Tombstone{});
         continue;
       }
       auto machine = factory_(group);
@@ -170,7 +170,7 @@ class NodeHost final : public Host {
   }
 
   void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
-    dropped_.erase(group);
+    if (const auto dropped = dropped_.extract(group)) stored.tombstone = dropped.mapped();
     replicas_[group] = std::make_shared<Replica>(group, self_, options_, scheduler_.random(),
                                                  std::move(stored), std::move(machine));
     touch(group);

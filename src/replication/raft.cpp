@@ -12,6 +12,7 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       campaigns_(seed),
       local_{self, stored.term, std::move(stored.entries), stored.commit},
       condition_(stored.condition),
+      tombstone_(stored.tombstone),
       saved_term_(stored.term),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
@@ -277,9 +278,11 @@ Update Raft::begin_write(LogIndex kept) {
           local_.entries.copy(kept + 1)};
 }
 
-Checkpoint Raft::take_checkpoint(Buffer state) {
+Record Raft::take_checkpoint(Buffer state) {
   needs_checkpoint_ = false;
-  return {snapshot_of(std::move(state)), begin_write(local_.commit)};
+  Checkpoint checkpoint{snapshot_of(std::move(state)), begin_write(local_.commit)};
+  if (tombstone_) return Revival{*tombstone_, std::move(checkpoint)};
+  return checkpoint;
 }
 
 std::optional<Update> Raft::take_update() {

@@ -47,7 +47,7 @@ class Raft {
 
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // `state` is the state machine's at commit(), here and in offer_snapshot().
-  Checkpoint take_checkpoint(Buffer state);
+  Record take_checkpoint(Buffer state);
   std::optional<Update> take_update();
   void offer_snapshot(Buffer state);
   // They may be sent at once, before the records are saved.
@@ -65,6 +65,8 @@ class Raft {
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   std::optional<NodeId> leader_hint() const;
   ReplicaStatus status() const;
+  // What must be remembered if the replica is dropped now.
+  Tombstone tombstone() const;
 
  private:
   struct Write {
@@ -158,6 +160,7 @@ class Raft {
 
   Leader::Local local_;
   Condition condition_;
+  std::optional<Tombstone> tombstone_;
   Term saved_term_;
   LogIndex written_;  // The entries after this have not been taken for the log.
   bool update_due_ = false;

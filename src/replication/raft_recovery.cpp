@@ -8,7 +8,16 @@ Report Raft::report(Incarnation asker) const {
   const Entries& entries = local_.entries;
   const bool votes = contains(entries.members().voters, local_.self);
   const LogIndex last = votes ? entries.last().index : local_.commit;
-  return {asker, incarnation_, condition_, entries.position(last), entries.members_at(last)};
+  return {asker,
+          incarnation_,
+          condition_,
+          entries.position(last),
+          entries.members_at(last),
+          tombstone_.value_or(Tombstone{}).last};
+}
+
+Tombstone Raft::tombstone() const {
+  return {std::max(local_.entries.last(), tombstone_.value_or(Tombstone{}).last)};
 }
 
 void Raft::tick_recovery() {

@@ -3,7 +3,9 @@
 namespace tarn::replication {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+// Version 2 adds Revival, and changes nothing else.
+constexpr std::uint8_t kFirstVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 
 bool replay_update(Update update, Stored& stored) {
   Entries& entries = stored.entries;
@@ -23,9 +25,15 @@ bool replay_record(Record record, Stored& stored) {
     stored.entries.reset(snapshot.position, std::move(snapshot.members));
     stored.commit = snapshot.position.index;
     stored.state = std::move(snapshot.state);
+    stored.dropped = false;
     return replay_update(std::move(checkpoint->update), stored);
   }
-  stored.dropped = std::get<Tombstone>(record);
+  if (auto* revival = std::get_if<Revival>(&record)) {
+    stored.tombstone = revival->tombstone;
+    return replay_record(std::move(revival->checkpoint), stored);
+  }
+  stored.tombstone = std::get<Tombstone>(record);
+  stored.dropped = true;
   return true;
 }
 
@@ -43,11 +51,12 @@ Result<Stored> replay(const storage::GroupHistory& history) {
     wire::Reader reader(bytes);
     std::uint8_t version = kVersion;
     reader.get(version);
-    if (version != kVersion) {
-      return fault(Code::kDenied,
-                   "the log has a record of version {}, and this build reads only version {}. "
-                   "Nothing was changed; run the version of Tarn that wrote it",
-                   version, kVersion);
+    if (version < kFirstVersion || version > kVersion) {
+      return fault(
+          Code::kDenied,
+          "the log has a record of version {}, and this build reads only up to version {}. "
+          "Nothing was changed; run the version of Tarn that wrote it",
+          version, kVersion);
     }
     Record record;
     reader.get(record);

@@ -28,7 +28,15 @@ struct Tombstone {
   TARN_FIELDS(last)
 };
 
-using Record = std::variant<Update, Checkpoint, Tombstone>;
+// The checkpoint of a replica that was dropped once and has been added again. Its new log may be
+// shorter than the one that it gave up, so the tombstone stays.
+struct Revival {
+  Tombstone tombstone;
+  Checkpoint checkpoint;
+  TARN_FIELDS(tombstone, checkpoint)
+};
+
+using Record = std::variant<Update, Checkpoint, Tombstone, Revival>;
 
 storage::LogRecord encode_record(GroupId group, const Record& record);
 
@@ -38,8 +46,9 @@ struct Stored {
   Term term = 0;
   LogIndex commit = 0;
   Entries entries;
-  Buffer state;  // The state machine's, at the base of `entries`.
-  std::optional<Tombstone> dropped;
+  Buffer state;                        // The state machine's, at the base of `entries`.
+  std::optional<Tombstone> tombstone;  // If the replica was ever dropped.
+  bool dropped = false;                // And has not been added since.
   bool needs_checkpoint = true;
 };
 

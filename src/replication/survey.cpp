@@ -73,8 +73,7 @@ bool Survey::best_of_all_suffices() const {
   const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
   const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
   // A voter that left gave up its log by no fault, so another's may be rolled back too. If its log
-  // went
-  // further than the best, the group has moved on to members that none of these know of.
+  // went further than the best, the group has moved on to members that none of these know of.
   const bool group_has_moved = count_voters(members, [&](NodeId voter) {
                                  return answers_.at(voter).report.dropped > best.last;
                                }) > 0;
@@ -86,7 +85,10 @@ std::optional<Survey::Verdict> Survey::verdict() const {
   if (!floor && !best_of_all_suffices()) return std::nullopt;
   const Report& best = best_report();
   Verdict verdict{.floor = floor.value_or(best.last)};
-  for (const auto& [node, answer] : answers_) verdict.term = std::max(verdict.term, answer.term);
+  // After a loss is accepted, the new log must soon pass every tombstone, which is kept for good.
+  for (const auto& [node, answer] : answers_) {
+    verdict.term = std::max({verdict.term, answer.term, answer.report.dropped.term});
+  }
   const auto holder = std::ranges::find_if(best.members.voters, [&](NodeId voter) {
     return heard_from(voter) && answers_.at(voter).report.last == best.last;
   });

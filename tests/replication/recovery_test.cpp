@@ -145,6 +145,48 @@ TEST(Recovery, MembersThatTheGroupHasLeftBehindDoNotResumeIt) {
   EXPECT_TRUE(survey.verdict());
 }
 
+// The group moves from nodes 0, 1 and 2 to 0, 3 and 4 while node 1 is down, and node 2 leaves it.
+// Node 2 then hears one message as a learner. Returns node 0's disk from before all that.
+sim::Disk::Image move_away_and_recall_node_2(Cluster& cluster) {
+  using Kind = MembershipChange::Kind;
+  EXPECT_TRUE(cluster.settle());
+  sim::Disk::Image backup = cluster.disk(0).image();
+  cluster.kill(1);
+  for (const std::uint32_t heir : {3, 4}) {
+    EXPECT_EQ(cluster.change_at(0, Kind::kAddLearner, heir), Code::kOk);
+    cluster.world().run_for(seconds(1));
+    EXPECT_EQ(cluster.change_at(0, Kind::kPromote, heir), Code::kOk);
+    EXPECT_EQ(cluster.change_at(0, Kind::kRemove, heir - 2), Code::kOk);
+  }
+  EXPECT_EQ(cluster.write_at(0), Code::kOk);
+  cluster.host(2).drop(kGroup);
+  cluster.cut(2, 0);
+  EXPECT_EQ(cluster.change_at(0, Kind::kAddLearner, 2), Code::kOk);
+  cluster.world().run_for(seconds(1));
+  EXPECT_TRUE(cluster.status(2));
+  return backup;
+}
+
+TEST(Recovery, ANodeThatIsAddedAgainRemembersThatItLeft) {
+  enum class Then : std::uint8_t { kNothing, kRestarts, kLeavesAgain };
+  for (const Then then : {Then::kNothing, Then::kRestarts, Then::kLeavesAgain}) {
+    SCOPED_TRACE(static_cast<int>(then));
+    Cluster cluster({.nodes = 5});
+    const sim::Disk::Image backup = move_away_and_recall_node_2(cluster);
+    for (const std::uint32_t node : {0, 3, 4}) cluster.kill(node);
+    if (then == Then::kLeavesAgain) cluster.host(2).drop(kGroup);
+    if (then == Then::kRestarts) {
+      cluster.cut_power(2);
+      cluster.start(2);
+    }
+    cluster.disk(0).restore(backup);
+    cluster.network().heal();
+    for (const std::uint32_t node : {0, 1}) cluster.start(node);
+    cluster.world().run_for(seconds(5));
+    EXPECT_EQ(cluster.leader(), std::nullopt);
+  }
+}
+
 TEST(Recovery, TwoEmptyDisksAreNotTakenForANewGroup) {
   Cluster cluster;
   ASSERT_TRUE(cluster.settle());
