@@ -1,14 +1,12 @@
 // What a group remembers of calls, so that each takes effect exactly once.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 #include <optional>
 #include <string>
 
 #include "blocks/entries.hpp"
-#include "blocks/expired_births.hpp"
+#include "blocks/session_table.hpp"
 
 namespace tarn::blocks {
 
@@ -31,7 +29,6 @@ struct Record {
 // A call is open until it has a record, and is never open again, even once that is forgotten.
 class CallRecords {
  public:
-  static constexpr std::uint32_t kSessionHours = 25;
   static constexpr std::uint32_t kNameHours = 7 * 24 + 1;
 
   // Empty while the call is open.
@@ -49,31 +46,20 @@ class CallRecords {
   // The group counts hours by its log, so that a clock that jumps can't shorten its memory.
   std::uint32_t hour() const { return hour_; }
   void end_hour(const EndHour& entry);
-  bool empty() const { return sessions_.empty() && names_.empty(); }
+  bool empty() const { return table_.sessions.empty() && names_.empty(); }
 
-  TARN_FIELDS(sessions_, names_, hour_, expired_)
+  TARN_FIELDS(table_.sessions, names_, hour_, table_.expired)
 
  private:
-  struct Session {
-    std::uint32_t born_s = 0;
-    std::uint32_t active_hour = 0;
-    std::uint64_t oldest = 0;
-    absl::btree_map<std::uint64_t, Record> records;  // By sequence number.
-    TARN_FIELDS(born_s, active_hour, oldest, records)
-  };
   struct Name {
     bool applied = false;
     std::uint32_t hour = 0;
     TARN_FIELDS(applied, hour)
   };
 
-  // Null if the session may have expired.
-  Session* touch(const CallId& call);
-
-  std::map<std::pair<std::uint64_t, UserNumber>, Session> sessions_;
+  SessionTable<std::pair<std::uint64_t, UserNumber>, std::uint32_t, Record> table_;
   std::map<std::string, Name> names_;
   std::uint32_t hour_ = 0;
-  ExpiredBirths expired_;
 };
 
 }  // namespace tarn::blocks

@@ -3,9 +3,8 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
-#include "blocks/expired_births.hpp"
+#include "blocks/session_table.hpp"
 #include "catalog/protocol.hpp"
 
 namespace tarn::catalog {
@@ -21,21 +20,12 @@ class Outcomes {
   // If one has, counts it, and drops the sessions that have been idle for over a day.
   void expire(std::uint32_t now_s);
 
-  TARN_FIELDS(sessions_, hour_, hour_began_s_, expired_)
+  TARN_FIELDS(table_.sessions, hour_, hour_began_s_, table_.expired)
 
  private:
-  struct Session {
-    std::uint32_t born_s = 0;
-    std::uint64_t used_hour = 0;
-    std::uint64_t oldest = 0;
-    std::map<std::uint64_t, Outcome> outcomes;
-    TARN_FIELDS(born_s, used_hour, oldest, outcomes)
-  };
-
-  std::map<std::uint64_t, Session> sessions_;
+  blocks::SessionTable<std::uint64_t, std::uint64_t, Outcome> table_;
   std::uint64_t hour_ = 0;
   std::uint32_t hour_began_s_ = 0;
-  blocks::ExpiredBirths expired_;
 };
 
 }  // namespace tarn::catalog

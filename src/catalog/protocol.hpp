@@ -187,7 +187,7 @@ struct Reshape {
 };
 
 // Succeeds if the receiver's map is of `version` or newer and, unless `index` is 0, its replica
-// has applied `index` and holds every blob that it should.
+// has applied and saved `index` and holds every blob that it should.
 struct CheckReplica {
   static constexpr net::Method kMethod = 412;
   static constexpr net::Lane kLane = net::Lane::kControl;
