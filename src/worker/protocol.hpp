@@ -293,8 +293,7 @@ struct SaveStep {
   LaunchRef after;  // Above the step's launches, and not above any later step's.
   std::uint32_t step = 0;
   CallId transaction;
-  bool depends_on_all = false;  // Even a blind patch makes its block a dependency.
-  TARN_FIELDS(after, step, transaction, depends_on_all)
+  TARN_FIELDS(after, step, transaction)
   struct Reply {
     std::map<GroupId, store::Staged> staged;
     blocks::BlockSets depends_on;

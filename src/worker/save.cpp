@@ -64,7 +64,7 @@ class Save : public std::enable_shared_from_this<Save> {
         block.key, request_.step, request_.after.number, request_.transaction);
     block.status = change.status();
     if (!change.ok()) return;
-    block.uses_old = change->uses_old || (request_.depends_on_all && change->whole.empty());
+    block.uses_old = change->uses_old;
     for (const auto& [offset, value] : change->overlay) {
       block.patch.offsets.push_back(offset);
       block.patch.values.push_back(value);
