@@ -111,7 +111,8 @@ class Client {
   // returns once the change is recorded, and replicas then move in the background. A drained node
   // may be stopped once it is no longer in the map.
   void change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain, Done<> done);
-  // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request.
+  // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request,
+  // and while something is held.
   void refresh_map(Done<> done);
 
   // Linearizable, and applied exactly once. Gives the value before the operation (0 for kWrite).

@@ -25,6 +25,8 @@ class Cluster {
 
   void connect(Done<> done) { ask_seeds(0, {}, std::move(done)); }
   void refresh_map(Done<> done);
+  // Asks one node for a newer map, in the background, unless that has just been done.
+  void suspect_map();
 
   template <class Message>
   void call(const Message& message, Duration busy_for, Done<typename Message::Reply> done) {
@@ -84,7 +86,6 @@ class Cluster {
   void on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done);
 
   void ask_seeds(std::size_t wave, const Status& failure, Done<> done);
-  void suspect_map();
 
   ClientOptions options_;
   std::vector<NodeId> seeds_;

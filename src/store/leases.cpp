@@ -82,6 +82,8 @@ void Leases::renew() {
     }
   }
 
+  // A renewal succeeds at a node that the group has left, so no failure would show that it moved.
+  if (!nodes.empty()) cluster_.suspect_map();
   // All nodes get the same bytes, which then cross each link of the tree once.
   std::vector<net::Request> requests(nodes.size(), net::request({}, message));
   auto request = requests.begin();

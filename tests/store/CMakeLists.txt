@@ -1,1 +1,5 @@
-tarn_test(store tarn_store tarn_server tarn_simworld)
+tarn_test(store tarn_store tarn_server tarn_layout tarn_simworld)
+
+set(archive ${CMAKE_CURRENT_SOURCE_DIR}/release/nodes.tar.xz)
+add_custom_command(TARGET store_test POST_BUILD COMMAND ${CMAKE_COMMAND} -E tar xf ${archive})
+target_compile_definitions(store_test PRIVATE RELEASE_DATA="${CMAKE_CURRENT_BINARY_DIR}")

@@ -18,7 +18,7 @@ void Tap::call(net::Request request, net::CallOptions options, Done<Buffer> done
   const auto silence = [this, options, done](const Result<Buffer>&) {
     process_.after(options.patience, [done] { done(fault(Code::kUnreachable, "lost")); });
   };
-  if (lose_requests.contains(request.method)) return silence(Buffer{});
+  if (lose_requests.contains(request.method) || (loses && loses(request))) return silence(Buffer{});
   const bool loses_reply = lose_replies.contains(request.method);
   process_.call(std::move(request), options, loses_reply ? silence : done);
 }
@@ -31,11 +31,13 @@ void Tap::call_each(std::vector<net::Request> requests, net::CallOptions options
   }
 }
 
-void StoreTest::found(const std::vector<int>& machines) {
+void StoreTest::found(const std::vector<int>& machines,
+                      const std::function<void(NodeId, sim::Disk&)>& load) {
   std::vector<catalog::Member> members;
   for (const int machine : machines) {
     members.push_back(member_on(members.size(), machine));
     disks_.push_back(&world.add_disk());
+    if (load) load(members.back().id, *disks_.back());
   }
   first = *catalog::first_map(members);
   for (const catalog::Member& member : members) start_node(member.id);

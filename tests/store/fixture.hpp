@@ -24,6 +24,7 @@ class Tap final : public net::Transport {
   std::map<net::Method, int> sent;
   std::set<net::Method> lose_requests;
   std::set<net::Method> lose_replies;
+  std::function<bool(const net::Request&)> loses;  // Picks more requests to lose, if it is set.
 
   Scheduler& scheduler() override { return process_; }
   void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
@@ -50,8 +51,9 @@ class StoreTest : public testing::Test {
   static constexpr Duration kRepairAfter = 20s;
   static constexpr codec::BlockShape kShape{ElementType::uint64, {1, 1, 1, 4096}};
 
-  // `machines` gives each node's.
-  void found(const std::vector<int>& machines);
+  // `machines` gives each node's. `load`, if it is set, fills the disks first.
+  void found(const std::vector<int>& machines,
+             const std::function<void(NodeId, sim::Disk&)>& load = {});
   // Starts a node that is not a member yet.
   catalog::Member start_new_node(int machine);
   void start_node(NodeId node);

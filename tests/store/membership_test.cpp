@@ -126,6 +126,40 @@ TEST_F(Membership, ANodeIsDrainedToItsOwnMachine) {
   expect_whole();
 }
 
+TEST_F(Membership, VotersStayUntilEveryReplicaHasSavedTheLog) {
+  begin({0, 1, 2, 3});
+  const GroupId group{0};
+  const std::vector<NodeId> voters = first.groups[number(group)];
+  // It applies what the other two commit, and saves none of it.
+  disk(voters[1]).fail_next_sync();
+  ASSERT_THAT(add(*user, counters, group, 0), IsOk());
+  ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, voters[2]), IsOk());
+  world.run_for(kRepairAfter / 2);
+  const replication::Membership members = servers.at(voters[0])->host().members(group);
+  EXPECT_THAT(members.learners, testing::SizeIs(1));
+  EXPECT_EQ(members.voters, voters);
+
+  crash(voters[1]);
+  start_node(voters[1]);
+  work_until([&] { return gone(voters[2]); });
+}
+
+TEST_F(Membership, AnIdleCallersHoldsFollowTheirGroups) {
+  begin({0, 1, 2});
+  const GroupId group{0};
+  const Caller idle = connect();
+  const Scope scope{{array, {group}}};
+  const Locks locks = *run(idle, &Client::lock, scope);
+  // Founders that have been drained go on running, and so go on answering renewals.
+  for (const catalog::Member& founder : first.members) {
+    const catalog::Member heir = start_new_node(10 + static_cast<int>(number(founder.id)));
+    ASSERT_THAT(run(*admin, &Client::change_members, heir, founder.id), IsOk());
+    work_until([&] { return gone(founder.id); });
+  }
+  world.run_for(10s);
+  EXPECT_EQ(fill(*user, array, group, 1).code, Code::kBusy);
+}
+
 TEST_F(Membership, ADrainOutlivesAPowerCut) {
   begin({0, 1, 2, 3});
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, NodeId{3}), IsOk());

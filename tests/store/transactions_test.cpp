@@ -230,6 +230,30 @@ TEST_F(Transactions, LockersOfDifferentPartsDoNotDeadlock) {
   EXPECT_TRUE(world.run_until([&] { return served == 12; }, 60s));
 }
 
+TEST_F(Transactions, ALockerThatLostItsGateDoesNotDeadlockWithTheNext) {
+  const GroupId gate{static_cast<std::uint32_t>(number(array) % first.groups.size())};
+  const NodeId gatekeeper = first.groups[number(gate)].front();
+  const GroupId other = first.groups[number(kLeft)].front() == gatekeeper ? GroupId{6} : kLeft;
+  ASSERT_NE(gate, kRight);
+  const Scope scope{{array, {other, kRight}}};
+  int served = 0;
+  const auto count = [&](const Result<Locks>& locks) { served += locks.ok() ? 1 : 0; };
+  // Ann gets the gate and one group. The gate hears no renewals, and Bob gets it and the other.
+  ann.tap.loses = [&](const net::Request& request) {
+    if (request.method == blocks::Renew::kMethod) return request.to.node == gatekeeper;
+    if (request.method != blocks::Lock::kMethod) return false;
+    return net::parse<blocks::Lock>(flatten(request.payload))->group != other &&
+           ann.tap.sent[blocks::Lock::kMethod] > 1;
+  };
+  ann.client.lock(scope, count);
+  world.run_for(100ms);
+  bob.client.lock(scope, count);
+  ASSERT_TRUE(world.run_until([&] { return bob.tap.sent[blocks::Lock::kMethod] == 3; }, kDeadline));
+  world.run_for(100ms);
+  ann.tap.loses = nullptr;
+  EXPECT_TRUE(world.run_until([&] { return served == 2; }, 60s));
+}
+
 blocks::ArrayWrites counting_patch(ArrayId array, const codec::BlockShape& shape,
                                    std::size_t writes) {
   blocks::Patch patch{std::vector<std::uint32_t>(writes), std::vector<blocks::Bits>(writes)};
