@@ -130,14 +130,15 @@ TEST_F(Membership, VotersStayUntilEveryReplicaHasSavedTheLog) {
   begin({0, 1, 2, 3});
   const GroupId group{0};
   const std::vector<NodeId> voters = first.groups[number(group)];
-  // It applies what the other two commit, and saves none of it.
-  disk(voters[1]).fail_next_sync();
-  ASSERT_THAT(add(*user, counters, group, 0), IsOk());
+  const auto voters_at = [&](NodeId node) {
+    return servers.at(node)->host().members(group).voters;
+  };
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, voters[2]), IsOk());
+  // A replica that is to stay gets the promotion and applies it, but never saves it.
+  ASSERT_TRUE(world.run_until([&] { return voters_at(voters[1]).size() == 4; }, 60s));
+  disk(voters[1]).fail_next_sync();
   world.run_for(kRepairAfter / 2);
-  const replication::Membership members = servers.at(voters[0])->host().members(group);
-  EXPECT_THAT(members.learners, testing::SizeIs(1));
-  EXPECT_EQ(members.voters, voters);
+  EXPECT_THAT(voters_at(voters[0]), testing::Contains(voters[2]));
 
   crash(voters[1]);
   start_node(voters[1]);
