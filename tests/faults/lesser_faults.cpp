@@ -73,35 +73,37 @@ bool Nemesis::in_commit(const std::function<void(int, int, const std::string&)>&
        early ? Proxy::Moment::kBeforeRequest : Proxy::Moment::kBeforeReply,
        [&](int caller, int node) {
          // A caller that was killed may have left this request behind.
-         if (std::ranges::count(rig_.callers("mix"), caller) == 0) caller = draw_caller();
+         if (std::ranges::count(rig_.working_callers(), caller) == 0) caller = draw_caller();
          spring(caller, node, when);
        }},
       kTrapPatience);
 }
 
-void Nemesis::start_caller() {
+// Policies take turns, so that even a short run has each.
+void Nemesis::start_caller(const std::string& role) {
   constexpr std::array kPolicies{"adaptive", "ship", "fetch", "random", "0.3"};
-  rig_.start_caller("mix", kPolicies.at(below(kPolicies.size())));
+  const std::size_t turn = rig_.seed() + starts_[role]++;
+  rig_.start_caller(role, kPolicies.at(turn % kPolicies.size()));
 }
 
-int Nemesis::draw_caller() {
-  const std::vector<int> callers = rig_.callers("mix");
-  return callers[below(callers.size())];
-}
+int Nemesis::draw_caller() { return draw_among(rig_.working_callers()); }
 
 void Nemesis::kill_caller() {
   const int caller = draw_caller();
+  const std::string role = rig_.role_of(caller);
   count("kill a caller", std::to_string(caller));
   rig_.kill_caller(caller);
-  start_caller();
+  start_caller(role);
 }
 
 void Nemesis::kill_caller_in_commit() {
+  std::string role;
   const bool killed = in_commit([&](int caller, int, const std::string& when) {
     count("kill a caller in mid-commit", fmt::format("{}, {}", caller, when));
+    role = rig_.role_of(caller);
     rig_.kill_caller(caller);
   });
-  if (killed) start_caller();
+  if (killed) start_caller(role);
 }
 
 // Often for long enough that its leases lapse and its workers are ended.
@@ -133,7 +135,8 @@ void Nemesis::cut_caller() {
 }
 
 void Nemesis::break_connections() {
-  const Party party = below(2) == 0 ? Party::node(draw_node()) : Party::caller(draw_caller());
+  const Party party =
+      below(2) == 0 ? Party::node(draw_carried_node()) : Party::caller(draw_caller());
   count("break connections",
         fmt::format("{} {}", party.is_node() ? "node" : "caller", party.number));
   rig_.proxy().break_connections(party);
@@ -141,7 +144,7 @@ void Nemesis::break_connections() {
 
 // A descriptor of the process, as its number might be another's by the time of a second signal.
 os::Descriptor Nemesis::draw_worker() {
-  const std::vector<pid_t> workers = rig_.workers(below(rig_.size()));
+  const std::vector<pid_t> workers = rig_.workers(draw_among(rig_.members()));
   const std::uint64_t choice = random_();
   if (workers.empty()) return {};
   return os::Descriptor(

@@ -34,17 +34,21 @@ void scribble_on(const fs::path& file, std::mt19937_64& random) {
 Nemesis::Nemesis(Rig& rig, std::function<void(const std::string&)> log)
     : rig_(rig), log_(std::move(log)), random_(rig.seed()), corruptible_(below(rig.size())) {
   rig_.start_caller("watch");
-  for (int caller = 0; caller < kMixedCallers; ++caller) start_caller();
+  for (int caller = 0; caller < kMixedCallers; ++caller) start_caller("mix");
+  for (const char* role : {"model", "model", "inspect"}) start_caller(role);
   status_ = rig_.await_health();
 }
 
 void Nemesis::run_round() {
-  const Fault fault =
-      draw(node_deck_, {&Nemesis::kill_node, &Nemesis::kill_node_in_commit, &Nemesis::pause_node,
-                        &Nemesis::cut_node, &Nemesis::cut_node, &Nemesis::cut_node_in_commit,
-                        &Nemesis::empty_disk, &Nemesis::roll_back_disk, &Nemesis::corrupt_disk,
-                        &Nemesis::fill_disk, &Nemesis::fill_all_disks, &Nemesis::kill_all_nodes,
-                        &Nemesis::lose_majority});
+  run_and_recover(draw(
+      node_deck_,
+      {&Nemesis::kill_node, &Nemesis::kill_node_in_commit, &Nemesis::pause_node, &Nemesis::cut_node,
+       &Nemesis::cut_node, &Nemesis::cut_node_in_commit, &Nemesis::empty_disk,
+       &Nemesis::roll_back_disk, &Nemesis::corrupt_disk, &Nemesis::fill_disk,
+       &Nemesis::fill_all_disks, &Nemesis::kill_all_nodes, &Nemesis::lose_majority}));
+}
+
+void Nemesis::run_and_recover(Fault fault) {
   (this->*fault)();
   status_ = rig_.await_health();
   run_lesser_faults(0ms, 600ms);
@@ -74,12 +78,19 @@ int Nemesis::total() const {
 
 // Every node leads some groups and follows in others. The catalog's leader gets extra attention.
 int Nemesis::draw_node() {
-  const int any = below(rig_.size());
+  const int any = draw_among(rig_.members());
   if (below(4) != 0) return any;
   for (const nlohmann::json& group : status_.at("groups")) {
     if (group.at("id") == "catalog") return group.at("leader");
   }
   return any;
+}
+
+int Nemesis::draw_carried_node() {
+  if (const int node = draw_node(); rig_.proxy().carries(node)) return node;
+  std::vector<int> carried = rig_.members();
+  std::erase_if(carried, [&](int node) { return !rig_.proxy().carries(node); });
+  return draw_among(carried);
 }
 
 void Nemesis::kill_node() {
@@ -111,7 +122,9 @@ void Nemesis::pause_node() {
 
 void Nemesis::cut(int node) {
   const Party victim = Party::node(node);
-  const Party peer = Party::node((node + 1) % rig_.size());
+  const std::vector<int> members = rig_.members();
+  const auto next = std::ranges::upper_bound(members, node);
+  const Party peer = Party::node(next == members.end() ? members.front() : *next);
   const std::vector<std::pair<const char*, Proxy::Cut>> cuts{
       {"from everybody", [=](Party from, Party to) { return from == victim || to == victim; }},
       {"from its peers, but not from callers",
@@ -129,7 +142,7 @@ void Nemesis::cut(int node) {
 }
 
 void Nemesis::cut_node() {
-  cut(draw_node());
+  cut(draw_carried_node());
   run_lesser_faults(300ms, 4s);
   rig_.proxy().set_cut(node_cut_ = nullptr);
 }
@@ -170,6 +183,7 @@ void Nemesis::roll_back_disk() {
 }
 
 void Nemesis::corrupt_disk() {
+  if (std::ranges::count(rig_.members(), corruptible_) == 0) corruptible_ = draw_node();
   count("corrupt a disk", std::to_string(corruptible_));
   rig_.kill_node(corruptible_);
   std::mt19937_64 random(random_());
@@ -191,10 +205,10 @@ void Nemesis::fill_disk() {
 void Nemesis::fill_all_disks() {
   count("fill every disk", "");
   const Instant from = now();
-  for (int node = 0; node < rig_.size(); ++node) rig_.set_disk_full(node, true);
+  for (const int node : rig_.members()) rig_.set_disk_full(node, true);
   std::this_thread::sleep_for(2s);
   if (below(2) == 0) kill_all_nodes();
-  for (int node = 0; node < rig_.size(); ++node) rig_.set_disk_full(node, false);
+  for (const int node : rig_.members()) rig_.set_disk_full(node, false);
   rig_.await_health();
   rig_.note({from, now()});
 }
@@ -202,10 +216,9 @@ void Nemesis::fill_all_disks() {
 void Nemesis::kill_all_nodes() {
   count("kill every node", "");
   const Instant from = now();
-  for (int node = 0; node < rig_.size(); ++node) rig_.signal_node(node, SIGSTOP);
-  for (int node = 0; node < rig_.size(); ++node) rig_.kill_node(node);
-  for (int node = 0; node < rig_.size(); ++node) {
-    std::this_thread::sleep_for(1ms * below(300));
+  rig_.kill_all_nodes();
+  for (const int node : rig_.members()) {
+    std::this_thread::sleep_for(1ms * below(std::min(300, 1 + 4800 / rig_.size())));
     rig_.start_node(node);
   }
   rig_.await_health();
@@ -222,7 +235,7 @@ void Nemesis::isolate_nodes(Milliseconds time) {
                        below(2) == 0);
   const Instant complete = now();
   std::this_thread::sleep_for(time);
-  rig_.note({complete, now(), true});
+  rig_.note({complete, now(), rig_.founders() <= Rig::kMostCarried});
   rig_.proxy().set_cut(nullptr);
   rig_.await_health();
   rig_.note({from, now()});

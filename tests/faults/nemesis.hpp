@@ -17,12 +17,16 @@ class Nemesis {
  public:
   // This many rounds meet each fault of a node.
   static constexpr int kRoundsPerDeck = 13;
+  static constexpr int kChangesPerDeck = 5;
 
   // Starts the callers. Each fault is told to `log` as a line.
   Nemesis(Rig& rig, std::function<void(const std::string&)> log);
 
   // One fault of a node, with a few lesser ones during it and after it.
   void run_round();
+
+  // One change of the cluster's members or of where replicas are, with other faults meanwhile.
+  void run_change();
 
   // Cuts every node off from every other for longer than the callers' deadline.
   void outlast_deadline();
@@ -48,6 +52,13 @@ class Nemesis {
   void kill_all_nodes();
   void lose_majority();
 
+  // Changes.
+  void add_node();
+  void drain_node();
+  void replace_node();
+  void await_repair();
+  void restart_in_turn();
+
   // Lesser faults.
   void kill_caller();
   void kill_caller_in_commit();
@@ -59,13 +70,17 @@ class Nemesis {
   void lose_reply();
   void repeat_request();
 
-  void start_caller();
+  void start_caller(const std::string& role);
+  void run_and_recover(Fault fault);
+  void disturb_move();
   void run_lesser_faults(Milliseconds least, Milliseconds most);
   void isolate_nodes(Milliseconds time);
   void cut(int node);
   bool in_commit(const std::function<void(int caller, int node, const std::string& when)>& spring);
   os::Descriptor draw_worker();
   int draw_node();
+  int draw_carried_node();
+  int draw_among(const std::vector<int>& some) { return some[below(some.size())]; }
   int draw_caller();
   int below(std::size_t limit) { return static_cast<int>(random_() % limit); }
   Fault draw(std::vector<Fault>& deck, std::initializer_list<Fault> all);
@@ -76,8 +91,10 @@ class Nemesis {
   std::mt19937_64 random_;
   nlohmann::json status_;  // From when the cluster was last healthy.
   std::vector<Fault> node_deck_;
+  std::vector<Fault> change_deck_;
   std::vector<Fault> lesser_deck_;
   Proxy::Cut node_cut_;
+  std::map<std::string, std::size_t> starts_;  // Of callers, by role.
   int corruptible_;
   std::map<std::string, int> counts_;
 };

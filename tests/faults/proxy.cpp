@@ -59,8 +59,8 @@ struct Proxy::Trapped {
 
 class Proxy::Connection {
  public:
-  Connection(Proxy& proxy, os::Descriptor socket, int node)
-      : proxy_(proxy), front_(std::move(socket)), node_(Party::node(node)) {
+  Connection(Proxy& proxy, os::Descriptor socket, int node, std::uint16_t back_port)
+      : proxy_(proxy), front_(std::move(socket)), back_port_(back_port), node_(Party::node(node)) {
     thread_ = std::jthread([this] {
       serve();
       finished_ = true;
@@ -88,8 +88,8 @@ class Proxy::Connection {
       const Lock lock(proxy_.mutex_);
       dialler_ = dialler_in(greeting);
     }
-    if (!dialler_ || !await_way(*dialler_, node_) ||
-        !connect_to(back_, proxy_.back_port(node_.number)) || !send_all(back_, greeting)) {
+    if (!dialler_ || !await_way(*dialler_, node_) || !connect_to(back_, back_port_) ||
+        !send_all(back_, greeting)) {
       const Lock lock(proxy_.mutex_);
       return sever();
     }
@@ -158,6 +158,7 @@ class Proxy::Connection {
   Proxy& proxy_;
   os::Descriptor front_;
   os::Descriptor back_ = make_socket();
+  std::uint16_t back_port_;
   Party node_;
   std::optional<Party> dialler_;
   bool severed_ = false;
@@ -167,15 +168,18 @@ class Proxy::Connection {
   std::jthread thread_;
 };
 
-Proxy::Proxy(int nodes) {
-  for (int node = 0; node < nodes; ++node) ports_.push_back({listen_somewhere(), reserve_port()});
-  for (int node = 0; node < nodes; ++node) {
-    acceptors_.emplace_back([this, node] { accept_connections(node); });
-  }
+Proxy::Proxy() = default;
+
+void Proxy::add_node(bool carried) {
+  const int node = static_cast<int>(ports_.size());
+  Ports& ports = *ports_.emplace_back(std::make_unique<Ports>());
+  ports.back = reserve_port();
+  ports.front = carried ? listen_somewhere() : BoundPort{{}, ports.back.port};
+  if (carried) acceptors_.emplace_back([this, node, &ports] { accept_connections(node, ports); });
 }
 
 Proxy::~Proxy() {
-  for (const Ports& ports : ports_) ::shutdown(ports.front.socket.get(), SHUT_RDWR);
+  for (const auto& ports : ports_) ::shutdown(ports->front.socket.get(), SHUT_RDWR);
   acceptors_.clear();
   {
     const Lock lock(mutex_);
@@ -184,14 +188,14 @@ Proxy::~Proxy() {
   connections_.clear();
 }
 
-std::uint16_t Proxy::front_port(int node) const { return ports_.at(node).front.port; }
-std::uint16_t Proxy::back_port(int node) const { return ports_.at(node).back.port; }
+std::uint16_t Proxy::front_port(int node) const { return ports_.at(node)->front.port; }
+std::uint16_t Proxy::back_port(int node) const { return ports_.at(node)->back.port; }
 
-void Proxy::accept_connections(int node) {
-  while (os::Descriptor socket = accept_from(ports_[node].front.socket)) {
+void Proxy::accept_connections(int node, const Ports& ports) {
+  while (os::Descriptor socket = accept_from(ports.front.socket)) {
     const Lock lock(mutex_);
     connections_.remove_if([](const Connection& connection) { return connection.is_finished(); });
-    connections_.emplace_back(*this, std::move(socket), node);
+    connections_.emplace_back(*this, std::move(socket), node, ports.back.port);
   }
 }
 

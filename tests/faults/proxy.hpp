@@ -1,4 +1,4 @@
-// Carries all the traffic of a local cluster, and so can cut it, lose it and repeat it.
+// Carries the traffic of a local cluster, and so can cut it, lose it and repeat it.
 //
 // It understands the framing of src/net, which is not encrypted on loopback. A caller is known by
 // its key's generation.
@@ -56,8 +56,13 @@ class Proxy {
     std::function<void(int caller, int node)> spring = [](int, int) {};
   };
 
-  explicit Proxy(int nodes);
+  Proxy();
   ~Proxy();
+
+  // Nodes are numbered in the order of these calls. Connections that are made to one that is not
+  // `carried` go straight to it, and so escape every cut and trap.
+  void add_node(bool carried);
+  bool carries(int node) const { return front_port(node) != back_port(node); }
 
   // Where everybody is to look for a node, and where it is really to listen.
   std::uint16_t front_port(int node) const;
@@ -77,9 +82,9 @@ class Proxy {
   struct Ports;
   struct Trapped;
 
-  void accept_connections(int node);
+  void accept_connections(int node, const Ports& ports);
 
-  std::vector<Ports> ports_;
+  std::vector<std::unique_ptr<Ports>> ports_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Cut cut_;

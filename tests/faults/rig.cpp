@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 using testing::Process;
 
 constexpr auto kLongestWait = 120s;
+constexpr const char* kHost = "127.0.0.1";
 
 // Found beside this program, so that a copy of the build folder can go on while the original
 // changes.
@@ -45,31 +46,49 @@ void require_running(const std::string& name, Process& process) {
                                        outcome.exit_code, outcome.err));
 }
 
+void require_success(const std::string& name, Process& process) {
+  const testing::Outcome outcome = process.wait(kLongestWait);
+  if (outcome.exit_code == 0) return;
+  throw std::runtime_error(
+      fmt::format("{} ended with code {}:\n{}", name, outcome.exit_code, outcome.err));
+}
+
 }  // namespace
 
 Rig::Rig(RigOptions options)
-    : options_(std::move(options)), recorder_(made(record_folder()), "rig"), proxy_(size()) {
+    : options_(std::move(options)), recorder_(made(record_folder()), "rig") {
   os::allow_many_files();
-  config::Cluster cluster{.threads = options_.threads, .memory_bytes = std::uint64_t{2} << 30};
-  for (int node = 0; node < size(); ++node) {
-    cluster.nodes.push_back({static_cast<NodeId>(node), "127.0.0.1", proxy_.front_port(node)});
+  config::Cluster cluster{.threads = options_.threads,
+                          .memory_bytes = options_.memory_bytes,
+                          .repair_after_s = kRepairAfter.count()};
+  for (int node = 0; node < founders(); ++node) {
+    proxy_.add_node(node < kMostCarried);
+    cluster.nodes.push_back({static_cast<NodeId>(node), kHost, proxy_.front_port(node)});
   }
   cluster_ =
       value_of(config::create_cluster(made(options_.folder / "setup") / "cluster.toml", cluster));
-  for (int node = 0; node < size(); ++node) start_node(node);
+  cluster_.founders = cluster_.nodes;
+  for (const int node : members()) start_node(node);
   await_health();
   await_caller(start_caller("create"));
+}
+
+std::vector<int> Rig::members() const {
+  std::vector<int> members(cluster_.nodes.size());
+  std::ranges::transform(cluster_.nodes, members.begin(),
+                         [](const config::Node& node) { return number(node.id); });
+  return members;
 }
 
 std::filesystem::path Rig::node_folder(int node) const {
   return options_.folder / fmt::format("node-{}", node);
 }
 
-// A node listens where its own file says, and everybody looks for it where the founders say.
+// A node listens where its own file says, and everybody looks for it where the map says.
 void Rig::start_node(int node) {
   config::Cluster own = cluster_;
-  own.founders = cluster_.nodes;
-  own.nodes.at(node).port = proxy_.back_port(node);
+  std::ranges::find(own.nodes, static_cast<NodeId>(node), &config::Node::id)->port =
+      proxy_.back_port(node);
   const std::filesystem::path file = options_.folder / fmt::format("setup/node-{}.toml", node);
   require(config::write_cluster(file, own));
   nodes_[node] = std::make_unique<Process>(testing::Command{
@@ -80,6 +99,53 @@ void Rig::start_node(int node) {
 void Rig::kill_node(int node) {
   check_processes();
   nodes_.erase(node);
+}
+
+void Rig::kill_all_nodes() {
+  check_processes();
+  for (const auto& [node, process] : nodes_) process->signal(SIGSTOP);
+  for (const auto& [node, process] : nodes_) process->signal(SIGKILL);
+  nodes_.clear();
+}
+
+void Rig::stop_node(int node) {
+  check_processes();
+  signal_node(node, SIGTERM);
+  require_success(fmt::format("node {}", node), *nodes_.extract(node).mapped());
+}
+
+int Rig::add_node(std::optional<int> replaced) {
+  const int node = next_node_++;
+  proxy_.add_node(true);
+  const std::uint16_t port = proxy_.front_port(node);
+  testing::Command add =
+      command({built("tarn"), "add", "--host", kHost, "--port", std::to_string(port)});
+  if (replaced) add.arguments.push_back(fmt::format("--replace={}", *replaced));
+  Process adding(add);
+  require_success("tarn add", adding);
+  if (!adding.out().starts_with(fmt::format("Added node {}.", node))) {
+    throw std::runtime_error(fmt::format("node {} was added as another: {}", node, adding.out()));
+  }
+  cluster_.nodes.push_back({static_cast<NodeId>(node), kHost, port, kHost});
+  start_node(node);
+  return node;
+}
+
+void Rig::drain_node(int node, const std::function<void()>& meanwhile) {
+  Process draining(command({built("tarn"), "drain", std::to_string(node)}));
+  meanwhile();
+  require_success("tarn drain", draining);
+}
+
+void Rig::await_departure(int node) {
+  await_status(fmt::format("let node {} leave", node), [&](const nlohmann::json& status) {
+    return std::ranges::none_of(
+        status.at("nodes"), [&](const nlohmann::json& member) { return member.at("id") == node; });
+  });
+  kill_node(node);
+  remove_all(node_folder(node));
+  std::erase_if(cluster_.nodes,
+                [&](const config::Node& member) { return member.id == static_cast<NodeId>(node); });
 }
 
 void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(signal); }
@@ -112,9 +178,10 @@ testing::Command Rig::command(std::vector<std::string> arguments, int caller) co
 
 int Rig::start_caller(const std::string& role, const std::string& policy) {
   const int caller = ++last_caller_;
-  testing::Command start = command({built("fault-caller"), role, record_folder(),
-                                    std::to_string(caller), "--seed", std::to_string(seed())},
-                                   caller);
+  testing::Command start =
+      command({built("fault-caller"), role, record_folder(), std::to_string(caller), "--seed",
+               std::to_string(seed()), "--scale", std::to_string(options_.scale)},
+              caller);
   start.environment["TARN_POLICY"] = policy;
   callers_[caller] = {role, std::make_unique<Process>(start)};
   return caller;
@@ -129,20 +196,17 @@ void Rig::signal_caller(int caller, int signal) const {
   callers_.at(caller).process->signal(signal);
 }
 
-std::vector<int> Rig::callers(const std::string& role) const {
+std::vector<int> Rig::working_callers() const {
   std::vector<int> numbers;
   for (const auto& [number, caller] : callers_) {
-    if (caller.role == role) numbers.push_back(number);
+    if (caller.role != "watch" && caller.role != "probe") numbers.push_back(number);
   }
   return numbers;
 }
 
 void Rig::await_caller(int caller) {
   const Caller ending = std::move(callers_.extract(caller).mapped());
-  const testing::Outcome outcome = ending.process->wait(kLongestWait);
-  if (outcome.exit_code == 0) return;
-  throw std::runtime_error(fmt::format("caller {} ({}) ended with code {}:\n{}", caller,
-                                       ending.role, outcome.exit_code, outcome.err));
+  require_success(fmt::format("caller {} ({})", caller, ending.role), *ending.process);
 }
 
 void Rig::check_processes() const {
@@ -164,13 +228,16 @@ nlohmann::json Rig::status() const {
   return nlohmann::json::parse(outcome.out);
 }
 
-nlohmann::json Rig::await_health() const {
+nlohmann::json Rig::await_health() const { return await_status("recover", is_healthy); }
+
+nlohmann::json Rig::await_status(
+    const std::string& goal, const std::function<bool(const nlohmann::json&)>& is_reached) const {
   const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
   for (;; std::this_thread::sleep_for(100ms)) {
     nlohmann::json state = status();
-    if (is_healthy(state)) return state;
+    if (is_reached(state)) return state;
     if (std::chrono::steady_clock::now() < deadline) continue;
-    throw std::runtime_error("the cluster does not recover:\n" + state.dump());
+    throw std::runtime_error(fmt::format("the cluster does not {}:\n{}", goal, state.dump()));
   }
 }
 

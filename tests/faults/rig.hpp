@@ -17,6 +17,8 @@ struct RigOptions {
   std::uint64_t seed = 1;
   int nodes = 5;
   std::uint32_t threads = 1;
+  std::uint64_t memory_bytes = std::uint64_t{2} << 30;
+  int scale = 1;  // Of the callers' models.
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should
@@ -26,7 +28,14 @@ class Rig {
   // Returns once the cluster serves and has the test's arrays.
   explicit Rig(RigOptions options);
 
-  int size() const { return options_.nodes; }
+  // The proxy has two threads for each connection, so it carries only the first few founders'.
+  static constexpr int kMostCarried = 16;
+  static constexpr std::chrono::seconds kRepairAfter{10};
+
+  // The nodes that have not left, in order.
+  std::vector<int> members() const;
+  int size() const { return static_cast<int>(cluster_.nodes.size()); }
+  int founders() const { return options_.nodes; }
   std::uint64_t seed() const { return options_.seed; }
   Proxy& proxy() { return proxy_; }
   std::filesystem::path record_folder() const { return options_.folder / "record"; }
@@ -34,16 +43,26 @@ class Rig {
 
   void start_node(int node);
   void kill_node(int node);
+  void kill_all_nodes();
+  void stop_node(int node);  // As an operator would.
   void signal_node(int node, int signal) const;
   // While it is full, every write to a file fails.
   void set_disk_full(int node, bool full) const;
   std::vector<pid_t> workers(int node) const;  // Its children.
 
+  // Runs `tarn add`, and starts the new node. Gives its number.
+  int add_node(std::optional<int> replaced = std::nullopt);
+  // Starts `tarn drain`, and runs `meanwhile`.
+  void drain_node(int node, const std::function<void()>& meanwhile);
+  // Waits until a drained or replaced node has left, and then ends it and deletes its folder.
+  void await_departure(int node);
+
   // Gives the new caller's number. `role` is one of fault-caller's.
   int start_caller(const std::string& role, const std::string& policy = "adaptive");
   void kill_caller(int caller);
   void signal_caller(int caller, int signal) const;
-  std::vector<int> callers(const std::string& role) const;
+  std::vector<int> working_callers() const;  // All but those that only `watch` or `probe`.
+  std::string role_of(int caller) const { return callers_.at(caller).role; }
 
   // A command that has TARN_CLUSTER set, and that the proxy knows as that caller.
   testing::Command command(std::vector<std::string> arguments, int caller = kOperator) const;
@@ -51,6 +70,9 @@ class Rig {
   nlohmann::json status() const;
   // Waits until every replica has caught up and has all its blobs, and gives that status.
   nlohmann::json await_health() const;
+  // `goal` is for the error, and completes "the cluster does not".
+  nlohmann::json await_status(const std::string& goal,
+                              const std::function<bool(const nlohmann::json&)>& is_reached) const;
 
   void note(const Outage& outage) const { recorder_.add(outage); }
   // From `from` until now.
@@ -76,6 +98,7 @@ class Rig {
   config::Cluster cluster_;
   std::map<int, std::unique_ptr<testing::Process>> nodes_;
   std::map<int, Caller> callers_;
+  int next_node_ = options_.nodes;
   int last_caller_ = kOperator;
 };
 

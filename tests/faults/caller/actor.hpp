@@ -67,4 +67,13 @@ inline bool says(const Error& error, std::string_view text) {
   return std::string_view(error.what()).find(text) != std::string_view::npos;
 }
 
+// Creates an array that only this caller would, trying until it is there.
+template <class T, int Rank>
+void ensure(Actor& actor, Array<T, Rank>& array, const std::string& name,
+            const Domain<Rank>& domain) {
+  actor.insist("open", [&](Accesses&) {
+    array = list(name).empty() ? create<T>(name, domain) : open<T, Rank>(name);
+  });
+}
+
 }  // namespace tarn::faults

@@ -40,6 +40,19 @@ void change_element(const RowChange& change, Index row, Index column) {
   }
 }
 
+void put_rows(const RowChange& change) {
+  const Index first = change.kind == RowChange::Kind::kReplaceRow ? kRegister : kBody;
+  std::vector<Value> values;
+  for (Index column = first; column < kColumns; ++column) {
+    values.push_back(column < kBody ? change.value : change.value * factor(column));
+  }
+  for (Index row = 0; row < kRows; ++row) {
+    if ((change.rows >> row & 1) == 0) continue;
+    change.table.grid.put({{row, first}, {1, kColumns - first}}, values);
+    if (first == kBody) change.table.grid(row, kCounter) += change.value;
+  }
+}
+
 }  // namespace
 
 Accesses read_by_reduce(const Table& table) {
@@ -93,6 +106,12 @@ Accesses RowChange::accesses() const {
 }
 
 void RowChange::run(const std::optional<ReceiptSlot>& slot, bool fail) const {
+  if (!fail && value % 4 == 0 && (kind == Kind::kReplaceRow || kind == Kind::kReplaceBody)) {
+    return step([&] {
+      put_rows(*this);
+      if (slot) slot->save(first_row);
+    });
+  }
   const RowChange change = *this;
   const bool has_receipt = slot.has_value();
   const ReceiptSlot receipt = slot.value_or(ReceiptSlot{});

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "faults/caller/modeller.hpp"
 #include "faults/caller/operations.hpp"
 
 namespace tarn::faults {
@@ -24,6 +25,7 @@ struct Options {
   std::uint32_t number = 0;
   std::uint64_t seed = 1;
   Index bulk_mebibytes = 256;
+  Index scale = 1;
 };
 
 class Caller {
@@ -34,9 +36,26 @@ class Caller {
 
   // One more thread keeps to elements, so that the load goes on while others wait for locks.
   void mix() {
-    repeat(kMixedThreads + 1, [this](Actor& actor, int thread) {
-      thread < kMixedThreads ? draw_operation(actor) : use_element(actor, tables_.tables[0]);
+    std::array<Notebook, kMixedThreads> notebooks;
+    for (int k = 0; k < kMixedThreads; ++k)
+      notebooks.at(k) = Notebook::create(main_actor_, id_of(k));
+    repeat(kMixedThreads + 1, [&](Actor& actor, int thread) {
+      thread < kMixedThreads ? draw_operation(actor, notebooks.at(thread))
+                             : use_element(actor, tables_.tables[0]);
       std::this_thread::sleep_for(1ms * actor.below(10));
+    });
+  }
+
+  void model() {
+    Modeller modeller(main_actor_, options_.number, options_.scale);
+    repeat(1, [&](Actor& actor, int) { modeller.advance(actor); });
+  }
+
+  void inspect() {
+    Inspector inspector;
+    repeat(1, [&](Actor& actor, int) {
+      inspector.read_a_recent_model(actor);
+      std::this_thread::sleep_for(1ms * actor.below(300));
     });
   }
 
@@ -97,6 +116,7 @@ class Caller {
     main_actor_.insist("audit", [](Accesses& reads) {
       if (!list("faults/bulk").empty()) read_bulk(reads);
     });
+    Inspector().read_every_model(main_actor_);
     look_for_receipts(main_actor_);
     recorder_.add(Audited{now()});
   }
@@ -117,9 +137,9 @@ class Caller {
     reads.push_back(history::read(kBulkCell, wrong == 0 ? first : kTorn));
   }
 
-  void draw_operation(Actor& actor) const {
+  void draw_operation(Actor& actor, const Notebook& notebook) const {
     const Table& table = tables_.tables.at(actor.below(kTables));
-    const Index choice = actor.below(100);
+    const Index choice = actor.below(106);
     if (choice < 20) {
       use_element(actor, table);
     } else if (choice < 30) {
@@ -133,11 +153,13 @@ class Caller {
     } else if (choice < 88) {
       run_failing_loop(actor, tables_, table);
     } else if (choice < 93) {
-      run_step(actor, tables_, table);
+      run_step(actor, tables_, table, notebook);
     } else if (choice < 98) {
-      run_named_step(actor, tables_, table);
+      run_named_step(actor, tables_, table, notebook);
+    } else if (choice < 100) {
+      run_overlapped_steps(actor, table, notebook);
     } else {
-      run_overlapped_steps(actor, table);
+      run_lookups(actor, tables_, table, notebook);
     }
   }
 
@@ -184,18 +206,14 @@ class Caller {
 };
 
 int run(int argc, char** argv) {
-  const std::map<std::string, void (Caller::*)()> roles{{"create", nullptr},
-                                                        {"mix", &Caller::mix},
-                                                        {"probe", &Caller::probe},
-                                                        {"load", &Caller::load},
-                                                        {"watch", &Caller::watch},
-                                                        {"audit", &Caller::audit},
-                                                        {"outage", &Caller::note_outage}};
+  const std::map<std::string, void (Caller::*)()> roles{
+      {"create", nullptr},           {"mix", &Caller::mix},     {"model", &Caller::model},
+      {"inspect", &Caller::inspect}, {"probe", &Caller::probe}, {"load", &Caller::load},
+      {"watch", &Caller::watch},     {"audit", &Caller::audit}, {"outage", &Caller::note_outage}};
   Options options;
   CLI::App app(
-      "Use the cluster, and record it. `create` comes first. `mix`, `probe`, `load` and `watch` "
-      "run together until SIGTERM, and `audit` comes last. Errors are excused while an `outage` "
-      "runs.");
+      "Use the cluster, and record it. `create` comes first and `audit` last. The others run "
+      "together until SIGTERM. Errors are excused while an `outage` runs.");
   app.add_option("role", options.role)->required()->check(CLI::IsMember(roles));
   app.add_option("record", options.folder, "The record's folder")
       ->required()
@@ -205,6 +223,7 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(1U, kMostCallers - 1));
   app.add_option("--seed", options.seed);
   app.add_option("--bulk-mib", options.bulk_mebibytes, "The size of the array of `load`");
+  app.add_option("--scale", options.scale, "The size of the arrays of `model`, in units of 4 MB");
   CLI11_PARSE(app, argc, argv);
 
   if (options.role == "create") return Tables::create(), 0;

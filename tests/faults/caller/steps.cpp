@@ -9,12 +9,15 @@ constexpr int kOverlapped = 3;
 // Two loops with an element write between them, and reads at none, some or all of the joins.
 class Script {
  public:
-  Script(Actor& actor, const Table& table, const Table& other)
-      : first_(RowChange::draw(actor, table)),
+  Script(Actor& actor, const Table& table, const Table& other, const Table& source,
+         const Notebook& notebook)
+      : source_(source),
+        notebook_(notebook),
+        first_(RowChange::draw(actor, table)),
         second_(RowChange::draw(actor, other)),
         row_(actor.below(kRows)),
         value_(actor.unique()),
-        reads_(actor.below(8)) {}
+        reads_(actor.below(12)) {}
 
   Accesses writes() const {
     Accesses all = first_.accesses();
@@ -27,7 +30,7 @@ class Script {
   Accesses run(const std::optional<ReceiptSlot>& slot) const {
     const Table& table = first_.table;
     Accesses all;
-    if ((reads_ & 1) != 0) {
+    if ((reads_ & 1) != 0 && reads_ < 8) {
       all.push_back(history::read(table.cell(row_, kCounter), table.grid(row_, kCounter)));
     }
     first_.run(slot);
@@ -35,10 +38,17 @@ class Script {
     table.grid(row_, kRegister) = value_;
     all.push_back(element_write());
     if (reads_ == 2 || reads_ == 3) append(all, read_by_reduce(table));
+    if (reads_ >= 8) append(all, read_into(notebook_, source_, value_));
     second_.run(std::nullopt);
     append(all, second_.accesses());
     if (reads_ == 4) append(all, read_by_get(second_.table));
     return all;
+  }
+
+  StepOptions locks() const {
+    const StepOptions written = exclusive(first_.table.grid, second_.table.grid);
+    if (reads_ < 8) return written;
+    return written | exclusive(source_.grid, notebook_.copy, notebook_.sums, notebook_.lookups);
   }
 
   // One that reads nothing must merge with other programs' writes, and never conflict.
@@ -57,6 +67,8 @@ class Script {
     return history::write(first_.table.cell(row_, kRegister), value_);
   }
 
+  Table source_;
+  Notebook notebook_;
   RowChange first_;
   RowChange second_;
   Index row_;
@@ -64,42 +76,80 @@ class Script {
   Index reads_;
 };
 
-std::string name_for(const Attempt& attempt) { return "step " + std::to_string(attempt.number); }
-
 void expect_saved(Attempt& attempt, bool saved, Accesses accesses) {
   if (!saved) attempt.wrong = "a step was skipped, though none of its name had been saved";
   attempt.operation.accesses = std::move(accesses);
 }
 
 // Gives whether it was saved.
-bool perform_step(Actor& actor, const Tables& tables, const Table& table, Attempt& attempt) {
+bool perform_script(Actor& actor, const Tables& tables, const Table& table,
+                    const Notebook& notebook, Attempt& attempt) {
   const Table& other = tables.tables.at(actor.below(kTables));
-  const Script script(actor, table, other);
+  const Table& source = tables.tables.at(actor.below(kTables));
+  const Script script(actor, table, other, source, notebook);
   const bool locks = actor.below(2) == 0;
   attempt.operation.label = (locks ? "exclusive " : "") + attempt.operation.label;
   attempt.operation.accesses = script.writes();
   const ReceiptSlot slot = actor.receipt_for(attempt, tables);
-  const StepOptions options =
-      named(attempt.call) | (locks ? exclusive(table.grid, other.grid) : StepOptions{});
-  const auto call = [&] {
-    Accesses accesses;
-    const bool saved = step(options, [&] { accesses = script.run(slot); });
-    expect_saved(attempt, saved, std::move(accesses));
-  };
-  return actor.perform(attempt, call, !locks && script.reads());
+  return perform_step(
+      actor, attempt, locks ? script.locks() : StepOptions{}, [&] { return script.run(slot); },
+      !locks && script.reads());
 }
 
 }  // namespace
 
-void run_step(Actor& actor, const Tables& tables, const Table& table) {
-  Attempt attempt = actor.plan("step");
-  perform_step(actor, tables, table, attempt);
+std::string name_for(const Attempt& attempt) { return "step " + std::to_string(attempt.number); }
+
+bool perform_step(Actor& actor, Attempt& attempt, const StepOptions& locks,
+                  const std::function<Accesses()>& closure, bool may_conflict) {
+  const auto call = [&] {
+    Accesses accesses;
+    const bool saved = step(named(attempt.call) | locks, [&] { accesses = closure(); });
+    expect_saved(attempt, saved, std::move(accesses));
+  };
+  return actor.perform(attempt, call, may_conflict);
 }
 
-void run_named_step(Actor& actor, const Tables& tables, const Table& table) {
+// Settling their names does the work of receipts, of which an actor can have only one in doubt.
+bool perform_chain(Actor& actor, std::span<Attempt> attempts,
+                   const std::function<Accesses(std::size_t)>& closure, bool may_conflict) {
+  std::vector<Accesses> accesses(attempts.size());
+  std::vector<Saving> saves(attempts.size());
+  std::exception_ptr refusal;
+  std::size_t begun = 0;
+  for (; begun < attempts.size() && !refusal; ++begun) {
+    Attempt& attempt = attempts[begun];
+    attempt.call = name_for(attempt);
+    actor.begin(attempt);
+    try {
+      saves[begun] = step_async(named(attempt.call), [&] { accesses[begun] = closure(begun); });
+    } catch (const OutcomeUnknown& earlier) {
+      refusal = std::make_exception_ptr(Error(earlier.what()));  // About an earlier step.
+    } catch (const Error&) {
+      refusal = std::current_exception();
+    }
+  }
+  bool all_saved = true;
+  for (std::size_t k = 0; k < begun; ++k) {
+    const auto call = [&] {
+      if (refusal && k == begun - 1) std::rethrow_exception(refusal);
+      expect_saved(attempts[k], saves[k].wait(), accesses[k]);
+    };
+    all_saved &= actor.finish(attempts[k], call, may_conflict);
+  }
+  return all_saved;
+}
+
+void run_step(Actor& actor, const Tables& tables, const Table& table, const Notebook& notebook) {
+  Attempt attempt = actor.plan("step");
+  perform_script(actor, tables, table, notebook, attempt);
+}
+
+void run_named_step(Actor& actor, const Tables& tables, const Table& table,
+                    const Notebook& notebook) {
   Attempt attempt = actor.plan("named step");
   attempt.call = name_for(attempt);
-  if (!perform_step(actor, tables, table, attempt)) return;
+  if (!perform_script(actor, tables, table, notebook, attempt)) return;
 
   const RowChange change = RowChange::draw(actor, table);
   Attempt again = actor.plan("named step again");
@@ -110,34 +160,15 @@ void run_named_step(Actor& actor, const Tables& tables, const Table& table) {
   });
 }
 
-// Settling their names does the work of receipts, of which an actor can have only one in doubt.
-void run_overlapped_steps(Actor& actor, const Table& table) {
-  std::array<Attempt, kOverlapped> attempts;
-  std::array<Accesses, kOverlapped> accesses;
-  std::array<Saving, kOverlapped> saves;
-  std::exception_ptr refusal;
-  int begun = 0;
-  for (; begun < kOverlapped && !refusal; ++begun) {
-    const Script script(actor, table, table);
-    Attempt& attempt = attempts.at(begun) = actor.plan("overlapped step", script.writes());
-    attempt.call = name_for(attempt);
-    actor.begin(attempt);
-    try {
-      saves.at(begun) =
-          step_async(named(attempt.call), [&] { accesses.at(begun) = script.run(std::nullopt); });
-    } catch (const OutcomeUnknown& earlier) {
-      refusal = std::make_exception_ptr(Error(earlier.what()));  // About an earlier step.
-    } catch (const Error&) {
-      refusal = std::current_exception();
-    }
+void run_overlapped_steps(Actor& actor, const Table& table, const Notebook& notebook) {
+  std::vector<Script> scripts;
+  std::vector<Attempt> attempts;
+  for (int k = 0; k < kOverlapped; ++k) {
+    scripts.emplace_back(actor, table, table, table, notebook);
+    attempts.push_back(actor.plan("overlapped step", scripts.back().writes()));
   }
-  for (int k = 0; k < begun; ++k) {
-    const auto call = [&] {
-      if (refusal && k == begun - 1) std::rethrow_exception(refusal);
-      expect_saved(attempts.at(k), saves.at(k).wait(), accesses.at(k));
-    };
-    actor.finish(attempts.at(k), call, true);
-  }
+  perform_chain(
+      actor, attempts, [&](std::size_t k) { return scripts[k].run(std::nullopt); }, true);
 }
 
 }  // namespace tarn::faults

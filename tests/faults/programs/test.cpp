@@ -21,12 +21,13 @@ int report(Rig& rig) {
   return outcome.exit_code;
 }
 
-int inflict_faults(const RigOptions& options, int faults) {
+int inflict_faults(const RigOptions& options, int faults, int rounds_per_change) {
   Rig rig(options);
   std::ofstream log(options.folder / "faults.log");
   Nemesis nemesis(rig, [&](const std::string& line) { log << line << std::endl; });
-  for (int next_outage = kFaultsPerLongOutage / 2; nemesis.total() < faults;) {
-    nemesis.run_round();
+  int next_outage = kFaultsPerLongOutage / 2;
+  for (int round = 1; nemesis.total() < faults; ++round) {
+    round % rounds_per_change == 0 ? nemesis.run_change() : nemesis.run_round();
     if (nemesis.total() < next_outage) continue;
     nemesis.outlast_deadline();
     next_outage += kFaultsPerLongOutage;
@@ -87,6 +88,7 @@ int time_failovers(const RigOptions& options, int rounds) {
 int run(int argc, char** argv) {
   RigOptions options;
   int faults = 500;
+  int rounds_per_change = 4;
   int rounds = 5;
   CLI::App app("Inflict faults on real processes under load, and check what callers were told");
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -94,15 +96,22 @@ int run(int argc, char** argv) {
       ->required()
       ->check(CLI::NonexistentPath);
   app.add_option("--seed", options.seed);
-  app.add_option("--nodes", options.nodes)->check(CLI::Range(3, 16));
+  app.add_option("--nodes", options.nodes)->check(CLI::Range(3, 1000));
   app.add_option("--threads", options.threads, "Each node's threads for bodies");
-  app.add_subcommand("faults", "Faults of every kind")->add_option("--count", faults);
+  app.add_option("--memory", options.memory_bytes, "Each node's, for each program")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_option("--scale", options.scale, "The size of a model, in units of 4 MB");
+  CLI::App* every_kind = app.add_subcommand("faults", "Faults of every kind");
+  every_kind->add_option("--count", faults);
+  every_kind
+      ->add_option("--change-every", rounds_per_change, "One round in so many changes members")
+      ->check(CLI::PositiveNumber);
   app.add_subcommand("failover", "Time the loss of a leader at peak load")
       ->add_option("--rounds", rounds);
   CLI11_PARSE(app, argc, argv);
   options.folder = std::filesystem::absolute(options.folder);
   try {
-    return app.got_subcommand("faults") ? inflict_faults(options, faults)
+    return app.got_subcommand("faults") ? inflict_faults(options, faults, rounds_per_change)
                                         : time_failovers(options, rounds);
   } catch (const std::exception& error) {
     fmt::print("VIOLATION: {}\n", error.what());

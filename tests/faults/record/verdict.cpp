@@ -121,7 +121,7 @@ std::string summarise(const Record& record) {
       tally.longest = std::max(tally.longest, operation.ended - operation.began);
     }
   }
-  constexpr std::string_view kRow = "{:<20} {:>8} {:>9} {:>7} {:>8} {:>12} {:>10}\n";
+  constexpr std::string_view kRow = "{:<22} {:>8} {:>9} {:>7} {:>8} {:>12} {:>10}\n";
   std::string text = fmt::format(kRow, "operation", "done", "conflict", "failed", "unknown",
                                  "caller died", "longest ms");
   for (const auto& [label, tally] : tallies) {

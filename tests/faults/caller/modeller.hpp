@@ -1,0 +1,55 @@
+// Those who change a model, and those who read it meanwhile.
+#pragma once
+
+#include <map>
+
+#include "faults/caller/model.hpp"
+
+namespace tarn::faults {
+
+// Before it sends a transaction, it records the model's digest as it is and as the mirror says that
+// it will be. So the history has both even if the caller dies. As nobody else writes the model,
+// none of its steps may conflict.
+class Modeller {
+ public:
+  Modeller(Actor& actor, std::uint32_t number, Index scale);
+
+  // Runs one stage, a step of several, or a chain of overlapped steps.
+  void advance(Actor& actor);
+
+ private:
+  struct Task {
+    const Stage* stage;
+    Value salt;
+    Value answer;
+  };
+
+  // Draws some stages, and puts the mirror through them.
+  Attempt plan(Actor& actor, const std::string& kind, Index stages, std::vector<Task>& tasks);
+  Accesses run(Attempt& attempt, const std::vector<Task>& tasks) const;
+
+  bool run_stage(Actor& actor);
+  bool run_step(Actor& actor);
+  bool run_chain(Actor& actor);
+  // Replaces the mirror. They must agree if `all_saved`.
+  void read_back(Actor& actor, bool all_saved);
+
+  Cell cell_;
+  Model model_;
+  Mirror mirror_;
+  Value digest_ = 0;
+  std::string unchecked_;  // The transactions since it last read back, for reports.
+};
+
+class Inspector {
+ public:
+  void read_a_recent_model(Actor& actor);
+  void read_every_model(Actor& actor);
+
+ private:
+  void read(Actor& actor, std::uint32_t number, const char* label, bool by_get);
+
+  std::map<std::uint32_t, Model> models_;
+};
+
+}  // namespace tarn::faults
