@@ -1,5 +1,5 @@
 // Short runs of the fault test on real processes. `./run bench faults` is the long one.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <csignal>
 #include <iostream>
@@ -43,9 +43,49 @@ TEST_F(Faults, OfEveryKindBreakNoPromise) {
   Nemesis nemesis(*rig, print);
   for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
   expect_no_violation();
-  for (const char* label : {"fetch_add", "on", "forall", "reduce"}) {
+  for (const char* label :
+       {"fetch_add", "on", "forall", "reduce", "lookups", "model chain", "model snapshot"}) {
     EXPECT_GT(count(label, Outcome::kDone), 0) << label;
   }
+}
+
+TEST_F(Faults, AndChangesOfMembersBreakNoPromise) {
+  start(4);
+  Nemesis nemesis(*rig, print);
+  for (int round = 0; round < Nemesis::kChangesPerDeck; ++round) nemesis.run_change();
+  expect_no_violation();
+  EXPECT_GT(count("model read back", Outcome::kDone), 2);
+}
+
+TEST_F(Faults, OnTwoHundredNodesBreakNoPromise) {
+  start(200);
+  Nemesis nemesis(*rig, print);
+  for (int round = 0; round < 3; ++round) nemesis.run_round();
+  expect_no_violation();
+  EXPECT_GT(count("model read back", Outcome::kDone), 2);
+}
+
+// No cluster can survive this, so it shows that the whole test can fail.
+TEST_F(Faults, RollingBackEveryDiskIsFoundOut) {
+  start(3);
+  const int caller = rig->start_caller("model");
+  ASSERT_TRUE(succeeds_again("model read back", 3));
+  const auto restart_all = [&](const char* from, const char* to) {
+    rig->kill_all_nodes();
+    for (const int node : rig->members()) {
+      std::filesystem::remove_all(rig->node_folder(node) += to);
+      std::filesystem::copy(rig->node_folder(node) += from, rig->node_folder(node) += to,
+                            std::filesystem::copy_options::recursive);
+      rig->start_node(node);
+    }
+  };
+  restart_all("/store", ".copy");
+  ASSERT_TRUE(succeeds_again("model chain", 6));
+  rig->kill_caller(caller);
+  restart_all(".copy", "/store");
+  const testing::Outcome verdict = rig->finish();
+  EXPECT_NE(verdict.exit_code, 0);
+  EXPECT_THAT(verdict.out, ::testing::ContainsRegex("settle contradicts|no serial order"));
 }
 
 TEST_F(Faults, AMinorityAnswersNothingAndEveryUnknownOutcomeIsSettled) {

@@ -28,6 +28,13 @@ TEST(Verdict, AnAcknowledgedWriteMustCountOnce) {
 
 TEST(Verdict, ARecordNeedsAnAudit) { EXPECT_THAT(find_violations({}), says("audit")); }
 
+TEST(Verdict, NothingExcusesAWrongAnswer) {
+  Record record = record_of(Outcome::kDone, 5);
+  record.attempts[0].wrong = "a model differs from its mirror";
+  record.outages = {{5, 30}};
+  EXPECT_THAT(find_violations(record), says("differs from its mirror"));
+}
+
 TEST(Verdict, OnlyAnOutageExcusesAnError) {
   Record record = record_of(Outcome::kFailed, 0);
   record.attempts[0].error = "no majority";

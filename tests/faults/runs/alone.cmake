@@ -1,0 +1,2 @@
+# Read by ctest once it has found the tests. This one keeps a dozen cores busy.
+set_tests_properties(faults.Faults.OnTwoHundredNodesBreakNoPromise PROPERTIES RUN_SERIAL ON)
