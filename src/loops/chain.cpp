@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using worker::Outcome;
 
-constexpr Duration kLongestPatience = 8s;
+constexpr Duration kLongestPatience = 16s;
 constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbacks.
 constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
@@ -57,11 +57,11 @@ Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
       exclusive_(!exclusive.empty()),
       reach_(std::move(reach)),
       locked_(std::move(exclusive)),
-      guarded_(locked_),
-      patience_(500ms + 5ms * program.connection->map()->members.size()) {}
+      guarded_(locked_) {}
 
 Result<std::shared_ptr<Step>> Chain::begin(Step step) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
+  welcome_back(lock);
   if (!broken_.ok()) return broken_;
   step.number = steps_++;
   step.follows = !basis_is_stale_ || !unsaved_.empty();
@@ -69,6 +69,29 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
     if (Status status = renew_basis(); !status.ok()) return status;
   }
   return unsaved_.emplace_back(std::make_shared<Step>(std::move(step)));
+}
+
+// A node that was passed over can have its groups again only in a new workspace, which needs no
+// replay once the earlier steps are saved.
+void Chain::welcome_back(Lock& lock) {
+  if (!crew_ || unsaved_.empty() || !crew_->is_short_of(leaders())) return;
+  idle_.wait(lock, [&] { return unsaved_.empty(); });
+  crew_ = nullptr;
+}
+
+std::vector<NodeId> Chain::leaders() const {
+  return *program_.connection->ask<std::vector<NodeId>>([](store::Client& store, const auto& done) {
+    std::vector<NodeId> nodes(store.map().groups.size());
+    for (std::uint32_t group = 0; group < nodes.size(); ++group)
+      nodes[group] = store.leader_of(GroupId{group});
+    done(std::move(nodes));
+  });
+}
+
+Duration Chain::stake() const {
+  Duration spent{};
+  for (const std::shared_ptr<Step>& step : unsaved_) spent += step->spent;
+  return spent;
 }
 
 Status Chain::check_room(const Step& step, std::size_t bytes) const {
@@ -86,8 +109,11 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   if (Status status = check_room(step, bytes); !status.ok()) return status;
   Lock lock(mutex_);
   cover_new_arrays();
+  Duration spent{};
   Result<Outcome> outcome = persist(lock, step, running_, [&](Crew& crew) {
+    const Time began = program_.connection->loop().now();
     Outcome ran = crew.run(operation, step.number);
+    spent = program_.connection->loop().now() - began;
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
     return ran;
   });
@@ -102,6 +128,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   if (!outcome->groups_written.empty()) {
     step.operations.push_back(std::move(operation));
     step.kept_bytes += bytes;
+    step.spent += spent;
   }
   if (crew_) step.after = crew_->next_launch();
   return outcome;
@@ -212,6 +239,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     Outcome outcome;
     if (const std::shared_ptr<Crew> crew = crew_) {
       busy = true;
+      crew->set_stake(stake());
       lock.unlock();
       outcome = attempt(*crew);
       lock.lock();
@@ -271,7 +299,8 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     case Code::kUnreachable:
       // A new suspect is passed over. One that comes up again may be merely slow.
       if (outcome.suspect && setbacks.suspects.insert(*outcome.suspect).second) break;
-      patience_ = std::min(2 * patience_, kLongestPatience);
+      least_patience_ =
+          std::min(2 * std::max(least_patience_, program_.vigil.patience()), kLongestPatience);
       break;
     case Code::kSnapshotLost:
     case Code::kExpired:
@@ -298,15 +327,8 @@ Outcome Chain::rebuild() {
   if (basis_is_stale_ || !basis_->own.empty()) {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
-  auto leaders =
-      program_.connection->ask<std::vector<NodeId>>([](store::Client& store, const auto& done) {
-        std::vector<NodeId> nodes(store.map().groups.size());
-        for (std::uint32_t group = 0; group < nodes.size(); ++group)
-          nodes[group] = store.leader_of(GroupId{group});
-        done(std::move(nodes));
-      });
-  const auto crew = std::make_shared<Crew>(program_, basis_->arrays, basis_->snapshot,
-                                           std::move(*leaders), patience_);
+  const auto crew = std::make_shared<Crew>(program_, basis_->arrays, basis_->snapshot, leaders(),
+                                           least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
     for (const Operation& operation : step->operations) {

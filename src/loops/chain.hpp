@@ -25,6 +25,7 @@ struct Step {
   bool follows = false;               // The snapshot is older than it.
   std::vector<Operation> operations;  // Those that wrote.
   std::size_t kept_bytes = 0;         // In `operations`.
+  Duration spent{};                   // On them.
   worker::Outcome effects;
   std::uint32_t after = 0;  // Above its launches, in the present workspace.
   Status fate;              // Why it can't be saved.
@@ -58,6 +59,9 @@ class Chain {
   // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
   Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
                                   const std::function<worker::Outcome(Crew&)>& attempt);
+  void welcome_back(Lock& lock);
+  std::vector<NodeId> leaders() const;
+  Duration stake() const;
   void cover_new_arrays();
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
   worker::Outcome rebuild();
@@ -80,7 +84,7 @@ class Chain {
   bool basis_is_stale_ = true;
   bool locks_are_stale_ = false;
   std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
-  Duration patience_;
+  Duration least_patience_{};
   bool running_ = false;
   bool saving_ = false;
   std::deque<std::shared_ptr<Step>> unsaved_;

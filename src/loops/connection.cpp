@@ -55,21 +55,6 @@ std::shared_ptr<const catalog::ClusterMap> Connection::map() const {
   return map_;
 }
 
-void Connection::call_each(std::vector<net::Request> requests, net::CallOptions options,
-                           std::function<bool(std::size_t, Result<Buffer>)> take) {
-  if (requests.empty()) return;
-  static_cast<void>(await(loop_, [&](const Done<>& done) {
-    // It falls to 0 when the waiting thread leaves, and what `take` refers to with it.
-    const auto left = std::make_shared<std::size_t>(requests.size());
-    transport_->call_each(std::move(requests), options,
-                          [left, done, &take](std::size_t position, Result<Buffer> reply) {
-                            if (*left == 0) return;
-                            *left = take(position, std::move(reply)) ? *left - 1 : 0;
-                            if (*left == 0) done(Nothing{});
-                          });
-  }));
-}
-
 void Connection::tell_each(std::vector<net::Request> requests) {
   if (requests.empty()) return;
   loop_.post([this, requests = std::move(requests)]() mutable {

@@ -32,10 +32,6 @@ class Connection {
     return await<T>(loop_, [&](Done<T> done) { start(*store_, std::move(done)); });
   }
 
-  // Makes the calls, and gives each reply to `take` on the loop, until that returns false or all
-  // are in.
-  void call_each(std::vector<net::Request> requests, net::CallOptions options,
-                 std::function<bool(std::size_t, Result<Buffer>)> take);
   // Makes the calls, and doesn't wait.
   void tell_each(std::vector<net::Request> requests);
 

@@ -17,6 +17,8 @@ using worker::Outcome;
 constexpr std::size_t kBytesPerRound = std::size_t{64}
                                        << 20;  // Of blocks read or written by the caller.
 
+constexpr Duration kLongestGrace = std::chrono::seconds(10);
+
 std::atomic<std::uint64_t> workspaces = 0;
 
 // The leader, which has the group's blobs and usually a warm worker; or else the nearest thing to
@@ -73,7 +75,7 @@ bool is_on_this_machine(const catalog::Member& member) {
 }  // namespace
 
 Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-           std::vector<NodeId> leaders, Duration patience)
+           std::vector<NodeId> leaders, Duration least_patience)
     : program_(program),
       map_(program.connection->map()),
       nodes_by_group_(avoiding_queues(avoiding_suspects(std::move(leaders), *map_, program.workers),
@@ -81,13 +83,33 @@ Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
-      patience_(patience) {}
+      least_patience_(least_patience) {}
 
 Crew::~Crew() {
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : roll_.starts) nodes.push_back(node);
   program_.connection->tell_each(
       requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
+}
+
+bool Crew::is_short_of(std::vector<NodeId> leaders) const {
+  const auto count = [](const std::vector<NodeId>& nodes) {
+    return std::set(nodes.begin(), nodes.end()).size();
+  };
+  return leaders.size() == nodes_by_group_.size() &&
+         count(avoiding_suspects(std::move(leaders), *map_, program_.workers)) >
+             count(nodes_by_group_);
+}
+
+Duration Crew::patience() const {
+  return std::max(
+      {least_patience_, program_.vigil.patience(), std::min(stake_.load(), kLongestGrace)});
+}
+
+// Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
+// costs little more than the replay if the node is gone, and saves it if not.
+Duration Crew::grace(Time began) const {
+  return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
 }
 
 Outcome Crew::run(const Operation& operation, std::uint32_t step) {
@@ -166,7 +188,7 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
       {nodes.begin(), nodes.end()},
       written_,
       program_.policy,
-      std::chrono::duration_cast<std::chrono::milliseconds>(patience_).count(),
+      std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
       std::move(kind),
       job};
   std::vector<net::Request> requests;
@@ -180,7 +202,7 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
   }
   Outcome outcome = call_each<Outcome>(
       std::move(requests),
-      [](std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); });
+      [](std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); }, message.nodes);
   written_ = outcome.arrays_written;
   return outcome;
 }
@@ -263,20 +285,26 @@ Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
 
 template <class Reply>
 Outcome Crew::call_each(std::vector<net::Request> requests,
-                        std::function<void(std::size_t, Reply, Outcome&)> take) {
+                        std::function<void(std::size_t, Reply, Outcome&)> take,
+                        const std::vector<NodeId>& also_needed) {
   if (requests.empty()) return {};
   std::vector<NodeId> nodes;
   nodes.reserve(requests.size());
   for (const net::Request& request : requests) nodes.push_back(request.to.node);
   Outcome outcome;
-  program_.connection->call_each(
-      std::move(requests), {.patience = patience_},
-      [&](std::size_t position, Result<Buffer> bytes) {
+  Vigil::Terms terms{
+      .nodes = nodes,
+      .grace = [this, began = program_.connection->loop().now()](NodeId) { return grace(began); },
+      .patience = patience()};
+  std::ranges::copy(also_needed, std::back_inserter(terms.nodes));
+  const std::optional<NodeId> silent = program_.vigil.call_each(
+      std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         Result<Reply> reply = net::parse<Reply>(std::move(bytes));
         reply.ok() ? take(position, std::move(*reply), outcome)
                    : outcome.add({.status = reply.status(), .suspect = nodes[position]});
         return outcome.status.ok();
       });
+  if (silent) return program_.workers.note_silence(*silent);
   if (outcome.suspect && !program_.workers.were_stopped(roll()))
     program_.workers.note_fault(outcome.status, *outcome.suspect);
   // Workers that were stopped after another thread's crash are no sign of a fault in this one.

@@ -17,12 +17,18 @@ class Crew {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-       std::vector<NodeId> leaders, Duration patience);
+       std::vector<NodeId> leaders, Duration least_patience);
   Crew(const Crew&) = delete;
   ~Crew();
 
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
+
+  // Whether a new crew would have homes on more nodes.
+  bool is_short_of(std::vector<NodeId> leaders) const;
+  // How long the operations took that would have to be replayed if this workspace were lost.
+  void set_stake(Duration stake) { stake_ = stake; }
+  Duration patience() const;
 
   worker::Outcome run(const Operation& operation, std::uint32_t step);
 
@@ -45,7 +51,9 @@ class Crew {
   // Stops at the first fault, its own or one that `take` adds to the outcome.
   template <class Reply>
   worker::Outcome call_each(std::vector<net::Request> requests,
-                            std::function<void(std::size_t, Reply, worker::Outcome&)> take);
+                            std::function<void(std::size_t, Reply, worker::Outcome&)> take,
+                            const std::vector<NodeId>& also_needed = {});
+  Duration grace(Time began) const;
   Roll roll() const;
 
   Program& program_;
@@ -54,7 +62,8 @@ class Crew {
   const workspace::Snapshot snapshot_;
   const Slot slots_;
   const std::uint64_t most_blocks_;
-  const Duration patience_;
+  const Duration least_patience_;
+  std::atomic<Duration> stake_{};
   std::atomic<std::uint32_t> launches_ = 0;
   std::set<ArrayId> written_;  // By the last launch.
   bool reading_ = false;       // The last launch was an idle one, and wrote nothing.

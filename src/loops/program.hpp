@@ -13,7 +13,10 @@ namespace tarn::loops {
 
 struct Program {
   Program(std::unique_ptr<Connection> opened, cost::Policy chosen, bool own_executable)
-      : connection(std::move(opened)), policy(chosen), workers(*connection, own_executable) {}
+      : connection(std::move(opened)),
+        policy(chosen),
+        vigil(*connection),
+        workers(*connection, vigil, own_executable) {}
 
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
   // workers have together.
@@ -26,6 +29,7 @@ struct Program {
   const std::unique_ptr<Connection> connection;
   const cost::Policy policy;
   Arrays arrays;
+  Vigil vigil;
   Workers workers;
   cost::Queues queues;
   std::atomic<Time> garbage_gone_at{};

@@ -15,7 +15,10 @@ using namespace std::chrono_literals;
 
 constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
-constexpr auto kSuspectFor = 2s;  // At least, and then until it answers.
+// After a failed call. The node may answer this program, and still be cut off from the others.
+constexpr auto kSuspectFor = 2s;
+// Starting a worker loads its machine before any ping has shown it.
+constexpr Duration kGraceToStart = 1s;
 
 ProgramId new_program_id() {
   std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
@@ -36,8 +39,9 @@ bool is_disk_fault(const Status& status) {
 
 }  // namespace
 
-Workers::Workers(Connection& connection, bool own_executable)
+Workers::Workers(Connection& connection, Vigil& vigil, bool own_executable)
     : connection_(connection),
+      vigil_(vigil),
       own_executable_(own_executable),
       message_{.label = program_invocation_short_name},
       program_(new_program_id()) {
@@ -72,9 +76,9 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
   for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
        message.executable = executable_) {
     std::vector<NodeId> lacking;
-    const net::CallOptions options{.patience = 500ms + 10ms * nodes.size()};
-    connection_.call_each(
-        requests_for(asked, {}, message), options,
+    const std::optional<NodeId> silent = vigil_.call_each(
+        requests_for(asked, {}, message),
+        {asked, [](NodeId) { return kGraceToStart; }, vigil_.patience()},
         [&](std::size_t position, const Result<Buffer>& reply) {
           const NodeId node = asked[position];
           if (reply.ok()) {
@@ -89,6 +93,7 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
           }
           return true;
         });
+    if (silent) outcome.add(note_silence(*silent));
     asked = std::move(lacking);
   }
   // A node that can't store the executable is passed over, unless none can.
@@ -126,7 +131,14 @@ void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
   // Workers often end together, so all are started again. That does nothing to one that lives.
   if (status.code == Code::kNoWorker) running_.clear();
-  if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now();
+  if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now() + kSuspectFor;
+}
+
+worker::Outcome Workers::note_silence(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  suspected_.try_emplace(node, connection_.loop().now());
+  return {.status = fault(Code::kUnreachable, "node {} has fallen silent", number(node)),
+          .suspect = node};
 }
 
 bool Workers::is_suspect(NodeId node) const {
@@ -176,9 +188,6 @@ void Workers::keep_alive() {
       requests_for(nodes, {}, node::KeepWorker{program_, activity_}), {},
       [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
         const std::lock_guard relock(mutex_);
-        // A launch stops at its first silent node. This finds the others in the meantime.
-        if (reply.code() == Code::kUnreachable)
-          suspected_.try_emplace(nodes[position], connection_.loop().now());
         const auto found = running_.find(nodes[position]);
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
@@ -187,8 +196,8 @@ void Workers::keep_alive() {
 
 // Finding out by a launch would stall that launch for the whole of its patience.
 void Workers::probe_suspects() {
-  for (const auto& [node, since] : suspected_) {
-    if (connection_.loop().now() < since + kSuspectFor) continue;
+  for (const auto& [node, from] : suspected_) {
+    if (connection_.loop().now() < from) continue;
     // No workspace has number 0. Any reply will do, even that there is no such worker.
     net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
               {.timeout = 2 * kKeepEvery}, [this, node = node](const Result<Nothing>& reply) {

@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "loops/connection.hpp"
+#include "loops/vigil.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/protocol.hpp"
 
@@ -23,7 +23,7 @@ struct Roll {
 class Workers {
  public:
   // Unless `own_executable`, the nodes' stock worker serves.
-  Workers(Connection& connection, bool own_executable);
+  Workers(Connection& connection, Vigil& vigil, bool own_executable);
 
   // Starts the workers that aren't running, and adds them all to the roll.
   worker::Outcome enrol(const std::set<NodeId>& nodes, Roll& roll);
@@ -34,6 +34,8 @@ class Workers {
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
+  // Passes over a node that the vigil gave up, until it answers again.
+  worker::Outcome note_silence(NodeId node);
   bool is_suspect(NodeId node) const;
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
@@ -53,6 +55,7 @@ class Workers {
   void probe_suspects();
 
   Connection& connection_;
+  Vigil& vigil_;
   const bool own_executable_;
 
   std::mutex starting_;  // Held while workers start, and guards `message_`.
@@ -63,7 +66,7 @@ class Workers {
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
-  std::map<NodeId, Time> suspected_;
+  std::map<NodeId, Time> suspected_;  // With when to begin asking whether it is back.
   node::Activity activity_;
 
   std::condition_variable globals_free_;

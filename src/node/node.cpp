@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/await.hpp"
+#include "lookout/lookout.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/identity.hpp"
@@ -111,6 +112,7 @@ class Node {
         [&] { return net::make_node_transport(loop_, cluster_, options_.id, *key); });
     if (!transport.ok()) return transport.status();
     transport_ = std::move(*transport);
+    deputy_.emplace(*transport_);
     transport_->on_client_closed([this](const net::Caller& client) {
       if (idle_exit_) idle_exit_->note_use();
       supervisor_->client_closed(client);
@@ -215,6 +217,7 @@ class Node {
   Time started_ = loop_.now();
   asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};
   std::unique_ptr<net::NodeTransport> transport_;
+  std::optional<lookout::Deputy> deputy_;
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;

@@ -98,6 +98,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
+  open.loans = {};
   if (previous) open.launch->keep_copies_of(*previous);
   open.launch->reply_to(std::move(done));
   open.launch->begin();
@@ -168,12 +169,12 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
       launch, [batch = std::move(batch)](Run& run) { run.serve(batch); });
 }
 
-// A repeated loan fails, and the caller starts again, since its increments must count only once.
 void Service::run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
                          Done<RunPieces::Reply> done) {
   if (request.pieces.empty())
     return done(RunPieces::Reply{.idle = launch->has_finished() && host_.has_idle_thread()});
-  if (!launch->is_first_copy(request.id)) return done(over());
+  done = open_.at(launch->ref().workspace).loans.admit(request.id, std::move(done));
+  if (!done) return;
   std::vector<Piece> pieces;
   for (const PieceRef& ref : request.pieces) {
     const std::optional<Piece> piece =
@@ -188,14 +189,11 @@ void Service::run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces&
       launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
 }
 
-// A step's changes can be taken only once, so a repeated request fails, and the caller starts
-// again.
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {
   const auto open = open_.find(request.after.workspace);
-  if (open == open_.end() || !open->second.workspace ||
-      !open->second.saved_steps.insert(request.step).second)
-    return done(over());
-  save_step(host_, open->second.workspace, request, std::move(done));
+  if (open == open_.end() || !open->second.workspace) return done(over());
+  done = open->second.saves.admit(request.step, std::move(done));
+  if (done) save_step(host_, open->second.workspace, request, std::move(done));
 }
 
 void Service::close(std::uint64_t workspace) {

@@ -3,11 +3,11 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "worker/executor.hpp"
 #include "worker/launch.hpp"
+#include "worker/once.hpp"
 
 namespace tarn::worker {
 
@@ -21,7 +21,8 @@ class Service {
   struct Open {
     std::shared_ptr<workspace::Workspace> workspace;
     std::shared_ptr<Launch> launch;  // The latest.
-    std::set<std::uint32_t> saved_steps;
+    Once<RunPieces::Reply> loans;    // In that launch.
+    Once<SaveStep::Reply> saves;
   };
   using WithLaunch = Done<std::shared_ptr<Launch>>;
 

@@ -1,0 +1,1 @@
+tarn_part(lookout tarn_net)

@@ -1,0 +1,52 @@
+// Tells a node that has stopped from one that is busy or far.
+//
+// Pings go straight to the node, on the control lane, so they wait behind no relay, worker or bulk
+// data. How long is too long follows from how long the other pings take.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "net/transport.hpp"
+#include "net/weakly.hpp"
+
+namespace tarn::lookout {
+
+// Time is counted in ticks, so that a pause of this process is nobody's silence.
+inline constexpr Duration kTick = std::chrono::milliseconds(25);
+
+// It lives on the transport's loop.
+class Pulses {
+ public:
+  explicit Pulses(net::Transport& transport) : transport_(transport) {}
+
+  // Call it every kTick while there is anything to watch.
+  void tick(std::span<const NodeId> nodes);
+
+  // How long the node has left a ping unanswered.
+  Duration silence(NodeId node) const;
+  // The silence that load doesn't explain.
+  Duration limit() const { return limit_; }
+
+ private:
+  struct Pulse {
+    Duration silence{};
+    Duration rest{};  // Since its last answer.
+    bool asked = false;
+    bool unanswered = false;
+    Time watched;
+  };
+
+  void ping(NodeId node);
+  void review_limit(std::span<const NodeId> nodes);
+
+  static constexpr Duration kLeastLimit = 7 * kTick;
+
+  net::Transport& transport_;
+  std::map<NodeId, Pulse> pulses_;
+  Duration slowest_{};  // Of recent answers. It fades with the ticks.
+  Duration limit_ = kLeastLimit;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace tarn::lookout

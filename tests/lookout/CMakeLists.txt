@@ -1,0 +1,1 @@
+tarn_test(lookout tarn_lookout tarn_simworld)

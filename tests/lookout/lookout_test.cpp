@@ -1,0 +1,98 @@
+#include "lookout/lookout.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "net/frame.hpp"
+#include "simworld/world.hpp"
+
+namespace tarn::lookout {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// A program that waits for all the nodes, in simulated time.
+class Watched {
+ public:
+  explicit Watched(std::uint32_t count) {
+    std::vector<NodeId> nodes;
+    for (std::uint32_t k = 0; k < count; ++k) {
+      sim::Process& node = world.start_node(nodes.emplace_back(NodeId{k}));
+      node.make<Deputy>(node);
+      node.serve(net::kDirectPing, [this, &node](const auto&, const auto&, net::Responder respond) {
+        const Duration delay = longest_delay / 100 * (node.random() % 100);
+        node.after(delay, [respond = std::move(respond)] { respond(Payload{}); });
+      });
+    }
+    world.on_request = [this](sim::Process& sender, const net::Request& request) {
+      if (&sender == &program) called.insert(request.to.node);
+    };
+    program.make<Lookout>(program).watch(1, nodes,
+                                         [this](NodeId node, Duration) { silent.insert(node); });
+    world.run_for(1s);
+  }
+
+  sim::World world{1};
+  sim::Process& program = world.start_client();
+  Duration longest_delay{};
+  std::set<NodeId> silent;
+  std::set<NodeId> called;
+};
+
+TEST(Lookout, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
+  for (const auto& [count, within] : {std::pair(3U, 275ms), {16U, 275ms}, {1000U, 425ms}}) {
+    Watched cluster(count);
+    const NodeId last{count - 1};
+    cluster.world.node(last)->pause();
+    cluster.world.run_for(within);
+    EXPECT_THAT(cluster.silent, ElementsAre(last)) << count;
+    EXPECT_LE(cluster.called.size(), 33);
+  }
+}
+
+TEST(Lookout, FindsAPausedDeputy) {
+  Watched cluster(200);
+  cluster.world.node(NodeId{0})->pause();
+  cluster.world.run_for(275ms);
+  EXPECT_THAT(cluster.silent, ElementsAre(NodeId{0}));
+}
+
+TEST(Lookout, TakesNoNodeForSilentUnderASuddenLoad) {
+  for (const std::uint32_t count : {16, 200}) {
+    Watched cluster(count);
+    cluster.longest_delay = 1500ms;
+    cluster.world.run_for(20s);
+    EXPECT_THAT(cluster.silent, IsEmpty()) << count;
+
+    cluster.world.node(NodeId{5})->pause();
+    cluster.world.run_for(15s);
+    EXPECT_THAT(cluster.silent, ElementsAre(NodeId{5})) << count;
+  }
+}
+
+TEST(Lookout, IsQuickAgainOnceTheLoadHasGone) {
+  Watched cluster(16);
+  cluster.longest_delay = 500ms;
+  cluster.world.run_for(5s);
+  cluster.longest_delay = {};
+  cluster.world.run_for(15s);
+  cluster.world.node(NodeId{5})->pause();
+  cluster.world.run_for(275ms);
+  EXPECT_THAT(cluster.silent, ElementsAre(NodeId{5}));
+}
+
+TEST(Lookout, BlamesNobodyForItsOwnPause) {
+  Watched cluster(16);
+  for (int round = 0; round < 10; ++round) {
+    cluster.program.pause();
+    cluster.world.run_for(3s);
+    cluster.program.resume();
+    cluster.world.run_for(30ms);
+  }
+  EXPECT_THAT(cluster.silent, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tarn::lookout
