@@ -25,6 +25,7 @@ void Links::end(const Mark& mark, std::size_t bytes, double waited_ns) {
     flow.ns_per_byte.add(rate(from_node));
   } else {
     round_trip_ns_.add(std::clamp(waited_ns, 0.0, 1.25 * round_trip_ns()));
+    least_ns_ = std::min(least_ns_, std::max(waited_ns, 0.0));
   }
   // Smaller messages go at the pace of whatever makes them.
   if (bytes >= kBandwidthBoundBytes)

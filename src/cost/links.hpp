@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -27,6 +28,8 @@ class Links {
   void end(const Mark& mark, std::size_t bytes, double waited_ns);
 
   double round_trip_ns() const { return round_trip_ns_.value(); }
+  // What is left of it with no queues on the way.
+  double least_round_trip_ns() const { return std::min(least_ns_, round_trip_ns()); }
   // Of this thread's traffic as a whole.
   double ns_per_byte() const { return all_.ns_per_byte.value(); }
   // Of its traffic with one node, while it also talks to `peers` - 1 others.
@@ -39,6 +42,7 @@ class Links {
   };
 
   Average round_trip_ns_{200'000};
+  double least_ns_ = std::numeric_limits<double>::infinity();
   Flow all_;
   std::vector<Flow> by_node_;
 };

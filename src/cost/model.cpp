@@ -21,12 +21,15 @@ constexpr std::size_t kCallsSharingAWait = 1000;
 constexpr double kCrowded = 1.05;  // A queue counts from this many times the usual one,
 constexpr double kDeviations = 2;  // and this much more than chance would add.
 constexpr std::uint64_t kDecisionsPerReview = 16;
-constexpr double kInDemand = 2;         // Times the mean.
+constexpr double kInDemand = 1.5;       // Times the mean, and more than chance would add.
 constexpr double kCopyingBurden = 1.5;  // An owner in demand also has to send copies.
 constexpr double kFullLinkNs = 10e6;    // Shorter delays may be only the scheduler's.
 constexpr double kMostReuse = 16;
 constexpr double kLeastReuse = 0.25;  // A copy may serve the next loop too.
 constexpr std::uint32_t kMostHolders = 64;
+constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
+constexpr double kCallsByChance = 2;  // That name a block, and say nothing of those to come.
+constexpr double kCopyNs = 50e3;        // The processor's time for a copy, besides its bytes.
 
 std::uint64_t mix(std::uint64_t value) {
   value = (value ^ (value >> 31)) * 0x9e3779b97f4a7c15;
@@ -63,7 +66,7 @@ void Model::observe(double progress, double backlog_ns) {
 
 [[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
   ++use.calls;
-  note_demand(call.owner, site.body_ns.value());
+  note_demand(call.owner, 1, site.body_ns.value());
   if (loop_.policy.kind == Policy::Kind::kAdaptive) return choose_adaptively(site, use, call);
   const double chance = static_cast<double>(draw() >> 11) * 0x1p-53;
   const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
@@ -93,12 +96,7 @@ Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& cal
                                            price_of(queue_ns(call.owner) * per_usual_ns_));
   const Priced best = fetch.ns < shipment.ns ? fetch : shipment;
 
-  // One more holder would take its share of the calls to come at the plain price.
-  const double calls_to_come = (use.calls - 2.0) * reuse_ * sharers_ * loop_.threads;
-  if (best.ns > plain_ns && use.holders < kMostHolders &&
-      (best.ns - plain_ns) * calls_to_come >
-          copy_ns(call.block_bytes) * (1 + price) * (use.holders + 1))
-    ++use.holders;
+  add_holder_if_it_pays(use, call, best.ns - plain_ns, price);
 
   Choice choice = settled(best, call);
   choice.ship_ns = static_cast<float>(shipment.ns);
@@ -106,11 +104,47 @@ Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& cal
   return choice;
 }
 
+NodeId Model::server_for(BlockUse& use, const Call& call, std::uint32_t count, double each_ns) {
+  use.calls += count;
+  note_demand(call.owner, count, each_ns);
+  NodeId server = call.owner;
+  if (loop_.policy.kind == Policy::Kind::kAdaptive) {
+    review_queues(each_ns * count);
+    const double price = price_of(least_busy_server(use, call).second * per_usual_ns_);
+    add_holder_if_it_pays(use, call, (price - 1) * each_ns, price);
+    server = least_busy_server(use, call).first;
+  }
+  assign(server, each_ns * count);
+  return server;
+}
+
+// One more holder would take its share of the calls to come at the plain price. Copies travel side
+// by side, so their round trips cost nothing.
+void Model::add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price) {
+  if (saving_ns <= 0 || use.holders == kMostHolders) return;
+  const double copy_ns = kCopyNs + static_cast<double>(call.block_bytes) * links_.ns_per_byte();
+  const double callers = sharers_ * loop_.threads;
+  const Peer& owner = peer(call.owner);
+  double calls = use.calls - kCallsByChance;
+  if (use.holders > 0) {
+    // Any one of hundreds of callers can cause a copy, so each asks only for those it is sure of.
+    const double share = (use.calls - kDeviations * std::sqrt(use.calls)) * sharers_ / all_.calls;
+    if (use.holders > 1 + kHoldersPerShare * share) return;
+  } else if (call.blocks > 0 && is_in_demand(call.owner) &&
+             2 * kCallsByChance * callers * owner.demand > copy_ns * owner.calls) {
+    // For each of so many callers to see the block named again would cost more than a copy. So the
+    // owner's demand speaks for its blocks.
+    const double owned = static_cast<double>(call.blocks) / static_cast<double>(loop_.nodes.size());
+    calls = std::max(calls, owner.calls / std::max(1.0, owned));
+  }
+  if (saving_ns * calls * reuse_ * callers > copy_ns * (1 + price) * (use.holders + 1)) ++use.holders;
+}
+
 void Model::review_queues(double body_ns) {
   const double call_ns = body_ns * sharers_;  // What one call adds to a queue's estimate.
   const double chance_ns = kDeviations * std::sqrt((all_.work_ns + call_ns) * call_ns);
   per_usual_ns_ =
-      1 / (loop_.threads * (kCrowded * all_.work_ns + chance_ns) + links_.round_trip_ns());
+      1 / (loop_.threads * (kCrowded * all_.work_ns + chance_ns) + links_.least_round_trip_ns());
   own_price_ = price_of(backlog_ns_ * per_usual_ns_);
 }
 
@@ -163,23 +197,27 @@ double Model::queue_ns(NodeId node) const {
   return std::max(known.work_ns * sharers_ * loop_.threads, known.backlog_ns);
 }
 
-void Model::note_demand(NodeId owner, double work_ns) {
-  double& demand = peer(owner).demand;
-  if (demand == 0) sharers_ = std::max(sharers_, ++owners_named_);
-  demand += work_ns + 1;
-  all_.demand += work_ns + 1;
+void Model::note_demand(NodeId owner, double count, double each_ns) {
+  if (peer(owner).calls == 0) sharers_ = std::max(sharers_, ++owners_named_);
+  for (Peer* known : {&peer(owner), &all_}) {
+    known->calls += count;
+    known->demand += count * (each_ns + 1);
+  }
+  if (all_.demand < demand_reviewed_at_) return;
+  demand_reviewed_at_ = all_.demand * 1.03;
+  const double mean = all_.demand / sharers_;
+  const double call = all_.demand / all_.calls;
+  most_demand_ = kInDemand * mean + (kDeviations + 1) * std::sqrt((mean + call) * call);
 }
 
-bool Model::is_in_demand(NodeId node) const {
-  return peer(node).demand * sharers_ > kInDemand * all_.demand;
-}
+bool Model::is_in_demand(NodeId node) const { return peer(node).demand > most_demand_; }
 
 double Model::miss_ns(std::size_t waiting) const {
   return kMissNs + kServeNs + links_.round_trip_ns() / static_cast<double>(waiting + 1);
 }
 
 double Model::copy_ns(std::size_t block_bytes) const {
-  return links_.round_trip_ns() + static_cast<double>(block_bytes) * links_.ns_per_byte();
+  return links_.least_round_trip_ns() + static_cast<double>(block_bytes) * links_.ns_per_byte();
 }
 
 // Holders form a tree by rank. A node asks one of lower rank, or any of the first few if it has
@@ -206,7 +244,7 @@ void Model::assign(NodeId node, double work_ns) {
 
 double Model::assign_reads(NodeId owner, std::size_t count) {
   const double work_ns = static_cast<double>(count) * kServeNs;
-  note_demand(owner, work_ns);
+  note_demand(owner, static_cast<double>(count), kServeNs);
   assign(owner, work_ns);
   return work_ns;
 }

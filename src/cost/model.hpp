@@ -54,6 +54,7 @@ struct Call {
   std::size_t block_bytes = 0;
   std::size_t bytes = 0;  // Of the body and its arguments.
   bool block_is_here = false;
+  std::uint64_t blocks = 0;  // In the array, if known.
 };
 
 struct Choice {
@@ -85,6 +86,10 @@ class Model {
   void observe(double progress, double backlog_ns);
 
   Choice choose(Site& site, BlockUse& use, const Call& call);
+
+  // Where to send `count` pieces of work on one block, of `each_ns` each, that can't stay here:
+  // to its owner, or to a holder, which may be this node. It assigns the work too.
+  NodeId server_for(BlockUse& use, const Call& call, std::uint32_t count, double each_ns);
 
   // The cost of one remote read, among `waiting` suspended iterations, and of copying a block
   // instead.
@@ -120,7 +125,8 @@ class Model {
 
  private:
   struct Peer {
-    double demand = 0;  // The work that has named its blocks, wherever it ran.
+    double demand = 0;  // The work that has named its blocks, wherever it ran,
+    double calls = 0;   // and in how many calls.
     double work_ns = 0;
     double bytes = 0;  // Under way.
     double backlog_ns = 0;
@@ -134,7 +140,7 @@ class Model {
 
   Peer& peer(NodeId node) { return peers_[number(node)]; }
   const Peer& peer(NodeId node) const { return peers_[number(node)]; }
-  void note_demand(NodeId owner, double work_ns);
+  void note_demand(NodeId owner, double count, double each_ns);
   bool is_in_demand(NodeId node) const;
   double queue_ns(NodeId node) const;
   void review_queues(double body_ns);
@@ -142,6 +148,7 @@ class Model {
 
   Choice choose_adaptively(const Site& site, BlockUse& use, const Call& call);
   std::pair<NodeId, double> least_busy_server(const BlockUse& use, const Call& call);
+  void add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price);
   Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
                     double owner_price) const;
   Choice settled(Priced priced, const Call& call) const;
@@ -161,6 +168,8 @@ class Model {
   std::uint64_t decisions_ = 0;
   double per_usual_ns_ = 0;  // One over the longest queue that is not crowded.
   double own_price_ = 1;
+  double most_demand_ = 0;  // For a node that is not in demand.
+  double demand_reviewed_at_ = 0;
 };
 
 }  // namespace tarn::cost

@@ -30,7 +30,8 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                            .block_key = key_of(view, block),
                            .block_bytes = view.array->shape.bytes(),
                            .bytes = size,
-                           .block_is_here = route.kept || view.find(block) != nullptr});
+                           .block_is_here = route.kept || view.find(block) != nullptr,
+ .blocks = view.array->layout.block_count()});
   count(site, choice, size);
   const bool stays = choice.node == run_.launch().host().self.node;
   const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;

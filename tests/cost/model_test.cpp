@@ -15,9 +15,9 @@ constexpr std::uint32_t kNodes = 16;
 constexpr std::uint64_t kBlocksPerNode = 50;
 constexpr std::size_t kBlockBytes = 1 << 20;
 
-std::vector<NodeId> all_nodes() {
+std::vector<NodeId> all_nodes(std::uint32_t count = kNodes) {
   std::vector<NodeId> nodes;
-  while (nodes.size() < kNodes) nodes.push_back(static_cast<NodeId>(nodes.size()));
+  while (nodes.size() < count) nodes.push_back(static_cast<NodeId>(nodes.size()));
   return nodes;
 }
 
@@ -128,6 +128,53 @@ TEST(Model, SpreadsAHotSpotOverFewCopies) {
   }
   for (const auto& [node, count] : calls) EXPECT_LT(count, 1.3 * 20'000) << number(node);
   EXPECT_LT(copies.size(), 200);  // Always fetching would make 12,000.
+}
+
+// Each caller names a hot block only a dozen times, and its round trips are mostly queueing.
+TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
+  constexpr std::uint32_t kMany = 400;
+  constexpr int kCalls = 10'000;
+  constexpr std::uint64_t kBlocks = kMany * 20;
+  const std::vector<NodeId> nodes = all_nodes(kMany);
+  std::mt19937_64 random(1);
+  std::map<NodeId, int> calls;
+  std::set<std::pair<std::uint64_t, NodeId>> copies;
+  for (const NodeId self : nodes) {
+    Links links;
+    for (int k = 0; k < 400; ++k) links.end(links.begin(NodeId{1}), 100, k == 0 ? 3e5 : 3e7);
+    Model model({{}, self, nodes}, links, random());
+    Site site = site_with(3000, 8192);
+    std::vector<BlockUse> uses(kBlocks);
+    for (int k = 0; k < kCalls; ++k) {
+      model.observe(static_cast<double>(k) / kCalls, 0);
+      const std::uint64_t block = random() % (k % 5 < 3 ? kBlocks / 20 : kBlocks);
+      const Choice choice = model.choose(
+          site, uses[block], {static_cast<NodeId>(block / 20), block, kBlockBytes, 100, false, kBlocks});
+      model.assign(choice.node, 3000);
+      ++calls[choice.node];
+      if (choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy)
+        copies.emplace(block, choice.node);
+    }
+  }
+  for (const auto& [node, count] : calls) EXPECT_LT(count, 3 * kCalls);  // Shipping gives 12 times.
+  EXPECT_LT(copies.size(), 5 * kMany);
+}
+
+TEST(Model, SendsWorkOnAHotBlockToItsHoldersInLots) {
+  Caller caller;
+  std::map<std::uint64_t, BlockUse> uses;
+  std::map<NodeId, int> lots;
+  for (int round = 0; round < 20; ++round) {
+    for (std::uint64_t block = 0; block < kNodes * kBlocksPerNode; ++block) {
+      const auto owner = static_cast<NodeId>(block / kBlocksPerNode);
+      const bool is_hot = block >= kFarBlock && block < kFarBlock + 20;
+      const int count = is_hot ? 1000 : 20;
+      const NodeId server = caller.model.server_for(uses[block], {owner, block, kBlockBytes}, count, 100);
+      EXPECT_TRUE(is_hot || server == owner) << block;
+      lots[server] += count;
+    }
+  }
+  for (const auto& [node, count] : lots) EXPECT_LT(count, 120'000);  // Of 712,000, and 412,000 hot.
 }
 
 TEST(Model, DoesNotTakeItsOnlyNeighbourForAHotSpot) {
