@@ -1,8 +1,8 @@
 // The messages between clients and data groups. docs/internals/commit-protocol.md says how they
 // combine. blocks/router.hpp finds leaders and retries, for clients and nodes alike.
 //
-// Every message but Read and Renew goes to its group's leader, and all may be sent again safely.
-// Besides the faults listed with it, any may fail with:
+// Every message but Poll, Read and Renew goes to its group's leader, and all may be sent again
+// safely. Besides the faults listed with it, any may fail with:
 //   kNotLeader    Ask another replica; leader_in() may say which. The request may have reached the
 //                 log all the same, if the node led when it arrived.
 //   kBusy         Too many requests are waiting. Send it again after a pause.
@@ -33,6 +33,7 @@ namespace tarn::blocks {
 
 inline constexpr Duration kRenewInterval = std::chrono::milliseconds(500);
 inline constexpr std::size_t kMaxNameBytes = 1024;
+inline constexpr std::size_t kMaxOwnObserved = 16;
 // The most that one message's `writes` may come to, encoded. Beyond it the fault is kLimit. A block
 // whose patch is larger is sent as several patches, or as a blob.
 inline constexpr std::size_t kMaxWritesBytes = std::size_t{4} << 20;
@@ -58,17 +59,48 @@ struct Element {
   TARN_FIELDS(group, call, oldest, op)
 };
 
-// Gives the index of the last entry that changed any of `arrays` (0 if none has), at a moment when
-// no prepared transaction writes them. That index is readable for a few seconds, and then for as
-// long as it is renewed. Observations that reach a node together share their ReadIndex messages.
+// Some arrays in one group, at a moment when no prepared transaction writes them.
+struct Observation {
+  // The last entry that changed any of them, or 0. That index is readable for a few seconds, and
+  // then for as long as it is renewed.
+  LogIndex changed = 0;
+  LogIndex changed_by_others = 0;  // The same, but for blocks that an `own` call changed last.
+  LogIndex applied = 0;            // The group's last entry of any kind.
+  TARN_FIELDS(changed, changed_by_others, applied)
+};
+
+// Observations that reach a node together share their ReadIndex messages.
 // kNotFound: an array was dropped.
 struct Observe {
   static constexpr net::Method kMethod = 301;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = LogIndex;
+  using Reply = Observation;
   GroupId group{};
   std::vector<ArrayId> arrays;
-  TARN_FIELDS(group, arrays)
+  std::vector<CallId> own;  // At most kMaxOwnObserved.
+  TARN_FIELDS(group, arrays, own)
+};
+
+// What a caught-up replica says in answer to a Poll.
+struct Standing {
+  GroupId group{};
+  std::uint64_t term = 0;
+  // Only from one that believes that it leads. The observation is as good as Observe's if a
+  // majority of `voters` give this term in the same poll, and may otherwise be stale.
+  std::vector<NodeId> voters;
+  std::optional<Observation> observation;
+  TARN_FIELDS(group, term, voters, observation)
+};
+
+// To nodes. Each answers for those of `groups` that it can, and asks no other node.
+struct Poll {
+  static constexpr net::Method kMethod = 317;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<Standing>;
+  RangeSet groups;
+  std::vector<ArrayId> arrays;
+  std::vector<CallId> own;  // At most kMaxOwnObserved.
+  TARN_FIELDS(groups, arrays, own)
 };
 
 // To any replica. Gives a prefix of `wanted`, at least one block, as of an index that Observe gave

@@ -136,14 +136,19 @@ void Replica::submit(const std::shared_ptr<Write>& write, Buffer entry) {
 
 void Replica::read(BlockSets blocks, Waiters::Resume resume) {
   if (!leading_) return resume(not_leader());
-  Access access{.footprint = {.reads = std::move(blocks)}};
-  node_.host.read_index(
-      group_, [self = shared_from_this(), access = std::move(access),
-               resume = std::move(resume)](const Result<LogIndex>& index) mutable {
-        if (index.code() == Code::kBusy) return resume(index.status());
-        if (!index.ok() || !self->leading_) return resume(self->not_leader());
-        self->waiters_.admit(self->waiters_.issue_ticket(), std::move(access), std::move(resume));
-      });
+  node_.host.read_index(group_,
+                        [self = shared_from_this(), blocks = std::move(blocks),
+                         resume = std::move(resume)](const Result<LogIndex>& index) mutable {
+                          if (index.code() == Code::kBusy) return resume(index.status());
+                          if (!index.ok()) return resume(self->not_leader());
+                          self->read_unconfirmed(std::move(blocks), std::move(resume));
+                        });
+}
+
+void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
+  if (!leading_) return resume(not_leader());
+  waiters_.admit(waiters_.issue_ticket(), {.footprint = {.reads = std::move(blocks)}},
+                 std::move(resume));
 }
 
 void Replica::collect(LogIndex horizon) {

@@ -58,6 +58,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // Calls `resume` at a moment when the state holds everything that was saved before this call, and
   // no prepared transaction writes `blocks`.
   void read(BlockSets blocks, Waiters::Resume resume);
+  // The same, provided that this replica really leads. The caller must find that out.
+  void read_unconfirmed(BlockSets blocks, Waiters::Resume resume);
   // Forgets the versions superseded at or before `horizon` that no leased snapshot sees.
   void collect(LogIndex horizon);
 

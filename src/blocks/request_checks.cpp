@@ -16,6 +16,10 @@ Status require(bool condition, const char* otherwise) {
   return fault(Code::kInvalid, "a request was refused because {}. Nothing was written", otherwise);
 }
 
+Status check_own(const std::vector<CallId>& own) {
+  return require(own.size() <= kMaxOwnObserved, "it lists too many calls as its own");
+}
+
 Status first_fault(std::initializer_list<Status> statuses) {
   const auto* found = std::ranges::find_if_not(statuses, &Status::ok);
   return found == statuses.end() ? Status{} : *found;
@@ -70,6 +74,10 @@ Status check(const Element& request) {
   if (op.kind == ElementOp::Kind::kRead) return {};
   return check_recorded_in(request.call, request.group);
 }
+
+Status check(const Observe& request) { return check_own(request.own); }
+
+Status check(const Poll& request) { return check_own(request.own); }
 
 Status check(const Read& request) { return require(!request.wanted.empty(), "it names no block"); }
 

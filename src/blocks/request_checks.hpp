@@ -7,6 +7,8 @@ namespace tarn::blocks {
 
 // Each gives kInvalid or kLimit, or else nothing that it lets through can harm a replica.
 Status check(const Element& request);
+Status check(const Observe& request);
+Status check(const Poll& request);
 Status check(const Read& request);
 Status check(const Stage& request);
 Status check(const Prepare& request);

@@ -10,7 +10,8 @@ namespace tarn::blocks {
 void answer(Replica& replica, const Element& request, Done<Bits> done);
 
 // In snapshot_requests.cpp.
-void answer(Replica& replica, Observe request, Done<LogIndex> done);
+void answer(Replica& replica, Observe request, Done<Observation> done);
+void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Poll::Reply> done);
 void answer(Replica& replica, Read request, Done<Read::Reply> done);
 void answer(Replica& replica, Validate request, Done<> done);
 void answer(Replica& replica, WasApplied request, Done<bool> done);

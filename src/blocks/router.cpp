@@ -12,10 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Together these bring a client to a new leader soon after it is elected. Followers go on naming a
-// cut-off leader until then, so hints to a node that has just been silent are ignored.
-constexpr net::CallOptions kOptions{.patience = 400ms};
+// Followers go on naming a cut-off leader until they elect another, so hints to a node that has
+// just been silent are ignored.
 constexpr Duration kShunSilentFor = 400ms;
+constexpr Duration kSilenceRemembered = 5s;
 constexpr Duration kLongestPause = 50ms;
 constexpr int kAttemptsWithoutPause = 3;
 
@@ -71,7 +71,7 @@ void Router::call_each(std::vector<std::pair<GroupId, net::Request>> requests,
     aim(*calls.back());
     first_attempts.push_back(calls.back()->request);
   }
-  transport_.call_each(std::move(first_attempts), kOptions,
+  transport_.call_each(std::move(first_attempts), kRouterCalls,
                        [this, alive = std::weak_ptr(alive_), calls = std::move(calls)](
                            std::size_t position, Result<Buffer> reply) {
                          if (!alive.expired()) on_reply(calls[position], std::move(reply));
@@ -85,7 +85,7 @@ void Router::aim(Call& call) const {
 
 void Router::attempt(const std::shared_ptr<Call>& call) {
   aim(*call);
-  transport_.call(call->request, kOptions,
+  transport_.call(call->request, kRouterCalls,
                   [this, alive = std::weak_ptr(alive_), call](Result<Buffer> reply) {
                     if (!alive.expired()) on_reply(call, std::move(reply));
                   });
@@ -95,7 +95,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const NodeId asked = call->request.to.node;
   if (reply.code() == Code::kUnreachable) {
     call->silent.insert(number(asked));
-    silent_at_[asked] = transport_.scheduler().now();
+    note_silence(asked);
   } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
     call->silent.erase(number(asked));
   } else {
@@ -107,18 +107,23 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   Scheduler& scheduler = transport_.scheduler();
   const int pauses = std::max(0, ++call->failures - kAttemptsWithoutPause);
   const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
-  call->spent += std::min(scheduler.now() - call->sent, 2 * kOptions.patience) + pause;
+  call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
   if (call->spent >= deadline_) return call->done(call->no_majority());
   scheduler.after(pause, [this, alive = std::weak_ptr(alive_), call] {
     if (!alive.expired()) attempt(call);
   });
 }
 
-bool Router::is_shunned(NodeId node) const {
+bool Router::was_silent_within(NodeId node, Duration span) const {
   const auto silent = silent_at_.find(node);
-  return silent != silent_at_.end() &&
-         transport_.scheduler().now() - silent->second < kShunSilentFor;
+  return silent != silent_at_.end() && transport_.scheduler().now() - silent->second < span;
 }
+
+bool Router::was_silent_lately(NodeId node) const {
+  return was_silent_within(node, kSilenceRemembered);
+}
+
+bool Router::is_shunned(NodeId node) const { return was_silent_within(node, kShunSilentFor); }
 
 void Router::choose_next(const Call& call, const Status& failure) {
   const NodeId asked = call.request.to.node;

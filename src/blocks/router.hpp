@@ -13,6 +13,9 @@ namespace tarn::blocks {
 // A group's replicas, the one that should lead first. Empty if the group is unknown.
 using ReplicasOf = std::function<std::vector<NodeId>(GroupId)>;
 
+// With the router's other timings, this brings a client to a new leader soon after it is elected.
+inline constexpr net::CallOptions kRouterCalls{.patience = std::chrono::milliseconds(400)};
+
 // Sends a request again after kNotLeader, kNoMajority or kUnreachable, following hints and
 // otherwise trying the replicas in turn, so requests must be safe to repeat. Any other fault is the
 // caller's to handle. It fails with kNoMajority, naming the silent nodes, once it has spent
@@ -25,6 +28,12 @@ class Router {
   bool knows(GroupId group) const { return !replicas_of_(group).empty(); }
   // The leader when last heard of. The group must be known.
   NodeId leader_of(GroupId group) const;
+  // Whether a call has found it silent in the last few seconds.
+  bool was_silent_lately(NodeId node) const;
+
+  // For what is learned by calls that don't go through the router.
+  void note_leader(GroupId group, NodeId leader) { leaders_[group] = leader; }
+  void note_silence(NodeId node) { silent_at_[node] = transport_.scheduler().now(); }
 
   // `request.to` is ignored.
   void call(GroupId group, net::Request request, Done<Buffer> done);
@@ -45,6 +54,7 @@ class Router {
   void aim(Call& call) const;
   void attempt(const std::shared_ptr<Call>& call);
   void on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply);
+  bool was_silent_within(NodeId node, Duration span) const;
   bool is_shunned(NodeId node) const;
   void choose_next(const Call& call, const Status& failure);
 

@@ -81,6 +81,17 @@ struct Service::Parts {
     answer(*member->second.replica, std::move(request), std::move(done));
   }
 
+  void dispatch(const net::Caller& /*caller*/, const Poll& request, Done<Poll::Reply> done) {
+    if (Status checked = check(request); !checked.ok()) return done(std::move(checked));
+    std::vector<Replica*> replicas;
+    for (const auto& [group, member] : members) {
+      if (request.groups.contains(number(group)) && !member.replica->retired()) {
+        replicas.push_back(member.replica.get());
+      }
+    }
+    answer(replicas, request, std::move(done));
+  }
+
   void dispatch(const net::Caller& /*caller*/, const Renew& request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
     for (const SnapshotLease& snapshot : request.snapshots) {
@@ -119,8 +130,9 @@ Service::Service(NodeId /*self*/, net::Transport& transport, replication::Host& 
                  blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options)
     : parts_(new Parts{{options, transport.scheduler(), host, blobs,
                         Router(transport, std::move(replicas_of), kDeadline)}}) {
-  parts_->serve<Element, Observe, Read, Validate, Stage, Prepare, Decide, CommitAlone, Resolve,
-                Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon>(transport);
+  parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
+                Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon>(
+      transport);
   parts_->tick();
 }
 

@@ -96,26 +96,66 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   Status failure_;
 };
 
-Result<LogIndex> last_change(const GroupState& state, const std::vector<ArrayId>& arrays) {
-  LogIndex index = 0;
+BlockSets all_blocks_of(const std::vector<ArrayId>& arrays) {
+  BlockSets blocks;
+  for (const ArrayId array : arrays) blocks[array].add(0, std::numeric_limits<BlockNumber>::max());
+  return blocks;
+}
+
+Result<Observation> observe(const GroupState& state, const std::vector<ArrayId>& arrays,
+                            const std::vector<CallId>& own) {
+  Observation seen{.applied = state.applied()};
   for (const ArrayId array : arrays) {
     if (Status exists = state.check_exists(array); !exists.ok()) return exists;
-    index = std::max(index, state.versions().last_changed(array));
+    seen.changed = std::max(seen.changed, state.versions().last_changed(array));
+    seen.changed_by_others =
+        std::max(seen.changed_by_others, state.versions().last_changed(array, own));
   }
-  return index;
+  return seen;
 }
+
+// Gathers the reply to one Poll.
+struct Polling {
+  Poll request;
+  Done<Poll::Reply> done;
+  Poll::Reply reply{};
+  std::size_t pending = 1;
+
+  void finish_one() {
+    if (--pending == 0) done(std::move(reply));
+  }
+};
 
 }  // namespace
 
-void answer(Replica& replica, Observe request, Done<LogIndex> done) {
-  BlockSets everything;
-  for (const ArrayId array : request.arrays) {
-    everything[array].add(0, std::numeric_limits<BlockNumber>::max());
-  }
-  replica.read(std::move(everything), [&replica, arrays = std::move(request.arrays),
-                                       done = std::move(done)](const Status& status) {
-    done(status.ok() ? last_change(replica.state(), arrays) : status);
+void answer(Replica& replica, Observe request, Done<Observation> done) {
+  BlockSets blocks = all_blocks_of(request.arrays);
+  replica.read(std::move(blocks), [&replica, request = std::move(request),
+                                   done = std::move(done)](const Status& status) {
+    done(status.ok() ? observe(replica.state(), request.arrays, request.own) : status);
   });
+}
+
+// A fault is left for Observe to explain.
+void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Poll::Reply> done) {
+  const auto polling = std::make_shared<Polling>(Polling{request, std::move(done)});
+  for (Replica* replica : replicas) {
+    replication::Host& host = replica->node().host;
+    const auto tenure = host.tenure(replica->group());
+    if (!tenure) continue;
+    const std::size_t position = polling->reply.size();
+    polling->reply.push_back({replica->group(), tenure->term});
+    if (!tenure->leads) continue;
+    polling->reply.back().voters = host.members(replica->group()).voters;
+    ++polling->pending;
+    replica->read_unconfirmed(all_blocks_of(request.arrays), [=](const Status& status) {
+      const Poll& asked = polling->request;
+      const auto seen = status.ok() ? observe(replica->state(), asked.arrays, asked.own) : status;
+      if (seen.ok()) polling->reply[position].observation = *seen;
+      polling->finish_one();
+    });
+  }
+  polling->finish_one();
 }
 
 void answer(Replica& replica, Read request, Done<Read::Reply> done) {

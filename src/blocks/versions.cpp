@@ -123,9 +123,14 @@ std::optional<Version> Versions::at(BlockKey key, LogIndex index) const {
   return old->second.version;
 }
 
-LogIndex Versions::last_changed(ArrayId array) const {
+LogIndex Versions::last_changed(ArrayId array, std::span<const CallId> ignored) const {
   const auto found = arrays_.find(array);
-  return found == arrays_.end() ? 0 : found->second.by_change.rbegin()->first;
+  if (found == arrays_.end()) return 0;
+  const auto& [blocks, by_change] = found->second;
+  for (auto change = by_change.rbegin(); change != by_change.rend(); ++change) {
+    if (!is_among(ignored, blocks.at(change->second).stamp)) return change->first;
+  }
+  return 0;
 }
 
 bool Versions::holds(const Claim& claim) const {

@@ -77,7 +77,8 @@ class Versions {
   Version current(BlockKey key) const;
   // Empty if that version has been collected.
   std::optional<Version> at(BlockKey key, LogIndex index) const;
-  LogIndex last_changed(ArrayId array) const;
+  // Leaves out the blocks whose stamps are among `ignored`, and takes time for each of them.
+  LogIndex last_changed(ArrayId array, std::span<const CallId> ignored = {}) const;
   // Takes time in proportion to the number of blocks changed since the claim's index.
   bool holds(const Claim& claim) const;
   // Up to `count` blocks that are due for folding, the fullest first.

@@ -92,6 +92,10 @@ class NodeHost final : public Host {
     return replica != nullptr && replica->raft().caught_up();
   }
 
+  std::optional<Tenure> tenure(GroupId group) const override {
+    return caught_up(group) ? std::optional(find(group)->tenure()) : std::nullopt;
+  }
+
   LogIndex applied_index(GroupId group) const override {
     const Replica* replica = find(group);
     return replica != nullptr ? replica->applied() : 0;

@@ -86,6 +86,13 @@ struct ReplicaStatus {
               waiting_for)
 };
 
+// A leader holds every entry that was committed before some moment if, after that moment, it leads
+// and a majority of its voters are in its term.
+struct Tenure {
+  std::uint64_t term = 0;
+  bool leads = false;  // And has applied every entry of earlier leaders.
+};
+
 struct HostOptions {
   Duration tick = std::chrono::milliseconds(150);  // Also the time between heartbeats.
   int election_ticks = 5;                          // Silence for this long starts an election.
@@ -135,6 +142,8 @@ class Host {
   virtual std::optional<NodeId> leader_of(GroupId group) const = 0;
   // False from a restart until the replica has recovered. Until then it must answer nothing.
   virtual bool caught_up(GroupId group) const = 0;
+  // Empty unless caught_up().
+  virtual std::optional<Tenure> tenure(GroupId group) const = 0;
   virtual LogIndex applied_index(GroupId group) const = 0;
   // The newest that this replica knows, which may not be committed yet.
   virtual Membership members(GroupId group) const = 0;

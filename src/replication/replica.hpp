@@ -18,6 +18,7 @@ class Replica {
   Raft& raft() { return raft_; }
   const Raft& raft() const { return raft_; }
   LogIndex applied() const { return applied_; }
+  Tenure tenure() const { return {raft_.term(), leading_ && leads_in(*leading_)}; }
   ReplicaStatus status() const;
 
   void receive(NodeId from, Message message);

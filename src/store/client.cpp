@@ -106,8 +106,8 @@ void Client::was_applied(std::string name, Done<bool> done) {
   parts_->calls.was_applied(name, std::move(done));
 }
 
-void Client::snapshot(Scope scope, std::optional<CallId> locks, Done<Snapshot> done) {
-  parts_->snapshots.take(std::move(scope), locks, std::move(done));
+void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
+  parts_->snapshots.take(scope, locks, std::move(done));
 }
 
 void Client::lock(Scope scope, Done<Locks> done) {
@@ -138,7 +138,12 @@ void Client::stage(CallId transaction, GroupId group, std::vector<blocks::ArrayW
 }
 
 void Client::commit(Commit commit, Done<> done) {
-  parts_->committer.commit(std::move(commit), std::move(done));
+  const CallId id = commit.transaction.id;
+  parts_->committer.commit(std::move(commit),
+                           [this, id, done = std::move(done)](const Result<Nothing>& committed) {
+                             if (committed.ok()) parts_->snapshots.note_commit(id);
+                             done(committed);
+                           });
 }
 
 void Client::abandon(const Transaction& transaction, const std::set<GroupId>& groups) {

@@ -128,7 +128,7 @@ class Client {
   // The state at one instant between this call and its end. Never starves: it locks arrays that
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller
   // holds.
-  void snapshot(Scope scope, std::optional<CallId> locks, Done<Snapshot> done);
+  void snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
 
   // Stops everybody else's writes to the scope. Waits its turn, however long, and can't deadlock.
   void lock(Scope scope, Done<Locks> done);

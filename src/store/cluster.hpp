@@ -21,6 +21,7 @@ class Cluster {
 
   const ClientOptions& options() const { return options_; }
   const catalog::ClusterMap& map() const { return cache_.map(); }
+  blocks::Router& router() { return router_; }
   NodeId leader_of(GroupId group) const { return router_.leader_of(group); }
 
   void connect(Done<> done) { ask_seeds(0, {}, std::move(done)); }

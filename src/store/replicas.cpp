@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 300ms;  // Grows with each pass over the replicas.
 constexpr int kMostPatience = 4;
-constexpr Duration kSilenceRemembered = 5s;
 constexpr std::size_t kUploadWindowBytes = std::size_t{32} << 20;
 
 Status no_majority(GroupId group, const std::set<std::uint32_t>& silent, const Status& last) {
@@ -102,11 +101,9 @@ void Replicas::start_pass(const std::shared_ptr<Call>& call) {
   std::erase_if(nodes, [&](NodeId node) { return call->unable.contains(node); });
   if (nodes.empty()) return call->done(call->unable.begin()->second);
 
-  const Time now = cluster_.scheduler().now();
-  std::erase_if(silent_until_, [&](const auto& entry) { return entry.second <= now; });
   const NodeId leader = cluster_.leader_of(call->group);
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::tuple(silent_until_.contains(node), node != cluster_.options().near,
+    return std::tuple(cluster_.router().was_silent_lately(node), node != cluster_.options().near,
                       node != leader);
   });
   call->untried.assign(nodes.begin(), nodes.end());
@@ -134,9 +131,7 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
   } else if (!Call::may_pass(code)) {
     return call->done(std::move(reply));
   }
-  if (code == Code::kUnreachable) {
-    silent_until_[node] = cluster_.scheduler().now() + kSilenceRemembered;
-  }
+  if (code == Code::kUnreachable) cluster_.router().note_silence(node);
   call->last_fault = reply.status();
   try_next(call);
 }

@@ -38,7 +38,6 @@ class Replicas {
   void give_up(const std::shared_ptr<Call>& call);
 
   Cluster& cluster_;
-  std::map<NodeId, Time> silent_until_;
   std::deque<Upload> queued_;
   std::size_t bytes_in_flight_ = 0;
 };

@@ -1,10 +1,10 @@
 // Takes snapshots by rounds of observations, and checks claims about them.
 #pragma once
 
-#include <list>
 #include <memory>
 
 #include "store/locker.hpp"
+#include "store/observer.hpp"
 
 namespace tarn::store {
 
@@ -14,25 +14,32 @@ blocks::Claim claim_in(const Unchanged& claim, GroupId group);
 class Snapshots {
  public:
   Snapshots(Cluster& cluster, Leases& leases, Locker& locker)
-      : cluster_(cluster), leases_(leases), locker_(locker) {}
+      : cluster_(cluster), leases_(leases), locker_(locker), observer_(cluster) {}
 
   // See Client.
-  void take(Scope scope, std::optional<CallId> locks, Done<Snapshot> done);
+  void take(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
   void validate(const Unchanged& claim, Done<> done);
+
+  // Says that a transaction is committed, so that its changes needn't cost the next snapshot a
+  // round.
+  void note_commit(const CallId& transaction);
 
  private:
   using Indices = std::map<GroupId, LogIndex>;
   struct Attempt;
 
   void observe(const std::shared_ptr<Attempt>& attempt);
-  void compare(const std::shared_ptr<Attempt>& attempt, Indices seen);
+  void judge(const std::shared_ptr<Attempt>& attempt, const Observations& seen);
+  void finish(Attempt& attempt, Snapshot snapshot);
+  void observe_again(const std::shared_ptr<Attempt>& attempt);
   Snapshot held(const Scope& scope, Indices indices);
-  void remember(const Scope& scope, const Indices& indices);
 
   Cluster& cluster_;
   Leases& leases_;
   Locker& locker_;
-  std::list<std::pair<Scope, Indices>> recent_;  // The last rounds of a few scopes, newest first.
+  Observer observer_;
+  std::map<GroupId, LogIndex> applied_;  // By each group, when it was last observed.
+  std::vector<CallId> commits_;          // The latest, since the last snapshot.
 };
 
 }  // namespace tarn::store

@@ -51,7 +51,7 @@ TEST_F(Serving, ASnapshotLastsAsLongAsItsLease) {
   replace(call(1), 0, counting_from(100));
   ask(Element{kHome, call(2), 0, {ElementOp::Kind::kWrite, kSecondArray, kShape}});
   world.run_for(60s);
-  const LogIndex at = ask(Observe{kHome, {kArray}});
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
   leases.snapshots = {{{kArray}, {{kHome, at}}}};
   replace(call(3), 0, counting_from(200));
   replace(call(4), 0, counting_from(300));
@@ -73,7 +73,7 @@ TEST_F(Serving, ASnapshotLastsAsLongAsItsLease) {
 
 TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
   replace(call(1), 0, counting_from(100));
-  const LogIndex old = ask(Observe{kHome, {kArray}});
+  const LogIndex old = ask(Observe{kHome, {kArray}}).changed;
   crash(2);
   replace(call(2), 0, counting_from(200));
   for (std::uint64_t sequence = 3; sequence < 200; ++sequence)
@@ -85,7 +85,7 @@ TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
   world.run_for(10s);
 
   EXPECT_EQ(read(2, old, 0).code(), Code::kSnapshotLost);
-  const auto values = read(2, ask(Observe{kHome, {kArray}}), 0);
+  const auto values = read(2, ask(Observe{kHome, {kArray}}).changed, 0);
   ASSERT_TRUE(values.ok());
   EXPECT_EQ(*values, counting_from(200));
   EXPECT_EQ(blobs_on(2), 1U);
@@ -93,7 +93,7 @@ TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
 
 TEST_F(Serving, AHeldVersionIsNotSentAgain) {
   replace(call(1), 0, counting_from(100));
-  const LogIndex at = ask(Observe{kHome, {kArray}});
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
   const auto reply = ask(Read{kHome, at, kArray, {{0, call(1)}, {0, call(2)}, {9}}});
   ASSERT_EQ(reply.size(), 3U);
   EXPECT_TRUE(reply[0].encoded.empty());
@@ -108,9 +108,9 @@ TEST_F(Serving, ALargePatchIsFolded) {
   for (std::uint32_t offset = 0; offset < 10; ++offset) {
     ask(put(call(offset + 2), 0, expected.at(offset) = offset, offset));
   }
-  const LogIndex at = ask(Observe{kHome, {kArray}});
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
   world.run_for(10s);
-  EXPECT_EQ(ask(Observe{kHome, {kArray}}), at);
+  EXPECT_EQ(ask(Observe{kHome, {kArray}}).changed, at);
   EXPECT_LT(ask(Read{kHome, at, kArray, {{0}}}).at(0).patch.offsets.size(), options.fold_after);
   const auto values = read(1, at, 0);
   ASSERT_TRUE(values.ok());

@@ -20,7 +20,7 @@ TEST_F(Waiting, RequestsGoOnWhenTheResolveIsApplied) {
   world.run_for(10 * world.network().latency);
   ASSERT_TRUE(*element && *observation && *validation);
   EXPECT_EQ(*wait(element), 42U);
-  EXPECT_GT(*wait(observation), 0U);
+  EXPECT_GT(wait(observation)->changed, 0U);
   EXPECT_EQ(wait(validation).code(), Code::kConflict);
 }
 

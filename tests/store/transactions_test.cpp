@@ -75,11 +75,48 @@ TEST_F(Transactions, AHoldMayOutliveItsClient) {
   EXPECT_THAT(add(ann, array, kRight, 1), Gives(0));
 }
 
-TEST_F(Transactions, ASnapshotOfAnUnchangedScopeTakesOneRound) {
-  ASSERT_THAT(snapshot(bob), IsOk());
-  bob.tap.sent.clear();
-  ASSERT_THAT(snapshot(bob), IsOk());
-  EXPECT_EQ(bob.tap.sent[blocks::Observe::kMethod], 2);
+TEST_F(Transactions, ASnapshotTakesOneRoundUnlessOthersHaveWritten) {
+  const auto rounds_of = [&](const Caller& caller) {
+    caller.tap.sent.clear();
+    const Snapshot taken = *snapshot(caller);
+    EXPECT_THAT(read_at(caller, taken, array, kRight), Gives(*get(caller, array, kRight)));
+    EXPECT_EQ(caller.tap.sent[blocks::Observe::kMethod], 0);
+    return caller.tap.sent[blocks::Poll::kMethod];
+  };
+  const int one = rounds_of(ann);
+  ASSERT_LE(one, first.members.size());
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
+  EXPECT_EQ(rounds_of(ann), one);
+  EXPECT_EQ(rounds_of(bob), 2 * one);
+  EXPECT_EQ(rounds_of(bob), one);
+  ASSERT_THAT(add(bob, array, kRight, 1), IsOk());
+  EXPECT_EQ(rounds_of(ann), 2 * one);
+}
+
+TEST_F(Transactions, APollDoesNotBelieveADeposedLeader) {
+  const std::vector<NodeId>& replicas = first.groups[number(kLeft)];
+  const Scope scope{{array, {kLeft}}};
+  ASSERT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+  world.node(replicas[0])->pause();
+  for (const NodeId node : replicas) {
+    if (node != replicas[0]) world.network().cut(sim::site_of(node), sim::site_of(replicas[0]));
+  }
+  ASSERT_THAT(add(bob, array, kLeft, 5), IsOk());
+  world.node(replicas[0])->resume();
+  // Only the old leader hears the poll.
+  ann.tap.loses = [&](const net::Request& request) {
+    return request.method == blocks::Poll::kMethod && request.to.node != replicas[0];
+  };
+  const auto taken = run(ann, &Client::snapshot, scope, std::nullopt);
+  ASSERT_THAT(taken, IsOk());
+  EXPECT_THAT(read_at(ann, *taken, array, kLeft), Gives(5));
+}
+
+TEST_F(Transactions, APollDoesNotWaitForASilentFollower) {
+  world.node(first.groups[number(kLeft)][1])->pause();
+  const Scope scope{{array, {kLeft}}};
+  ASSERT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+  EXPECT_EQ(ann.tap.sent[blocks::Observe::kMethod], 0);
 }
 
 TEST_F(Transactions, ASnapshotDoesNotStarve) {
