@@ -1,6 +1,4 @@
 // Round trips and throughput over loopback. Two nodes and their workers each have a thread.
-#include <sys/socket.h>
-
 #include <array>
 #include <ctime>
 #include <future>
@@ -76,13 +74,12 @@ void measure(std::string_view route, Process& from, Address to) {
   }
 }
 
-void attach(NodeTransport& node, Process& worker) {
-  std::array<int, 2> control{};
-  std::array<int, 2> bulk{};
-  TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, control.data()) == 0);
-  TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, bulk.data()) == 0);
-  node.attach_worker(kProgram, "", control[0], bulk[0]);
-  worker.transport = make_worker_transport(worker.loop, control[1], bulk[1], nullptr);
+void attach(NodeTransport& node, NodeId id, Process& worker) {
+  auto sockets = make_worker_sockets();
+  TARN_CHECK(sockets.ok());
+  node.attach_worker(kProgram, "", std::move(sockets->first));
+  worker.transport =
+      make_worker_transport(worker.loop, {id, kProgram}, std::move(sockets->second), nullptr);
 }
 
 void run(bool encrypt) {
@@ -95,7 +92,7 @@ void run(bool encrypt) {
                                     {.encrypt_loopback = encrypt});
     TARN_CHECK(node.ok());
     cluster.nodes[index].port = (*node)->port();
-    attach(**node, workers[index]);
+    attach(**node, NodeId{index}, workers[index]);
     nodes[index].transport = std::move(*node);
     nodes[index].start();
     workers[index].start();

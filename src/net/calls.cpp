@@ -32,8 +32,10 @@ CallNumber Calls::add(const Path& path, CallOptions options, Done<Buffer> done, 
   return last_number_;
 }
 
-void Calls::sent_on(CallNumber number, Link& link) {
-  calls_.at(number).link = &link;
+void Calls::sent_on(CallNumber number, Link& link, Task reroute) {
+  Call& call = calls_.at(number);
+  call.link = &link;
+  call.reroute = std::move(reroute);
   link.call_began();
 }
 
@@ -60,7 +62,15 @@ void Calls::lose_all(const Link& link, const Status& cause) {
     if (call.link == &link) lost.push_back(number);
   }
   std::ranges::sort(lost);
-  for (const CallNumber number : lost) lose(number, cause);
+  for (const CallNumber number : lost) {
+    const auto position = calls_.find(number);
+    if (position == calls_.end() || !position->second.reroute) {
+      lose(number, cause);
+    } else {
+      position->second.link = nullptr;
+      std::exchange(position->second.reroute, nullptr)();
+    }
+  }
 }
 
 Calls::Call Calls::remove(absl::flat_hash_map<CallNumber, Call>::iterator position) {

@@ -46,7 +46,8 @@ class Calls {
   bool contains(CallNumber number) const { return calls_.contains(number); }
 
   // Notes that the call went out on `link`, which alone may answer it.
-  void sent_on(CallNumber number, Link& link);
+  // If the link closes first, `reroute` runs, if given, and the call goes on.
+  void sent_on(CallNumber number, Link& link, Task reroute);
 
   // These run the callback, and ignore a call that has already ended.
   void answer(CallNumber number, const Link* from, Result<Buffer> result);
@@ -62,6 +63,7 @@ class Calls {
   struct Call {
     Done<Buffer> done;
     Task on_lost;
+    Task reroute;
     Path path;
     Link* link = nullptr;
     Watch* watch = nullptr;

@@ -1,5 +1,6 @@
-// A client connects straight to each node that it calls.
+// A client connects straight to each node that it calls, and to the workers that it calls often.
 #include "net/peers.hpp"
+#include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
 
 namespace tarn::net {
@@ -8,19 +9,40 @@ namespace {
 class ClientEndpoint final : public EndpointAs<ClientTransport> {
  public:
   ClientEndpoint(EventLoop& loop, const Credentials& credentials)
-      : EndpointAs(loop, credentials.self), peers_(loop, *this, credentials) {}
+      : EndpointAs(loop, credentials.self),
+        peers_(loop, *this, credentials),
+        shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
   void set_nodes(std::vector<config::Node> nodes) override { peers_.set_nodes(std::move(nodes)); }
 
  private:
   void route(CallNumber call, Envelope envelope) override {
+    if (Link* shortcut = shortcuts_.link_for(envelope.request)) {
+      return transmit_or_reroute(*shortcut, call, std::move(envelope));
+    }
+    shortcuts_.count(envelope.request.to, envelope.request);
     const auto link = peers_.link_to(envelope.request.to.node, envelope.request.lane);
     link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
+  }
+
+  void dial_shortcut(Address to, Lane lane) {
+    peers_.dial_shortcut(to.node, lane, {to.program}, [this](Result<Connection> connection) {
+      if (!connection.ok()) return shortcuts_.refused();
+      const auto link = add_link(connection->peer);
+      open_when_secure(loop(), *link, std::move(*connection));
+      shortcuts_.add(link);
+    });
+  }
+
+  void tidy() override {
+    Endpoint::tidy();
+    shortcuts_.tidy();
   }
 
   std::string name_of(Address address) const override { return peers_.name_of(address); }
 
   Peers peers_;
+  Shortcuts shortcuts_;
 };
 
 }  // namespace

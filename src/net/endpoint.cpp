@@ -99,14 +99,19 @@ CallFunction Endpoint::calling_as(Caller caller) {
       };
 }
 
-void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope) {
+void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Task reroute) {
   if (link.queued_bytes() > (call == kOneWay ? kMaxQueueForMessages : kMaxQueueForCalls)) {
     return refuse(call, fault(Code::kUnreachable, "{} is over 1 GiB behind with what it was sent",
                               link.peer().name));
   }
-  if (call != kOneWay) calls_.sent_on(call, link);
+  if (call != kOneWay) calls_.sent_on(call, link, std::move(reroute));
   const Header header = request_header(call, envelope);
   link.send(header, std::move(envelope.request.payload));
+}
+
+void Endpoint::transmit_or_reroute(Link& link, CallNumber call, Envelope envelope) {
+  Task reroute = [this, call, envelope] { route(call, envelope); };
+  transmit(link, call, std::move(envelope), std::move(reroute));
 }
 
 void Endpoint::deliver(CallNumber call, Envelope envelope) {

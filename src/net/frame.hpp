@@ -13,6 +13,8 @@ namespace tarn::net {
 inline constexpr Method kPing = 0;        // Takes the route of ordinary traffic.
 inline constexpr Method kDirectPing = 1;  // Takes no relay.
 inline constexpr Method kBranch = 2;      // One branch of call_each's tree.
+inline constexpr Method kOpenShortcut = 3;
+inline constexpr Method kShortcutClosed = 4;
 
 // Replication and blobs have few peers and many bytes, so they never go through a relay.
 constexpr bool goes_direct(Method method) {

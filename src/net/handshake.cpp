@@ -43,7 +43,8 @@ struct Hello {
   Lane lane{};
   bool encrypt = false;
   Secret nonce{};
-  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce)
+  Shortcut shortcut;
+  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut)
 };
 
 struct Proof {
@@ -80,22 +81,39 @@ Status wrong_key() {
   return {Code::kDenied, "wrong key; use the key file that was made for this cluster"};
 }
 
+bool must_encrypt(const Credentials& own, Stream& stream) {
+  return own.options.encrypt_loopback || !peer_is_loopback(stream);
+}
+
+// Only what the key proves is kept from the hello.
+Peer dialler_in(const Hello& hello) {
+  const Caller& from = hello.from;
+  if (from.role != Caller::Role::kNode) {
+    return {.caller = {.role = Caller::Role::kClient, .user = from.user, .client = from.client},
+            .generation = hello.generation,
+            .lane = hello.lane,
+            .name = "a client"};
+  }
+  return peer_at({from.address.node, hello.shortcut.program}, hello.shortcut.user, hello.lane);
+}
+
+Connection connection_for(Peer peer, Side side, const Hello& hello, const SessionKeys& keys) {
+  return {.peer = std::move(peer),
+          .side = side,
+          .tls_key = hello.encrypt ? std::optional(keys.tls) : std::nullopt,
+          .program = hello.shortcut.program};
+}
+
 // The steps that both ends take. It never reads beyond a message, so the stream can be handed on.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(EventLoop& loop, Credentials credentials)
-      : credentials_(std::move(credentials)), timer_(loop.context()) {}
+  Exchange(EventLoop& loop, Done<Connection> done)
+      : timer_(loop.context()), done_(std::move(done)) {}
   virtual ~Exchange() = default;
 
  protected:
-  // Exactly one of these is called, once.
-  virtual void succeed(std::unique_ptr<Stream> stream) = 0;
-  virtual void report(Status cause) = 0;
-
-  const Credentials& credentials() const { return credentials_; }
-  bool must_encrypt() {
-    return credentials_.options.encrypt_loopback || !peer_is_loopback(*stream_);
-  }
+  Stream& stream() { return *stream_; }
+  void report(Status cause) { done_(std::move(cause)); }
 
   void begin(std::unique_ptr<Stream> stream) {
     stream_ = std::move(stream);
@@ -109,6 +127,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!stream_) return;
     stream_.reset();
     report(std::move(cause));
+  }
+
+  void succeed(Connection connection) {
+    connection.stream = std::move(stream_);
+    done_(std::move(connection));
   }
 
   // A new socket has room for these few bytes. If it has broken, the next read says so.
@@ -135,19 +158,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
-  void conclude(Side side, bool encrypt, const SessionKeys& keys) {
-    if (!encrypt) return succeed(std::move(stream_));
-    stream_->encrypt(side, keys.tls);
-    continue_tls();
-  }
-
- private:
   void when_readable(Task next) {
     stream_->when_readable(weakly(weak_from_this(), [this, next = std::move(next)] {
       if (stream_) next();
     }));
   }
 
+ private:
   void fill(iovec room, Task next) {
     when_readable([this, room, next = std::move(next)]() mutable {
       const auto size = stream_->read({&room, 1});
@@ -157,14 +174,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
-  void continue_tls() {
-    const auto finished = stream_->shake_hands();
-    if (!finished.ok()) return fail(finished.status());
-    *finished ? succeed(std::move(stream_)) : when_readable([this] { continue_tls(); });
-  }
-
-  Credentials credentials_;
   asio::steady_timer timer_;
+  Done<Connection> done_;
   std::unique_ptr<Stream> stream_;
   Prefix prefix_;
   std::array<std::byte, kMaxMessageBytes> message_{};
@@ -172,51 +183,55 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 class Dialling final : public Exchange {
  public:
-  Dialling(EventLoop& loop, const Credentials& credentials, Done<std::unique_ptr<Stream>> done)
-      : Exchange(loop, credentials), done_(std::move(done)) {}
+  Dialling(EventLoop& loop, Credentials credentials, Done<Connection> done)
+      : Exchange(loop, std::move(done)), credentials_(std::move(credentials)) {}
 
-  void start(EventLoop& loop, const config::Node& node, Lane lane) {
-    connector_ =
-        connect_to(loop, node,
-                   weakly(weak_from_this(),
-                          [this, to = node.id, lane](Result<std::unique_ptr<Stream>> stream) {
-                            if (!stream.ok()) return report(stream.status());
-                            begin(std::move(*stream));
-                            greet(to, lane);
-                          }));
+  void start(EventLoop& loop, const config::Node& node, Lane lane, Shortcut shortcut) {
+    hello_ = {.cluster = credentials_.cluster,
+              .to = node.id,
+              .from = credentials_.self,
+              .generation = credentials_.generation,
+              .lane = lane,
+              .nonce = make_nonce(),
+              .shortcut = std::move(shortcut)};
+    connector_ = connect_to(
+        loop, node, weakly(weak_from_this(), [this](Result<std::unique_ptr<Stream>> stream) {
+          if (!stream.ok()) return report(stream.status());
+          begin(std::move(*stream));
+          greet();
+        }));
   }
 
  private:
-  void greet(NodeId to, Lane lane) {
-    const Credentials& own = credentials();
-    const Hello hello{own.cluster,    to,          own.self, own.generation, lane,
-                      must_encrypt(), make_nonce()};
-    const Greeting greeting{own.options.version, wire::encode_flat(hello)};
+  void greet() {
+    hello_.encrypt = must_encrypt(credentials_, stream());
+    const Greeting greeting{credentials_.options.version, wire::encode_flat(hello_)};
     say(greeting);
-    expect<Answer>([this, greeting, encrypt = hello.encrypt](const Answer& answer) {
+    expect<Answer>([this, greeting](const Answer& answer) {
       if (!answer.refusal.ok()) {
         const bool denied = answer.refusal.code == Code::kDenied;
         return fail({denied ? Code::kDenied : Code::kUnreachable, answer.refusal.message});
       }
-      const SessionKeys keys(credentials().secret, greeting, answer.nonce);
+      const SessionKeys keys(credentials_.secret, greeting, answer.nonce);
       if (!same(answer.proof, keys.listener_proof)) return fail(wrong_key());
       say(Proof{keys.dialler_proof});
-      conclude(Side::kDialler, encrypt, keys);
+      const auto& [program, user] = hello_.shortcut;
+      succeed(connection_for(peer_at({hello_.to, program}, user, hello_.lane), Side::kDialler,
+                             hello_, keys));
     });
   }
 
-  void succeed(std::unique_ptr<Stream> stream) override { done_(std::move(stream)); }
-  void report(Status cause) override { done_(std::move(cause)); }
-
-  Done<std::unique_ptr<Stream>> done_;
+  Credentials credentials_;
+  Hello hello_;
   std::shared_ptr<void> connector_;
 };
 
 class Admitting final : public Exchange {
  public:
-  Admitting(EventLoop& loop, const Credentials& credentials, NodeTransport::KeyCheck check_key,
-            Done<Admitted> done)
-      : Exchange(loop, credentials), check_key_(std::move(check_key)), done_(std::move(done)) {}
+  Admitting(EventLoop& loop, Credentials credentials, Admission admission, Done<Connection> done)
+      : Exchange(loop, std::move(done)),
+        credentials_(std::move(credentials)),
+        admission_(std::move(admission)) {}
 
   void start(std::unique_ptr<Stream> stream) {
     begin(std::move(stream));
@@ -235,13 +250,13 @@ class Admitting final : public Exchange {
     say(Answer{.nonce = nonce, .proof = keys.listener_proof});
     expect<Proof>([this, keys](const Proof& reply) {
       if (!same(reply.proof, keys.dialler_proof)) return fail(wrong_key());
-      conclude(Side::kListener, hello_.encrypt, keys);
+      succeed(connection_for(dialler_in(hello_), Side::kListener, hello_, keys));
     });
   }
 
   // The key that the dialler must hold, to be who it says it is.
   Result<Secret> examine(const Greeting& greeting) {
-    const Credentials& own = credentials();
+    const Credentials& own = credentials_;
     if (greeting.version != own.options.version) {
       return fault(Code::kDenied,
                    "it runs Tarn {}, but the caller was built with Tarn {:.40}; rebuild the "
@@ -259,61 +274,72 @@ class Admitting final : public Exchange {
       return fault(Code::kUnreachable, "node {} answers there; check cluster.toml",
                    number(own.self.address.node));
     }
-    if (!hello_.encrypt && must_encrypt()) {
+    if (!hello_.encrypt && must_encrypt(own, stream())) {
       return Status{Code::kDenied, "it takes only encrypted connections"};
+    }
+    if (hello_.shortcut.program != ProgramId{} &&
+        !admission_.grants_shortcut(hello_.shortcut.program, dialler_in(hello_).caller)) {
+      return Status{Code::kUnreachable, "it has no shortcut to give"};
     }
     return hello_.from.role == Caller::Role::kNode ? own.secret : client_key();
   }
 
   Result<Secret> client_key() const {
     const auto key =
-        config::make_client_key({credentials().secret}, hello_.from.user, hello_.generation);
+        config::make_client_key({credentials_.secret}, hello_.from.user, hello_.generation);
     if (!key.ok()) return Status{Code::kDenied, key.status().message};
-    if (Status valid = check_key_(key->user, key->generation); !valid.ok()) return valid;
+    if (Status valid = admission_.check_key(key->user, key->generation); !valid.ok()) return valid;
     return key->secret;
   }
 
-  // Only what the key proves is kept from the hello.
-  Peer proven_peer() const {
-    const Caller& from = hello_.from;
-    if (from.role == Caller::Role::kNode) {
-      return {.caller = {.role = from.role, .address = {from.address.node}},
-              .lane = hello_.lane,
-              .name = fmt::format("node {}", number(from.address.node))};
-    }
-    return {.caller = {.role = Caller::Role::kClient, .user = from.user, .client = from.client},
-            .generation = hello_.generation,
-            .lane = hello_.lane,
-            .name = "a client"};
-  }
-
-  void succeed(std::unique_ptr<Stream> stream) override {
-    done_(Admitted{proven_peer(), std::move(stream)});
-  }
-  void report(Status cause) override { done_(std::move(cause)); }
-
-  NodeTransport::KeyCheck check_key_;
-  Done<Admitted> done_;
+  Credentials credentials_;
+  Admission admission_;
   Hello hello_;
+};
+
+class Securing final : public Exchange {
+ public:
+  using Exchange::Exchange;
+
+  void start(std::unique_ptr<Stream> stream, Side side, const config::Secret& key) {
+    stream->encrypt(side, key);
+    begin(std::move(stream));
+    shake_hands();
+  }
+
+ private:
+  void shake_hands() {
+    const auto finished = stream().shake_hands();
+    if (!finished.ok()) return fail(finished.status());
+    *finished ? succeed({}) : when_readable([this] { shake_hands(); });
+  }
 };
 
 }  // namespace
 
 std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
-                           const config::Node& node, Lane lane,
-                           Done<std::unique_ptr<Stream>> done) {
+                           const config::Node& node, Lane lane, Shortcut shortcut,
+                           Done<Connection> done) {
   auto dialling = std::make_shared<Dialling>(loop, credentials, std::move(done));
-  dialling->start(loop, node, lane);
+  dialling->start(loop, node, lane, std::move(shortcut));
   return dialling;
 }
 
-std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials,
-                            NodeTransport::KeyCheck check_key, std::unique_ptr<Stream> stream,
-                            Done<Admitted> done) {
+std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials, Admission admission,
+                            std::unique_ptr<Stream> stream, Done<Connection> done) {
   auto admitting =
-      std::make_shared<Admitting>(loop, credentials, std::move(check_key), std::move(done));
+      std::make_shared<Admitting>(loop, credentials, std::move(admission), std::move(done));
   admitting->start(std::move(stream));
   return admitting;
+}
+
+void open_when_secure(EventLoop& loop, Link& link, Connection connection) {
+  if (!connection.tls_key) return link.open(std::move(connection.stream));
+  const auto securing = std::make_shared<Securing>(loop, [&link](Result<Connection> secured) {
+    secured.ok() ? link.open(std::move(secured->stream)) : link.close(secured.status());
+  });
+  link.await(securing);
+  securing->start(std::move(connection.stream), connection.side, *connection.tls_key);
 }
 
 }  // namespace tarn::net

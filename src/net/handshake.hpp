@@ -2,14 +2,17 @@
 //
 // The dialler says hello. The listener refuses, or proves that it knows the dialler's key. The
 // dialler proves the same. Both proofs cover the hello and a fresh nonce from each end. Off
-// loopback, TLS then starts with a key derived likewise.
+// loopback, TLS then starts with a key derived likewise, in the process that will use the
+// connection.
 #pragma once
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "net/link.hpp"
 #include "net/sockets.hpp"
+#include "net/stream.hpp"
 
 namespace tarn::net {
 
@@ -22,19 +25,43 @@ struct Credentials {
   ConnectionOptions options;
 };
 
-struct Admitted {
+// The worker to which a connection is to be handed. A node that dials for a worker of its own
+// vouches for the user; a client's user is its key's.
+struct Shortcut {
+  ProgramId program{};  // 0 if the connection is for the node.
+  std::string user;
+  TARN_FIELDS(program, user)
+};
+
+// A connection whose other end has proved who it is.
+struct Connection {
   Peer peer;
+  Side side{};
+  // Set while TLS has still to start. It is good for this connection alone.
+  std::optional<config::Secret> tls_key;
+  TARN_FIELDS(peer, side, tls_key)
+
+  ProgramId program{};  // As in Shortcut.
   std::unique_ptr<Stream> stream;
+};
+
+// What a node asks before it lets a connection in.
+struct Admission {
+  NodeTransport::KeyCheck check_key;
+  std::function<bool(ProgramId, const Caller&)> grants_shortcut;
 };
 
 // Destroying the object that either returns gives up. Their faults give only the cause.
 
 std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
-                           const config::Node& node, Lane lane, Done<std::unique_ptr<Stream>> done);
+                           const config::Node& node, Lane lane, Shortcut shortcut,
+                           Done<Connection> done);
 
 // Reads at most a kilobyte from a peer that has proved nothing.
-std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials,
-                            NodeTransport::KeyCheck check_key, std::unique_ptr<Stream> stream,
-                            Done<Admitted> done);
+std::shared_ptr<void> admit(EventLoop& loop, const Credentials& credentials, Admission admission,
+                            std::unique_ptr<Stream> stream, Done<Connection> done);
+
+// Starts TLS if the connection needs it, and then opens `link` or closes it.
+void open_when_secure(EventLoop& loop, Link& link, Connection connection);
 
 }  // namespace tarn::net

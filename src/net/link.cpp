@@ -23,6 +23,18 @@ constexpr std::size_t kScratchBytesAfterLarge = 1024;
 
 }  // namespace
 
+std::string name_of(Address address) {
+  return fmt::format("{}node {}", address.program == ProgramId{} ? "" : "the worker on ",
+                     number(address.node));
+}
+
+Peer peer_at(Address address, const std::string& user, Lane lane) {
+  const Caller caller = address.program == ProgramId{}
+                            ? Caller{.role = Caller::Role::kNode, .address = address}
+                            : Caller{Caller::Role::kWorker, user, address};
+  return {.caller = caller, .lane = lane, .name = name_of(address)};
+}
+
 Link::Link(EventLoop& loop, Owner& owner, Peer peer)
     : loop_(loop), owner_(owner), peer_(std::move(peer)) {}
 

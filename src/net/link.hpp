@@ -17,7 +17,14 @@ struct Peer {
   std::uint32_t generation = 0;  // Of a client's key.
   Lane lane = Lane::kControl;
   std::string name;  // For faults.
+  TARN_FIELDS(caller, generation, lane, name)
 };
+
+// Such as "the worker on node 3", when its host is not known.
+std::string name_of(Address address);
+
+// A node, or a worker of `user`.
+Peer peer_at(Address address, const std::string& user, Lane lane);
 
 class Link : public std::enable_shared_from_this<Link> {
  public:

@@ -18,11 +18,11 @@ constexpr int kAcceptsPerTurn = 32;
 }  // namespace
 
 Listener::Listener(EventLoop& loop, std::unique_ptr<Stream> socket, Credentials credentials,
-                   NodeTransport::KeyCheck check_key, std::function<void(Admitted)> on_admitted)
+                   Admission admission, std::function<void(Connection)> on_admitted)
     : loop_(loop),
       socket_(std::move(socket)),
       credentials_(std::move(credentials)),
-      check_key_(std::move(check_key)),
+      admission_(std::move(admission)),
       on_admitted_(std::move(on_admitted)) {
   socket_->when_readable(lifetime_.guard([this] { accept_waiting(); }));
 }
@@ -53,13 +53,13 @@ bool Listener::make_room() {
 
 void Listener::greet(std::unique_ptr<Stream> stream) {
   const std::uint64_t arrival = arrivals_++;
-  const auto done = [this, arrival](Result<Admitted> admitted) {
+  const auto done = [this, arrival](Result<Connection> admitted) {
     strangers_.erase(arrival);
     if (admitted.ok()) return on_admitted_(std::move(*admitted));
     spdlog::debug("turned a connection away: {}", admitted.status().message);
   };
   strangers_[arrival] = {loop_.now(),
-                         admit(loop_, credentials_, check_key_, std::move(stream), done)};
+                         admit(loop_, credentials_, admission_, std::move(stream), done)};
 }
 
 }  // namespace tarn::net

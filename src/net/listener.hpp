@@ -14,7 +14,7 @@ namespace tarn::net {
 class Listener {
  public:
   Listener(EventLoop& loop, std::unique_ptr<Stream> socket, Credentials credentials,
-           NodeTransport::KeyCheck check_key, std::function<void(Admitted)> on_admitted);
+           Admission admission, std::function<void(Connection)> on_admitted);
 
   std::uint16_t port() const;
 
@@ -31,8 +31,8 @@ class Listener {
   EventLoop& loop_;
   std::unique_ptr<Stream> socket_;
   Credentials credentials_;
-  NodeTransport::KeyCheck check_key_;
-  std::function<void(Admitted)> on_admitted_;
+  Admission admission_;
+  std::function<void(Connection)> on_admitted_;
   std::map<std::uint64_t, Stranger> strangers_;  // In order of arrival.
   std::uint64_t arrivals_ = 0;
   Lifetime lifetime_;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "net/grid.hpp"
+#include "net/handover.hpp"
 #include "net/listener.hpp"
 #include "net/peers.hpp"
 #include "net/sockets.hpp"
@@ -17,6 +18,10 @@ constexpr Duration kRelayCheckInterval = std::chrono::seconds(1);
 // After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
 constexpr std::uint8_t kMaxDetours = 6;
 
+// For all of a node's workers together. Beside the grid's, this keeps it under 100 connections.
+constexpr std::size_t kMaxShortcutsInGrid = 24;
+constexpr std::size_t kMaxShortcuts = 1024;
+
 class NodeEndpoint final : public EndpointAs<NodeTransport> {
  public:
   NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket)
@@ -24,12 +29,20 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
         id_(credentials.self.address.node),
         peers_(loop, *this, credentials),
         workers_(loop, *this, id_),
-        listener_(
-            loop, std::move(socket), credentials,
-            [this](const std::string& user, std::uint32_t generation) {
-              return check_key_(user, generation);
-            },
-            [this](Admitted admitted) { welcome(std::move(admitted)); }) {
+        listener_(loop, std::move(socket), credentials,
+                  {[this](const std::string& user, std::uint32_t generation) {
+                     return check_key_(user, generation);
+                   },
+                   [this](ProgramId program, const Caller& caller) {
+                     return has_room_for_shortcut() && workers_.admits(program, caller);
+                   }},
+                  [this](Connection connection) { welcome(std::move(connection)); }) {
+    net::serve<OpenShortcut>(*this, [this](const Caller& caller, OpenShortcut wanted, Done<> done) {
+      open_shortcut(caller, wanted, std::move(done));
+    });
+    net::receive<ShortcutClosed>(*this, [this](const Caller& caller, ShortcutClosed /*message*/) {
+      if (is_own_worker(caller)) workers_.shortcut_closed(caller.address.program);
+    });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
       serve_branch(loop, calling_as(caller), std::move(payload), std::move(respond));
     });
@@ -42,9 +55,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
 
   std::uint16_t port() const override { return listener_.port(); }
 
-  void attach_worker(ProgramId program, std::string user, int control_socket,
-                     int bulk_socket) override {
-    workers_.attach(program, user, control_socket, bulk_socket);
+  void attach_worker(ProgramId program, std::string user, WorkerSockets sockets) override {
+    workers_.attach(program, user, std::move(sockets));
   }
 
   void detach_worker(ProgramId program, std::string reason) override {
@@ -68,16 +80,44 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     Time checked;
   };
 
-  void welcome(Admitted admitted) {
-    Peer& peer = admitted.peer;
+  void welcome(Connection connection) {
+    if (connection.program != ProgramId{}) {
+      // Its dialler sees it close, and goes through the nodes.
+      if (has_room_for_shortcut()) std::ignore = workers_.hand_over(std::move(connection));
+      return;
+    }
+    Peer& peer = connection.peer;
     const bool is_node = peer.caller.role == Caller::Role::kNode;
     if (is_node) peer.name = name_of(peer.caller.address);
-    const auto link = add_link(std::move(peer));
-    link->open(std::move(admitted.stream));
+    const auto link = add_link(peer);
+    open_when_secure(loop(), *link, std::move(connection));
     if (is_node) return peers_.offer(link);
     const Caller& client = link->peer().caller;
     ++client_links_[{client.user, client.client}];
     close_if_revoked(*link);  // It may have been revoked during the handshake.
+  }
+
+  bool is_own_worker(const Caller& caller) const {
+    return caller.role == Caller::Role::kWorker && caller.address.node == id_;
+  }
+
+  bool has_room_for_shortcut() const {
+    return workers_.shortcuts() + peers_.shortcuts_being_dialled() <
+           (grid_.has_relays() ? kMaxShortcutsInGrid : kMaxShortcuts);
+  }
+
+  void open_shortcut(const Caller& caller, OpenShortcut wanted, Done<> done) {
+    if (!is_own_worker(caller) || wanted.lane > Lane::kBulk) {
+      return done(fault(Code::kInvalid, "only a node's own worker may ask it for a shortcut"));
+    }
+    if (!has_room_for_shortcut()) return done(fault(Code::kLimit, "no shortcut is left"));
+    peers_.dial_shortcut(wanted.node, wanted.lane, {caller.address.program, caller.user},
+                         [this, done = std::move(done)](Result<Connection> connection) {
+                           const Status status = connection.ok()
+                                                     ? workers_.hand_over(std::move(*connection))
+                                                     : connection.status();
+                           status.ok() ? done(Nothing{}) : done(status);
+                         });
   }
 
   void close_if_revoked(Link& link) const {

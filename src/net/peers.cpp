@@ -5,13 +5,6 @@
 #include "net/tcp.hpp"
 
 namespace tarn::net {
-namespace {
-
-std::string with_program(Address address, const std::string& node) {
-  return address.program == ProgramId{} ? node : "the worker on " + node;
-}
-
-}  // namespace
 
 void Peers::set_nodes(std::vector<config::Node> nodes) {
   std::ranges::sort(nodes, {}, &config::Node::id);
@@ -35,7 +28,8 @@ std::optional<std::size_t> Peers::rank_of(NodeId node) const {
 
 std::string Peers::name_of(Address address) const {
   const auto rank = rank_of(address.node);
-  return rank ? with_program(address, describe(nodes_[*rank])) : net::name_of(address);
+  if (!rank) return net::name_of(address);
+  return (address.program == ProgramId{} ? "" : "the worker on ") + describe(nodes_[*rank]);
 }
 
 Result<Link*> Peers::link_to(NodeId node, Lane lane) {
@@ -49,11 +43,23 @@ Result<Link*> Peers::link_to(NodeId node, Lane lane) {
                                         .lane = lane,
                                         .name = describe(nodes_[*rank])});
   slot_for(node, lane) = {link, true};
-  link->await(dial(loop_, credentials_, nodes_[*rank], lane,
-                   [link = link.get()](Result<std::unique_ptr<Stream>> stream) {
-                     stream.ok() ? link->open(std::move(*stream)) : link->close(stream.status());
+  link->await(dial(loop_, credentials_, nodes_[*rank], lane, {},
+                   [this, link = link.get()](Result<Connection> connection) {
+                     connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
+                                     : link->close(connection.status());
                    }));
   return link.get();
+}
+
+void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done) {
+  const auto rank = rank_of(node);
+  if (!rank) return done(fault(Code::kUnreachable, "the cluster has no node {}", number(node)));
+  const auto attempt = dialling_.emplace(dialling_.end());
+  *attempt = dial(loop_, credentials_, nodes_[*rank], lane, std::move(shortcut),
+                  [this, attempt, done = std::move(done)](Result<Connection> connection) {
+                    dialling_.erase(attempt);
+                    done(std::move(connection));
+                  });
 }
 
 void Peers::offer(const std::shared_ptr<Link>& link) {
@@ -65,10 +71,6 @@ void Peers::offer(const std::shared_ptr<Link>& link) {
     present->retire();
   }
   slot = {link, false};
-}
-
-std::string name_of(Address address) {
-  return with_program(address, fmt::format("node {}", number(address.node)));
 }
 
 }  // namespace tarn::net

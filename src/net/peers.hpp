@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -27,6 +28,10 @@ class Peers {
   // Fails if there is no such node.
   Result<Link*> link_to(NodeId node, Lane lane);
 
+  // Makes a connection that `node` will hand to a worker. `done` may run at once.
+  void dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done);
+  std::size_t shortcuts_being_dialled() const { return dialling_.size(); }
+
   // Takes a link that another node made, so that one connection serves both directions.
   void offer(const std::shared_ptr<Link>& link);
 
@@ -43,9 +48,7 @@ class Peers {
   Credentials credentials_;
   std::vector<config::Node> nodes_;
   absl::flat_hash_map<NodeId, std::array<Slot, 2>> slots_;
+  std::list<std::shared_ptr<void>> dialling_;
 };
-
-// Such as "the worker on node 3", when its address is not known.
-std::string name_of(Address address);
 
 }  // namespace tarn::net

@@ -14,6 +14,7 @@
 #include "config/keys.hpp"
 #include "net/event_loop.hpp"
 #include "net/transport.hpp"
+#include "os/file.hpp"
 
 namespace tarn::net {
 
@@ -24,6 +25,16 @@ struct ConnectionOptions {
   std::string version = TARN_VERSION;  // Both ends must have the same.
   bool encrypt_loopback = false;       // Other traffic is always encrypted.
 };
+
+// One end of each of the socket pairs between a node and a worker.
+struct WorkerSockets {
+  os::Descriptor control;
+  os::Descriptor bulk;
+  os::Descriptor handover;  // Carries connections from the node to the worker.
+};
+
+// The node's ends, and the worker's.
+Result<std::pair<WorkerSockets, WorkerSockets>> make_worker_sockets();
 
 class ClientTransport : public Transport {
  public:
@@ -39,10 +50,9 @@ class NodeTransport : public Transport {
   // The port that it listens on, which the system chose if the node's own was given as 0.
   virtual std::uint16_t port() const = 0;
 
-  // Takes over this end of two stream socket pairs, and forwards to and from the worker at their
-  // other ends. Its requests carry `user`. Only nodes, the operator and `user` may call it.
-  virtual void attach_worker(ProgramId program, std::string user, int control_socket,
-                             int bulk_socket) = 0;
+  // Forwards to and from the worker at the other end of `sockets`. Its requests carry `user`. Only
+  // nodes, the operator and `user` may call it.
+  virtual void attach_worker(ProgramId program, std::string user, WorkerSockets sockets) = 0;
   // Calls to the worker, pending ones too, now fail with kNoWorker and `reason` as the message.
   // When a worker's sockets close, its calls wait half a second for this before they fail with a
   // vaguer reason.
@@ -73,8 +83,8 @@ std::unique_ptr<ClientTransport> make_client_transport(EventLoop& loop,
                                                        const config::ClientKey& key,
                                                        ConnectionOptions options = {});
 
-// Takes over the two inherited sockets. `on_node_lost` runs once, if the node closes either.
-std::unique_ptr<Transport> make_worker_transport(EventLoop& loop, int control_socket,
-                                                 int bulk_socket, Task on_node_lost);
+// `on_node_lost` runs once, if the node closes its sockets.
+std::unique_ptr<Transport> make_worker_transport(EventLoop& loop, Address self,
+                                                 WorkerSockets sockets, Task on_node_lost);
 
 }  // namespace tarn::net

@@ -1,10 +1,12 @@
 #include "net/stream.hpp"
 
-#include <fcntl.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 #include <system_error>
+
+#include "net/sockets.hpp"
 
 namespace tarn::net {
 namespace {
@@ -72,10 +74,23 @@ Status Stream::send_ciphertext() {
   return sent.status();
 }
 
-std::unique_ptr<Stream> adopt_local_socket(EventLoop& loop, int socket) {
-  TARN_CHECK(fcntl(socket, F_SETFD, FD_CLOEXEC) == 0);
-  setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kLocalBufferBytes, sizeof kLocalBufferBytes);
-  return std::make_unique<Stream>(loop, socket);
+Result<std::pair<WorkerSockets, WorkerSockets>> make_worker_sockets() {
+  std::pair<WorkerSockets, WorkerSockets> made;
+  for (const auto& [member, type] : {std::pair(&WorkerSockets::control, SOCK_STREAM),
+                                     {&WorkerSockets::bulk, SOCK_STREAM},
+                                     {&WorkerSockets::handover, SOCK_SEQPACKET}}) {
+    std::array<int, 2> ends{};
+    if (socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+      return os::system_fault(errno, "make a worker's sockets");
+    }
+    for (const int end : ends) {
+      setsockopt(end, SOL_SOCKET, SO_SNDBUF, &kLocalBufferBytes, sizeof kLocalBufferBytes);
+    }
+    made.first.*member = os::Descriptor(ends[0]);
+    made.second.*member = os::Descriptor(ends[1]);
+  }
+  shutdown(made.first.handover.get(), SHUT_RD);
+  return made;
 }
 
 }  // namespace tarn::net

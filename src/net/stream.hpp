@@ -58,7 +58,4 @@ class Stream {
   std::unique_ptr<Tls> tls_;
 };
 
-// Takes over one end of the socket pair between a node and a worker.
-std::unique_ptr<Stream> adopt_local_socket(EventLoop& loop, int socket);
-
 }  // namespace tarn::net

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "net/peers.hpp"
-#include "net/stream.hpp"
+#include "net/handover.hpp"
 
 namespace tarn::net {
 namespace {
@@ -14,36 +13,36 @@ constexpr std::size_t kRememberedEndings = 256;
 
 }  // namespace
 
-void Workers::attach(ProgramId program, const std::string& user, int control_socket,
-                     int bulk_socket) {
+void Workers::attach(ProgramId program, const std::string& user, WorkerSockets sockets) {
   TARN_CHECK(program != ProgramId{} && user.size() <= config::kMaxUserName);
-  if (lanes_.contains(program)) detach(program, "the worker was replaced");
-  const Caller worker{Caller::Role::kWorker, user, {node_, program}};
-  const auto open_lane = [&](Lane lane, int socket) {
-    auto link =
-        endpoint_.add_link({.caller = worker, .lane = lane, .name = name_of(worker.address)});
+  if (workers_.contains(program)) detach(program, "the worker was replaced");
+  const auto open_lane = [&](Lane lane, os::Descriptor& socket) {
+    auto link = endpoint_.add_link(peer_at({node_, program}, user, lane));
     link->linger(kTimeToLearnWhy);
-    link->open(adopt_local_socket(loop_, socket));
+    link->open(std::make_unique<Stream>(loop_, socket.release()));
     return link;
   };
-  lanes_[program] = {open_lane(Lane::kControl, control_socket),
-                     open_lane(Lane::kBulk, bulk_socket)};
+  workers_[program] = {
+      user,
+      {open_lane(Lane::kControl, sockets.control), open_lane(Lane::kBulk, sockets.bulk)},
+      std::move(sockets.handover)};
 }
 
 void Workers::detach(ProgramId program, std::string reason) {
-  if (const auto worker = lanes_.extract(program)) {
-    for (const auto& link : worker.mapped()) link->drain_and_close({Code::kNoWorker, reason});
+  if (const auto worker = workers_.extract(program)) {
+    shortcuts_ -= worker.mapped().shortcuts;
+    for (const auto& link : worker.mapped().lanes) link->drain_and_close({Code::kNoWorker, reason});
   }
   endings_.emplace_front(program, std::move(reason));
   if (endings_.size() > kRememberedEndings) endings_.pop_back();
 }
 
 Result<Link*> Workers::link_for(const Envelope& envelope) const {
-  const auto worker = lanes_.find(envelope.request.to.program);
-  if (worker == lanes_.end()) return absence_of(envelope.request.to.program);
-  Link& link = *worker->second.at(static_cast<std::size_t>(envelope.request.lane));
+  const auto worker = workers_.find(envelope.request.to.program);
+  if (worker == workers_.end()) return absence_of(envelope.request.to.program);
+  Link& link = *worker->second.lanes.at(static_cast<std::size_t>(envelope.request.lane));
   const std::string& user = envelope.caller.user;
-  if (!user.empty() && user != link.peer().caller.user) {
+  if (!user.empty() && user != worker->second.user) {
     return fault(Code::kDenied, "{} belongs to another user", link.peer().name);
   }
   if (!link.usable()) return absence_of(envelope.request.to.program);
@@ -53,12 +52,40 @@ Result<Link*> Workers::link_for(const Envelope& envelope) const {
 Status Workers::link_closed(const Link& link, const Status& cause) {
   if (cause.code == Code::kNoWorker) return cause;
   Status ended = fault(Code::kNoWorker, "{} has ended: {}", link.peer().name, cause.message);
-  const auto worker = lanes_.find(link.peer().caller.address.program);
-  if (worker != lanes_.end() &&
-      worker->second.at(static_cast<std::size_t>(link.peer().lane)).get() == &link) {
+  const auto worker = workers_.find(link.peer().caller.address.program);
+  if (worker != workers_.end() &&
+      worker->second.lanes.at(static_cast<std::size_t>(link.peer().lane)).get() == &link) {
     detach(worker->first, ended.message);
   }
   return ended;
+}
+
+// Two workers can each call the other on their shortcut, so the operator's is no exception.
+bool Workers::admits(ProgramId program, const Caller& caller) const {
+  const auto worker = workers_.find(program);
+  return worker != workers_.end() &&
+         (caller.user == worker->second.user ||
+          (caller.role == Caller::Role::kClient && caller.user.empty()));
+}
+
+Status Workers::hand_over(Connection connection) {
+  if (!admits(connection.program, connection.peer.caller)) {
+    return absence_of(connection.program);
+  }
+  Worker& worker = workers_.at(connection.program);
+  if (Status sent = net::hand_over(worker.handover.get(), std::move(connection)); !sent.ok()) {
+    return sent;
+  }
+  ++worker.shortcuts;
+  ++shortcuts_;
+  return {};
+}
+
+void Workers::shortcut_closed(ProgramId program) {
+  const auto worker = workers_.find(program);
+  if (worker == workers_.end() || worker->second.shortcuts == 0) return;
+  --worker->second.shortcuts;
+  --shortcuts_;
 }
 
 Status Workers::absence_of(ProgramId program) const {

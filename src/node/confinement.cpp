@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -53,8 +54,8 @@ constexpr std::string_view kAllowedCalls =
     "read readv pread64 preadv preadv2 write writev pwrite64 pwritev pwritev2 lseek close dup dup2 "
     "dup3 pipe pipe2 fstat fstatfs fsync fdatasync sync_file_range ftruncate fallocate fadvise64 "
     "getdents64 poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait "
-    "epoll_pwait eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime sendto sendmsg "
-    "recvfrom recvmsg shutdown getsockopt setsockopt getsockname getpeername "
+    "epoll_pwait eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime "
+    "recvfrom recvmsg shutdown getsockopt getsockname getpeername "
     // Paths: these either change nothing, or are governed by Landlock.
     "stat lstat newfstatat statx statfs access faccessat faccessat2 readlink readlinkat chdir "
     "mkdir mkdirat rmdir unlink unlinkat rename renameat execve";
@@ -112,6 +113,12 @@ void allow_threads(Filter& filter) {
   filter.allow("clone", {has_bits(0, CLONE_THREAD, CLONE_THREAD)});
   // A filter can't see clone3's flags. This answer makes the C library use clone.
   filter.add(SCMP_ACT_ERRNO(ENOSYS), "clone3");
+}
+
+// With MSG_FASTOPEN, a TCP socket that the node has handed over could be connected elsewhere.
+void allow_sending(Filter& filter) {
+  filter.allow("sendmsg", {has_bits(2, MSG_FASTOPEN, 0)});
+  filter.allow("sendto", {has_bits(3, MSG_FASTOPEN, 0)});
 }
 
 void allow_file_control(Filter& filter) {
@@ -186,6 +193,7 @@ Status restrict_system_calls() {
   }
   allow_calls_on_itself(filter);
   allow_threads(filter);
+  allow_sending(filter);
   allow_file_control(filter);
   return filter.load();
 }

@@ -188,8 +188,7 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
   }
   worker->pid = started->pid;
   worker->executable = std::move(executable);
-  transport_.attach_worker(worker->program, worker->owner.user, started->control_socket.release(),
-                           started->bulk_socket.release());
+  transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
 }
 

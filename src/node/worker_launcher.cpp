@@ -1,6 +1,5 @@
 #include "node/worker_launcher.hpp"
 
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <absl/strings/escaping.h>
@@ -10,26 +9,10 @@
 namespace tarn::node {
 namespace {
 
-constexpr int kControlSocket = 3;
-constexpr int kBulkSocket = 4;
-
 // What the loader, the C library and the standard library read.
 constexpr std::array kSystemPaths = {
     "/usr",  "/lib",      "/lib64",       "/etc/ld.so.cache",    "/etc/localtime", "/dev/random",
     "/proc", "/dev/zero", "/dev/urandom", "/sys/devices/system", "/sys/kernel/mm"};
-
-struct SocketPair {
-  os::Descriptor ours;
-  os::Descriptor theirs;
-};
-
-Result<SocketPair> make_socket_pair() {
-  std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return os::system_fault(errno, "make a worker's sockets");
-  }
-  return SocketPair{os::Descriptor(ends[0]), os::Descriptor(ends[1])};
-}
 
 std::vector<std::string> confinement_arguments(const WorkerOptions& options,
                                                const WorkerLaunch& worker) {
@@ -50,8 +33,7 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
 }
 
 std::vector<std::string> environment_of(const WorkerOptions& options, const WorkerLaunch& worker) {
-  const WorkerSetup setup{worker.address, options.threads, options.memory_bytes, kControlSocket,
-                          kBulkSocket};
+  const WorkerSetup setup{worker.address, options.threads, options.memory_bytes};
   const Buffer encoded = wire::encode_flat(setup);
   return {
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
@@ -78,17 +60,17 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
   }
   launch.arguments.push_back(worker.executable);
 
-  auto control = make_socket_pair();
-  if (!control.ok()) return control.status();
-  auto bulk = make_socket_pair();
-  if (!bulk.ok()) return bulk.status();
-  launch.descriptors.resize(kBulkSocket + 1);
-  launch.descriptors[kControlSocket] = control->theirs.get();
-  launch.descriptors[kBulkSocket] = bulk->theirs.get();
+  auto sockets = net::make_worker_sockets();
+  if (!sockets.ok()) return sockets.status();
+  auto& [ours, theirs] = *sockets;
+  launch.descriptors.resize(kHandoverSocket + 1);
+  launch.descriptors[kControlSocket] = theirs.control.get();
+  launch.descriptors[kBulkSocket] = theirs.bulk.get();
+  launch.descriptors[kHandoverSocket] = theirs.handover.get();
 
   const auto pid = start_child(loop, std::move(launch), std::move(on_end));
   if (!pid.ok()) return pid.status();
-  return StartedWorker{*pid, std::move(control->ours), std::move(bulk->ours)};
+  return StartedWorker{*pid, std::move(ours)};
 }
 
 }  // namespace tarn::node

@@ -29,8 +29,7 @@ struct WorkerLaunch {
 
 struct StartedWorker {
   pid_t pid = 0;
-  os::Descriptor control_socket;  // The node's ends.
-  os::Descriptor bulk_socket;
+  net::WorkerSockets sockets;  // The node's ends.
 };
 
 // The worker is killed if the calling thread ends. kDenied if it must be confined and can't be.

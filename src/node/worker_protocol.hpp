@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "net/transport.hpp"
+#include "net/sockets.hpp"
 
 namespace tarn::node {
 
@@ -16,12 +16,20 @@ inline constexpr const char* kWorkerVariable = "TARN_WORKER";
 
 struct WorkerSetup {
   net::Address address;
-  std::uint32_t threads = 1;         // For bodies.
-  std::uint64_t memory_bytes = 0;    // What this worker may use, or 0 for no limit.
-  std::int32_t control_socket = -1;  // Inherited, and connected to the node: one for each lane.
-  std::int32_t bulk_socket = -1;
-  TARN_FIELDS(address, threads, memory_bytes, control_socket, bulk_socket)
+  std::uint32_t threads = 1;       // For bodies.
+  std::uint64_t memory_bytes = 0;  // What this worker may use, or 0 for no limit.
+  TARN_FIELDS(address, threads, memory_bytes)
 };
+
+// The descriptors under which a worker inherits its ends of the sockets to its node.
+inline constexpr int kControlSocket = 3;
+inline constexpr int kBulkSocket = 4;
+inline constexpr int kHandoverSocket = 5;
+
+inline net::WorkerSockets inherited_sockets() {
+  return {os::Descriptor(kControlSocket), os::Descriptor(kBulkSocket),
+          os::Descriptor(kHandoverSocket)};
+}
 
 // Starts the program's worker, unless it is running. The reply comes once it can be called. This
 // and KeepWorker fail with kDenied once the program has been cancelled: it should then give up.

@@ -19,7 +19,7 @@ namespace {
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3);
-  const auto transport = net::make_worker_transport(loop, setup.control_socket, setup.bulk_socket,
+  const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
   workspace::BlockCache cache(loop, store, setup.memory_bytes);

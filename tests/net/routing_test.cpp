@@ -1,6 +1,4 @@
 // The grid and the tree, in clusters large enough to have them.
-#include <filesystem>
-
 #include "net/grid.hpp"
 #include "net/test_cluster.hpp"
 #include "net/tree.hpp"
@@ -9,10 +7,6 @@ namespace tarn::net {
 namespace {
 
 constexpr std::size_t kNodes = 81;  // A grid of 9 by 9.
-
-std::ptrdiff_t open_files() {
-  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-}
 
 std::vector<Request> one_for_each(std::size_t nodes, Method method = kEcho) {
   std::vector<Request> requests;

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <asio/io_context.hpp>
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <set>
@@ -42,6 +43,10 @@ inline std::string text_of(const Result<Buffer>& result) {
 MATCHER_P2(FailsWith, code, words, "") {  // NOLINT(readability-identifier-naming)
   *result_listener << text_of(arg).substr(0, 300);
   return arg.code() == code && arg.status().message.find(words) != std::string::npos;
+}
+
+inline std::ptrdiff_t open_files() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
 
 // The answer to a call, once it has come.
@@ -80,20 +85,18 @@ class TestCluster {
     return make_client_transport(loop, config, *config::make_client_key(key, user, 0), options_);
   }
 
-  // The worker's ends of its two socket pairs.
-  std::array<int, 2> attach(std::size_t node, const std::string& user = "ada") {
-    std::array<int, 2> control{};
-    std::array<int, 2> bulk{};
-    TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, control.data()) == 0);
-    TARN_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, bulk.data()) == 0);
-    nodes[node]->attach_worker(kProgram, user, control[0], bulk[0]);
-    return {control[1], bulk[1]};
+  // The worker's ends of its socket pairs.
+  WorkerSockets attach(std::size_t node, const std::string& user = "ada") {
+    auto sockets = make_worker_sockets();
+    TARN_CHECK(sockets.ok());
+    nodes[node]->attach_worker(kProgram, user, std::move(sockets->first));
+    return std::move(sockets->second);
   }
 
-  std::unique_ptr<Transport> worker(std::size_t node, EventLoop* on = nullptr) {
-    const auto [control, bulk] = attach(node);
-    auto made = make_worker_transport(on != nullptr ? *on : loop, control, bulk,
-                                      [this] { ++orphaned_workers; });
+  std::unique_ptr<Transport> worker(std::size_t node, EventLoop* on = nullptr,
+                                    const std::string& user = "ada") {
+    auto made = make_worker_transport(on != nullptr ? *on : loop, worker_address(node),
+                                      attach(node, user), [this] { ++orphaned_workers; });
     serve_test_methods(*made);
     return made;
   }

@@ -125,9 +125,8 @@ TEST_F(TrustTest, OnlyItsUserAndTheOperatorMayCallAWorker) {
 }
 
 TEST_F(TrustTest, TheNodeAndNotTheWorkerSaysWhoCalls) {
-  const auto sockets = cluster.attach(0);
-  RawSocket control(sockets[0]);
-  const RawSocket bulk(sockets[1]);
+  WorkerSockets sockets = cluster.attach(0);
+  RawSocket control(sockets.control.release());
   control.write(request_header(1, {{.role = Caller::Role::kNode}, {node_address(1), kWhoCalls}}));
   cluster.run_until([&] { return control.read() && control.received.size() > sizeof(Header); });
   EXPECT_EQ(control.received.substr(sizeof(Header)),
@@ -135,9 +134,8 @@ TEST_F(TrustTest, TheNodeAndNotTheWorkerSaysWhoCalls) {
 }
 
 TEST_F(TrustTest, OnlyTheCalledPeerCanAnswer) {
-  const auto sockets = cluster.attach(0);
-  const RawSocket control(sockets[0]);
-  const RawSocket bulk(sockets[1]);
+  WorkerSockets sockets = cluster.attach(0);
+  const RawSocket control(sockets.control.release());
   const Answer answer = cluster.hold(*cluster.nodes[0], node_address(1));
   for (CallNumber call = 1; call < 9; ++call) {
     control.write({.kind = FrameKind::kReply, .call = call}, "stray");
@@ -151,9 +149,8 @@ TEST_F(TrustTest, AMalformedFrameClosesItsConnection) {
   for (const Header& header :
        {Header{.payload_bytes = kMaxPayloadBytes + 1, .kind = FrameKind::kRequest},
         Header{.kind = FrameKind{}}, Header{.kind = static_cast<FrameKind>(9)}}) {
-    const auto sockets = cluster.attach(0);
-    RawSocket control(sockets[0]);
-    const RawSocket bulk(sockets[1]);
+    WorkerSockets sockets = cluster.attach(0);
+    RawSocket control(sockets.control.release());
     control.write(header);
     cluster.run_until([&] { return !control.read(); });
     EXPECT_THAT(cluster.call(*cluster.client(), text_request(worker_address(0), kEcho)),
@@ -162,16 +159,15 @@ TEST_F(TrustTest, AMalformedFrameClosesItsConnection) {
 }
 
 TEST_F(TrustTest, FramesWithRandomContentsDoNoHarm) {
-  const auto sockets = cluster.attach(0);
-  RawSocket control(sockets[0]);
-  const RawSocket bulk(sockets[1]);
+  WorkerSockets sockets = cluster.attach(0);
+  RawSocket control(sockets.control.release());
   std::mt19937_64 random(2);
   for (int count = 0; count < 2000; ++count) {
     std::string payload(random() % 100, '\0');
     for (char& byte : payload) byte = static_cast<char>(random() % 8 == 0 ? random() % 3 : 0);
     control.write({.kind = static_cast<FrameKind>(1 + random() % 3),
                    .detours = static_cast<std::uint8_t>(random()),
-                   .method = static_cast<Method>(random() % 4),
+                   .method = static_cast<Method>(random() % 6),
                    .call = random() % 50,
                    .to_program = random() % 2 == 0 ? kProgram : ProgramId{},
                    .to_node = static_cast<NodeId>(random() % 4)},

@@ -64,6 +64,7 @@ TEST_P(ConfinementTest, HasThreadsButNoSocketsOrOtherProcesses) {
   EXPECT_EQ(program_.probe("signal", program_.probe("pid")), "ok");
   EXPECT_EQ(program_.probe("signal", std::to_string(cluster_.pid(0))), "refused");
   EXPECT_EQ(program_.probe("socket"), "refused");
+  EXPECT_EQ(program_.probe("redial"), "refused");
   EXPECT_EQ(program_.probe("process"), "refused");
 }
 

@@ -68,6 +68,7 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"remove", [](Text path) { return verdict(::unlink(path.c_str()) == 0); }},
       {"signal", [](Text pid) { return verdict(::kill(std::stoi(pid), 0) == 0); }},
       {"socket", [](Text) { return verdict(::socket(AF_INET, SOCK_STREAM, 0) >= 0); }},
+      {"redial", [](Text) { return verdict(::send(kControlSocket, "", 0, MSG_FASTOPEN) == 0); }},
       {"process", start_process},
       {"thread", start_thread},
       {"hold", hold_mebibytes},
@@ -82,7 +83,7 @@ int run() {
   net::EventLoop loop;
   // It stays when its sockets close, so that only the node's own measures can end it.
   const auto transport =
-      net::make_worker_transport(loop, setup->control_socket, setup->bulk_socket, [] {});
+      net::make_worker_transport(loop, setup->address, inherited_sockets(), [] {});
   net::serve<Probe>(*transport, [&](const net::Caller&, const Probe& probe, const auto& done) {
     done(perform(probe, *setup));
   });
