@@ -163,6 +163,7 @@ Input netcdf_input(const std::string& path, const std::string& name) {
   Input input{std::filesystem::path(path).stem().string().substr(0, 18),
               type == NC_FLOAT ? read_blocks<float>(file, variable, extents)
                                : read_blocks<double>(file, variable, extents)};
+  input.is_endless = false;
   nc_close(file);
   return input;
 }

@@ -16,6 +16,7 @@ struct Block {
 struct Input {
   std::string name;
   std::vector<Block> blocks;
+  bool is_endless = true;  // Whether a real array would have many more blocks like these.
 };
 
 std::vector<Input> synthetic_inputs();

@@ -45,7 +45,11 @@ class BitReader {
 
   Word peek() const {
     const std::size_t shift = position_ % 64;
-    return word(position_ / 64) >> shift | word(position_ / 64 + 1) << 1 << (63 - shift);
+    const std::size_t at = position_ / 64;
+    const auto join = [&](Word low, Word high) { return low >> shift | high << 1 << (63 - shift); };
+    if (at + 1 < bytes_.size() / sizeof(Word)) [[likely]]
+      return join(load<Word>(bytes_.data(), at), load<Word>(bytes_.data(), at + 1));
+    return join(word(at), 0);
   }
   void skip(int count) { position_ += count; }
   Word get(int count) {

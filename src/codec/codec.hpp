@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "base/buffer.hpp"
@@ -32,6 +33,24 @@ bool is_valid(const BlockShape& shape);
 // `values` holds shape.bytes(). Any thread may call these. The result is at most 27 bytes longer
 // than `values`. It decodes alike on every machine, but another machine may encode other bytes.
 Buffer encode(const BlockShape& shape, Bytes values);
+
+// Encodes like encode(), and is faster on a series of blocks that are alike, such as those of one
+// array: what it learns from one serves the next few. One thread may use it at a time.
+class Encoder {
+ public:
+  Encoder();
+  ~Encoder();
+
+  Buffer encode(const BlockShape& shape, Bytes values);
+
+ private:
+  struct Fit;
+
+  Buffer with_last_fit(const BlockShape& shape, Bytes values);
+  Buffer with_new_fit(const BlockShape& shape, Bytes values);
+
+  std::unique_ptr<Fit> fit_;
+};
 
 // Fills `values`, which holds shape.bytes(). kCorrupt if `encoded` is not a block of that shape.
 // There is no checksum, so damaged bytes may also give other values.

@@ -1,6 +1,7 @@
 #include "codec/field.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "codec/fit.hpp"
@@ -104,6 +105,7 @@ void shift_unpredicted(Word amount, const Extents& extents, const Predictors& pr
     for (std::size_t line = 0; line < starts.size(); ++line) {
       if (starts[line] % (stride * extents[axis]) >= stride) amounts[line] = 0;
     }
+    if (amounts == std::array<Word, kTileLines>{}) return;
   }
   const std::size_t rows = predictors[kLastAxis].order == 0 ? length : 1;
   for (Word* row = tile; row < tile + rows * starts.size(); row += starts.size()) {
@@ -113,10 +115,13 @@ void shift_unpredicted(Word amount, const Extents& extents, const Predictors& pr
 
 }  // namespace
 
-Field encode_field(Word* values, const Extents& block_extents, Workspace& workspace) {
+Field encode_field(Word* values, const Extents& block_extents, const Predictors* predictors,
+                   Workspace& workspace) {
   const Extents extents = squeeze(block_extents);
   Field field{.centre = median_of_sample(values, count_of(extents))};
-  field.predictors = fit_predictors(values, extents, field.centre, workspace);
+  field.predictors = predictors != nullptr
+                         ? *predictors
+                         : fit_predictors(values, extents, field.centre, workspace);
   for (int axis = kLastAxis - 1; axis >= 0; --axis) {
     along(axis, extents, field.predictors[axis], values, to_residuals);
   }
@@ -137,8 +142,8 @@ Field encode_field(Word* values, const Extents& block_extents, Workspace& worksp
   return field;
 }
 
-bool decode_field(const Field& field, const Extents& block_extents, Word* values,
-                  Workspace& workspace) {
+bool decode_field(const Field& field, Arithmetic arithmetic, const Extents& block_extents,
+                  Word* values, Workspace& workspace) {
   if (!std::ranges::all_of(field.predictors, &Predictor::is_valid)) return false;
   const Extents extents = squeeze(block_extents);
   const Lines lines = lines_of(extents, field.predictors);
@@ -148,11 +153,12 @@ bool decode_field(const Field& field, const Extents& block_extents, Word* values
     const auto starts = lines.tile(first);
     if (!reader.read(tile, lines.residuals_in(starts.size()))) return false;
     shift_unpredicted(field.centre, extents, field.predictors, starts, lines.length, tile);
-    from_residuals(field.predictors[kLastAxis], tile, lines.length, starts.size());
+    from_residuals(arithmetic, field.predictors[kLastAxis], tile, lines.length, starts.size());
     scatter_tile(tile, starts, lines.length, values);
   }
   for (int axis = 0; axis < kLastAxis; ++axis) {
-    along(axis, extents, field.predictors[axis], values, from_residuals);
+    along(axis, extents, field.predictors[axis], values,
+          std::bind_front(from_residuals, arithmetic));
   }
   return reader.finished();
 }

@@ -13,10 +13,13 @@ struct Field {
   TARN_FIELDS(centre, predictors, residuals)
 };
 
-// `values` is from the workspace, and is overwritten.
-Field encode_field(Word* values, const Extents& extents, Workspace& workspace);
+// `values` is from the workspace, and is overwritten. Unless `predictors` is given, they are
+// fitted.
+Field encode_field(Word* values, const Extents& extents, const Predictors* predictors,
+                   Workspace& workspace);
 
 // False if `field` is malformed.
-bool decode_field(const Field& field, const Extents& extents, Word* values, Workspace& workspace);
+bool decode_field(const Field& field, Arithmetic arithmetic, const Extents& extents, Word* values,
+                  Workspace& workspace);
 
 }  // namespace tarn::codec

@@ -19,7 +19,7 @@ constexpr int kOrderWorthAnotherRound = 6;
 constexpr int kSecondRoundOrder = 12;
 // What a further order must save, in bits a value, to be worth its time.
 constexpr double kLeastGain = 0.04;
-constexpr int kMaxFractionBits = 16;
+constexpr int kFractionBits = 20;
 
 // The least-squares predictors of every order along one axis.
 struct Solution {
@@ -32,9 +32,8 @@ double bits_of(double mean_square) { return 0.5 * std::log2(mean_square + 0.1); 
 
 // `products` is of the differences, the predicted one first. One Cholesky factorisation serves all
 // orders, since each only adds a column.
-void solve(const double* products, int count, double equations, int fraction_bits,
-           Solution& solution) {
-  const double scale = std::ldexp(1.0, fraction_bits);
+void solve(const double* products, int count, double equations, Solution& solution) {
+  const double scale = 1 << kFractionBits;
   const auto product = [&](int a, int b) { return products[a * count + b] / equations; };
   std::array<std::array<double, kMaxOrder>, kMaxOrder> factor{};
   std::array<double, kMaxOrder> explained{};
@@ -194,11 +193,10 @@ class Fitter {
       squares += values[place] * values[place];
       largest = std::max(largest, std::abs(copies_[0][place] - copies_[0][place - stride]));
     }
-    // A prediction, with its fraction, must fit in a word.
-    fraction_bits_[axis] = std::clamp(60 - std::ilogb(largest + 1), 0, kMaxFractionBits);
+    if (largest >= kLargestDifference) top_order = 1;
     const auto equations = static_cast<double>(places.size());
     solutions_[axis].bits[0] = bits_of(squares / equations);
-    solve(products.data(), top_order, equations, fraction_bits_[axis], solutions_[axis]);
+    solve(products.data(), top_order, equations, solutions_[axis]);
     orders_[axis] = best_order(solutions_[axis]);
   }
 
@@ -216,8 +214,7 @@ class Fitter {
 
   Predictor predictor_for(int axis) const {
     const Solution& solution = solutions_[axis];
-    Predictor predictor{static_cast<std::uint8_t>(orders_[axis]),
-                        static_cast<std::uint8_t>(fraction_bits_[axis])};
+    Predictor predictor{static_cast<std::uint8_t>(orders_[axis]), kFractionBits};
     const double scale = std::ldexp(1.0, predictor.fraction_bits);
     for (int order = 1; order <= predictor.order; ++order) {
       for (int i = 0; i < order - 1; ++i) {
@@ -236,7 +233,6 @@ class Fitter {
   double* rows_;
   std::array<Solution, kMaxRank> solutions_{};
   std::array<int, kMaxRank> orders_{};
-  std::array<int, kMaxRank> fraction_bits_{};
 };
 
 }  // namespace

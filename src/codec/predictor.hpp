@@ -1,4 +1,5 @@
-// Linear prediction along one axis, in wrapping integers, so that it is undone exactly anywhere.
+// Linear prediction along one axis. Values and residuals are wrapping integers, and a prediction
+// has the same bits on every machine, so it is undone exactly.
 #pragma once
 
 #include <vector>
@@ -32,9 +33,17 @@ struct Predictor {
 
 using Predictors = std::array<Predictor, kMaxRank>;
 
+// How the weighted sum is worked out.
+enum class Arithmetic : std::uint8_t {
+  kWords,    // Encoding 2. Most processors have no vector multiplication of words.
+  kDoubles,  // Unfused, and rounded to nearest. It suits differences below kLargestDifference.
+};
+
+inline constexpr double kLargestDifference = 0x1p51;
+
 // `values` is from a Workspace, and holds `length` rows of `width`. Prediction runs down columns.
 void to_residuals(const Predictor& predictor, Word* values, std::size_t length, std::size_t width);
-void from_residuals(const Predictor& predictor, Word* values, std::size_t length,
-                    std::size_t width);
+void from_residuals(Arithmetic arithmetic, const Predictor& predictor, Word* values,
+                    std::size_t length, std::size_t width);
 
 }  // namespace tarn::codec

@@ -21,7 +21,8 @@ struct RiceStreams {
 struct RiceWriter {
   // There will be at most `count` residuals.
   RiceWriter(std::size_t count, Workspace& workspace);
-  void write(const Word* residuals, std::size_t count);
+  // `residuals` is from the workspace, and is overwritten.
+  void write(Word* residuals, std::size_t count);
   RiceStreams finish();
 
   Word* packed;

@@ -16,16 +16,85 @@ namespace tarn::codec::HWY_NAMESPACE {
 
 using exact::Format;
 
-// Every conversion between integers and floats here is exact and meets no subnormal, so the
-// processor's modes have no effect.
 template <class Float>
 struct Parts {
   using F = Format<Float>;
   using Bits = typename F::Bits;
   using Signed = std::make_signed_t<Bits>;
   static constexpr Bits kSign = Bits{1} << F::kSignBit;
-  static constexpr Bits kOne = Bits{F::kSpecialField / 2} << F::kFractionBits;
 };
+
+// AVX2 can't convert between doubles and 64-bit integers, so these do it by other means.
+
+// `number` is from 0 to 2^52.
+template <class Float, class Signed>
+HWY_INLINE Float small_to_float(Signed number) {
+  if constexpr (sizeof(Float) == 4) {
+    return static_cast<Float>(number);
+  } else {
+    return std::bit_cast<double>(std::bit_cast<Word>(0x1p52) + number) - 0x1p52;
+  }
+}
+
+template <class Float>
+HWY_INLINE Float to_float(Word integer) {
+  if constexpr (sizeof(Float) == 4) {
+    return static_cast<Float>(static_cast<std::int32_t>(integer));
+  } else {
+    const auto high = std::bit_cast<double>(integer >> 32 ^ std::bit_cast<Word>(0x1p84 + 0x1p63));
+    const auto low = std::bit_cast<double>((integer & 0xffffffff) | std::bit_cast<Word>(0x1p52));
+    return high - (0x1p84 + 0x1p63 + 0x1p52) + low;
+  }
+}
+
+// A float as a count of units of 2^`unit`, rounded towards zero. The unit is a normal number, so
+// zero and the subnormals have none.
+template <class Float>
+class Units {
+ public:
+  using P = Parts<Float>;
+  using Bits = typename P::Bits;
+  using Signed = typename P::Signed;
+
+  HWY_INLINE Units(Bits bits, int unit)
+      : bits_(bits),
+        significand_((bits << (kTop - P::F::kFractionBits) | P::kSign) >> 1),
+        distance_(static_cast<Signed>(kTop - 1 + P::F::kSpecialField / 2 + unit -
+                                      (bits << 1 >> (P::F::kFractionBits + 1)))),
+        shift_(std::min<Bits>(distance_, kTop)) {}
+
+  HWY_INLINE Word count() const {
+    const Bits sign = -(bits_ >> kTop);
+    return std::int64_t{static_cast<Signed>(((significand_ >> shift_) ^ sign) - sign)};
+  }
+
+  // Zero if count() loses nothing, and is below four times the largest significand.
+  HWY_INLINE Bits flaws() const {
+    const Bits lost = significand_ ^ (significand_ >> shift_ << shift_);
+    const Bits too_large = static_cast<Bits>(distance_ - (kTop - 3 - P::F::kFractionBits)) >> kTop;
+    return (lost & -Bits{bits_ != 0}) | too_large;
+  }
+
+ private:
+  static constexpr int kTop = P::F::kSignBit;
+
+  Bits bits_;
+  Bits significand_;
+  Signed distance_;
+  Bits shift_;
+};
+
+template <class Float>
+bool widen_if_exact(int unit, Bytes values, Word* __restrict integers) {
+  typename Parts<Float>::Bits flaws = 0;
+  Word any_bits = 0;
+  for (std::size_t i = 0; i < values.size() / sizeof(Float); ++i) {
+    const Units<Float> units(load<typename Parts<Float>::Bits>(values.data(), i), unit);
+    any_bits |= integers[i] = units.count();
+    flaws |= units.flaws();
+  }
+  return flaws == 0 && (any_bits & 1) != 0;
+}
 
 template <class Float>
 Survey survey_floats(Bytes values) {
@@ -41,8 +110,10 @@ Survey survey_floats(Bytes values) {
     const auto size = static_cast<Signed>(bits & ~P::kSign);
     const Signed significand = size | Signed{1} << kFractionBits;
     const Signed last = significand & -significand;
-    const Signed field = size >> kFractionBits;
-    const Signed place = field + (std::bit_cast<Signed>(static_cast<Float>(last)) >> kFractionBits);
+    const auto field = static_cast<Signed>((bits & ~P::kSign) >> kFractionBits);
+    const Signed place =
+        field + (static_cast<Signed>(std::bit_cast<typename P::Bits>(small_to_float<Float>(last)) >>
+                                     kFractionBits));
     // Masks, because conditions here stop the vectoriser.
     const Signed if_normal = -Signed{field != 0};
     const Signed if_zero = -Signed{bits == 0};
@@ -66,12 +137,8 @@ void widen(Scale scale, Bytes values, Word* __restrict integers) {
       integers[i] = std::int64_t{size ^ (bits >> P::F::kSignBit)};
     }
   } else {
-    const auto step = static_cast<typename P::Bits>(scale.unit) << P::F::kFractionBits;
-    for (std::size_t i = 0; i < count; ++i) {
-      const auto bits = load<typename P::Bits>(values.data(), i);
-      const typename P::Bits units = (bits & ~P::kSign) >= P::kOne + step ? bits - step : 0;
-      integers[i] = static_cast<typename P::Signed>(std::bit_cast<T>(units));
-    }
+    for (std::size_t i = 0; i < count; ++i)
+      integers[i] = Units<T>(load<typename P::Bits>(values.data(), i), scale.unit).count();
   }
 }
 
@@ -91,7 +158,7 @@ void narrow(Scale scale, const Word* __restrict integers, std::span<std::byte> v
     const auto step = static_cast<typename P::Bits>(scale.unit) << P::F::kFractionBits;
     for (std::size_t i = 0; i < count; ++i) {
       const auto units = static_cast<typename P::Signed>(integers[i]);
-      const auto bits = std::bit_cast<typename P::Bits>(static_cast<T>(units));
+      const auto bits = std::bit_cast<typename P::Bits>(to_float<T>(integers[i]));
       store<typename P::Bits>(values.data(), i, bits + (units != 0 ? step : 0));
     }
   }
@@ -111,6 +178,13 @@ Survey survey(ElementType type, Bytes values) {
 
 void to_integers(ElementType type, const Scale& scale, Bytes values, Word* integers) {
   with_element_type(type, [&]<class T>(T) { TARN_DISPATCH(widen<T>)(scale, values, integers); });
+}
+
+bool to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers) {
+  if (scale.kind != Scale::Kind::kFixedPoint || scale.tail_bits != 0) return false;
+  return type == ElementType::float32
+             ? TARN_DISPATCH(widen_if_exact<float>)(scale.unit, values, integers)
+             : TARN_DISPATCH(widen_if_exact<double>)(scale.unit, values, integers);
 }
 
 void from_integers(ElementType type, const Scale& scale, const Word* integers,

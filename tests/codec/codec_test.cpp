@@ -82,6 +82,51 @@ TEST(Codec, BytesNeedNotBeAligned) {
   EXPECT_EQ(values, shifted(block.values));
 }
 
+// Each series trains the encoder on one block, and then gives it a copy with something changed.
+TEST(CodecSeries, ABlockThatBreaksThePatternIsStillExact) {
+  const auto levels = simd::supported_levels();
+  for (int seed = 0; seed < 1500; ++seed) {
+    std::mt19937_64 random(seed);
+    simd::set_level(levels[seed % levels.size()]);
+    const TestBlock usual = random_block(random, 3000);
+    Encoder encoder;
+    for (int round = 0; round < 3; ++round)
+      ASSERT_TRUE(decodes_to(usual, encoder.encode(usual.shape, usual.values).bytes()));
+    TestBlock odd = usual;
+    with_element_type(usual.shape.type, [&]<class T>(T) {
+      const std::size_t at = random() % usual.shape.elements();
+      const auto flipped =
+          load<BitsOf<T>>(odd.values.data(), at) ^ Word { 1 } << random() % (8 * sizeof(T));
+      if (seed % 5 == 0) {
+        odd = random_block_of<T>(random, usual.shape.extents);
+      } else if (seed % 5 < 3) {
+        store(odd.values.data(), at, special_value<T>(random));
+      } else {
+        store(odd.values.data(), at, static_cast<BitsOf<T>>(flipped));
+      }
+    });
+    ASSERT_TRUE(decodes_to(odd, encoder.encode(odd.shape, odd.values).bytes())) << "seed " << seed;
+  }
+  simd::set_level(levels.back());
+}
+
+TEST(CodecSeries, UnlikeBlocksCostLittleMoreThanAlone) {
+  std::mt19937_64 random(1);
+  std::normal_distribution<double> normal;
+  Encoder encoder;
+  double alone = 0;
+  double in_series = 0;
+  for (int i = 0; i < 120; ++i) {
+    const double noise = i / 20 % 2 == 0 ? 1e-11 : 1;
+    const TestBlock block = make_block<double>({1, 16, 16, 32}, [&](auto... at) {
+      return 300 + 20 * wave(at...) + noise * normal(random);
+    });
+    alone += encode(block.shape, block.values).size();
+    in_series += encoder.encode(block.shape, block.values).size();
+  }
+  EXPECT_LT(in_series, 1.02 * alone);
+}
+
 constexpr Extents kBox{1, 32, 64, 64};
 
 TEST(CodecSize, SmoothFieldsBeatFirstDifferences) {

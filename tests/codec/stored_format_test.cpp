@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "codec/blocks.hpp"
+#include "simd/dispatch.hpp"
 
 namespace tarn::codec {
 namespace {
@@ -13,13 +14,20 @@ double hill(int i, int j, int k, int l) {
   return 900.0 / (300 + (i - 1) * (i - 1) + (j - 4) * (j - 4) + (k - 5) * (k - 5) + l * l);
 }
 
+// Checks `name` as each version wrote it, on each instruction set.
 void expect_stored(const std::string& name, const TestBlock& block) {
-  std::ifstream file(STORED "/" + name, std::ios::binary);
-  const std::string bytes(std::istreambuf_iterator<char>(file), {});
-  std::vector<std::byte> decoded(block.values.size());
-  const Status status = decode(block.shape, std::as_bytes(std::span(bytes)), decoded);
-  ASSERT_TRUE(status.ok()) << status.message;
-  EXPECT_TRUE(decoded == block.values);
+  for (const int version : {2, 3}) {
+    std::ifstream file(fmt::format(STORED "/{}/{}", version, name), std::ios::binary);
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    ASSERT_TRUE(bytes.starts_with(static_cast<char>(version)));
+    for (const simd::Level level : simd::supported_levels()) {
+      simd::set_level(level);
+      std::vector<std::byte> decoded(block.values.size());
+      const Status status = decode(block.shape, std::as_bytes(std::span(bytes)), decoded);
+      ASSERT_TRUE(status.ok()) << status.message;
+      EXPECT_TRUE(decoded == block.values) << "version " << version;
+    }
+  }
 }
 
 TEST(StoredFormat, SmoothOnFourAxes) {
