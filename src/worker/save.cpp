@@ -30,8 +30,8 @@ class Save : public std::enable_shared_from_this<Save> {
         keys_(workspace_->written_in(request.step)) {}
 
   void advance() {
-    while (done_ && next_ < keys_.size() && encoding_ < host_.threads &&
-           bytes_uploading_ < kMostBytesUploading)
+    const std::size_t window = std::min(kMostBytesUploading, host_.cache.capacity_bytes() / 16);
+    while (done_ && next_ < keys_.size() && encoding_ < host_.threads && bytes_uploading_ <= window)
       encode_some();
     if (!done_ || next_ < keys_.size() || encoding_ > 0 || calls_ > 0) return;
     if (writes_.empty()) return std::exchange(done_, nullptr)(std::move(reply_));
@@ -46,19 +46,23 @@ class Save : public std::enable_shared_from_this<Save> {
       bytes += workspace_->array(keys_[next_].first)->shape.bytes();
     }
     ++encoding_;
+    if (idle_encoders_.empty()) idle_encoders_.push_back(std::make_shared<codec::Encoder>());
+    const std::shared_ptr<codec::Encoder> encoder = std::move(idle_encoders_.back());
+    idle_encoders_.pop_back();
     host_.loop.offload(
-        [self = shared_from_this(), batch] {
-          std::ranges::for_each(*batch, [&](Encoded& block) { self->encode(block); });
+        [self = shared_from_this(), batch, encoder] {
+          for (Encoded& block : *batch) self->encode(block, *encoder);
         },
-        [self = shared_from_this(), batch] {
+        [self = shared_from_this(), batch, encoder] {
           --self->encoding_;
+          self->idle_encoders_.push_back(encoder);
           for (Encoded& block : *batch) self->add(std::move(block));
           self->advance();
         });
   }
 
   // Off the loop's thread.
-  void encode(Encoded& block) const {
+  void encode(Encoded& block, codec::Encoder& encoder) const {
     const workspace::OpenArray& array = *workspace_->array(block.key.first);
     const Result<workspace::Change> change = workspace_->take_change(
         block.key, request_.step, request_.after.number, request_.transaction);
@@ -70,7 +74,7 @@ class Save : public std::enable_shared_from_this<Save> {
       block.patch.values.push_back(value);
     }
     if (change->whole.empty()) return;
-    block.blob = codec::encode(array.shape, change->whole.bytes());
+    block.blob = encoder.encode(array.shape, change->whole.bytes());
   }
 
   void add(Encoded block) {
@@ -128,6 +132,7 @@ class Save : public std::enable_shared_from_this<Save> {
   const std::vector<BlockKey> keys_;
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
+  std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;
   std::size_t calls_ = 0;
   std::size_t bytes_uploading_ = 0;
   std::map<GroupId, std::map<ArrayId, blocks::ArrayWrites>> writes_;
