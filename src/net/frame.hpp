@@ -53,7 +53,10 @@ struct Header {
   ProgramId from_program{};
   std::uint64_t client = 0;
   Caller::Role role{};
-  std::array<std::uint8_t, 7> unused{};
+  std::array<std::uint8_t, 3> unused{};
+  // Where the payload's largest piece begins. It is received at the start of a page, so that a blob
+  // goes to the disk with no copy.
+  std::uint32_t largest_piece_at = 0;
   std::array<char, config::kMaxUserName> user{};
 };
 static_assert(sizeof(Header) == 88 && std::has_unique_object_representations_v<Header>);

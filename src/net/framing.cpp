@@ -24,7 +24,13 @@ std::size_t move_bytes(Bytes& from, std::span<std::byte> to) {
 
 void Outbox::push(const Header& header, Payload payload) {
   Entry& entry = frames_.emplace_back(Entry{header, std::move(payload)});
-  entry.header.payload_bytes = size_of(entry.payload);
+  entry.header.payload_bytes = 0;
+  std::size_t largest = 0;
+  for (const Buffer& piece : entry.payload) {
+    if (piece.size() > largest) entry.header.largest_piece_at = entry.header.payload_bytes;
+    largest = std::max(largest, piece.size());
+    entry.header.payload_bytes += piece.size();
+  }
   bytes_ += sizeof header + entry.header.payload_bytes;
 }
 
@@ -71,7 +77,9 @@ std::optional<Frame> Inbox::next(Bytes& input) {
     header_filled_ += move_bytes(input, header_bytes.subspan(header_filled_));
     if (header_filled_ < sizeof header_) return std::nullopt;
     malformed_ = !is_well_formed(header_);
-    if (!malformed_ && header_.payload_bytes > 0) payload_ = take_buffer(header_.payload_bytes);
+    if (!malformed_ && header_.payload_bytes > 0) {
+      payload_ = take_buffer(header_.payload_bytes, header_.largest_piece_at);
+    }
   }
   if (malformed_) return std::nullopt;
   payload_filled_ += move_bytes(input, room());

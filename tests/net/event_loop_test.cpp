@@ -7,8 +7,6 @@
 #include <thread>
 #include <vector>
 
-#include "net/buffer_pool.hpp"
-
 namespace tarn::net {
 namespace {
 
@@ -60,19 +58,6 @@ TEST(EventLoop, OffloadedWorkRunsTogetherAndEndsOnTheLoop) {
   }
   loop.run();
   EXPECT_EQ(finished, kTasks);
-}
-
-TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
-  auto first = take_buffer(500'000);
-  const std::byte* address = first.get();
-  const auto second = take_buffer(500'000);
-  EXPECT_NE(second.get(), address);
-  first.reset();
-  EXPECT_EQ(take_buffer(510'000).get(), address);
-  second.get()[250'000] = std::byte{7};
-  trim_buffer_pool();
-  trim_buffer_pool();
-  EXPECT_EQ(second.get()[250'000], std::byte{7});
 }
 
 }  // namespace

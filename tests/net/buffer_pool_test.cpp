@@ -1,0 +1,64 @@
+#include "net/buffer_pool.hpp"
+
+#include <random>
+
+#include "net/test_cluster.hpp"
+#include "os/process.hpp"
+
+namespace tarn::net {
+namespace {
+
+TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
+  auto first = take_buffer(500'000);
+  const std::byte* address = first.get();
+  EXPECT_NE(take_buffer(500'000).get(), address);
+  first.reset();
+  EXPECT_EQ(take_buffer(500'001).get(), address);
+}
+
+TEST(BufferPool, BuffersKeepTheirBytesWhileOthersComeAndGo) {
+  struct Held {
+    std::shared_ptr<std::byte> memory;
+    std::size_t size = 0;
+    std::byte mark{};
+  };
+  std::mt19937_64 random(1);
+  std::array<Held, 50> held;
+  for (int turn = 0; turn < 3000; ++turn) {
+    auto& [memory, size, mark] = held[random() % held.size()];
+    ASSERT_EQ(std::count(memory.get(), memory.get() + size, mark), size);
+    size = 1 + random() % (std::size_t{1} << (10 + random() % 13));
+    memory = take_buffer(size, random() % size);
+    mark = static_cast<std::byte>(1 + turn % 255);
+    std::fill_n(memory.get(), size, mark);
+    if (turn % 100 < 2) trim_buffer_pool();
+  }
+}
+
+TEST(BufferPool, AFewKeptBuffersHoldLittleMemory) {
+  const std::uint64_t before = os::private_memory(getpid());
+  std::vector<std::shared_ptr<std::byte>> buffers(2048);
+  for (auto& buffer : buffers) buffer = take_buffer(std::size_t{64} << 10);
+  for (std::size_t k = 0; k < buffers.size(); ++k) {
+    if (k % 32 != 0) buffers[k].reset();
+  }
+  trim_buffer_pool();
+  trim_buffer_pool();
+  EXPECT_LT(os::private_memory(getpid()), before + (16 << 20));
+}
+
+TEST(BufferPool, APayloadsLargestPieceArrivesAtTheStartOfAPage) {
+  TestCluster cluster(3);
+  std::uintptr_t address = 1;
+  cluster.nodes[1]->serve(kEcho, [&](const Caller&, const Buffer& bytes, const Responder& respond) {
+    address = reinterpret_cast<std::uintptr_t>(bytes.data()) + 5;
+    respond(Payload{});
+  });
+  Request request = text_request(node_address(1), kEcho, "hello");
+  request.payload.push_back(Buffer::adopt(std::string(100'000, 'x')));
+  ASSERT_TRUE(cluster.call(*cluster.nodes[0], request).ok());
+  EXPECT_EQ(address % kPageBytes, 0);
+}
+
+}  // namespace
+}  // namespace tarn::net
