@@ -41,21 +41,22 @@ struct Stencil {
 
 namespace detail {
 
-// Where one array's rows lie, for the row being swept.
-struct SweepInput {
-  const std::byte* values = nullptr;
-  // For each axis but the last, what an offset along it adds to an element's place. Indexed by that
-  // offset.
+// Where one array's rows lie.
+struct SweptRows {
+  std::byte* values = nullptr;
+  // For each axis but the last, what an index along it adds to an element's place. Indexed from the
+  // first row of the box being swept.
   std::array<const Index*, kMaxRank - 1> places{};
 };
 
-struct SweepRow {
+// One sweep over a box.
+struct SweepBox {
   const void* state = nullptr;
-  const SweepInput* inputs = nullptr;
-  std::byte* out = nullptr;
-  Index first = 0;  // Places along the last axis, in `out` and in each input.
-  Index count = 0;
-  Point4 reach{};  // The kernel raises these to the largest offsets that the body used.
+  const SweptRows* inputs = nullptr;
+  SweptRows out;
+  Index first = 0;  // The place along the last axis, in `out` and in each input.
+  Point4 count{};
+  Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
 };
 
 struct AnyStencil {
@@ -75,31 +76,121 @@ void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& sten
 template <class T, int Rank>
 class Neighbourhood {
  public:
-  Neighbourhood(const detail::SweepInput& input, Index place, detail::Point4& reach)
-      : input_(input), place_(place), reach_(reach) {}
+  Neighbourhood(const detail::SweptRows& input, const detail::Point4& at, detail::Point4& reach)
+      : input_(input), at_(at), reach_(reach) {}
 
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
-    const detail::Point4 offset = detail::widen<Rank>({offsets...}, 0);
-    Index place = place_;
-#pragma GCC unroll 4
-    for (int a = kMaxRank - Rank; a < kMaxRank; ++a) {
-      const Index distance = offset[a] < 0 ? -offset[a] : offset[a];
-      reach_[a] = distance > reach_[a] ? distance : reach_[a];
-      // The loop fails once the reach is known. Until then, it must not crash.
-      const Index safe = distance > kLargestRadius ? 0 : offset[a];
-      place += a == kMaxRank - 1 ? safe : input_.places[a][safe];
-    }
-    return reinterpret_cast<const T*>(input_.values)[place];
+    return at(std::make_integer_sequence<int, Rank>{}, static_cast<Index>(offsets)...);
   }
 
  private:
-  const detail::SweepInput& input_;
-  Index place_;
+  static constexpr int kLast = kMaxRank - 1;
+
+  // There are no loops here, so that the compiler sees early which offsets are constant.
+  template <int... Axis>
+  T at(std::integer_sequence<int, Axis...> /*axes*/, auto... offsets) const {
+    const T* const row = reinterpret_cast<const T*>(input_.values) +
+                         (row_place<kMaxRank - Rank + Axis>(offsets) + ...);
+    return row[at_[kLast] + noted<kLast>(((Axis == Rank - 1 ? offsets : 0) + ...))];
+  }
+
+  template <int kAxis>
+  Index row_place(Index offset) const {
+    if constexpr (kAxis == kLast) {
+      return 0;
+    } else {
+      return input_.places[kAxis][at_[kAxis] + noted<kAxis>(offset)];
+    }
+  }
+
+  // The loop fails once too long a reach is known. Until then, it must not crash.
+  template <int kAxis>
+  Index noted(Index offset) const {
+    const Index distance = offset < 0 ? -offset : offset;
+    reach_[kAxis] = distance > reach_[kAxis] ? distance : reach_[kAxis];
+    return distance > kLargestRadius ? 0 : offset;
+  }
+
+  const detail::SweptRows& input_;
+  const detail::Point4& at_;
   detail::Point4& reach_;
 };
 
 namespace detail {
+
+template <int Rank, class Body, class T, class... Inputs>
+class Sweeper {
+ public:
+  Sweeper(const Body& body, const SweepBox& box) : body_(body), box_(box) {
+    std::copy_n(box.inputs, inputs_.size(), inputs_.begin());
+  }
+
+  // Returns how far the body reached.
+  template <Index kWidth>
+  Point4 run() {
+    for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
+      for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k) sweep_row<kWidth>(i, j, k);
+    for (int a = 0; a < kMaxRank; ++a) reach_[a] = std::max(reach_[a], constant_reach_[a]);
+    return reach_;
+  }
+
+ private:
+  // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
+  // is partial.
+  template <Index kWidth>
+  void sweep_row(Index i, Index j, Index k) {
+    const auto& places = box_.out.places;
+    T* const __restrict out =
+        reinterpret_cast<T*>(box_.out.values) + places[0][i] + places[1][j] + places[2][k];
+    const auto sweep = [&](Index first, Index count) {
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+#pragma GCC unroll 1
+      for (Index x = 0; x < count; ++x) out[first + x] = value_at({i, j, k, first + x}, kInputs);
+    };
+    const Index end = box_.first + box_.count[3];
+    if (box_.count[3] < kWidth) [[unlikely]] {
+      for (Index x = box_.first; x < end; ++x) out[x] = value_at({i, j, k, x}, kInputs);
+      return;
+    }
+    const Index aligned = (box_.first + kWidth - 1) & -kWidth;
+    if (aligned != box_.first) sweep(box_.first, kWidth);
+    sweep(aligned, (end - aligned) & -kWidth);
+    if ((end & (kWidth - 1)) != 0) sweep(end - kWidth, kWidth);
+  }
+
+  template <std::size_t... I>
+  T value_at(const Point4& at, std::index_sequence<I...> /*inputs*/) {
+    Point4 used{};
+    const auto value = static_cast<T>(body_(Neighbourhood<T, Rank>(inputs_[0], at, used),
+                                            Neighbourhood<Inputs, Rank>(inputs_[I + 1], at, used)...));
+    note<0>(used[0]);
+    note<1>(used[1]);
+    note<2>(used[2]);
+    note<3>(used[3]);
+    return value;
+  }
+
+  // The compiler would take the maximum even of a constant within the loop.
+  template <int kAxis>
+  void note(Index distance) {
+    if (__builtin_constant_p(distance)) {
+      constant_reach_[kAxis] = distance;
+    } else {
+      reach_[kAxis] = distance > reach_[kAxis] ? distance : reach_[kAxis];
+    }
+  }
+
+  static constexpr std::index_sequence_for<Inputs...> kInputs{};
+  const Body body_;
+  const SweepBox box_;
+  std::array<SweptRows, 1 + sizeof...(Inputs)> inputs_;
+  Point4 reach_{};
+  Point4 constant_reach_{};
+};
 
 template <int Rank, class Body, class T, class... Inputs>
 struct Sweep {
@@ -108,53 +199,14 @@ struct Sweep {
   static Sweep unpacked(const std::byte*& in) { return {unpack<Body>(in)}; }
 
   template <int Bytes>
-  static void run(SweepRow& row) {
-    run_over<Bytes / static_cast<Index>(sizeof(T))>(row, std::index_sequence_for<Inputs...>{});
-  }
-
-  // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
-  // is partial.
-  template <Index kWidth, std::size_t... I>
-  static void run_over(SweepRow& row, std::index_sequence<I...> /*inputs*/) {
-    const Body body = static_cast<const Sweep*>(row.state)->body;
-    const std::array inputs{row.inputs[0], row.inputs[I + 1]...};
-
-    T* const __restrict out = reinterpret_cast<T*>(row.out);
-    Point4 reach{};
-    const auto compute = [&](Index place) {
-      Point4 used{};  // Constant, for constant offsets.
-      out[place] = static_cast<T>(body(Neighbourhood<T, Rank>(inputs[0], place, used),
-                                       Neighbourhood<Inputs, Rank>(inputs[I + 1], place, used)...));
-#pragma GCC unroll 4
-      for (int a = 0; a < kMaxRank; ++a) reach[a] = used[a] > reach[a] ? used[a] : reach[a];
-    };
-    const Index last = row.first + row.count - kWidth;
-    if (last < row.first) {
-#pragma GCC unroll 1
-      for (Index place = row.first; place < last + kWidth; ++place) compute(place);
-    } else {
-      const Index aligned = (row.first + kWidth - 1) & -kWidth;
-      const Index whole = (row.first + row.count - aligned) & -kWidth;
-      const std::array<std::pair<Index, Index>, 3> runs{
-          {{row.first, aligned != row.first ? kWidth : 0},
-           {aligned, whole},
-           {last, aligned + whole != last + kWidth ? kWidth : 0}}};
-#pragma GCC unroll 1
-      for (const auto& [first, count] : runs) {
-        const Index end = first + (count & -kWidth);
-#ifndef __clang__
-#pragma GCC ivdep
-#endif
-        for (Index place = first; place < end; ++place) compute(place);
-      }
-    }
-    for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
-      row.reach[a] = std::max(row.reach[a], reach[a]);
+  static void run(SweepBox& box) {
+    box.reach = Sweeper<Rank, Body, T, Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
+                    .template run<Bytes / static_cast<Index>(sizeof(T))>();
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,
                                   .unload = unload<Sweep>,
-                                  .sweep = Versions<Sweep, SweepRow&>::kAll.data()};
+                                  .sweep = Versions<Sweep, SweepBox&>::kAll.data()};
 };
 
 // A stencil, and the line that runs it.

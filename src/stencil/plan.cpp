@@ -1,5 +1,7 @@
 #include "stencil/plan.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -11,18 +13,25 @@ using layout::divide_up;
 
 constexpr Index kDeepest = 32;
 constexpr Index kShortestRow = 64;
+constexpr Index kLongestRowBytes = 4096;  // A few must fit in the first-level cache.
+constexpr Index kLineBytes = 64;
+constexpr double kFewestUpdatesInStep = 2048;  // Of one sweep.
 
 // Rough costs in nanoseconds. Only their ratios matter, and a poor guess costs only time.
-constexpr double kUpdateNs = 0.25;
+constexpr double kUpdateNsPerByte = 0.05;
 constexpr double kUncachedFactor = 3;
-constexpr double kRowNs = 8;
-constexpr double kMemoryNsPerByte = 0.15;
+constexpr double kRowNs = 6;
+constexpr double kMemoryNsPerByte = 0.2;
 constexpr double kHaloNsPerByte = 1;
 constexpr double kLaunchNs = 500'000;
 
-// Rings may outgrow a core's own cache. A deeper pass saves more in memory traffic than the next
-// level costs.
-constexpr std::size_t kRingBytes = std::size_t{3} << 19;
+// One sweep's planes stay in a core's own cache. All sweeps' may take this much of the shared one.
+constexpr double kSharedCacheBytes = 1.75 * (1 << 20);
+
+double own_cache_bytes() {
+  static const auto kBytes = sysconf(_SC_LEVEL2_CACHE_SIZE);
+  return std::clamp<double>(static_cast<double>(kBytes), 512 << 10, 2 << 20);
+}
 
 double volume(const Region& region) {
   double product = 1;
@@ -33,6 +42,7 @@ double volume(const Region& region) {
 struct Cut {
   Point4 tile{};
   int wave_axis = 0;
+  Index planes = 2;
   bool fits = true;
 };
 
@@ -42,14 +52,22 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
           static_cast<int>(std::max_element(region.extents.begin(), region.extents.end() - 1) -
                            region.extents.begin())};
   const Index reach = pass.radius[cut.wave_axis];
-  const auto planes =
-      static_cast<double>((2 * reach + 1) * pass.depth + 1 +
-                          (std::ssize(pass.arrays) - 1) * ((pass.depth + 1) * reach + 1));
-  for (Point4 parts{1, 1, 1, 1};;) {
+  const auto size = static_cast<Index>(element_size);
+  Point4 parts{1, 1, 1, divide_up(region.extents[kLastAxis] * size, kLongestRowBytes)};
+  const auto cut_along = [&](std::ptrdiff_t axis) {
+    const Index grain = axis == kLastAxis ? kLineBytes / size : 1;
+    cut.tile[axis] = std::min(divide_up(region.extents[axis], parts[axis] * grain) * grain,
+                              region.extents[axis]);
+  };
+  for (cut_along(kLastAxis);;) {
     Region plane = grown({region.first, cut.tile}, extents, pass, pass.depth);
     plane.extents[cut.wave_axis] = 1;
-    if (volume(plane) * planes * static_cast<double>(element_size) <=
-        static_cast<double>(kRingBytes))
+    cut.planes = std::max<Index>(2, static_cast<Index>(kFewestUpdatesInStep / volume(plane)));
+    const auto bytes_of = [&](Index planes) {
+      return volume(plane) * static_cast<double>(planes * size * (std::ssize(pass.arrays) + 1));
+    };
+    if (bytes_of(cut.planes + 2 * reach) <= own_cache_bytes() &&
+        bytes_of(cut.planes + (pass.depth + 1) * reach) <= own_cache_bytes() + kSharedCacheBytes)
       return cut;
     // Cutting a tile smaller than its halo saves little, and multiplies the work.
     Point4 slack{};
@@ -63,7 +81,7 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
     cut.fits = slack[axis] > 0;
     if (!cut.fits) return cut;
     parts[axis] += 1 + parts[axis] / 8;
-    cut.tile[axis] = divide_up(region.extents[axis], parts[axis]);
+    cut_along(axis);
   }
 }
 
@@ -76,13 +94,40 @@ double ns_per_sweep(const Region& region, const Point4& extents, const Pass& pas
       (volume(grown(tile, extents, pass, pass.depth)) + volume(tile)) * bytes * kMemoryNsPerByte;
   for (Index left = 0; left < pass.depth; ++left) {
     const Region swept = grown(tile, extents, pass, left);
-    tile_ns += volume(swept) * ((cut.fits ? 1 : kUncachedFactor) * kUpdateNs +
+    tile_ns += volume(swept) * ((cut.fits ? 1 : kUncachedFactor) * kUpdateNsPerByte *
+                                    static_cast<double>(element_size) +
                                 kRowNs / static_cast<double>(swept.extents[kLastAxis]));
   }
   const double halo_ns =
       (volume(grown(region, extents, pass, pass.depth)) - volume(region)) * bytes * kHaloNsPerByte;
   return (tile_ns * volume(region) / volume(tile) + halo_ns + kLaunchNs) /
          static_cast<double>(pass.depth);
+}
+
+// How far a tile may go along its wave's axis. It holds the blocks that it reads and writes.
+Index longest_wave(const Region& region, const Cut& cut, const Point4& block, const Pass& pass,
+                   std::size_t element_size, const Means& means) {
+  const int axis = cut.wave_axis;
+  // In blocks, with `across` as the extents of the other axes.
+  const auto length_in = [&](std::size_t bytes, const Point4& across) {
+    Region layer{.extents = block};
+    for (int a = 0; a < kMaxRank; ++a) {
+      if (a == axis) continue;
+      const Index overhang = across[a] < region.extents[a] ? 2 * pass.depth * pass.radius[a] : 0;
+      layer.extents[a] *= divide_up(across[a] + overhang, block[a]) + (overhang > 0 ? 1 : 0);
+    }
+    const double layers = static_cast<double>(bytes / element_size) / volume(layer);
+    const auto inputs = static_cast<double>(pass.arrays.size());
+    const auto halo =
+        static_cast<double>(2 * divide_up(pass.depth * pass.radius[axis], block[axis]));
+    return static_cast<Index>((layers - inputs * halo) / (inputs + 1));
+  };
+  // If a whole band stays in memory, the next finds there the blocks that they share.
+  const Index for_band = length_in(2 * means.threads * means.working_bytes, region.extents);
+  const Index for_tile = length_in(means.working_bytes, cut.tile);
+  const bool bands_pay =
+      for_band * block[axis] >= std::max<Index>(1, 4 * pass.depth * pass.radius[axis]);
+  return std::max<Index>(1, bands_pay ? std::min(for_band, for_tile) : for_tile) * block[axis];
 }
 
 void join_along(int axis, std::vector<Region>& regions) {
@@ -107,13 +152,17 @@ void join_along(int axis, std::vector<Region>& regions) {
 
 }  // namespace
 
-std::vector<Tile> tiles_of(const Region& region, const Point4& extents, const Pass& pass,
-                           std::size_t element_size, std::size_t fewest) {
-  Cut cut = cut_for(region, extents, pass, element_size);
+std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
+                           std::size_t element_size, const Means& means) {
+  Cut cut = cut_for(region, layout.spec().extents, pass, element_size);
   Lattice grid{.first = region.first};
   for (int a = 0; a < kMaxRank; ++a) grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
-  const Index waves = divide_up(static_cast<Index>(fewest), grid.size());
-  cut.tile[cut.wave_axis] = divide_up(region.extents[cut.wave_axis], waves);
+  const Index waves = divide_up(static_cast<Index>(2 * means.threads - 1), grid.size());
+  cut.tile[cut.wave_axis] =
+      std::min(divide_up(region.extents[cut.wave_axis], waves),
+               longest_wave(region, cut, layout.spec().block, pass, element_size, means));
+  const bool is_large = volume(region) * static_cast<double>(element_size) >
+                        static_cast<double>(means.threads) * kSharedCacheBytes;
   grid.count[cut.wave_axis] = divide_up(region.extents[cut.wave_axis], cut.tile[cut.wave_axis]);
   grid.step = cut.tile;
 
@@ -122,8 +171,10 @@ std::vector<Tile> tiles_of(const Region& region, const Point4& extents, const Pa
     Region tile{grid.at(position), cut.tile};
     for (int a = 0; a < kMaxRank; ++a)
       tile.extents[a] = std::min(cut.tile[a], region.first[a] + region.extents[a] - tile.first[a]);
-    tiles.push_back({tile, cut.wave_axis});
+    tiles.push_back({tile, cut.wave_axis, cut.planes, is_large});
   }
+  std::ranges::stable_sort(tiles, {},
+                           [&](const Tile& tile) { return tile.region.first[cut.wave_axis]; });
   return tiles;
 }
 

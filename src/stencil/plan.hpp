@@ -26,12 +26,20 @@ struct Pass {
 struct Tile {
   Region region;
   int wave_axis = 0;
+  Index planes = 2;             // By which it moves at each step.
+  bool bypasses_cache = false;  // With its results, which nothing will find there.
 };
 
-// Cuts a region into at least `fewest` tiles, if it can, each of whose planes fit in a core's
-// cache.
-std::vector<Tile> tiles_of(const Region& region, const Point4& extents, const Pass& pass,
-                           std::size_t element_size, std::size_t fewest);
+// What a worker has for sweeping.
+struct Means {
+  std::size_t threads = 1;
+  std::size_t working_bytes = 0;  // For the blocks that one thread holds.
+};
+
+// Cuts a region into tiles whose planes fit in a core's cache, and whose blocks in its working
+// memory. They come in bands across the wave's axis, so that tiles which share blocks are close.
+std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
+                           std::size_t element_size, const Means& means);
 
 // The depth, up to `sweeps`, that should be quickest for this layout.
 Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps);

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
+
 namespace tarn::stencil_form {
 namespace {
 
@@ -23,284 +27,283 @@ Index stand_in(Index index, Index extent, Edge edge) {
   return folded < extent ? folded : 2 * extent - 2 - folded;
 }
 
-// The latest few planes of one array after one sweep. All rings of a tile lay a plane out alike.
-struct Ring {
-  std::byte* values = nullptr;
-  std::size_t element_size = 0;
-  std::vector<Index> planes;  // The place of each plane, by index along the wave's axis.
-};
+std::byte* scratch(std::size_t size) {
+  thread_local MutableBuffer space(0);
+  if (space.size() < size) space = MutableBuffer(size, kAlignment);
+  return space.data();
+}
 
+// A constant size turns a copy into one instruction.
+template <class Function>
+void with_size(Index size, Function function) {
+  if (size == 8) return function(std::integral_constant<Index, 8>{});
+  if (size == 4) return function(std::integral_constant<Index, 4>{});
+  function(size);
+}
+
+// Copies past the cache, which saves reading the lines that are overwritten. Returns false, having
+// done nothing, unless they are whole lines. A fence must follow.
+bool stream([[maybe_unused]] std::byte* to, [[maybe_unused]] const std::byte* from,
+            [[maybe_unused]] Index bytes) {
+#ifdef __x86_64__
+  if ((reinterpret_cast<std::uintptr_t>(to) | bytes) % kAlignment != 0) return false;
+#pragma GCC unroll 4
+  for (Index k = 0; k < bytes / 16; ++k)
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to) + k,
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + k));
+  return true;
+#else
+  return false;
+#endif
+}
+
+void fence() {
+#ifdef __x86_64__
+  _mm_sfence();
+#endif
+}
+
+bool is_empty(const Region& region) { return std::ranges::min(region.extents) <= 0; }
+
+// The part of a region from `begin` up to `end` along an axis.
+Region slice(Region region, int axis, Index begin, Index end) {
+  end = std::min(end, end_of(region, axis));
+  region.first[axis] = std::max(begin, region.first[axis]);
+  region.extents[axis] = end - region.first[axis];
+  return region;
+}
+
+// Each step of the wave loads a few planes, and then moves every sweep on by as many, each one
+// radius behind the sweep before. Planes are kept in rings that are all laid out alike: one for
+// each input, and a second for the swept array. Sweeps go back and forth between those two, so a
+// sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
 class Wave {
  public:
   Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, const Blocks& output)
-      : pass_(pass),
+      : tile_(tile),
+        pass_(pass),
         inputs_(inputs),
         output_(output),
         extents_(output.layout->spec().extents),
-        axis_(tile.wave_axis) {
-    for (Index sweep = 0; sweep <= pass.depth; ++sweep)
-      regions_.push_back(grown(tile.region, extents_, pass, pass.depth - sweep));
-    lay_out_plane(tile.region);
-    make_rings();
+        axis_(tile.wave_axis),
+        loaded_(grown(tile.region, extents_, pass, pass.depth)) {
+    make_rings(lay_out_rings());
   }
 
   bool run(const detail::Kernel& kernel, const void* state) {
-    sweep_row_ = kernel.sweep[detail::vector_level()];
-    row_ = {.state = state, .inputs = row_inputs_.data()};
+    sweep_box_ = kernel.sweep[detail::vector_level()];
+    state_ = state;
     const Index lag = pass_.radius[axis_];
-    const auto has = [&](Index sweep, Index plane) {
-      return plane >= regions_[sweep].first[axis_] && plane < end_of(regions_[sweep], axis_);
+    const auto planes_from = [&](const Region& region, Index first) {
+      return slice(region, axis_, first, first + tile_.planes);
     };
-    for (Index front = regions_.front().first[axis_];
-         front - pass_.depth * lag < end_of(regions_.back(), axis_); ++front) {
-      for (std::size_t k = 0; has(0, front) && k < inputs_.size(); ++k)
-        load(inputs_[k], k == 0 ? sweeps_.front() : others_[k - 1], front);
-      for (Index sweep = 1; sweep <= pass_.depth; ++sweep)
-        if (has(sweep, front - sweep * lag) && !compute(sweep, front - sweep * lag)) return false;
-      if (has(pass_.depth, front - pass_.depth * lag)) store(front - pass_.depth * lag);
+    for (Index front = loaded_.first[axis_];
+         front - pass_.depth * lag < end_of(tile_.region, axis_); front += tile_.planes) {
+      load(planes_from(loaded_, front));
+      for (Index sweep = 1; sweep <= pass_.depth; ++sweep) {
+        const Region needed = grown(tile_.region, extents_, pass_, pass_.depth - sweep);
+        if (!compute(sweep, planes_from(needed, front - sweep * lag))) return false;
+      }
+      store(planes_from(tile_.region, front - pass_.depth * lag));
     }
+    fence();
     return true;
   }
 
  private:
+  struct Ring {
+    std::byte* values = nullptr;
+    Index element_size = 0;
+  };
+
   // Tables and rows reach one radius beyond the loaded region, for what stands in at the edges.
   Index origin(int axis) const {
-    return regions_.front().first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack);
+    return loaded_.first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack);
   }
 
-  template <class PlaceOf>
-  std::vector<Index> table_for(int axis, PlaceOf place_of) const {
-    const Region& loaded = regions_.front();
-    std::vector<Index> table;
-    for (Index index = origin(axis); index < end_of(loaded, axis) + pass_.radius[axis] + kSlack;
-         ++index)
-      table.push_back(place_of(
-          std::clamp<Index>(stand_in(index, extents_[axis], pass_.edges[axis]) - loaded.first[axis],
-                            0, loaded.extents[axis] - 1)));
-    return table;
+  // Rows along the axis lie `stride` places apart, and repeat after `period`.
+  void make_table(int axis, Index stride, Index period) {
+    for (Index index = origin(axis); index < end_of(loaded_, axis) + pass_.radius[axis] + kSlack;
+         ++index) {
+      const Index row = stand_in(index, extents_[axis], pass_.edges[axis]) - loaded_.first[axis];
+      tables_[axis].push_back(std::clamp<Index>(row, 0, loaded_.extents[axis] - 1) % period *
+                              stride);
+    }
   }
 
-  void lay_out_plane(const Region& tile) {
+  // Returns the places in a ring.
+  Index lay_out_rings() {
     const Index grain = kAlignment / static_cast<Index>(output_.element_size);
-    row_origin_ =
-        tile.first[kLastAxis] - round_up(tile.first[kLastAxis] - origin(kLastAxis), grain);
-    plane_size_ = round_up(
-        end_of(regions_.front(), kLastAxis) + pass_.radius[kLastAxis] - row_origin_, grain);
+    const Index first = tile_.region.first[kLastAxis];
+    row_origin_ = first - round_up(first - origin(kLastAxis), grain);
+    Index size =
+        round_up(end_of(loaded_, kLastAxis) + pass_.radius[kLastAxis] - row_origin_, grain);
     for (int a = kLastAxis - 1; a >= 0; --a) {
       if (a == axis_) continue;
-      rows_[a] = table_for(a, [&](Index row) { return row * plane_size_; });
-      plane_size_ *= regions_.front().extents[a];
+      make_table(a, size, loaded_.extents[a]);
+      size *= loaded_.extents[a];
     }
-    plane_size_ =
-        round_up(plane_size_, kAlignment) + grain;  // Keeps planes out of each other's cache sets.
-    outer_ = axis_ == 0 ? 1 : 0;
-    inner_ = axis_ == 2 ? 1 : 2;
+    size = round_up(size, kAlignment) + grain;  // Keeps planes out of each other's cache sets.
+    const Index planes =
+        std::min(tile_.planes + (pass_.depth + 1) * pass_.radius[axis_], loaded_.extents[axis_]);
+    make_table(axis_, size, planes);
+    return round_up(size * planes, kAlignment);
   }
 
-  void make_rings() {
-    const Index reach = pass_.radius[axis_];
-    std::vector<std::size_t> starts;
-    std::size_t size = kSlack * sizeof(double);
-    const auto ring_of = [&](Index planes, std::size_t element_size) {
-      starts.push_back(size);
-      size += round_up(planes * plane_size_ * static_cast<Index>(element_size), kAlignment);
-      return Ring{nullptr, element_size,
-                  table_for(axis_, [&](Index plane) { return plane % planes * plane_size_; })};
-    };
-    for (Index sweep = 0; sweep <= pass_.depth; ++sweep)
-      sweeps_.push_back(ring_of(sweep < pass_.depth ? 2 * reach + 1 : 1, output_.element_size));
-    for (const Blocks& input : inputs_.subspan(1))
-      others_.push_back(ring_of((pass_.depth + 1) * reach + 1, input.element_size));
-
-    thread_local MutableBuffer scratch(0);
-    size += kSlack * sizeof(double);
-    if (scratch.size() < size) scratch = MutableBuffer(size, kAlignment);
-    auto start = starts.begin();
-    for (std::vector<Ring>* rings : {&sweeps_, &others_})
-      for (Ring& ring : *rings) ring.values = scratch.data() + *start++;
-    row_inputs_.resize(inputs_.size());
+  void make_rings(Index places) {
+    constexpr Index kMargin = kSlack * sizeof(double);
+    for (const Blocks& input : inputs_)
+      rings_.push_back({nullptr, static_cast<Index>(input.element_size)});
+    rings_.push_back(rings_.front());
+    Index size = 2 * kMargin;
+    for (const Ring& ring : rings_) size += places * ring.element_size;
+    std::byte* next = scratch(size) + kMargin;
+    for (Ring& ring : rings_) ring.values = std::exchange(next, next + places * ring.element_size);
+    rows_.resize(inputs_.size());
   }
 
-  const Index* places(const Ring& ring, int axis, Index index) const {
-    return &(axis == axis_ ? ring.planes : rows_[axis])[index - origin(axis)];
+  const Ring& ring_after(Index sweep) const {
+    return sweep % 2 == 0 ? rings_.front() : rings_.back();
   }
 
-  std::byte* row_of(const Ring& ring, const Point4& index) const {
-    return ring.values +
-           (*places(ring, 0, index[0]) + *places(ring, 1, index[1]) + *places(ring, 2, index[2])) *
-               ring.element_size;
+  detail::SweptRows rows_of(const Ring& ring, const Point4& first) const {
+    return {ring.values,
+            {&tables_[0][first[0] - origin(0)], &tables_[1][first[1] - origin(1)],
+             &tables_[2][first[2] - origin(2)]}};
   }
 
-  // Calls `visit(index)` for each row of a plane.
+  // Calls `visit(place, i, j, k)` for the first element of each of a box's rows, counted from its
+  // corner.
   template <class Visit>
-  void for_each_row(const Region& region, Index plane, Visit visit) const {
-    Point4 index = region.first;
-    index[axis_] = plane;
-    for (index[outer_] = region.first[outer_]; index[outer_] < end_of(region, outer_);
-         ++index[outer_])
-      for (index[inner_] = region.first[inner_]; index[inner_] < end_of(region, inner_);
-           ++index[inner_])
-        visit(index);
+  void for_each_row(const Region& box, Visit visit) const {
+    const auto places = rows_of({}, box.first).places;
+    const Index first = box.first[kLastAxis] - row_origin_;
+    const Point4 count = box.extents;
+    for (Index i = 0; i < count[0]; ++i)
+      for (Index j = 0; j < count[1]; ++j)
+        for (Index k = 0; k < count[2]; ++k)
+          visit(places[0][i] + places[1][j] + places[2][k] + first, i, j, k);
   }
 
-  // Calls `visit(in_block, in_ring, bytes, to_next_plane)` for each run of a plane that lies in one
-  // block.
+  // Calls `visit(in_block, in_ring, bytes)` for each run of a box that lies in one block. From
+  // `axis` on, the box has still to be cut at the blocks' edges.
   template <class Visit>
-  void for_each_run(const Blocks& blocks, const Ring& ring, const Region& region, Index plane,
-                    Visit visit) const {
-    const Point4& block = blocks.layout->spec().block;
-    const auto size = static_cast<Index>(blocks.element_size);
-    const auto run_from = [&](int axis, Index index, Index inside) {
-      return std::min({end_of(region, axis) - index, extents_[axis] - inside,
-                       block[axis] - inside % block[axis]});
-    };
-    Point4 index{};
-    index[axis_] = plane;
-    Point4 inside{};
-    inside[axis_] = wrapped(plane, extents_[axis_]);
-    for (index[outer_] = region.first[outer_]; index[outer_] < end_of(region, outer_);
-         ++index[outer_]) {
-      inside[outer_] = wrapped(index[outer_], extents_[outer_]);
-      for (Index row = region.first[inner_], rows = 0; row < end_of(region, inner_); row += rows) {
-        inside[inner_] = wrapped(row, extents_[inner_]);
-        rows = run_from(inner_, row, inside[inner_]);
-        for (Index x = region.first[kLastAxis], count = 0; x < end_of(region, kLastAxis);
-             x += count) {
-          inside[kLastAxis] = wrapped(x, extents_[kLastAxis]);
-          count = run_from(kLastAxis, x, inside[kLastAxis]);
-          const Held& held = blocks.find(blocks.layout->place_of(inside).block);
-          const Point4 strides{held.extents[1] * held.extents[2] * held.extents[3] * size,
-                               held.extents[2] * held.extents[3] * size, held.extents[3] * size,
-                               size};
-          std::byte* start = held.values;
-          for (int a = 0; a < kMaxRank; ++a) start += (inside[a] - held.first[a]) * strides[a];
-          for (index[inner_] = row; index[inner_] < row + rows;
-               ++index[inner_], start += strides[inner_])
-            visit(start, row_of(ring, index) + (x - row_origin_) * size, count * size,
-                  strides[axis_]);
-        }
+  void for_each_run(const Blocks& blocks, const Ring& ring, const Region& box, Visit visit,
+                    int axis = 0) const {
+    if (axis < kMaxRank) {
+      const Index block = blocks.layout->spec().block[axis];
+      for (Index first = box.first[axis], end = 0; first < end_of(box, axis); first = end) {
+        const Index inside = wrapped(first, extents_[axis]);
+        end = first + std::min(extents_[axis] - inside, block - inside % block);
+        for_each_run(blocks, ring, slice(box, axis, first, end), visit, axis + 1);
       }
+      return;
+    }
+    Point4 inside{};
+    for (int a = 0; a < kMaxRank; ++a) inside[a] = wrapped(box.first[a], extents_[a]);
+    const Held& held = blocks.find(blocks.layout->place_of(inside).block);
+    Point4 strides{};
+    std::byte* corner = held.values;
+    for (Index a = kLastAxis, stride = ring.element_size; a >= 0; stride *= held.extents[a--]) {
+      strides[a] = stride;
+      corner += (inside[a] - held.first[a]) * stride;
+    }
+    const Index bytes = box.extents[kLastAxis] * ring.element_size;
+    for_each_row(box, [=](Index place, Index i, Index j, Index k) {
+      visit(corner + i * strides[0] + j * strides[1] + k * strides[2],
+            ring.values + place * ring.element_size, bytes);
+    });
+  }
+
+  void load(const Region& box) const {
+    if (is_empty(box)) return;
+    for (std::size_t k = 0; k < inputs_.size(); ++k) {
+      for_each_run(
+          inputs_[k], rings_[k], box,
+          [](const std::byte* from, std::byte* to, Index bytes) { std::memcpy(to, from, bytes); });
+      fill_row_ends(rings_[k], box);
+    }
+    // What no sweep will write must be in both rings.
+    for (int a = 0; a < kMaxRank; ++a) {
+      if (pass_.edges[a] != Edge::fixed) continue;
+      copy_to_second_ring(slice(box, a, 0, pass_.radius[a]));
+      copy_to_second_ring(slice(box, a, extents_[a] - pass_.radius[a], extents_[a]));
     }
   }
 
-  // A plane's runs are short and far apart, which the processor can't foresee, so the next plane is
-  // asked for.
-  void load(const Blocks& blocks, const Ring& ring, Index plane) const {
-    for_each_run(blocks, ring, regions_.front(), plane,
-                 [](const std::byte* from, std::byte* to, Index bytes, Index ahead) {
-                   std::memcpy(to, from, bytes);
-                   for (Index line = 0; line < bytes; line += kAlignment)
-                     __builtin_prefetch(from + ahead + line, 0, 2);
-                 });
-    if (touches_row_ends(regions_.front()))
-      for_each_row(regions_.front(), plane,
-                   [&](const Point4& index) { fill_row_ends(ring, regions_.front(), index); });
+  void copy_to_second_ring(const Region& box) const {
+    if (is_empty(box)) return;
+    const Index size = rings_.front().element_size;
+    for_each_row(box, [&](Index place, auto...) {
+      std::memcpy(rings_.back().values + place * size, rings_.front().values + place * size,
+                  box.extents[kLastAxis] * size);
+    });
   }
 
-  void store(Index plane) const {
-    for_each_run(output_, sweeps_.back(), regions_.back(), plane,
-                 [](std::byte* to, const std::byte* from, Index bytes, Index ahead) {
-                   std::memcpy(to, from, bytes);
-                   for (Index line = 0; line < bytes; line += kAlignment)
-                     __builtin_prefetch(to + ahead + line, 1, 2);
-                 });
+  void store(const Region& box) const {
+    if (is_empty(box)) return;
+    for_each_run(
+        output_, ring_after(pass_.depth), box,
+        [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from, Index bytes) {
+          if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
+        });
   }
 
-  bool touches_row_ends(const Region& region) const {
+  // Gives the places beyond a clamped or reflected last axis the values that stand in there.
+  void fill_row_ends(const Ring& ring, const Region& box) const {
     const Edge edge = pass_.edges[kLastAxis];
-    return (edge == Edge::clamp || edge == Edge::reflect) &&
-           (region.first[kLastAxis] == 0 || end_of(region, kLastAxis) == extents_[kLastAxis]);
-  }
-
-  void fill_row_ends(const Ring& ring, const Region& region, const Point4& index) const {
-    std::byte* row = row_of(ring, index);
+    if (edge != Edge::clamp && edge != Edge::reflect) return;
     const Index extent = extents_[kLastAxis];
     const auto fill = [&](Index x) {
-      const Index from = stand_in(x, extent, pass_.edges[kLastAxis]);
-      if (from < region.first[kLastAxis] || from >= end_of(region, kLastAxis))
+      const Index from = stand_in(x, extent, edge);
+      if (from < box.first[kLastAxis] || from >= end_of(box, kLastAxis))
         return;  // Then nothing reads it.
-      std::memcpy(row + (x - row_origin_) * ring.element_size,
-                  row + (from - row_origin_) * ring.element_size, ring.element_size);
+      with_size(ring.element_size, [&](auto size) {
+        std::byte* const values = ring.values - box.first[kLastAxis] * size;
+        for_each_row(box, [=](Index place, auto...) {
+          std::memcpy(values + (place + x) * size, values + (place + from) * size, size);
+        });
+      });
     };
     for (Index distance = 1; distance <= pass_.radius[kLastAxis]; ++distance) {
-      if (region.first[kLastAxis] == 0) fill(-distance);
-      if (end_of(region, kLastAxis) == extent) fill(extent - 1 + distance);
+      if (box.first[kLastAxis] == 0) fill(-distance);
+      if (end_of(box, kLastAxis) == extent) fill(extent - 1 + distance);
     }
   }
 
-  bool compute(Index sweep, Index plane) {
-    const Region& region = regions_[sweep];
-    const Ring& before = sweeps_[sweep - 1];
-    const Ring& after = sweeps_[sweep];
-    // The part of the region that no fixed edge holds still.
-    Point4 begin = region.first;
-    Point4 end{};
-    bool all_moves = true;
+  bool compute(Index sweep, const Region& box) {
+    if (is_empty(box)) return true;
+    Region moving = box;
     for (int a = 0; a < kMaxRank; ++a) {
-      end[a] = end_of(region, a);
-      if (pass_.edges[a] != Edge::fixed) continue;
-      begin[a] = std::max(begin[a], pass_.radius[a]);
-      end[a] = std::min(end[a], extents_[a] - pass_.radius[a]);
-      all_moves = all_moves && end[a] - begin[a] == region.extents[a];
+      detail::context.index[a] = wrapped(box.first[a], extents_[a]);
+      if (pass_.edges[a] == Edge::fixed)
+        moving = slice(moving, a, pass_.radius[a], extents_[a] - pass_.radius[a]);
     }
-    row_.first = begin[kLastAxis] - row_origin_;
-    row_.count = end[kLastAxis] - begin[kLastAxis];
-    const bool has_ends = sweep < pass_.depth && touches_row_ends(region);
-    for (int a = 0; a < kMaxRank; ++a)
-      detail::context.index[a] = wrapped(a == axis_ ? plane : region.first[a], extents_[a]);
-
-    for_each_row(region, plane, [&](const Point4& index) {
-      row_.out = row_of(after, index);
-      bool moves = true;
-      if (!all_moves) [[unlikely]] {
-        for (int a = 0; a < kLastAxis; ++a)
-          moves = moves && index[a] >= begin[a] && index[a] < end[a];
-        keep_still(row_of(before, index), region, moves && row_.count > 0);
-      }
-      if (moves && row_.count > 0) {
-        for (std::size_t k = 0; k < row_inputs_.size(); ++k) {
-          const Ring& ring = k == 0 ? before : others_[k - 1];
-          row_inputs_[k] = {
-              ring.values,
-              {places(ring, 0, index[0]), places(ring, 1, index[1]), places(ring, 2, index[2])}};
-        }
-        sweep_row_(row_);
-      }
-      if (has_ends) fill_row_ends(after, region, index);
-    });
-    return std::ranges::equal(row_.reach, pass_.radius, std::less_equal{});
+    detail::SweepBox job;
+    if (!is_empty(moving)) {
+      for (std::size_t k = 0; k < rows_.size(); ++k)
+        rows_[k] = rows_of(k == 0 ? ring_after(sweep - 1) : rings_[k], moving.first);
+      job = {state_, rows_.data(), rows_of(ring_after(sweep), moving.first),
+             moving.first[kLastAxis] - row_origin_, moving.extents};
+      sweep_box_(job);
+    }
+    if (sweep < pass_.depth) fill_row_ends(ring_after(sweep), box);
+    return std::ranges::equal(job.reach, pass_.radius, std::less_equal{});
   }
 
-  // Copies the row, or just the parts that the kernel won't write.
-  void keep_still(const std::byte* before, const Region& region, bool is_swept) const {
-    const auto copy = [&](Index first, Index end) {
-      std::memcpy(row_.out + first * output_.element_size, before + first * output_.element_size,
-                  (end - first) * output_.element_size);
-    };
-    const Index first = region.first[kLastAxis] - row_origin_;
-    const Index end = first + region.extents[kLastAxis];
-    copy(first, is_swept ? row_.first : end);
-    if (is_swept) copy(row_.first + row_.count, end);
-  }
-
+  const Tile& tile_;
   const Pass& pass_;
   const std::span<const Blocks> inputs_;
   const Blocks& output_;
   const Point4 extents_;
-  const int axis_;  // The wave's. A plane's rows lie along the other two.
-  int outer_ = 0;
-  int inner_ = 0;
-  std::vector<Region>
-      regions_;           // What each sweep must give, from the loaded values to the tile itself.
+  const int axis_;  // The wave's.
+  const Region loaded_;
   Index row_origin_ = 0;  // The index, along the last axis, of a row's first place.
-  Index plane_size_ = 0;
-  std::array<std::vector<Index>, kLastAxis>
-      rows_;  // The place of each row, by its index along each axis.
-  std::vector<Ring> sweeps_;
-  std::vector<Ring> others_;
-  std::vector<detail::SweepInput> row_inputs_;
-  detail::SweepRow row_;
-  void (*sweep_row_)(detail::SweepRow&) = nullptr;
+  std::array<std::vector<Index>, kLastAxis> tables_;  // What each index adds to a row's place.
+  std::vector<Ring> rings_;                           // The inputs', and then the second.
+  std::vector<detail::SweptRows> rows_;
+  const void* state_ = nullptr;
+  void (*sweep_box_)(detail::SweepBox&) = nullptr;
 };
 
 }  // namespace

@@ -168,8 +168,7 @@ bool Run::start_iterations() {
 
 bool Run::start_tile() {
   Sweeps* sweeps = launch_->sweeps();
-  const stencil_form::Tile* tile =
-      sweeps != nullptr && sweeps->has_halos() ? sweeps->next_tile() : nullptr;
+  const stencil_form::Tile* tile = sweeps != nullptr ? sweeps->next_tile() : nullptr;
   if (tile != nullptr) start({.kind = Strand::Kind::kTile, .tile = tile});
   return tile != nullptr;
 }

@@ -5,6 +5,38 @@
 namespace tarn::worker {
 
 using stencil_form::Held;
+using stencil_form::Tile;
+using workspace::BlockKey;
+
+namespace {
+
+// The blocks of one array that a tile keeps in memory.
+class HeldBlocks {
+ public:
+  explicit HeldBlocks(const workspace::OpenArray& array) : array_(&array) {}
+
+  // `values` has a box of the block, or is empty for zeros.
+  void add(BlockNumber block, Buffer values, const layout::Region& box) {
+    const std::byte* data = (values.empty() ? workspace::zero_block(0) : values).data();
+    Held held{const_cast<std::byte*>(data), array_->layout.indices_of(block).first, box.extents};
+    for (int a = 0; a < kMaxRank; ++a) held.first[a] += box.first[a];
+    blocks_.try_emplace(block, held, std::move(values));
+  }
+  void add(BlockNumber block, Buffer values) {
+    add(block, std::move(values), {.extents = array_->spec.layout.block});
+  }
+
+  stencil_form::Blocks blocks() const {
+    return {&array_->layout, array_->element_size,
+            [this](BlockNumber block) -> const Held& { return blocks_.at(block).first; }};
+  }
+
+ private:
+  const workspace::OpenArray* array_;
+  absl::flat_hash_map<BlockNumber, std::pair<Held, Buffer>> blocks_;
+};
+
+}  // namespace
 
 Sweeps::Sweeps(Launch& launch, const Loop& loop)
     : launch_(launch), pass_(*loop.stencil), extents_(loop.layout.extents) {
@@ -17,104 +49,130 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
   for (const auto& [group, runner] : loop.runners)
     if (runner == launch.host().self.node) groups.push_back(group);
   const workspace::OpenArray& swept = *launch.view(pass_.arrays.front())->array;
-  const std::size_t fewest_tiles = 2 * launch.host().threads - 1;
+  const stencil_form::Means means{launch.host().threads, launch.working_bytes()};
   for (const layout::Region& region : stencil_form::regions_of(swept.layout, groups)) {
-    std::ranges::copy(tiles_of(region, extents_, pass_, swept.element_size, fewest_tiles),
-                      std::back_inserter(tiles_));
-    for (const layout::Region& needed :
-         stencil_form::unwrapped(grown(region, extents_, pass_, pass_.depth), extents_))
-      for (const Slot slot : pass_.arrays) find_halos(slot, needed);
+    Halos of_band;
+    Index band = -1;
+    for (const Tile& tile : tiles_of(region, swept.layout, pass_, swept.element_size, means)) {
+      if (tile.region.first[tile.wave_axis] != band) of_band.clear();
+      band = tile.region.first[tile.wave_axis];
+      tiles_.push_back(tile);
+      halos_.push_back(halos_of(tile, of_band));
+    }
   }
-  halos_due_ = halos_.size();
 }
 
-void Sweeps::find_halos(Slot slot, const layout::Region& needed) {
-  const workspace::OpenArray& array = *launch_.view(slot)->array;
-  for (const BlockNumber block : array.layout.blocks_in(needed)) {
-    read_[array.spec.id].add(block);
-    const workspace::Home* home = launch_.home_of({slot, block});
-    if (home == nullptr || home->node == launch_.host().self.node) continue;
-    const detail::Lattice part = layout::overlap_of(array.layout, block, needed).in_block;
-    layout::Region& box =
-        halos_.try_emplace({slot, block}, Halo{home->node, {part.first, part.count}})
-            .first->second.box;
+// Calls `visit(position, key, needed)` for each block that overlaps a region that the tile reads.
+// The position is its array's in the pass.
+template <class Visit>
+void Sweeps::for_each_input(const Tile& tile, Visit visit) const {
+  for (const layout::Region& needed :
+       stencil_form::unwrapped(grown(tile.region, extents_, pass_, pass_.depth), extents_))
+    for (std::size_t k = 0; k < pass_.arrays.size(); ++k)
+      for (const BlockNumber block : launch_.view(pass_.arrays[k])->array->layout.blocks_in(needed))
+        visit(k, BlockKey{pass_.arrays[k], block}, needed);
+}
+
+Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
+  Halos halos;
+  for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
+    const workspace::OpenArray& array = *launch_.view(key.first)->array;
+    read_[array.spec.id].add(key.second);
+    const workspace::Home* home = launch_.home_of(key);
+    if (home == nullptr || home->node == launch_.host().self.node) return;
+    const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
+    std::shared_ptr<Halo>& halo = of_band[key];
+    if (!halo) halo = std::make_shared<Halo>(Halo{home->node, {part.first, part.count}});
+    layout::Region& box = halo->box;
     for (int a = 0; a < kMaxRank; ++a) {
       const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
       box.first[a] = std::min(box.first[a], part.first[a]);
       box.extents[a] = end - box.first[a];
     }
-  }
+    halos.emplace(key, halo);
+  });
+  return halos;
 }
 
 void Sweeps::fetch_halos() {
-  for (auto& [key, halo] : halos_) {
-    const FetchBlock fetch{launch_.ref(), key.first, key.second,
-                           std::pair(halo.box.first, halo.box.extents)};
-    launch_.call<FetchBlock>(halo.home, fetch,
-                             [this, values = &halo.values](FetchBlock::Reply reply, Duration) {
-                               *values = std::move(reply.contents);
-                               if (--halos_due_ == 0) launch_.host().wake_threads();
-                             });
+  if (launch_.is_over()) return;
+  const std::size_t room = launch_.working_bytes() * launch_.host().threads / 2;
+  for (; asked_ < tiles_.size() && bytes_asked_.back() - bytes_asked_[started_] <= room; ++asked_) {
+    std::size_t bytes = bytes_asked_.back();
+    for (const auto& [key, halo] : halos_[asked_])
+      if (!std::exchange(halo->asked, true)) bytes += fetch(key, halo);
+    bytes_asked_.push_back(bytes);
   }
+  release_tiles();
 }
 
-const stencil_form::Tile* Sweeps::next_tile() {
-  const std::size_t next = next_tile_++;
-  return next < tiles_.size() ? &tiles_[next] : nullptr;
+// Returns the bytes that will come.
+std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo) {
+  const FetchBlock request{launch_.ref(), key.first, key.second,
+                           std::pair(halo->box.first, halo->box.extents)};
+  launch_.call<FetchBlock>(halo->home, request, [this, halo](FetchBlock::Reply reply, Duration) {
+    halo->values = std::move(reply.contents);
+    halo->came = true;
+    release_tiles();
+  });
+  return detail::Lattice{.count = halo->box.extents}.size() *
+         launch_.view(key.first)->array->element_size;
 }
 
-Sweeps::Result Sweeps::sweep(const stencil_form::Tile& tile) {
-  using HeldBlocks = absl::flat_hash_map<BlockNumber, Held>;
-  std::vector<HeldBlocks> held(pass_.arrays.size() + 1);  // The last is the output's.
-  const auto blocks_of = [&](Slot slot, const HeldBlocks& blocks) {
-    const workspace::OpenArray& array = *launch_.view(slot)->array;
-    return stencil_form::Blocks{
-        &array.layout, array.element_size,
-        [&blocks](BlockNumber block) -> const Held& { return blocks.at(block); }};
-  };
+void Sweeps::release_tiles() {
+  const std::size_t before = ready_;
+  const auto came = [](const auto& entry) { return entry.second->came; };
+  while (ready_ < asked_ && std::ranges::all_of(halos_[ready_], came)) ++ready_;
+  if (ready_ > before) launch_.host().wake_threads();
+}
+
+const Tile* Sweeps::next_tile() {
+  std::size_t next = started_;
+  do {
+    if (next == ready_) return nullptr;
+  } while (!started_.compare_exchange_weak(next, next + 1));
+  if (asked_ < tiles_.size())
+    launch_.host().loop.post([this, launch = launch_.shared_from_this()] { fetch_halos(); });
+  // Threads that found no tile ready must hear that none is left.
+  if (next + 1 == tiles_.size()) launch_.host().wake_threads();
+  ask_ahead(next + launch_.host().threads);
+  return &tiles_[next];
+}
+
+void Sweeps::ask_ahead(std::size_t tile) const {
+  if (tile >= tiles_.size()) return;
+  for_each_input(tiles_[tile], [&](std::size_t, const BlockKey& key, const layout::Region&) {
+    const workspace::Home* home = launch_.home_of(key);
+    if (home != nullptr && home->node == launch_.host().self.node) launch_.ask_ahead(key);
+  });
+}
+
+Sweeps::Result Sweeps::sweep(const Tile& tile) {
+  const Halos halos = std::move(halos_[&tile - tiles_.data()]);
+  std::vector<HeldBlocks> held;
+  for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.view(slot)->array);
+  for_each_input(tile, [&](std::size_t k, const BlockKey& key, const layout::Region&) {
+    if (launch_.is_over()) return;
+    if (const auto halo = halos.find(key); halo != halos.end())
+      return held[k].add(key.second, halo->second->values, halo->second->box);
+    if (tarn::Result<Buffer> values = launch_.hold(key); values.ok())
+      held[k].add(key.second, std::move(*values));
+  });
+  if (launch_.is_over()) return Result::kGivenUp;
+
+  const workspace::OpenArray& swept = *launch_.view(pass_.arrays.front())->array;
+  HeldBlocks output(swept);
+  for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
+    const auto memory = launch_.whole_writes({swept.spec.slot, block});
+    if (!memory.ok()) return Result::kGivenUp;
+    output.add(block,
+               memory->freeze());  // Only to hold it. Nothing reads it before the next launch.
+  }
   std::vector<stencil_form::Blocks> inputs;
-  for (std::size_t k = 0; k < pass_.arrays.size(); ++k) {
-    inputs.push_back(blocks_of(pass_.arrays[k], held[k]));
-    for (const layout::Region& needed :
-         stencil_form::unwrapped(grown(tile.region, extents_, pass_, pass_.depth), extents_)) {
-      for (const BlockNumber block : inputs[k].layout->blocks_in(needed)) {
-        const std::optional<Held> found = input(pass_.arrays[k], block);
-        if (!found) return Result::kGivenUp;
-        held[k].emplace(block, *found);
-      }
-    }
-  }
-  for (const BlockNumber block : inputs.front().layout->blocks_in(tile.region)) {
-    const std::optional<Held> found = output(block, tile.region);
-    if (!found) return Result::kGivenUp;
-    held.back().emplace(block, *found);
-  }
-  const bool swept = sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs,
-                                blocks_of(pass_.arrays.front(), held.back()));
-  return swept ? Result::kSwept : Result::kBeyondRadius;
-}
-
-std::optional<Held> Sweeps::input(Slot slot, BlockNumber block) {
-  const View& view = *launch_.view(slot);
-  Held held{nullptr, view.array->layout.indices_of(block).first, view.array->spec.layout.block};
-  const std::byte* values = nullptr;
-  if (const auto halo = halos_.find({slot, block}); halo != halos_.end()) {
-    for (int a = 0; a < kMaxRank; ++a) held.first[a] += halo->second.box.first[a];
-    held.extents = halo->second.box.extents;
-    values = (halo->second.values.empty() ? workspace::zero_block(0) : halo->second.values).data();
-  } else if (view.find(block) != nullptr || launch_.load({slot, block}).ok()) {
-    values = view.find(block);
-  }
-  held.values = const_cast<std::byte*>(values);
-  return values != nullptr ? std::optional(held) : std::nullopt;
-}
-
-std::optional<Held> Sweeps::output(BlockNumber block, const layout::Region& tile) {
-  const workspace::OpenArray& array = *launch_.view(pass_.arrays.front())->array;
-  const auto dense = launch_.dense_writes({array.spec.slot, block});
-  if (!dense.ok()) return std::nullopt;
-  dense->mark({array.spec.layout.block, layout::overlap_of(array.layout, block, tile).in_block});
-  return Held{dense->values(), array.layout.indices_of(block).first, array.spec.layout.block};
+  std::ranges::transform(held, std::back_inserter(inputs), &HeldBlocks::blocks);
+  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs, output.blocks())
+             ? Result::kSwept
+             : Result::kBeyondRadius;
 }
 
 }  // namespace tarn::worker

@@ -1,9 +1,10 @@
-// One worker's part of a stencil's pass: it gathers the halos, and then hands tiles to the threads.
+// One worker's part of a stencil's pass: it hands tiles to the threads as their halos come.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <memory>
 #include <vector>
 
 #include "stencil/wave.hpp"
@@ -17,13 +18,14 @@ class Sweeps {
  public:
   Sweeps(Launch& launch, const Loop& loop);
 
-  // On the loop's thread. It wakes the threads when all have come.
+  // On the loop's thread. Asks for the halos of the next tiles, as far as there is room, and wakes
+  // the threads as they come.
   void fetch_halos();
-  bool has_halos() const { return halos_due_ == 0; }
 
-  // Any thread may call these, once it has the halos. A tile is swept on a fiber.
+  // Any thread may call these. The next tile is null until it has its halos, and is swept on a
+  // fiber.
   const stencil_form::Tile* next_tile();
-  bool has_tiles() const { return next_tile_ < tiles_.size(); }
+  bool has_tiles() const { return started_ < tiles_.size(); }
   enum class Result : std::uint8_t { kSwept, kBeyondRadius, kGivenUp };
   Result sweep(const stencil_form::Tile& tile);
 
@@ -31,24 +33,35 @@ class Sweeps {
   const blocks::BlockSets& read() const { return read_; }
 
  private:
+  // What a band of tiles needs of another home's block.
   struct Halo {
     NodeId home{};
     layout::Region box;  // Within its block.
+    bool asked = false;
+    bool came = false;
     Buffer values;
   };
+  using Halos = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
 
-  void find_halos(Slot slot, const layout::Region& needed);
-  std::optional<stencil_form::Held> input(Slot slot, BlockNumber block);
-  std::optional<stencil_form::Held> output(BlockNumber block, const layout::Region& tile);
+  template <class Visit>
+  void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
+  Halos halos_of(const stencil_form::Tile& tile, Halos& of_band);
+  std::size_t fetch(const workspace::BlockKey& key, const std::shared_ptr<Halo>& halo);
+  void release_tiles();
+  void ask_ahead(std::size_t tile) const;
 
   Launch& launch_;
   const stencil_form::Pass pass_;
   const Point4 extents_;
   std::vector<stencil_form::Tile> tiles_;
-  std::atomic<std::size_t> next_tile_ = 0;
-  absl::node_hash_map<workspace::BlockKey, Halo> halos_;
-  std::atomic<std::size_t> halos_due_ = 0;
+  std::vector<Halos> halos_;  // Of each tile, until it starts.
   blocks::BlockSets read_;
+
+  // Counts of tiles, from the first: each is at most the one before.
+  std::atomic<std::size_t> asked_ = 0;
+  std::atomic<std::size_t> ready_ = 0;
+  std::atomic<std::size_t> started_ = 0;
+  std::vector<std::size_t> bytes_asked_{0};  // For the tiles before each.
 };
 
 }  // namespace tarn::worker

@@ -52,7 +52,7 @@ struct Row {
   std::byte* results = nullptr;
 };
 
-struct SweepRow;
+struct SweepBox;
 
 // A kernel is a constant in the executable, so its address names it in every worker. `state` is
 // what `load` made of the packed body and arguments.
@@ -77,7 +77,7 @@ struct Kernel {
   void (*call_in_window)(const std::byte* packed) = nullptr;
 
   // For stencils, by vector level.
-  void (*const* sweep)(SweepRow& row) = nullptr;
+  void (*const* sweep)(SweepBox& box) = nullptr;
 };
 
 // Runs a loop, and returns a reduction's packed partial result: none for an empty domain.
