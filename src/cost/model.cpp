@@ -28,7 +28,7 @@ constexpr double kMostReuse = 16;
 constexpr double kLeastReuse = 0.25;  // A copy may serve the next loop too.
 constexpr std::uint32_t kMostHolders = 64;
 constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
-constexpr double kCallsByChance = 2;  // That name a block, and say nothing of those to come.
+constexpr double kCallsByChance = 2;    // That name a block, and say nothing of those to come.
 constexpr double kCopyNs = 50e3;        // The processor's time for a copy, besides its bytes.
 
 std::uint64_t mix(std::uint64_t value) {
@@ -104,20 +104,6 @@ Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& cal
   return choice;
 }
 
-NodeId Model::server_for(BlockUse& use, const Call& call, std::uint32_t count, double each_ns) {
-  use.calls += count;
-  note_demand(call.owner, count, each_ns);
-  NodeId server = call.owner;
-  if (loop_.policy.kind == Policy::Kind::kAdaptive) {
-    review_queues(each_ns * count);
-    const double price = price_of(least_busy_server(use, call).second * per_usual_ns_);
-    add_holder_if_it_pays(use, call, (price - 1) * each_ns, price);
-    server = least_busy_server(use, call).first;
-  }
-  assign(server, each_ns * count);
-  return server;
-}
-
 // One more holder would take its share of the calls to come at the plain price. Copies travel side
 // by side, so their round trips cost nothing.
 void Model::add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price) {
@@ -137,7 +123,8 @@ void Model::add_holder_if_it_pays(BlockUse& use, const Call& call, double saving
     const double owned = static_cast<double>(call.blocks) / static_cast<double>(loop_.nodes.size());
     calls = std::max(calls, owner.calls / std::max(1.0, owned));
   }
-  if (saving_ns * calls * reuse_ * callers > copy_ns * (1 + price) * (use.holders + 1)) ++use.holders;
+  if (saving_ns * calls * reuse_ * callers > copy_ns * (1 + price) * (use.holders + 1))
+    ++use.holders;
 }
 
 void Model::review_queues(double body_ns) {

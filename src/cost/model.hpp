@@ -87,10 +87,6 @@ class Model {
 
   Choice choose(Site& site, BlockUse& use, const Call& call);
 
-  // Where to send `count` pieces of work on one block, of `each_ns` each, that can't stay here:
-  // to its owner, or to a holder, which may be this node. It assigns the work too.
-  NodeId server_for(BlockUse& use, const Call& call, std::uint32_t count, double each_ns);
-
   // The cost of one remote read, among `waiting` suspended iterations, and of copying a block
   // instead.
   double miss_ns(std::size_t waiting) const;

@@ -62,6 +62,13 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
   return spec;
 }
 
+std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
+  std::erase(nodes, node);
+  return nodes;
+}
+
+void add_up(std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); }
+
 bool is_on_this_machine(const catalog::Member& member) {
   static const std::string kName = [] {
     std::array<char, 256> name{};
@@ -88,6 +95,7 @@ Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot
 Crew::~Crew() {
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : roll_.starts) nodes.push_back(node);
+  for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
   program_.connection->tell_each(
       requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
 }
@@ -96,6 +104,7 @@ bool Crew::is_short_of(std::vector<NodeId> leaders) const {
   const auto count = [](const std::vector<NodeId>& nodes) {
     return std::set(nodes.begin(), nodes.end()).size();
   };
+  if (!stand_ins_.empty()) return true;
   return leaders.size() == nodes_by_group_.size() &&
          count(avoiding_suspects(std::move(leaders), *map_, program_.workers)) >
              count(nodes_by_group_);
@@ -141,6 +150,7 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
 }
 
 NodeId Crew::node_for(GroupId group) const {
+  const std::lock_guard lock(mutex_);
   return nodes_by_group_[number(group) % nodes_by_group_.size()];
 }
 
@@ -169,7 +179,7 @@ NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) co
 Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                      const worker::Job& job, std::uint32_t step) {
   std::set<NodeId> nodes = runners;
-  for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(home.node);
+  for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
   Roll enrolled = roll();
   Outcome started = program_.workers.enrol(nodes, enrolled);
   {
@@ -190,21 +200,78 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
       program_.policy,
       std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
       std::move(kind),
-      job};
-  std::vector<net::Request> requests;
-  if (single) {  // Only its runner needs the arguments.
-    requests = requests_for(runners, enrolled.program, message);
-    nodes.erase(*runners.begin());
-    message.job.packed = {};
-    std::ranges::move(requests_for(nodes, enrolled.program, message), std::back_inserter(requests));
-  } else {
-    requests = worker::launch_requests(enrolled.program, message);
-  }
-  Outcome outcome = call_each<Outcome>(
-      std::move(requests),
-      [](std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); }, message.nodes);
-  written_ = outcome.arrays_written;
+      job,
+      stand_ins_};
+  Outcome outcome =
+      single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
+  note_writes(outcome);
   return outcome;
+}
+
+// Only its runner needs the arguments.
+Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
+  const ProgramId program = roll().program;
+  std::vector<net::Request> requests{net::request({runner, program}, message)};
+  message.job.packed = {};
+  std::ranges::move(requests_for(without(message.nodes, runner), program, message),
+                    std::back_inserter(requests));
+  return call_each<Outcome>(std::move(requests), add_up);
+}
+
+// When a node that can be spared is lost, the launch is sent again with a stand-in. The others go
+// on from where they are, or repeat their replies.
+Outcome Crew::see_through(worker::StartLaunch message) {
+  const Time began = program_.connection->loop().now();
+  while (true) {
+    std::map<NodeId, bool> spare;
+    const auto is_spare = [&](NodeId node) {
+      return spare.contains(node) ? spare[node] : spare[node] = can_spare(node, message);
+    };
+    Outcome outcome = call_each<Outcome>(
+        worker::launch_requests(roll().program, message), add_up,
+        {message.nodes, [&](NodeId node) { return is_spare(node) ? Duration{} : grace(began); }});
+    if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
+        !is_spare(*outcome.suspect))
+      return outcome;
+    find_stand_in(*outcome.suspect, message);
+  }
+}
+
+bool Crew::can_spare(NodeId node, const worker::StartLaunch& message) {
+  const auto* loop = std::get_if<worker::Loop>(&message.kind);
+  const std::vector<NodeId> others = without(message.nodes, node);
+  if (needed_.contains(node) || (loop != nullptr && loop->stencil) || others.empty() ||
+      others.size() == message.nodes.size())
+    return false;
+  const worker::CanSpare question{{message.workspace.id, message.turn.launch}, node};
+  bool agreed = true;
+  const Outcome asked =
+      call_each<bool>(requests_for(others, roll().program, question),
+                      [&](std::size_t, bool reply, Outcome&) { agreed &= reply; });
+  return asked.status.ok() && agreed;
+}
+
+// A replica of one of its groups is best, as it has some of the blocks on its own disk.
+void Crew::find_stand_in(NodeId silent, worker::StartLaunch& message) {
+  std::erase(message.nodes, silent);
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> choices;
+  for (std::size_t group = 0; group < nodes_by_group_.size(); ++group)
+    if (nodes_by_group_[group] == silent)
+      std::ranges::copy(map_->groups[group], std::back_inserter(choices));
+  const auto replica = std::ranges::find_first_of(choices, message.nodes);
+  const NodeId node = replica != choices.end() ? *replica : message.nodes.front();
+  std::ranges::replace(nodes_by_group_, silent, node);
+  snapshot_.move_homes(silent, node);
+  roll_.starts.erase(silent);
+  needed_.insert(node);
+  stand_ins_.push_back({silent, node});
+  message.stand_ins = stand_ins_;
+}
+
+void Crew::note_writes(const Outcome& outcome) {
+  written_ = outcome.arrays_written;
+  for (const GroupId group : outcome.groups_written) needed_.insert(node_for(group));
 }
 
 Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
@@ -212,7 +279,7 @@ Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
   reading_ = false;
   auto messages =
       address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
-  written_ = outcome.arrays_written;
+  note_writes(outcome);
   const ProgramId program = roll().program;
   for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
     std::vector<net::Request> requests;
@@ -286,17 +353,18 @@ Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
 template <class Reply>
 Outcome Crew::call_each(std::vector<net::Request> requests,
                         std::function<void(std::size_t, Reply, Outcome&)> take,
-                        const std::vector<NodeId>& also_needed) {
+                        Vigil::Terms terms) {
   if (requests.empty()) return {};
   std::vector<NodeId> nodes;
   nodes.reserve(requests.size());
   for (const net::Request& request : requests) nodes.push_back(request.to.node);
   Outcome outcome;
-  Vigil::Terms terms{
-      .nodes = nodes,
-      .grace = [this, began = program_.connection->loop().now()](NodeId) { return grace(began); },
-      .patience = patience()};
-  std::ranges::copy(also_needed, std::back_inserter(terms.nodes));
+  if (terms.nodes.empty()) terms.nodes = nodes;
+  if (!terms.grace)
+    terms.grace = [this, began = program_.connection->loop().now()](NodeId) {
+      return grace(began);
+    };
+  terms.patience = patience();
   const std::optional<NodeId> silent = program_.vigil.call_each(
       std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         Result<Reply> reply = net::parse<Reply>(std::move(bytes));

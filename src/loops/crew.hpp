@@ -24,7 +24,7 @@ class Crew {
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
 
-  // Whether a new crew would have homes on more nodes.
+  // Whether a new crew would spread the groups better.
   bool is_short_of(std::vector<NodeId> leaders) const;
   // How long the operations took that would have to be replayed if this workspace were lost.
   void set_stake(Duration stake) { stake_ = stake; }
@@ -46,20 +46,26 @@ class Crew {
   NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                          const worker::Job& job, std::uint32_t step);
+  worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
+  worker::Outcome see_through(worker::StartLaunch message);
+  bool can_spare(NodeId node, const worker::StartLaunch& message);
+  void find_stand_in(NodeId silent, worker::StartLaunch& message);
+  void note_writes(const worker::Outcome& outcome);
   worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
   worker::Outcome add(const Operation::Sums& sums, std::uint32_t step);
-  // Stops at the first fault, its own or one that `take` adds to the outcome.
+  // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
+  // is filled in.
   template <class Reply>
   worker::Outcome call_each(std::vector<net::Request> requests,
                             std::function<void(std::size_t, Reply, worker::Outcome&)> take,
-                            const std::vector<NodeId>& also_needed = {});
+                            Vigil::Terms terms = {});
   Duration grace(Time began) const;
   Roll roll() const;
 
   Program& program_;
   const std::shared_ptr<const catalog::ClusterMap> map_;
-  std::vector<NodeId> nodes_by_group_;
-  const workspace::Snapshot snapshot_;
+  std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
+  workspace::Snapshot snapshot_;
   const Slot slots_;
   const std::uint64_t most_blocks_;
   const Duration least_patience_;
@@ -67,6 +73,8 @@ class Crew {
   std::atomic<std::uint32_t> launches_ = 0;
   std::set<ArrayId> written_;  // By the last launch.
   bool reading_ = false;       // The last launch was an idle one, and wrote nothing.
+  std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
+  std::vector<worker::StandIn> stand_ins_;
 
   mutable std::mutex mutex_;
   Roll roll_;

@@ -137,8 +137,12 @@ void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<> do
   if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   auto& waiting = obtaining_[key];
   waiting.push_back(std::move(done));
-  if (waiting.size() > 1) return;
-  if (home->node != host_.self.node) return fetch(key, source.value_or(home->node));
+  if (waiting.size() == 1) seek(key, source);
+}
+
+void Launch::seek(const BlockKey& key, std::optional<NodeId> source) {
+  if (const NodeId home = home_of(key)->node; home != host_.self.node)
+    return fetch(key, source && !peers_.is_replaced(*source) ? *source : home);
   const auto status = std::make_shared<Status>();
   host_.loop.offload([self = shared_from_this(), key, status] { *status = self->load(key); },
                      [self = shared_from_this(), key, status] { self->obtained(key, *status); });
@@ -165,21 +169,37 @@ void Launch::obtained(const BlockKey& key, const Status& status) {
   for (const Done<>& done : waiting.mapped()) status.ok() ? done(Nothing{}) : done(status);
 }
 
-void Launch::send(net::Request request, std::function<Status(Buffer, Duration)> done) {
-  host_.loop.post([self = shared_from_this(), request = std::move(request),
-                   done = std::move(done)]() mutable {
-    const NodeId node = request.to.node;
-    const Time sent = self->host_.loop.now();
-    const net::CallOptions options{.patience =
-                                       std::chrono::milliseconds(self->message_.patience_ms)};
-    self->host_.transport.call(
-        std::move(request), options,
-        [self, node, sent, done = std::move(done)](Result<Buffer> reply) {
-          const Status status =
-              reply.ok() ? done(std::move(*reply), self->host_.loop.now() - sent) : reply.status();
-          if (!status.ok()) self->give_up(status, node);
-        });
+void Launch::send(Peers::Call call) {
+  host_.loop.post([self = shared_from_this(), call = std::move(call)]() mutable {
+    self->peers_.call(std::move(call));
   });
+}
+
+bool Launch::accept(const StandIn& stand_in) {
+  if (peers_.is_replaced(stand_in.silent)) return false;
+  if (!peers_.can_spare(stand_in.silent))
+    give_up(fault(Code::kUnreachable, "node {} has fallen silent", number(stand_in.silent)),
+            stand_in.silent);
+  workspace_->move_homes(stand_in.silent, stand_in.node);
+  peers_.replace(stand_in);
+  // A copy that was to come by way of the silent worker might now wait for itself.
+  for (const auto& [key, waiting] : obtaining_) seek(key, std::nullopt);
+  if (stand_in.node != host_.self.node || !lender_) return false;
+  auto estate = std::make_unique<Pieces>(std::get<Loop>(message_.kind), kernel_->ordered,
+                                         stand_in.silent, host_.threads);
+  if (estate->left() == 0 || !reopen()) return false;
+  pieces_->adopt(std::move(estate));
+  lender_->begin();
+  return true;
+}
+
+bool Launch::reopen() {
+  const std::lock_guard lock(mutex_);
+  if (over_) return false;
+  if (reports_due_ == 0) ++endings_due_;
+  reports_due_ += host_.threads;
+  if (final_) gathered_ = *std::exchange(final_, std::nullopt);
+  return true;
 }
 
 void Launch::accept(Deliver delivery, Done<> done) {
@@ -216,6 +236,7 @@ void Launch::keep(workspace::BlockWrites writes) {
 }
 
 void Launch::reply_to(Done<Outcome> done) {
+  if (is_over()) return done(why_over());
   if (final_) return done(*final_);
   askers_.push_back(std::move(done));
 }
@@ -279,7 +300,9 @@ void Launch::note_dense_writes() {
 // A launch may be given up after it has replied, while it serves others. They hear of it from their
 // calls.
 void Launch::finish(Outcome outcome) {
-  final_ = std::move(outcome);
+  gathered_.add(std::move(outcome));
+  if (gathered_.status.ok() && --endings_due_ > 0) return;
+  final_ = std::exchange(gathered_, {});
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(*final_);
   if (final_->status.ok()) return;
   while (!obtaining_.empty()) obtained(BlockKey(obtaining_.begin()->first), final_->status);

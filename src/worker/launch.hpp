@@ -11,6 +11,7 @@
 
 #include "worker/host.hpp"
 #include "worker/loans.hpp"
+#include "worker/peers.hpp"
 #include "worker/pieces.hpp"
 #include "worker/protocol.hpp"
 #include "worker/sweeps.hpp"
@@ -85,12 +86,12 @@ class Launch : public std::enable_shared_from_this<Launch> {
   template <class Message>
   void call(NodeId node, const Message& message,
             std::function<void(typename Message::Reply, Duration)> done) {
-    send(net::request({node, host_.self.program}, message),
-         [done = std::move(done)](Buffer bytes, Duration taken) {
-           auto reply = net::parse<typename Message::Reply>(std::move(bytes));
-           if (reply.ok()) done(std::move(*reply), taken);
-           return reply.status();
-         });
+    send({net::request({node, host_.self.program}, message), is_pure(message),
+          [done = std::move(done)](Buffer bytes, Duration taken) {
+            auto reply = net::parse<typename Message::Reply>(std::move(bytes));
+            if (reply.ok()) done(std::move(*reply), taken);
+            return reply.status();
+          }});
   }
 
   // On the loop's thread.
@@ -98,6 +99,9 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void begin();
   bool has_finished() const { return final_.has_value(); }
   bool is_first_copy(std::uint64_t message_id) { return message_ids_.insert(message_id).second; }
+  Peers& peers() { return peers_; }
+  // Returns whether this worker has taken on more pieces. Each thread must then report once more.
+  bool accept(const StandIn& stand_in);
   void note_caller(NodeId node);
   void accept(Deliver delivery, Done<> done);
   void reply_to(Done<Outcome> done);
@@ -128,7 +132,9 @@ class Launch : public std::enable_shared_from_this<Launch> {
   }
 
  private:
-  void send(net::Request request, std::function<Status(Buffer, Duration)> done);
+  void send(Peers::Call call);
+  void seek(const workspace::BlockKey& key, std::optional<NodeId> source);
+  bool reopen();
   void install(const workspace::BlockKey& key, Buffer contents);
   void fetch(const workspace::BlockKey& key, NodeId source);
   void obtained(const workspace::BlockKey& key, const Status& status);
@@ -162,6 +168,9 @@ class Launch : public std::enable_shared_from_this<Launch> {
   absl::flat_hash_map<workspace::BlockKey, std::vector<Done<>>> obtaining_;
   absl::flat_hash_set<std::uint64_t> message_ids_;
   absl::flat_hash_set<NodeId> callers_;
+  Peers peers_{*this};
+  Outcome gathered_;
+  std::uint32_t endings_due_ = 1;  // More if it was reopened before its last ending came through.
   std::optional<Outcome> final_;
   std::vector<Done<Outcome>> askers_;
 };

@@ -36,8 +36,15 @@ Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t thread
 std::optional<Piece> Pieces::next() {
   const std::lock_guard lock(mutex_);
   std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks();
-  handed_out_ = piece ? handed_out_ + piece->iterations.count : total_;
+  for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next();
+  handed_out_ = piece ? handed_out_ + piece->iterations.count : total_.load();
   return piece;
+}
+
+void Pieces::adopt(std::unique_ptr<Pieces> other) {
+  const std::lock_guard lock(mutex_);
+  total_ += other->total_;
+  adopted_.push_back(std::move(other));
 }
 
 std::optional<Piece> Pieces::find(const PieceRef& ref) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -26,6 +27,8 @@ class Pieces {
   const layout::Layout& layout() const { return layout_; }
   // Any thread may call these.
   std::optional<Piece> next();
+  // Hands out another worker's pieces after its own.
+  void adopt(std::unique_ptr<Pieces> other);
   // Any worker's piece, if the loop has it.
   std::optional<Piece> find(const PieceRef& ref) const;
   // These count the padding of blocks that are still to come.
@@ -42,11 +45,12 @@ class Pieces {
 
   const layout::Layout layout_;
   const bool ordered_;
-  Index total_ = 0;
+  std::atomic<Index> total_ = 0;
   Index piece_iterations_ = 1;
   std::atomic<Index> handed_out_ = 0;
 
   std::mutex mutex_;
+  std::vector<std::unique_ptr<Pieces>> adopted_;
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;
   std::vector<detail::Stretch> blocks_;  // Those still to come, last group first.

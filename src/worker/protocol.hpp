@@ -131,8 +131,16 @@ struct Outcome {
   void add(Outcome other);
 };
 
+// A worker that is home to a silent one's groups from now on, and runs its pieces. See peers.hpp.
+struct StandIn {
+  NodeId silent{};
+  NodeId node{};
+  TARN_FIELDS(silent, node)
+};
+
 // Goes to every home of the workspace, and every runner. A worker replies once its own iterations
 // have ended and their writes have reached their homes, and goes on serving the others.
+// It may be sent again, with more stand-ins.
 struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -146,8 +154,20 @@ struct StartLaunch {
   std::int64_t patience_ms = 0;  // For calls between workers.
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;
-  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind, job)
+  std::vector<StandIn> stand_ins;  // All of the workspace's.
+  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind, job,
+              stand_ins)
   using Reply = Outcome;
+};
+
+// Whether, as far as this worker knows, the launch could go on with a stand-in for a node.
+struct CanSpare {
+  static constexpr net::Method kMethod = 622;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  NodeId node{};
+  TARN_FIELDS(launch, node)
+  using Reply = bool;
 };
 
 // Replies between workers carry what the cost model needs.

@@ -49,6 +49,9 @@ Service::Service(Host& host) : host_(host) {
         close(request.workspace);
         done(Nothing{});
       });
+  net::serve<CanSpare>(transport, [this](const net::Caller&, const CanSpare& request, auto done) {
+    done(can_spare(request));
+  });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
     const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;
     done(newest ? newest->progress() : std::nullopt);
@@ -87,24 +90,51 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref{message.workspace.id, message.turn.launch};
   if (closed_.contains(ref.workspace)) return done(over());
   Open& open = open_[ref.workspace];
-  if (open.launch && open.launch->ref() >= ref)
-    return open.launch->ref() == ref ? open.launch->reply_to(std::move(done)) : done(over());
+  if (open.launch && open.launch->ref() >= ref) {
+    if (open.launch->ref() != ref) return done(over());
+    accept_stand_ins(open.launch, message.stand_ins);
+    return open.launch->reply_to(std::move(done));
+  }
 
   const Result<const detail::Kernel*> kernel = prepare(message);
   if (!kernel.ok()) return done(kernel.status());
   if (!open.workspace)
     open.workspace =
         std::make_shared<workspace::Workspace>(std::move(message.workspace), host_.cache);
+  for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
   open.loans = {};
   if (previous) open.launch->keep_copies_of(*previous);
-  open.launch->reply_to(std::move(done));
   open.launch->begin();
   for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
     executors_[k]->start(open.launch, k == 0);
+  accept_stand_ins(open.launch, open.launch->message().stand_ins);
+  open.launch->reply_to(std::move(done));
   release_early(ref);
+}
+
+// A loan of nothing makes a thread that has finished look at the launch's pieces again.
+void Service::accept_stand_ins(const std::shared_ptr<Launch>& launch,
+                               const std::vector<StandIn>& stand_ins) {
+  for (const StandIn& stand_in : stand_ins) {
+    if (!launch->accept(stand_in)) continue;
+    for (const auto& executor : executors_) {
+      auto loan = std::make_shared<Loan>(
+          launch, std::vector<Piece>{},
+          [launch](RunPieces::Reply reply) { launch->report(std::move(reply.outcome)); });
+      executor->post(launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
+    }
+  }
+}
+
+// The launch may not have come yet, if the silent node was to relay it.
+bool Service::can_spare(const CanSpare& request) const {
+  const auto open = open_.find(request.launch.workspace);
+  Launch* launch = open == open_.end() ? nullptr : open->second.launch.get();
+  return launch == nullptr || launch->ref() != request.launch ||
+         (!launch->is_over() && launch->peers().can_spare(request.node));
 }
 
 // The caller never runs launches with different globals at once.
@@ -148,12 +178,17 @@ void Service::release_early(LaunchRef ref) {
 
 template <class Message, class Handler>
 void Service::serve_in_launch(Handler handler) {
-  net::serve<Message>(host_.transport, [this, handler](const net::Caller&, Message message,
+  net::serve<Message>(host_.transport, [this, handler](const net::Caller& caller, Message message,
                                                        Done<typename Message::Reply> done) {
     const LaunchRef ref = message.launch;
-    find(ref, [handler, message = std::move(message),
+    const auto sender = caller.role == net::Caller::Role::kWorker
+                            ? std::optional(caller.address.node)
+                            : std::nullopt;
+    find(ref, [handler, sender, message = std::move(message),
                done = std::move(done)](Result<std::shared_ptr<Launch>> launch) mutable {
-      launch.ok() ? handler(*launch, std::move(message), std::move(done)) : done(launch.status());
+      if (!launch.ok()) return done(launch.status());
+      if (sender && !(*launch)->peers().admit(*sender, is_pure(message))) return done(over());
+      handler(*launch, std::move(message), std::move(done));
     });
   });
 }

@@ -3,6 +3,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+#include <atomic>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -39,12 +42,27 @@ class Snapshot {
     return slot < arrays_.size() ? arrays_[slot].get() : nullptr;
   }
   const Home* home_of(GroupId group) const {
-    const auto found = spec_.homes.find(group);
-    return found == spec_.homes.end() ? nullptr : &found->second;
+    const Homes& homes = *homes_.load(std::memory_order_acquire);
+    const auto found = homes.find(group);
+    return found == homes.end() ? nullptr : &found->second;
+  }
+
+  // Gives one node's groups to another, while other threads may call home_of(). spec() keeps the
+  // first homes.
+  void move_homes(NodeId from, NodeId to) {
+    const auto is_moved = [&](const auto& entry) { return entry.second.node == from; };
+    if (std::ranges::none_of(*homes_, is_moved)) return;
+    for (auto& entry : later_homes_.emplace_back(*homes_))
+      if (is_moved(entry)) entry.second.node = to;
+    homes_ = &later_homes_.back();
   }
 
  private:
+  using Homes = absl::btree_map<GroupId, Home>;
+
   WorkspaceSpec spec_;
+  std::list<Homes> later_homes_;
+  std::atomic<const Homes*> homes_ = &spec_.homes;
   std::vector<std::unique_ptr<OpenArray>> arrays_;
 };
 

@@ -148,8 +148,9 @@ TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
     for (int k = 0; k < kCalls; ++k) {
       model.observe(static_cast<double>(k) / kCalls, 0);
       const std::uint64_t block = random() % (k % 5 < 3 ? kBlocks / 20 : kBlocks);
-      const Choice choice = model.choose(
-          site, uses[block], {static_cast<NodeId>(block / 20), block, kBlockBytes, 100, false, kBlocks});
+      const Choice choice =
+          model.choose(site, uses[block],
+                       {static_cast<NodeId>(block / 20), block, kBlockBytes, 100, false, kBlocks});
       model.assign(choice.node, 3000);
       ++calls[choice.node];
       if (choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy)
@@ -158,23 +159,6 @@ TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
   }
   for (const auto& [node, count] : calls) EXPECT_LT(count, 3 * kCalls);  // Shipping gives 12 times.
   EXPECT_LT(copies.size(), 5 * kMany);
-}
-
-TEST(Model, SendsWorkOnAHotBlockToItsHoldersInLots) {
-  Caller caller;
-  std::map<std::uint64_t, BlockUse> uses;
-  std::map<NodeId, int> lots;
-  for (int round = 0; round < 20; ++round) {
-    for (std::uint64_t block = 0; block < kNodes * kBlocksPerNode; ++block) {
-      const auto owner = static_cast<NodeId>(block / kBlocksPerNode);
-      const bool is_hot = block >= kFarBlock && block < kFarBlock + 20;
-      const int count = is_hot ? 1000 : 20;
-      const NodeId server = caller.model.server_for(uses[block], {owner, block, kBlockBytes}, count, 100);
-      EXPECT_TRUE(is_hot || server == owner) << block;
-      lots[server] += count;
-    }
-  }
-  for (const auto& [node, count] : lots) EXPECT_LT(count, 120'000);  // Of 712,000, and 412,000 hot.
 }
 
 TEST(Model, DoesNotTakeItsOnlyNeighbourForAHotSpot) {

@@ -57,6 +57,8 @@ std::vector<Setting> settings() {
       {"ManyNodes", 16, "adaptive", 1},
       {"Faults", 4, "ship"},
       {"Faults", 5, "fetch"},
+      {"StandIns", 4, "ship"},
+      {"StandIns", 5, "fetch", 1},
       {"PowerCuts", 4},
       {"Outages", 3},
       {"Random", 3, "adaptive", 1},

@@ -129,6 +129,45 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
                       });
 }
 
+// Each iteration gives the time at which it ran. None would be from before the fault if the loop
+// started again.
+void expect_stand_in(int signal) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line times = fresh<Index>("times", spread(kSize));
+  const Line sums = fresh<Index>("sums", spread(kSize));
+  add_quickly(a);
+  const int victim = a.domain().owner(0);
+  Index total = 0;
+  std::vector<Index> ran;
+  std::future<void> work = std::async(std::launch::async, [&] {
+    step([&] {
+      forall(a.domain(), [=](Index i) {
+        times(i) = std::chrono::steady_clock::now().time_since_epoch().count();
+        usleep(20'000);
+        const Index far = (i + 16) % kSize;
+        sums(i) = i + on(a(far), [=] { return Index{a(far)}; }) + a(kSize - 1 - i);
+      });
+      ran = times.get();
+      forall(a.domain(), [=](Index i) { sums(kSize - 1 - i) += 1; });
+      total = reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; });
+    });
+  });
+  ASSERT_TRUE(eventually(is_in_a_loop));
+  usleep(100'000);
+  const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
+  send(pid_of(victim), signal);
+  work.get();
+  EXPECT_EQ(total, 3 * kSize);
+  EXPECT_LT(std::ranges::min(ran), struck);
+  EXPECT_GT(ran[0], struck);
+  EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
+  if (signal == SIGSTOP) send(pid_of(victim), SIGCONT);
+  restart_nodes();
+}
+
+TEST(StandIns, RunOnlyThePiecesOfAPausedNode) { expect_stand_in(SIGSTOP); }
+TEST(StandIns, RunOnlyThePiecesOfAKilledNode) { expect_stand_in(SIGKILL); }
+
 TEST(ManyNodes, ReplaceAllTheirWorkersAtOnce) {
   const Line a = fresh<Index>("a", spread(kSize));
   for (int round = 0; round < 3; ++round) {
