@@ -103,8 +103,8 @@ class Caller {
     });
     // An exclusive step waits until whatever dead callers left prepared has been resolved.
     main_actor_.insist("audit", [&](Accesses& reads) {
-      const auto& [a, b, c] = tables_.tables;
-      step(exclusive(a.grid, b.grid, c.grid, tables_.receipts), [&] {
+      const auto& [a, b, c, d] = tables_.tables;
+      step(exclusive(a.grid, b.grid, c.grid, d.grid, tables_.receipts), [&] {
         for (const Table& table : tables_.tables) {
           std::ranges::copy(read_by_get(table), std::back_inserter(reads));
         }
@@ -138,8 +138,9 @@ class Caller {
   }
 
   void draw_operation(Actor& actor, const Notebook& notebook) const {
-    const Table& table = tables_.tables.at(actor.below(kTables));
-    const Index choice = actor.below(106);
+    const Table& table =
+        tables_.tables.at(actor.below(30) == 0 ? kQuietTable : actor.below(kQuietTable));
+    const Index choice = actor.below(110);
     if (choice < 20) {
       use_element(actor, table);
     } else if (choice < 30) {
@@ -158,6 +159,8 @@ class Caller {
       run_named_step(actor, tables_, table, notebook);
     } else if (choice < 100) {
       run_overlapped_steps(actor, table, notebook);
+    } else if (choice < 104) {
+      run_overlapped_steps(actor, tables_.tables[kQuietTable], notebook);
     } else {
       run_lookups(actor, tables_, table, notebook);
     }

@@ -94,7 +94,7 @@ Accesses read_into(const Notebook& notebook, const Table& table, Value salt) {
 
 // It writes few rows, so that its writes don't stand in for a check of its reads.
 void run_lookups(Actor& actor, const Tables& tables, const Table& table, const Notebook& notebook) {
-  const Table& target = tables.tables.at(actor.below(kTables));
+  const Table& target = tables.tables.at(actor.below(kQuietTable));
   const Index row = actor.below(kRows);
   const Value salt = actor.unique();
   Attempt attempt =

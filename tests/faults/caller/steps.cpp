@@ -84,8 +84,8 @@ void expect_saved(Attempt& attempt, bool saved, Accesses accesses) {
 // Gives whether it was saved.
 bool perform_script(Actor& actor, const Tables& tables, const Table& table,
                     const Notebook& notebook, Attempt& attempt) {
-  const Table& other = tables.tables.at(actor.below(kTables));
-  const Table& source = tables.tables.at(actor.below(kTables));
+  const Table& other = tables.tables.at(actor.below(kQuietTable));
+  const Table& source = tables.tables.at(actor.below(kQuietTable));
   const Script script(actor, table, other, source, notebook);
   const bool locks = actor.below(2) == 0;
   attempt.operation.label = (locks ? "exclusive " : "") + attempt.operation.label;

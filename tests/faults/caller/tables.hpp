@@ -16,7 +16,10 @@ namespace tarn::faults {
 using history::Cell;
 using history::Value;
 
-inline constexpr int kTables = 3;
+inline constexpr int kTables = 4;
+// On the others, nearly every chain of steps conflicts at once. Few operations use this one, so its
+// chains go on for long enough to meet another's write between two of their steps.
+inline constexpr int kQuietTable = kTables - 1;
 inline constexpr Index kRows = 32;
 inline constexpr Index kColumns = 2048;
 inline constexpr Value kTorn = ~Value{0};  // Reported for a body whose columns disagree.
