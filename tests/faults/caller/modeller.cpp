@@ -44,15 +44,17 @@ Attempt Modeller::plan(Actor& actor, const std::string& kind, Index stages,
   const Value before = std::exchange(digest_, digest_of(mirror_));
   Accesses accesses{history::read(cell_, before)};
   if (digest_ != before) accesses.push_back(history::write(cell_, digest_));
-  return actor.plan("model " + (kind.empty() ? tasks[0].stage->name : kind), accesses);
+  Attempt attempt = actor.plan("model " + (kind.empty() ? tasks[0].stage->name : kind), accesses);
+  attempt.context = unchecked_;
+  return attempt;
 }
 
 Accesses Modeller::run(Attempt& attempt, const std::vector<Task>& tasks) const {
   for (const auto& [stage, salt, answer] : tasks) {
     const Value given = stage->run(model_, salt);
     if (given == answer) continue;
-    attempt.wrong = fmt::format("the stage \"{}\" ({:x}) gave {} and not {}, among{}", stage->name,
-                                salt, given, answer, unchecked_);
+    attempt.wrong =
+        fmt::format("the stage \"{}\" ({:x}) gave {} and not {}", stage->name, salt, given, answer);
   }
   return attempt.operation.accesses;
 }
@@ -90,7 +92,8 @@ void Modeller::read_back(Actor& actor, bool all_saved) {
   if (const std::string difference = all_saved ? describe_difference(found, mirror_) : "";
       !difference.empty()) {
     Attempt report = actor.plan("model comparison");
-    report.wrong = "a model differs from its mirror:" + difference + " after" + unchecked_;
+    report.wrong = "a model differs from its mirror:" + difference;
+    report.context = unchecked_;
     actor.perform(report, [] {});
   }
   mirror_ = std::move(found);

@@ -31,7 +31,8 @@ struct Attempt {
   bool conflict = false;     // It threw Conflict. That is also an error unless it was entitled to.
   std::string error;         // What it threw that only an outage can excuse.
   std::string wrong;         // What it did that nothing can excuse.
-  TARN_FIELDS(number, operation, caller, call, has_receipt, conflict, error, wrong)
+  std::string context;       // For reports: the work that led up to it.
+  TARN_FIELDS(number, operation, caller, call, has_receipt, conflict, error, wrong, context)
 };
 
 struct Settled {

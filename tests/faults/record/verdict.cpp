@@ -107,6 +107,9 @@ std::vector<std::string> find_violations(const Record& record) {
     const std::string fault = fault_in(record, record.attempts[k], history[k]);
     if (fault.empty()) continue;
     violations.push_back(fmt::format("{}\n  {:.200}", fault, history::describe(history[k])));
+    if (const std::string& context = record.attempts[k].context; !context.empty()) {
+      violations.back() += "\n  it came at the end of" + context;
+    }
   }
   return violations;
 }
