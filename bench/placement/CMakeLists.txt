@@ -1,4 +1,4 @@
-add_executable(bench-placement main.cpp workload.cpp)
+add_executable(bench-placement main.cpp workload.cpp stalls.cpp)
 target_include_directories(bench-placement PRIVATE ${PROJECT_SOURCE_DIR}/examples)
 target_link_libraries(bench-placement PRIVATE tarn::tarn)
 target_compile_options(bench-placement PRIVATE -O3)

@@ -8,6 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -110,6 +111,16 @@ class Cases:
                 f"{statistics.geometric_mean(all_ratios):.2f}, worst {max(all_ratios):.2f}"
             )
 
+    def stalls(self) -> None:
+        """A program for each kind of work runs through one pause of 2 s."""
+        kinds = ["running-loops", "elements", "snapshots", "commits"]
+        if self.bed:
+            threading.Timer(3, self.bed.pause, [FAULTY_NODE, 2]).start()
+        with ThreadPoolExecutor(len(kinds)) as pool:
+            runs = [pool.submit(self.measure, self.policies[0], kind, 7) for kind in kinds]
+        longest = (f"{kind} {times[0]:.3f} s" for run in runs for kind, times in run.result().items())
+        print("the longest wait through a pause:", ", ".join(longest), flush=True)
+
     def faults(self) -> None:
         """Records loops through a pause and a slow link. `timeline.py` can draw the file again."""
         spans: list[str] = []
@@ -143,6 +154,7 @@ class Cases:
             "chatty": lambda: self.compare("chatty", 9),
             "single": lambda: self.compare("single", 16),
             "busy": self.busy,
+            "stalls": self.stalls,
             "faults": self.faults,
             "grid": self.grid,
             "deciding": lambda: print(self.run("", "bench-placement-deciding").stdout, end=""),

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "stalls.hpp"
 #include "workload.hpp"
 
 namespace placement {
@@ -112,11 +113,20 @@ int main(int count, char** arguments) {
   const std::map<std::string, void (*)(Workload&, Index)> cases{
       {"skew", skew},   {"writes", writes}, {"mix", mix},   {"chatty", chatty},
       {"plain", plain}, {"single", single}, {"grid", grid}, {"steady", steady}};
-  if (count != 3 || !cases.contains(arguments[1]) || std::atol(arguments[2]) < 1) {
+  const std::map<std::string, Stall> stalls{{"running-loops", Stall::kRunningLoops},
+                                            {"elements", Stall::kElements},
+                                            {"snapshots", Stall::kSnapshots},
+                                            {"commits", Stall::kCommits}};
+  if (count != 3 || !(cases.contains(arguments[1]) || stalls.contains(arguments[1])) ||
+      std::atol(arguments[2]) < 1) {
     std::fputs("usage: bench-placement CASE AMOUNT. It is run by ./run bench placement\n", stderr);
     return 2;
   }
   try {
+    if (stalls.contains(arguments[1])) {
+      print(arguments[1], longest_stall(stalls.at(arguments[1]), std::atoi(arguments[2])));
+      return 0;
+    }
     Workload workload;
     cases.at(arguments[1])(workload, std::atol(arguments[2]));
   } catch (const std::exception& error) {
