@@ -15,6 +15,7 @@
 #include <set>
 #include <thread>
 
+#include "net/priority.hpp"
 #include "os/process.hpp"
 
 namespace tarn::cli {
@@ -112,7 +113,7 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   return os::spawn({.arguments = arguments,
                     .descriptors = {os::kNullDevice, log->get(), log->get()},
                     .folder = "/",
-                    .own_session = true});
+                    .own_session = !net::is_on_trial('1')});
 }
 
 Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {

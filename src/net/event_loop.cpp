@@ -13,6 +13,8 @@
 #include <thread>
 #include <vector>
 
+#include "net/priority.hpp"
+
 namespace tarn::net {
 namespace {
 
@@ -79,6 +81,7 @@ EventLoop::EventLoop(unsigned max_offload_threads)
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
+  run_promptly();
   {
     const auto keep_running = asio::make_work_guard(context());
     context().run();

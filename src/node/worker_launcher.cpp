@@ -35,9 +35,13 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
 std::vector<std::string> environment_of(const WorkerOptions& options, const WorkerLaunch& worker) {
   const WorkerSetup setup{worker.address, options.threads, options.memory_bytes};
   const Buffer encoded = wire::encode_flat(setup);
-  return {
+  std::vector<std::string> variables{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
+  if (const char* trial = std::getenv("TRIAL_SCHEDULING")) {
+    variables.push_back(fmt::format("TRIAL_SCHEDULING={}", trial));
+  }
+  return variables;
 }
 
 }  // namespace

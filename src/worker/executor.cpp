@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/priority.hpp"
 #include "worker/run.hpp"
 
 namespace tarn::worker {
@@ -39,6 +40,7 @@ void Executor::enqueue(Task task) {
 
 void Executor::work() {
   pthread_setname_np(pthread_self(), "tarn-bodies");
+  net::run_in_background();
   Fibers fibers;
   fibers_ = &fibers;
   bool busy = false;
