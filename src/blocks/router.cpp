@@ -95,7 +95,8 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const NodeId asked = call->request.to.node;
   if (reply.code() == Code::kUnreachable) {
     call->silent.insert(number(asked));
-    note_silence(asked);
+    // A hint may name a new node that this map lacks. It is not silent, and a newer map is near.
+    if (std::ranges::count(replicas_of_(call->group), asked) > 0) note_silence(asked);
   } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
     call->silent.erase(number(asked));
   } else {

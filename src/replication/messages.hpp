@@ -90,7 +90,8 @@ struct VoteRequest {
   Round round = 0;
   Position last;
   std::optional<Stamp> stamp;  // The one that the voter gave in its pre-vote. Empty in a pre-vote.
-  TARN_FIELDS(round, last, stamp)
+  bool leader_resigned = false;  // Says so to voters that have not heard it yet.
+  TARN_FIELDS(round, last, stamp, leader_resigned)
 };
 
 struct VoteReply {

@@ -66,7 +66,9 @@ void Raft::ask_for_votes() {
   for (const NodeId voter : local_.entries.members().voters) {
     const auto supporter = campaign.supporters.find(voter);
     if (supporter == campaign.supporters.end()) {
-      if (campaign.pre_vote) send(voter, VoteRequest{campaign.round, last});
+      if (campaign.pre_vote) {
+        send(voter, VoteRequest{campaign.round, last, {}, following_.leader_resigned});
+      }
     } else if (!campaign.pre_vote && !campaign.votes.contains(voter)) {
       send(voter, VoteRequest{campaign.round, last, supporter->second});
     }
@@ -106,7 +108,9 @@ void Raft::count_votes() {
 }
 
 void Raft::on_pre_vote(NodeId from, Term term, const VoteRequest& request) {
-  const bool open = !loyal() && term >= local_.term;
+  // In a handover this may outrun the leader's own word, and a refusal would cost a tick.
+  const bool vacant = !loyal() || (request.leader_resigned && term == local_.term);
+  const bool open = vacant && term >= local_.term;
   const bool granted = open && request.last >= standard() && local_.can_write;
   send(from, VoteReply{request.round, granted, stamp_});
   if (open && !campaign_ && request.last < local_.entries.last()) {

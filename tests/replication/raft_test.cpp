@@ -97,6 +97,14 @@ TEST_F(FiveCores, AForgottenAcknowledgementDoesNotCompleteAMajority) {
   EXPECT_EQ(core(kA).commit(), *index);
 }
 
+TEST_F(FiveCores, ASuccessorIsElectedByVotersThatHaveNotHeardOfTheHandover) {
+  ASSERT_TRUE(core(kA).hand_over(NodeId{kB}).ok());
+  ASSERT_EQ(core(kA).leader(), nullptr);
+  give(kA, kB, take(kA, kB));
+  talk({kB, kC, kD});
+  EXPECT_NE(core(kB).leader(), nullptr);
+}
+
 TEST_F(FiveCores, AForgottenVoteDoesNotCompleteAMajority) {
   for (const Name name : {kB, kC, kR}) time_out(name);
   lose_everything_in_flight();

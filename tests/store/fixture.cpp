@@ -15,6 +15,9 @@ catalog::Member member_on(std::size_t node, int machine) {
 
 void Tap::call(net::Request request, net::CallOptions options, Done<Buffer> done) {
   ++sent[request.method];
+  if (!known.contains(request.to.node)) {
+    return process_.post([done] { done(fault(Code::kUnreachable, "no such node")); });
+  }
   const auto silence = [this, options, done](const Result<Buffer>&) {
     process_.after(options.patience, [done] { done(fault(Code::kUnreachable, "lost")); });
   };
@@ -70,9 +73,12 @@ Caller StoreTest::start_caller(const std::string& user, std::optional<NodeId> ne
   Tap& tap = process.make<Tap>(process);
   std::vector<NodeId> seeds(disks_.size());
   for (std::size_t node = 0; node < seeds.size(); ++node) seeds[node] = static_cast<NodeId>(node);
-  return {process, tap,
-          process.make<Client>(tap, seeds,
-                               ClientOptions{.deadline = kDeadline, .near = near, .user = user})};
+  tap.known.insert(seeds.begin(), seeds.end());
+  const auto learn = [&tap](const catalog::ClusterMap& map) {
+    for (const catalog::Member& member : map.members) tap.known.insert(member.id);
+  };
+  const ClientOptions options{.deadline = kDeadline, .near = near, .on_map = learn, .user = user};
+  return {process, tap, process.make<Client>(tap, seeds, options)};
 }
 
 Caller StoreTest::connect(const std::string& user, std::optional<NodeId> near) {

@@ -22,6 +22,7 @@ class Tap final : public net::Transport {
   explicit Tap(sim::Process& process) : process_(process) {}
 
   std::map<net::Method, int> sent;
+  std::set<NodeId> known;  // As with sockets, a call to any other node fails at once.
   std::set<net::Method> lose_requests;
   std::set<net::Method> lose_replies;
   std::function<bool(const net::Request&)> loses;  // Picks more requests to lose, if it is set.

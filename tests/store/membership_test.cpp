@@ -161,6 +161,32 @@ TEST_F(Membership, AnIdleCallersHoldsFollowTheirGroups) {
   EXPECT_EQ(fill(*user, array, group, 1).code, Code::kBusy);
 }
 
+TEST_F(Membership, NoWriteWaitsForATimerWhileNodesAreAddedAndDrained) {
+  begin({0, 1, 2, 3, 4, 5});
+  world.network().latency = 1ms;
+  const Caller busy = connect();
+  Duration longest{};
+  const std::function<void(GroupId)> keep_writing = [&](GroupId group) {
+    const auto write = op(blocks::ElementOp::Kind::kFetchAdd, counters, group, 0);
+    busy.client.element(group, write, [&, group, began = world.now()](const auto& before) {
+      EXPECT_THAT(before, IsOk());
+      longest = std::max(longest, world.now() - began);
+      busy.process.after(20ms, [&, group] { keep_writing(group); });
+    });
+  };
+  std::ranges::for_each(data_groups(), keep_writing);
+  for (const NodeId node : {NodeId{0}, NodeId{3}}) {
+    const catalog::Member member = start_new_node(10 + static_cast<int>(number(node)));
+    ASSERT_THAT(run(*admin, &Client::change_members, member, std::nullopt), IsOk());
+    work_until([&] { return holds_any(member.id); });
+    ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, node), IsOk());
+    work_until([&] { return gone(node); });
+    crash(node);
+  }
+  world.run_for(2s);
+  EXPECT_LT(longest, replication::HostOptions{}.tick);
+}
+
 TEST_F(Membership, ADrainOutlivesAPowerCut) {
   begin({0, 1, 2, 3});
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, NodeId{3}), IsOk());
