@@ -12,6 +12,7 @@ namespace tarn::blobs {
 
 using storage::Blob;
 using storage::BlobKey;
+using storage::Sequel;
 
 // To any replica of the group, best the sender's own node, as in
 //   Upload{{group, id}, Blob::of(encoded)}.
@@ -28,7 +29,8 @@ struct Upload {
 
   BlobKey key;
   Blob blob;
-  TARN_FIELDS(key, blob)
+  Sequel sequel = Sequel::kNone;  // For this group.
+  TARN_FIELDS(key, blob, sequel)
 };
 
 struct NodeStatus {
@@ -72,7 +74,8 @@ struct Copy {
 
   BlobKey key;
   Blob blob;
-  TARN_FIELDS(key, blob)
+  Sequel sequel = Sequel::kNone;  // For this group.
+  TARN_FIELDS(key, blob, sequel)
 };
 
 // Reads the receiver's own copy.

@@ -14,17 +14,20 @@ Status Replica::check_member(GroupId group) const {
                number(group));
 }
 
-void Replica::keep(const BlobKey& key, Blob blob, Done<replication::Membership> done) const {
+void Replica::keep(const BlobKey& key, Blob blob, Done<replication::Membership> done,
+                   Sequel sequel) const {
   if (Status status = check_member(key.group); !status.ok())
     return scheduler().post([status, done = std::move(done)] { done(status); });
-  store.put(key, std::move(blob),
-            [this, key, done = std::move(done)](const Result<Nothing>& stored) {
-              if (!stored.ok()) return done(stored.status());
-              const replication::Membership members = members_of(key.group);
-              if (includes(members, self)) return done(members);
-              if (members.voters.empty()) store.erase(key);  // The group was dropped meanwhile.
-              done(check_member(key.group));
-            });
+  store.put(
+      key, std::move(blob),
+      [this, key, done = std::move(done)](const Result<Nothing>& stored) {
+        if (!stored.ok()) return done(stored.status());
+        const replication::Membership members = members_of(key.group);
+        if (includes(members, self)) return done(members);
+        if (members.voters.empty()) store.erase(key);  // The group was dropped meanwhile.
+        done(check_member(key.group));
+      },
+      sequel);
 }
 
 }  // namespace tarn::blobs

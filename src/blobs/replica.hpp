@@ -43,7 +43,8 @@ struct Replica {
   // kNotLeader unless this node is a member of the group.
   Status check_member(GroupId group) const;
   // Stores a blob of a group that this node holds, and gives the membership once it is durable.
-  void keep(const BlobKey& key, Blob blob, Done<replication::Membership> done) const;
+  void keep(const BlobKey& key, Blob blob, Done<replication::Membership> done,
+            Sequel sequel = Sequel::kNone) const;
 };
 
 // For calls that carry a blob. The timeout frees their memory if a live peer's disk hangs.

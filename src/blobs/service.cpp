@@ -41,7 +41,7 @@ struct Service::Parts {
 
 void Service::Parts::serve_peers() {
   serve_nodes<Copy>(replica.transport, [this](NodeId, Copy copy, Done<Copy::Reply> done) {
-    replica.keep(copy.key, std::move(copy.blob), std::move(done));
+    replica.keep(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     store.get(fetch.key, std::move(done));
@@ -73,7 +73,7 @@ Status Service::start() {
   if (Status status = parts_->store.open(); !status.ok()) return status;
   net::Transport& transport = parts_->replica.transport;
   net::serve<Upload>(transport, [this](const net::Caller&, Upload upload, Done<> done) {
-    parts_->uploads.start(upload.key, std::move(upload.blob), std::move(done));
+    parts_->uploads.start(std::move(upload), std::move(done));
   });
   net::serve<GetStatus>(transport, [this](const net::Caller&, GetStatus,
                                           const Done<NodeStatus>& done) { done(status()); });
@@ -88,7 +88,7 @@ Status Service::start() {
 }
 
 void Service::upload(GroupId group, BlobId blob, const Buffer& bytes, Done<> done) {
-  parts_->uploads.start({group, blob}, Blob::of(bytes), std::move(done));
+  parts_->uploads.start({{group, blob}, Blob::of(bytes)}, std::move(done));
 }
 
 void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {

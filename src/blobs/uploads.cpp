@@ -56,7 +56,8 @@ Status Uploads::Spread::explain_failure() const {
       code == Code::kNoSpace ? "; remove arrays that are no longer needed, or add disk" : "");
 }
 
-void Uploads::start(const BlobKey& key, Blob blob, Done<> done) {
+void Uploads::start(Upload upload, Done<> done) {
+  auto& [key, blob, sequel] = upload;
   Status status = storage::check_blob_size(blob.bytes.size());
   if (status.ok()) status = replica_.check_member(key.group);
   if (status.ok() && unanswered_bytes_ + weight_of(blob) > kMaxUnansweredBytes)
@@ -65,7 +66,8 @@ void Uploads::start(const BlobKey& key, Blob blob, Done<> done) {
     return replica_.scheduler().post([status, done = std::move(done)] { done(status); });
 
   unanswered_bytes_ += weight_of(blob);
-  const auto spread = std::make_shared<Spread>(Spread{key, std::move(blob), std::move(done)});
+  const auto spread =
+      std::make_shared<Spread>(Spread{key, std::move(blob), sequel, std::move(done)});
   take_view(spread, replica_.members_of(key.group));
   decide(spread);
 }
@@ -98,8 +100,9 @@ void Uploads::send(const SharedSpread& spread, NodeId node) {
   auto done = [this, spread, node](const Result<replication::Membership>& reply) {
     on_copied(spread, node, reply);
   };
-  if (node == replica_.self) return replica_.keep(spread->key, spread->blob, std::move(done));
-  net::call(replica_.transport, {node}, Copy{spread->key, spread->blob}, kBlobCall,
+  if (node == replica_.self)
+    return replica_.keep(spread->key, spread->blob, std::move(done), spread->sequel);
+  net::call(replica_.transport, {node}, Copy{spread->key, spread->blob, spread->sequel}, kBlobCall,
             std::move(done));
 }
 

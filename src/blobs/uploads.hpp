@@ -14,7 +14,7 @@ class Uploads {
   explicit Uploads(const Replica& replica) : replica_(replica) {}
 
   // The contract is that of the Upload message.
-  void start(const BlobKey& key, Blob blob, Done<> done);
+  void start(Upload upload, Done<> done);
 
   std::uint64_t copies_pending() const;
 
@@ -29,6 +29,7 @@ class Uploads {
   struct Spread {
     BlobKey key;
     Blob blob;
+    Sequel sequel = Sequel::kNone;
     Done<> done;  // Empty once it has been called.
     std::map<NodeId, Target> targets;
     // The group's membership as this node, and each holder of a copy, has seen it.

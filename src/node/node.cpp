@@ -138,6 +138,8 @@ class Node {
 
   Status start_store() {
     server::ServerOptions settings;
+    if (cluster_.memory_bytes != 0)  // Each of its peers may lag by this much.
+      settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };

@@ -19,6 +19,10 @@ struct BlobKey {
   auto operator<=>(const BlobKey&) const = default;
 };
 
+// A sender that has more blobs on the way lets the receiver gather them, for fewer writes and
+// syncs.
+enum class Sequel : std::uint8_t { kNone, kMoreSoon };
+
 // The checksum is made once, by whoever made the bytes, and goes wherever they do.
 struct Blob {
   std::uint64_t checksum = 0;

@@ -11,6 +11,8 @@ constexpr const char* kName = "blobs.data";
 constexpr std::uint64_t kLeastReserve = std::uint64_t{16} << 20;
 constexpr std::uint64_t kMostReserve = std::uint64_t{256} << 20;
 
+constexpr std::uint64_t kPlenty = 64;  // Many nodes may share the disk.
+
 // Copies blobs to aligned memory, so that neighbours go to the disk in one write.
 class Stager {
  public:
@@ -50,7 +52,7 @@ class Stager {
 }  // namespace
 
 Result<std::uint64_t> BlobFile::open() {
-  auto file = disk_.open(kName, {.create = true, .direct = true});
+  auto file = disk_.open(kName, {.create = true, .direct = true, .traffic = Traffic::kBulk});
   if (!file.ok()) return file.status();
   file_ = *file;
   const auto size = file_->size();
@@ -87,6 +89,14 @@ void BlobFile::write(std::vector<PlacedBlob>& blobs, std::span<std::byte> stagin
   for (PlacedBlob& blob : blobs) {
     if (blob.outcome.ok()) blob.outcome = status;
   }
+}
+
+void BlobFile::prepare(Extent extent) const {
+  if (extent.size == 0) return;
+  const auto free = disk_.free_bytes();
+  // After a fault, the writes allocate their own space or meet the fault themselves.
+  if (free.ok() && *free > reserve_ + kPlenty * extent.size)
+    static_cast<void>(file_->allocate(extent.offset, extent.size));
 }
 
 Result<Blob> BlobFile::read(const BlobPlace& place, std::span<std::byte> staging) const {

@@ -15,7 +15,8 @@ struct PlacedBlob {
   Status outcome;
 };
 
-// Calls block. Those after open() may overlap, except that shrink() must not overlap write().
+// Calls block. Those after open() may overlap, except that shrink() must not overlap write()
+// or prepare().
 class BlobFile {
  public:
   explicit BlobFile(Disk& disk) : disk_(disk) {}
@@ -26,6 +27,8 @@ class BlobFile {
   // Verifies and writes each blob, by way of the page-aligned `staging`, and sets its outcome.
   // Refuses them with kNoSpace rather than eat into the room that is kept for the log.
   void write(std::vector<PlacedBlob>& blobs, std::span<std::byte> staging) const;
+  // Makes later writes to `extent` quicker, if the disk has plenty of room.
+  void prepare(Extent extent) const;
   Status sync() const { return file_->sync(); }
 
   // kCorrupt unless the bytes match their checksum.

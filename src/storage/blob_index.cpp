@@ -17,17 +17,20 @@ constexpr std::size_t kRecordsPerPage = 72;
 
 constexpr std::uint64_t kPagesPerTransfer = 256;
 constexpr std::uint64_t kHistoryPages = 256;  // So that a small index is seldom replaced.
+// The file grows by writing zeros ahead, so that few syncs have to save a new size.
+constexpr std::uint64_t kMostBlankPages = 64;
 
 std::uint64_t pages_for(std::size_t records) {
   return (records + kRecordsPerPage - 1) / kRecordsPerPage;
 }
 
+// `page` holds zeros.
 void encode_page(std::span<const IndexRecord> records, std::span<std::byte> page) {
   const Buffer fields =
       wire::encode_flat(std::pair(kVersion, std::vector(records.begin(), records.end())));
   const std::span<std::byte> body = page.subspan(kChecksumBytes);
   TARN_CHECK(fields.size() <= body.size());
-  std::fill(std::ranges::copy(fields.bytes(), body.begin()).out, body.end(), std::byte{0});
+  std::ranges::copy(fields.bytes(), body.begin());
   const std::uint64_t checksum = checksum_of(body);
   std::memcpy(page.data(), &checksum, sizeof checksum);
 }
@@ -52,11 +55,14 @@ Result<std::vector<IndexRecord>> decode_page(const Buffer& page, const Disk& dis
   return records;
 }
 
-Status write_pages(File& file, std::uint64_t page, std::span<const IndexRecord> records) {
-  while (!records.empty()) {
-    const std::uint64_t count = std::min(pages_for(records.size()), kPagesPerTransfer);
+// Follows the records with `blank` pages of zeros.
+Status write_pages(File& file, std::uint64_t page, std::span<const IndexRecord> records,
+                   std::uint64_t blank) {
+  for (const std::uint64_t end = page + pages_for(records.size()) + blank; page < end;) {
+    const std::uint64_t count = std::min(end - page, kPagesPerTransfer);
     const MutableBuffer pages(count * kPageSize, kPageSize);
-    for (std::uint64_t i = 0; i < count; ++i) {
+    std::ranges::fill(pages.bytes(), std::byte{0});
+    for (std::uint64_t i = 0; i < count && !records.empty(); ++i) {
       const std::size_t taken = std::min(records.size(), kRecordsPerPage);
       encode_page(records.first(taken), pages.bytes().subspan(i * kPageSize, kPageSize));
       records = records.subspan(taken);
@@ -67,7 +73,11 @@ Status write_pages(File& file, std::uint64_t page, std::span<const IndexRecord> 
   return file.sync();
 }
 
-// Pages that can't be read are left as zeros, like any other damage, unless none can.
+bool is_blank(Bytes page) {
+  return std::ranges::all_of(page, [](std::byte byte) { return byte == std::byte{0}; });
+}
+
+// Pages that can't be read are given as damaged ones, unless none can.
 Result<Buffer> read_pages(File& file, std::uint64_t first, std::uint64_t count) {
   const MutableBuffer pages(count * kPageSize, kPageSize);
   const Status whole = file.read(first * kPageSize, pages.bytes());
@@ -76,7 +86,7 @@ Result<Buffer> read_pages(File& file, std::uint64_t first, std::uint64_t count) 
   for (std::uint64_t i = 0; i < count; ++i) {
     const std::span<std::byte> page = pages.bytes().subspan(i * kPageSize, kPageSize);
     if (file.read((first + i) * kPageSize, page).ok()) continue;
-    std::ranges::fill(page, std::byte{0});
+    std::ranges::fill(page, std::byte{1});
     ++unreadable;
   }
   if (unreadable == count) return whole;
@@ -104,18 +114,20 @@ Status BlobIndex::open() {
   file_ = *file;
   const auto size = file_->size();
   if (!size.ok()) return size.status();
-  pages_ = *size / kPageSize;
+  file_pages_ = *size / kPageSize;
   // A process that was killed may have left records that a power cut could still take away.
-  return pages_ > 0 ? file_->sync() : Status{};
+  return file_pages_ > 0 ? file_->sync() : Status{};
 }
 
 Result<std::vector<IndexRecord>> BlobIndex::load() {
   if (Status status = open(); !status.ok()) return status;
   std::vector<IndexRecord> history;
-  for (std::uint64_t first = 0; first < pages_; first += kPagesPerTransfer) {
-    const auto pages = read_pages(*file_, first, std::min(pages_ - first, kPagesPerTransfer));
+  for (std::uint64_t first = 0; first < file_pages_; first += kPagesPerTransfer) {
+    const auto pages = read_pages(*file_, first, std::min(file_pages_ - first, kPagesPerTransfer));
     if (!pages.ok()) return pages.status();
     for (std::size_t offset = 0; offset < pages->size(); offset += kPageSize) {
+      if (is_blank(pages->bytes().subspan(offset, kPageSize))) continue;
+      pages_ = first + offset / kPageSize + 1;
       const auto records = decode_page(pages->slice(offset, kPageSize), disk_);
       if (!records.ok()) return records.status();
       history.insert(history.end(), records->begin(), records->end());
@@ -126,8 +138,11 @@ Result<std::vector<IndexRecord>> BlobIndex::load() {
 
 Status BlobIndex::append(const std::vector<IndexRecord>& records) {
   TARN_CHECK(!in_doubt_);
-  Status status = write_pages(*file_, pages_, records);
-  pages_ += pages_for(records.size());
+  const std::uint64_t end = pages_ + pages_for(records.size());
+  const std::uint64_t blank = end > file_pages_ ? std::min(pages_, kMostBlankPages) : 0;
+  Status status = write_pages(*file_, pages_, records, blank);
+  pages_ = end;
+  file_pages_ = std::max(file_pages_, end + blank);
   in_doubt_ = !status.ok();
   return status;
 }
@@ -137,11 +152,11 @@ Status BlobIndex::replace_with(const std::vector<IndexRecord>& records) {
   const auto file = disk_.open(kNewName, {.create = true, .direct = true});
   if (!file.ok()) return file.status();
   Status status = (*file)->truncate(0);
-  if (status.ok()) status = write_pages(**file, 0, records);
+  if (status.ok()) status = write_pages(**file, 0, records, 0);
   if (status.ok()) status = disk_.rename(kNewName, kName);
   if (!status.ok()) return status;
   file_ = *file;
-  pages_ = pages_for(records.size());
+  pages_ = file_pages_ = pages_for(records.size());
   in_doubt_ = false;
   return {};
 }

@@ -46,7 +46,8 @@ class BlobIndex {
 
   Disk& disk_;
   std::shared_ptr<File> file_;
-  std::uint64_t pages_ = 0;
+  std::uint64_t pages_ = 0;       // In use.
+  std::uint64_t file_pages_ = 0;  // The rest are blank.
   bool in_doubt_ = false;
 };
 

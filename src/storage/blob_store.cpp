@@ -11,6 +11,15 @@ constexpr int kConcurrentWrites = 2;
 constexpr int kConcurrentReads = 3;
 constexpr std::uint64_t kBytesPerWrite = std::uint64_t{4} << 20;
 
+// While more blobs are on the way, a write and a commit wait for this much, or for this long.
+constexpr std::uint64_t kGatheredForWrite = std::uint64_t{3} << 19;
+constexpr std::uint64_t kGatheredForCommit = std::uint64_t{8} << 20;
+constexpr Duration kLongestGathering = std::chrono::milliseconds(30);
+
+// A write that has to extend the file is slow, and holds up all others.
+constexpr std::uint64_t kLeastAhead = std::uint64_t{8} << 20;
+constexpr std::uint64_t kMostAhead = std::uint64_t{64} << 20;
+
 constexpr std::uint64_t kMaxPutBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxQueuedReads = 65536;
 constexpr std::size_t kMaxWaiters = 64;
@@ -118,14 +127,25 @@ Status BlobStore::admit(const BlobKey& key, const Blob& blob) const {
   return full ? too_busy(disk_) : Status{};
 }
 
-void BlobStore::put(const BlobKey& key, Blob blob, Done<> done) {
+void BlobStore::put(const BlobKey& key, Blob blob, Done<> done, Sequel sequel) {
   if (Status status = admit(key, blob); !status.ok())
     return scheduler_.post([status, done = std::move(done)] { done(status); });
-  const auto [put, is_new] = puts_.try_emplace(key, Put{std::move(blob)});
+  const auto [put, is_new] = puts_.try_emplace(key, Put{std::move(blob), puts_made_++});
   put->second.waiters.push_back(std::move(done));
-  if (!is_new) return;
-  put_bytes_ += footprint(put->second.blob);
-  entries_.contains(key) ? verify_then_write(key) : enqueue_write(key);
+  if (is_new) {
+    put_bytes_ += footprint(put->second.blob);
+    entries_.contains(key) ? verify_then_write(key) : enqueue_write(key);
+  }
+  if (sequel != Sequel::kMoreSoon) return stop_gathering();
+  if (puts_made_ - 1 > gathering_from_) return;
+  scheduler_.after(kLongestGathering, [this, first = gathering_from_] {
+    if (gathering_from_ == first) stop_gathering();
+  });
+}
+
+void BlobStore::stop_gathering() {
+  gathering_from_ = puts_made_;
+  advance();
 }
 
 // An entry alone is no proof: after a crash, that of a deleted blob may outlive its bytes.
@@ -157,11 +177,27 @@ void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
 
+bool BlobStore::is_write_due() const {
+  std::uint64_t bytes = 0;
+  return std::ranges::any_of(to_write_, [&](const BlobKey& key) {
+    const Put& put = puts_.at(key);
+    return put.number < gathering_from_ || (bytes += footprint(put.blob)) >= kGatheredForWrite;
+  });
+}
+
+bool BlobStore::is_commit_due() const {
+  std::uint64_t bytes = 0;
+  return commit_due_ || std::ranges::any_of(to_commit_, [&](const IndexRecord& record) {
+           return puts_.at(record.key).number < gathering_from_ ||
+                  (bytes += record.place.extent().size) >= kGatheredForCommit;
+         });
+}
+
 void BlobStore::advance() {
-  if (!committing_ && (commit_due_ || !to_commit_.empty())) start_commit();
+  if (!committing_ && is_commit_due()) start_commit();
   if (shrink_due_ && !shrinking_ && writes_running_ == 0) start_shrink();
   if (shrink_due_ || shrinking_) return;
-  while (writes_running_ < kConcurrentWrites && !to_write_.empty()) start_write();
+  while (writes_running_ < kConcurrentWrites && is_write_due()) start_write();
 }
 
 void BlobStore::start_write() {
@@ -175,17 +211,27 @@ void BlobStore::start_write() {
     bytes += footprint(blob);
   }
   least_spare_ = std::min(least_spare_, space_.spare_bytes());
+  const std::uint64_t step =
+      std::clamp(round_up_to_page(space_.file_size() / 4), kLeastAhead, kMostAhead);
+  const bool is_busy = bytes >= kGatheredForWrite && !short_of_space_;
+  const Extent ahead = is_busy && space_.file_size() + step <= max_bytes_.value_or(UINT64_MAX)
+                           ? space_.extend(step)
+                           : Extent{};
 
   const StagingPool::Area staging = staging_.take(bytes);
   ++writes_running_;
-  scheduler_.offload([this, batch, staging] { file_.write(*batch, staging.bytes()); },
-                     [this, batch, staging] {
-                       staging_.give(staging);
-                       for (const PlacedBlob& blob : *batch) on_written(blob);
-                       --writes_running_;
-                       plan_upkeep();
-                       advance();
-                     });
+  scheduler_.offload(
+      [this, batch, staging, ahead] {
+        file_.prepare(ahead);
+        file_.write(*batch, staging.bytes());
+      },
+      [this, batch, staging] {
+        staging_.give(staging);
+        for (const PlacedBlob& blob : *batch) on_written(blob);
+        --writes_running_;
+        plan_upkeep();
+        advance();
+      });
 }
 
 void BlobStore::on_written(const PlacedBlob& blob) {

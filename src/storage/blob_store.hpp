@@ -45,7 +45,8 @@ class BlobStore {
   // Succeeds once the blob is durable. A copy that is here already is verified, and replaced if it
   // is damaged. Fails with kBusy (too much is queued), kNoSpace, kIo, kCorrupt (`blob` is not
   // intact), kInvalid (the key names other bytes) or as check_blob_size() does.
-  void put(const BlobKey& key, Blob blob, Done<> done);
+  // With kMoreSoon it may wait for a put with kNone, or for a few hundredths of a second.
+  void put(const BlobKey& key, Blob blob, Done<> done, Sequel sequel = Sequel::kNone);
 
   // Gives verified bytes, after any put of them that is under way. Fails with kNotFound, kBusy, or
   // kCorrupt, which marks the blob as damaged. It is kept all the same, as a later read may work.
@@ -69,6 +70,7 @@ class BlobStore {
   };
   struct Put {
     Blob blob;
+    std::uint64_t number = 0;  // In the order of arrival.
     std::vector<Done<>> waiters;
     bool may_retry = true;  // Once, after spare space has been given back.
   };
@@ -83,6 +85,9 @@ class BlobStore {
   void finish_put(const BlobKey& key, const Status& status);
   void insert(const IndexRecord& record);
 
+  void stop_gathering();
+  bool is_write_due() const;
+  bool is_commit_due() const;
   void advance();
   void start_write();
   void on_written(const PlacedBlob& blob);
@@ -112,6 +117,8 @@ class BlobStore {
   std::map<BlobKey, Put> puts_;
   std::uint64_t put_bytes_ = 0;
   std::uint64_t placed_bytes_ = 0;  // Of puts that have been promised room under `max_bytes_`.
+  std::uint64_t puts_made_ = 0;
+  std::uint64_t gathering_from_ = 0;  // Puts with lower numbers wait for no others.
   std::deque<BlobKey> to_write_;
   int writes_running_ = 0;
   std::vector<IndexRecord> to_commit_;

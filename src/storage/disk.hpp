@@ -1,8 +1,8 @@
 // A node's folder. The file system and the simulator both provide it.
 //
 // Every call blocks and is safe from any thread: make them through Scheduler::offload, except while
-// a node starts. Calls on different files never wait for each other here. Faults are kNoSpace, kIo,
-// and those named below.
+// a node starts. Calls on different files wait for each other only as Traffic says. Faults are
+// kNoSpace, kIo, and those named below.
 #pragma once
 
 #include <cstdint>
@@ -41,8 +41,8 @@ class File {
   // its files fails with kIo.
   virtual Status sync() = 0;
 
-  // Extends the file to cover the range, and reserves its space if the file system can. Existing
-  // bytes are kept, and new ones are zeros.
+  // Reserves the range's space and extends the file to cover it, or, if the file system can't, does
+  // nothing. Existing bytes are kept, and new ones are zeros.
   virtual Status allocate(std::uint64_t offset, std::uint64_t size) = 0;
   // Gives the range's space back, and keeps the file's size. The range then reads as zeros, or, if
   // the file system has no holes, is unchanged.
@@ -50,11 +50,16 @@ class File {
   virtual Status truncate(std::uint64_t size) = 0;
 };
 
+// Bulk reads and writes may be slowed, so that urgent writes and their syncs don't queue behind
+// them.
+enum class Traffic : std::uint8_t { kOrdinary, kUrgent, kBulk };
+
 struct OpenOptions {
   // Makes the file if it is missing. Its name is durable when open() returns.
   bool create = false;
   // Bypasses the page cache if the file system can. See kPageSize.
   bool direct = false;
+  Traffic traffic = Traffic::kOrdinary;
 };
 
 // The folder is flat, and each user keeps to names with its own prefix.

@@ -96,6 +96,13 @@ void FreeSpace::give(Extent extent) {
   spare_.add(extent);
 }
 
+Extent FreeSpace::extend(std::uint64_t size) {
+  const Extent beyond{free_.highest().offset, size};
+  if (file_size() > beyond.offset) return {};
+  spare_.add(beyond);
+  return beyond;
+}
+
 std::vector<Extent> FreeSpace::shed(std::uint64_t bytes, std::size_t count) {
   std::vector<Extent> extents;
   while (bytes > 0 && spare_.bytes() > 0 && extents.size() < count) {

@@ -54,6 +54,8 @@ class FreeSpace {
   bool claim(Extent extent);
   Extent take(std::uint64_t size);
   void give(Extent extent);
+  // Makes `size` bytes after the last used one spare, and gives them. Empty if some already are.
+  Extent extend(std::uint64_t size);
 
   std::uint64_t spare_bytes() const { return spare_.bytes(); }
   // Gives up to `bytes` of the highest spare space, in at most `count` extents, for the caller to

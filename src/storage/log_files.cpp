@@ -44,7 +44,7 @@ Result<std::vector<LogFrame>> LogFiles::load() {
 
 Result<LogFiles::Segment> LogFiles::read_segment(const std::string& name,
                                                  std::map<std::uint64_t, LogFrame>& frames) {
-  auto file = disk_.open(name, {.direct = true});
+  auto file = disk_.open(name, {.direct = true, .traffic = Traffic::kUrgent});
   if (!file.ok()) return file.status();
   const auto size = (*file)->size();
   if (!size.ok()) return size.status();
@@ -104,7 +104,7 @@ Status LogFiles::make_room(std::uint64_t size) {
     return {};
   }
   std::string name = fmt::format("{}{:016x}", kPrefix, next_name_);
-  auto file = disk_.open(name, {.create = true, .direct = true});
+  auto file = disk_.open(name, {.create = true, .direct = true, .traffic = Traffic::kUrgent});
   if (!file.ok()) return file.status();
   ++next_name_;
   segments_.push_back({std::move(name), std::move(*file)});

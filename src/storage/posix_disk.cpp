@@ -14,6 +14,8 @@
 #include <system_error>
 #include <utility>
 
+#include "storage/right_of_way.hpp"
+
 namespace tarn::storage {
 namespace {
 
@@ -52,7 +54,7 @@ Descriptor open_folder(const std::string& path) {
       uninterrupted([&] { return ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }));
 }
 
-// Shared by a folder and its files. Linux drops the pages that it failed to write and reports that
+// Linux drops the pages that it failed to write and reports that
 // only once, so a later sync would succeed without them.
 class Health {
  public:
@@ -80,10 +82,19 @@ class Health {
   std::atomic<bool> sync_failed_ = false;
 };
 
+// What a folder and its files share.
+struct Device {
+  Health health;
+  RightOfWay right_of_way;
+};
+
 class PosixFile final : public File {
  public:
-  PosixFile(Descriptor file, std::string path, std::shared_ptr<Health> health)
-      : file_(std::move(file)), path_(std::move(path)), health_(std::move(health)) {}
+  PosixFile(Descriptor file, std::string path, Traffic traffic, std::shared_ptr<Device> device)
+      : file_(std::move(file)),
+        path_(std::move(path)),
+        traffic_(traffic),
+        device_(std::move(device)) {}
 
   Result<std::uint64_t> size() override {
     struct stat facts {};
@@ -92,6 +103,47 @@ class PosixFile final : public File {
   }
 
   Status read(std::uint64_t offset, std::span<std::byte> out) override {
+    if (traffic_ != Traffic::kBulk) return read_all(offset, out);
+    return device_->right_of_way.in_slices(out.size(), [&](std::size_t from, std::size_t size) {
+      return read_all(offset + from, out.subspan(from, size));
+    });
+  }
+
+  Status write(std::uint64_t offset, Bytes bytes) override {
+    if (traffic_ == Traffic::kBulk) {
+      return device_->right_of_way.in_slices(bytes.size(), [&](std::size_t from, std::size_t size) {
+        return write_all(offset + from, bytes.subspan(from, size));
+      });
+    }
+    if (traffic_ == Traffic::kUrgent) device_->right_of_way.begin_urgent();
+    Status status = write_all(offset, bytes);
+    if (traffic_ == Traffic::kUrgent && !status.ok()) device_->right_of_way.end_urgent();
+    return status;
+  }
+
+  Status sync() override {
+    // One at a time, since only one of two concurrent syncs would hear of a lost page.
+    const std::lock_guard lock(syncing_);
+    Status status = device_->health.sync(path_, [&] { return ::fdatasync(file_.get()); });
+    if (traffic_ == Traffic::kUrgent) device_->right_of_way.end_urgent();
+    return status;
+  }
+
+  Status allocate(std::uint64_t offset, std::uint64_t size) override {
+    return fallocate("extend", 0, offset, size);
+  }
+
+  Status punch(std::uint64_t offset, std::uint64_t size) override {
+    return fallocate("free part of", FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+  }
+
+  Status truncate(std::uint64_t size) override {
+    return device_->health.change(
+        "resize", path_, [&] { return ::ftruncate(file_.get(), static_cast<off_t>(size)); });
+  }
+
+ private:
+  Status read_all(std::uint64_t offset, std::span<std::byte> out) {
     while (!out.empty()) {
       const ssize_t count = uninterrupted(
           [&] { return ::pread(file_.get(), out.data(), out.size(), static_cast<off_t>(offset)); });
@@ -103,10 +155,10 @@ class PosixFile final : public File {
     return {};
   }
 
-  Status write(std::uint64_t offset, Bytes bytes) override {
+  Status write_all(std::uint64_t offset, Bytes bytes) {
     while (!bytes.empty()) {
       ssize_t count = 0;
-      Status status = health_->change("write", path_, [&] {
+      Status status = device_->health.change("write", path_, [&] {
         return count =
                    ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
       });
@@ -118,34 +170,10 @@ class PosixFile final : public File {
     return {};
   }
 
-  Status sync() override {
-    // One at a time, since only one of two concurrent syncs would hear of a lost page.
-    const std::lock_guard lock(syncing_);
-    return health_->sync(path_, [&] { return ::fdatasync(file_.get()); });
-  }
-
-  Status allocate(std::uint64_t offset, std::uint64_t size) override {
-    if (Status status = fallocate("extend", 0, offset, size); !status.ok()) return status;
-    // A file system that can't reserve space has not extended the file either.
-    auto now = this->size();
-    if (!now.ok() || *now >= offset + size) return now.status();
-    return truncate(offset + size);
-  }
-
-  Status punch(std::uint64_t offset, std::uint64_t size) override {
-    return fallocate("free part of", FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
-  }
-
-  Status truncate(std::uint64_t size) override {
-    return health_->change("resize", path_,
-                           [&] { return ::ftruncate(file_.get(), static_cast<off_t>(size)); });
-  }
-
- private:
   // Does nothing on a file system that lacks the mode.
   Status fallocate(std::string_view action, int mode, std::uint64_t offset, std::uint64_t size) {
     if (size == 0) return {};
-    return health_->change(action, path_, [&] {
+    return device_->health.change(action, path_, [&] {
       const int result =
           ::fallocate(file_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size));
       return result < 0 && errno == EOPNOTSUPP ? 0 : result;
@@ -154,7 +182,8 @@ class PosixFile final : public File {
 
   Descriptor file_;
   std::string path_;
-  std::shared_ptr<Health> health_;
+  Traffic traffic_;
+  std::shared_ptr<Device> device_;
   std::mutex syncing_;
 };
 
@@ -190,19 +219,19 @@ class PosixDisk final : public Disk {
       if (Status status = sync_names(); !status.ok()) return status;
     }
     return std::shared_ptr<File>(
-        std::make_shared<PosixFile>(std::move(file), path_of(name), health_));
+        std::make_shared<PosixFile>(std::move(file), path_of(name), options.traffic, device_));
   }
 
   Status rename(const std::string& from, const std::string& to) override {
-    Status status = health_->change("rename", path_of(from), [&] {
+    Status status = device_->health.change("rename", path_of(from), [&] {
       return ::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str());
     });
     return status.ok() ? sync_names() : status;
   }
 
   Status remove(const std::string& name) override {
-    Status status = health_->change("remove", path_of(name),
-                                    [&] { return ::unlinkat(folder_.get(), name.c_str(), 0); });
+    Status status = device_->health.change(
+        "remove", path_of(name), [&] { return ::unlinkat(folder_.get(), name.c_str(), 0); });
     return status.ok() || status.code == Code::kNotFound ? sync_names() : status;
   }
 
@@ -219,13 +248,13 @@ class PosixDisk final : public Disk {
   std::string path_of(const std::string& name) const { return path_ + "/" + name; }
 
   Status sync_names() {
-    return health_->sync(path_, [&] { return ::fsync(folder_.get()); });
+    return device_->health.sync(path_, [&] { return ::fsync(folder_.get()); });
   }
 
   Descriptor folder_;
   Descriptor lock_;
   std::string path_;
-  std::shared_ptr<Health> health_ = std::make_shared<Health>();
+  std::shared_ptr<Device> device_ = std::make_shared<Device>();
 };
 
 // Makes `folder` and its missing parents, durably.
@@ -259,6 +288,11 @@ Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
                  "or give this one a folder of its own",
                  folder);
   }
+  // A process that was killed may have made names that a power cut could still take away, and so
+  // may whoever made the folder. Its parent need not be readable.
+  const Descriptor parent = open_folder(folder + "/..");
+  if (::fsync(opened.get()) < 0) return system_fault("sync", folder);
+  if (parent.valid()) ::fsync(parent.get());
   return std::unique_ptr<Disk>(
       std::make_unique<PosixDisk>(std::move(opened), std::move(lock), folder));
 }

@@ -22,6 +22,8 @@ StagingPool::Area map_large_area() {
   std::size_t room = 2 * kSize;
   std::align(kSize, kSize, aligned, room);
   ::madvise(aligned, kSize, MADV_HUGEPAGE);  // Only a hint.
+  // A fork would make it copy-on-write, which splits the page and can lose a direct read.
+  ::madvise(mapping, 2 * kSize, MADV_DONTFORK);
   return {
       {static_cast<std::byte*>(aligned), [mapping](std::byte*) { ::munmap(mapping, 2 * kSize); }},
       kSize};

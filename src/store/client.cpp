@@ -128,8 +128,8 @@ Transaction Client::begin(GroupId home, std::string name) {
   return parts_->committer.begin(home, std::move(name));
 }
 
-void Client::upload(GroupId group, BlobId blob, Buffer encoded, Done<> done) {
-  parts_->replicas.upload({group, blob}, std::move(encoded), std::move(done));
+void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel, Done<> done) {
+  parts_->replicas.upload({group, blob}, std::move(encoded), sequel, std::move(done));
 }
 
 void Client::stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,

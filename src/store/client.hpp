@@ -12,6 +12,7 @@
 #include "blocks/records.hpp"
 #include "catalog/protocol.hpp"
 #include "net/transport.hpp"
+#include "storage/blob.hpp"
 
 namespace tarn::store {
 
@@ -145,7 +146,7 @@ class Client {
   Transaction begin(GroupId home, std::string name = {});
   // Makes a blob durable on two of the group's replicas. Workers call this and stage(), each for
   // its own groups. kNoSpace if two replicas can't hold it.
-  void upload(GroupId group, BlobId blob, Buffer encoded, Done<> done);
+  void upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel, Done<> done);
   void stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
              Done<Staged> done);
   // Succeeds once the writes are saved. After kConflict, kBusy, kExists (the name was applied

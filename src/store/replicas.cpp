@@ -61,8 +61,8 @@ void Replicas::read(const blocks::Read& request, Done<blocks::Read::Reply> done)
   start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, check}));
 }
 
-void Replicas::upload(blobs::BlobKey key, Buffer encoded, Done<> done) {
-  queued_.push_back({key, std::move(encoded), std::move(done)});
+void Replicas::upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done) {
+  queued_.push_back({key, std::move(encoded), sequel, std::move(done)});
   start_uploads();
 }
 
@@ -79,7 +79,7 @@ void Replicas::start_uploads() {
       start_uploads();
       done(catalog::result_of(reply.status()));
     };
-    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded)};
+    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded), upload.sequel};
     start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
   }
 }

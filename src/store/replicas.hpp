@@ -18,13 +18,14 @@ class Replicas {
 
   void read(const blocks::Read& request, Done<blocks::Read::Reply> done);
   // Uploads wait their turn here, so that a bounded number of bytes is in flight.
-  void upload(blobs::BlobKey key, Buffer encoded, Done<> done);
+  void upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done);
 
  private:
   struct Call;
   struct Upload {
     blobs::BlobKey key;
     Buffer encoded;
+    blobs::Sequel sequel{};
     Done<> done;
   };
 

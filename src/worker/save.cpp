@@ -5,6 +5,7 @@
 namespace tarn::worker {
 namespace {
 
+using storage::Sequel;
 using workspace::BlockKey;
 
 constexpr std::size_t kMostBytesUploading = std::size_t{16} << 20;
@@ -17,6 +18,11 @@ struct Encoded {
   bool uses_old = false;
   Buffer blob;  // Empty for a patch.
   blocks::Patch patch;
+};
+
+struct Unsent {
+  BlobId id;
+  Buffer bytes;
 };
 
 class Save : public std::enable_shared_from_this<Save> {
@@ -33,7 +39,9 @@ class Save : public std::enable_shared_from_this<Save> {
     const std::size_t window = std::min(kMostBytesUploading, host_.cache.capacity_bytes() / 16);
     while (done_ && next_ < keys_.size() && encoding_ < host_.threads && bytes_uploading_ <= window)
       encode_some();
-    if (!done_ || next_ < keys_.size() || encoding_ > 0 || calls_ > 0) return;
+    if (!done_ || encoding_ > 0) return;
+    for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
+    if (next_ < keys_.size() || calls_ > 0) return;
     if (writes_.empty()) return std::exchange(done_, nullptr)(std::move(reply_));
     for (auto& [group, arrays] : std::exchange(writes_, {})) stage(group, std::move(arrays));
   }
@@ -93,14 +101,19 @@ class Save : public std::enable_shared_from_this<Save> {
     }
     const BlobId blob{request_.transaction, std::uint64_t{block.key.first} << 32 | number};
     writes.replaced.emplace_back(number, blob);
-    ++calls_;
     bytes_uploading_ += block.blob.size();
-    host_.store.upload(
-        group, blob, block.blob,
-        [self = shared_from_this(), size = block.blob.size()](const Result<Nothing>& result) {
-          self->bytes_uploading_ -= size;
-          self->answered(result.status());
-        });
+    const Unsent before = std::exchange(newest_[group], {blob, std::move(block.blob)});
+    if (done_ && !before.bytes.empty()) upload(group, before, Sequel::kMoreSoon);
+  }
+
+  void upload(GroupId group, const Unsent& blob, Sequel sequel) {
+    ++calls_;
+    auto done = [self = shared_from_this(),
+                 size = blob.bytes.size()](const Result<Nothing>& result) {
+      self->bytes_uploading_ -= size;
+      self->answered(result.status());
+    };
+    host_.store.upload(group, blob.id, blob.bytes, sequel, std::move(done));
   }
 
   void stage(GroupId group, std::map<ArrayId, blocks::ArrayWrites> arrays) {
@@ -133,6 +146,8 @@ class Save : public std::enable_shared_from_this<Save> {
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;
+  // Each group's newest blob waits until it is known whether another follows at once.
+  std::map<GroupId, Unsent> newest_;
   std::size_t calls_ = 0;
   std::size_t bytes_uploading_ = 0;
   std::map<GroupId, std::map<ArrayId, blocks::ArrayWrites>> writes_;

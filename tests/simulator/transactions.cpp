@@ -129,9 +129,11 @@ Routine<> Caller::send_writes(const Draft& draft, store::Commit& commit) {
   for (const auto& replaced : draft.replaced) {
     const Block& block = replaced.first;
     const BlobId blob{id, blobs++};
+    const auto sequel = blobs % 2 == 0 ? storage::Sequel::kMoreSoon : storage::Sequel::kNone;
     activity_ = fmt::format("caller {}'s upload to group {}", number_, number(block.group));
-    const auto uploaded = co_await until(
-        [&](auto done) { client_.upload(block.group, blob, encode(replaced.second), done); });
+    const auto uploaded = co_await until([&](auto done) {
+      client_.upload(block.group, blob, encode(replaced.second), sequel, done);
+    });
     if (!uploaded.ok()) co_return vet(uploaded.status());
     writes[block.group].push_back({block.array, kShape, {{block.number, blob}}, {}});
   }

@@ -89,6 +89,43 @@ TEST(BlobStore, WritesARepeatedBlobOnce) {
   EXPECT_EQ(rig.store->counters().bytes_written, 5000);
 }
 
+TEST(BlobStore, GathersBlobsUntilTheLastArrives) {
+  Rig rig;
+  int stored = 0;
+  for (int i = 0; i < 10; ++i) {
+    rig.store->put(
+        sample_key(i), sample_blob(i, 5000), [&](const auto& result) { stored += result.ok(); },
+        Sequel::kMoreSoon);
+    rig.world.run_for(2ms);
+  }
+  EXPECT_EQ(stored, 0);
+  ASSERT_EQ(rig.put(10, 5000), Code::kOk);
+  EXPECT_EQ(stored, 10);
+  EXPECT_EQ(*(*rig.disk.open("blobs.index", {}))->size(), kPageSize) << "one commit";
+}
+
+TEST(BlobStore, StoresABlobWhoseSequelNeverComes) {
+  Rig rig;
+  for (const std::size_t size : {std::size_t{100}, 2 * kMiB, 9 * kMiB}) {
+    const auto put = [&](auto done) {
+      rig.store->put(sample_key(size), sample_blob(size, size), done, Sequel::kMoreSoon);
+    };
+    ASSERT_TRUE(rig.world.await(put).ok());
+    ASSERT_TRUE(rig.power_cycle().ok());
+    EXPECT_TRUE(rig.holds(size, size));
+  }
+}
+
+TEST(BlobStore, UsesTheBlankEndOfItsIndexAfterARestart) {
+  Rig rig;
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_EQ(rig.put(i, 100), Code::kOk);
+    ASSERT_TRUE(rig.power_cycle().ok());
+  }
+  for (int i = 0; i < 40; ++i) EXPECT_TRUE(rig.holds(i, 100)) << i;
+  EXPECT_LE(*(*rig.disk.open("blobs.index", {}))->size(), 80 * kPageSize);
+}
+
 TEST(BlobStore, BoundsItsQueue) {
   Rig rig;
   const Blob blob = sample_blob(1, kMaxBlobBytes);
