@@ -259,14 +259,18 @@ class NodeHost final : public Host {
 
   void advance() {
     std::vector<Task> answers;
-    for (const GroupId group : std::exchange(touched_, {})) {
-      const auto found = replicas_.find(group);
-      if (found == replicas_.end()) continue;
-      Replica::Effects effects = found->second->advance(scheduler_.now());
-      if (effects.record) save(group, found->second, *effects.record);
-      for (Outgoing& outgoing : effects.messages) enqueue(group, std::move(outgoing));
-      std::ranges::move(effects.answers, std::back_inserter(answers));
+    const std::uint64_t records_before = records_;
+    for (const GroupId group : std::exchange(touched_, {})) carry_out(group, answers);
+    // The log is about to be synced anyway.
+    if (records_ != records_before) {
+      for (const GroupId group : std::set(lingering_)) {
+        Replica* replica = find(group);
+        if (replica == nullptr || !replica->raft().holds_update()) continue;
+        replica->raft().hurry_update();
+        carry_out(group, answers);
+      }
     }
+    hurry_later();
     for (const auto& [destination, bundle] : std::exchange(bundles_, {})) {
       const auto [node, lane] = destination;
       transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
@@ -274,8 +278,33 @@ class NodeHost final : public Host {
     for (const Task& answer : answers) answer();
   }
 
+  void carry_out(GroupId group, std::vector<Task>& answers) {
+    const auto found = replicas_.find(group);
+    if (found == replicas_.end()) return;
+    Replica::Effects effects = found->second->advance(scheduler_.now());
+    if (effects.record) save(group, found->second, *effects.record);
+    for (Outgoing& outgoing : effects.messages) enqueue(group, std::move(outgoing));
+    std::ranges::move(effects.answers, std::back_inserter(answers));
+    if (found->second->raft().lingers()) {
+      lingering_.insert(group);
+    } else {
+      lingering_.erase(group);
+    }
+  }
+
+  void hurry_later() {
+    if (lingering_.empty() || std::exchange(hurry_due_, true)) return;
+    scheduler_.after(options_.linger, lifetime_.guard([this] {
+      hurry_due_ = false;
+      for (const GroupId group : std::exchange(lingering_, {})) {
+        if (Replica* replica = touch(group)) replica->raft().hurry();
+      }
+    }));
+  }
+
   void save(GroupId group, std::weak_ptr<Replica> writer, const Record& record) {
     calm_ticks_ = 0;
+    ++records_;
     log_.append(encode_record(group, record), [this, group, writer = std::move(writer)] {
       if (!writer.expired()) touch(group)->raft().on_saved();
     });
@@ -298,7 +327,10 @@ class NodeHost final : public Host {
   std::map<GroupId, Tombstone> dropped_;
   std::set<GroupId> touched_;
   bool advance_posted_ = false;
-  int calm_ticks_ = 0;  // Since the last write, read or sign of trouble.
+  std::set<GroupId> lingering_;
+  bool hurry_due_ = false;
+  std::uint64_t records_ = 0;  // Given to the log.
+  int calm_ticks_ = 0;         // Since the last write, read or sign of trouble.
   std::map<std::pair<NodeId, net::Lane>, Bundle> bundles_;
   std::map<GroupId, std::shared_ptr<Replica>> replicas_;
   Lifetime lifetime_;

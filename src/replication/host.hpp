@@ -98,6 +98,9 @@ struct HostOptions {
   int election_ticks = 5;                          // Silence for this long starts an election.
   // After this many ticks with no write, read or missed heartbeat, ticks take twice as long.
   int rest_after_ticks = 20;
+  // What nobody waits for, such as the third copy of an entry, is held back for up to this long, to
+  // share a message or a sync with other work.
+  Duration linger = std::chrono::milliseconds(2);
   // Applied entries that a group keeps in memory. A follower that returns further behind than this
   // is sent a snapshot.
   std::size_t snapshot_after_bytes = std::size_t{2} << 20;

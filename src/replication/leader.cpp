@@ -53,8 +53,11 @@ void Leader::Stall::tick(LogIndex saved_now, LogIndex wanted) {
 
 void Leader::tick() {
   own_stall_.tick(local_.saved, local_.commit);
-  round_requested_ = true;
-  for (auto& [node, follower] : followers_) tick(follower);
+  round_requested_ = hurried_ = true;
+  for (auto& [node, follower] : followers_) {
+    follower.heartbeat_due = true;
+    tick(follower);
+  }
   commit_at_last_tick_ = local_.commit;
   if (!successor_) return choose_successor();
   if (++handover_ticks_ > options_.election_ticks) {
@@ -99,6 +102,7 @@ void Leader::hand_over(NodeId to) {
   if (successor_ != to) handover_ticks_ = 0;
   successor_ = to;
   request_round();
+  hurry();
 }
 
 bool Leader::hand_over() {
@@ -165,6 +169,7 @@ void Leader::on(NodeId from, const AppendReply& reply) {
 // An answer that is already in hand may come from a replica that has since forgotten it.
 void Leader::discard_answers() {
   oldest_valid_round_ = request_round();
+  hurry();
   for (auto& [node, follower] : followers_) follower.saved = follower.round = 0;
 }
 
@@ -272,12 +277,48 @@ LogIndex Leader::needless_through() const {
   return index;
 }
 
-void Leader::send(Outbox& outbox) {
-  const bool new_round = std::exchange(round_requested_, false);
-  if (new_round) ++round_;
+// Enough for a majority with this replica. One that the others have overtaken comes last, so a slow
+// follower costs one delay. Ties go the same way in all of a node's groups, which share messages.
+Leader::Nodes Leader::needed_followers() const {
+  const Membership& members = local_.entries.members();
+  const Round confirmed = std::min(confirmed_round(), awaited_round_);
+  Nodes nodes;
+  std::ranges::remove_copy(members.voters, std::back_inserter(nodes), local_.self);
+  std::ranges::sort(nodes, {}, [&](NodeId node) {
+    const Follower& follower = followers_.at(node);
+    const bool level = follower.caught_up && follower.can_write &&
+                       follower.saved >= local_.commit && follower.round >= confirmed;
+    return std::pair(!level, number(node) - number(local_.self));
+  });
+  nodes.resize(std::min(nodes.size(), majority(members) - 1));
+  return nodes;
+}
+
+// Whether all that there is to tell the follower can wait.
+bool Leader::holds_back(const Follower& follower, bool needed) {
+  if (follower.mode != Mode::kFlowing || follower.heartbeat_due) return false;
   const Entries& entries = local_.entries;
+  const LogIndex last = entries.last().index;
+  const bool round_awaited =
+      follower.round_sent < awaited_round_ && confirmed_round() < awaited_round_;
+  const bool has_news = follower.next <= last || round_awaited;
+  if (has_news && (needed || follower.next <= entries.base().index)) return false;
+  if (has_news && entries.bytes_between(follower.next - 1, last) >= options_.append_bytes)
+    return false;
+  lingers_ |= has_news || follower.commit_sent < std::min(local_.commit, follower.next - 1);
+  return true;
+}
+
+void Leader::send(Outbox& outbox) {
+  if (std::exchange(round_requested_, false)) ++round_;
+  const bool hurried = std::exchange(hurried_, false);
+  const Entries& entries = local_.entries;
+  const Nodes needed = needed_followers();
+  lingers_ = false;
   for (auto& [node, follower] : followers_) {
-    follower.heartbeat_due |= new_round;
+    if (!hurried && holds_back(follower, std::ranges::count(needed, node) > 0)) continue;
+    follower.heartbeat_due |= follower.round_sent < awaited_round_;
+    follower.round_sent = round_;
     if (follower.mode == Mode::kSendingSnapshot) {
       send_chunk(node, follower, outbox);
     } else if (follower.next <= entries.base().index) {

@@ -1,6 +1,8 @@
 // One term of leadership: sending the log, counting majorities, and deciding when to resign.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 
 #include "replication/entries.hpp"
@@ -54,7 +56,10 @@ class Leader {
 
   std::vector<NodeId> lagging() const;
 
+  // Sends at once only what a majority needs. The rest lingers until the send() after hurry().
   void send(Outbox& outbox);
+  bool lingers() const { return lingers_; }
+  void hurry() { hurried_ = true; }
 
  private:
   enum class Mode : std::uint8_t { kProbing, kFlowing, kWantsSnapshot, kSendingSnapshot };
@@ -79,6 +84,7 @@ class Leader {
     LogIndex next = 0;
     LogIndex received = 0;
     LogIndex commit_sent = 0;
+    Round round_sent = 0;
     bool heartbeat_due = true;
 
     // What counts toward majorities.
@@ -111,6 +117,9 @@ class Leader {
   template <class Value>
   std::uint64_t majority_value(std::uint64_t own, Value value) const;
 
+  using Nodes = absl::InlinedVector<NodeId, 6>;
+  Nodes needed_followers() const;
+  bool holds_back(const Follower& follower, bool needed);
   void send_entries(NodeId node, Follower& follower, Outbox& outbox) const;
   void send_chunk(NodeId node, Follower& follower, Outbox& outbox) const;
 
@@ -123,6 +132,8 @@ class Leader {
   Round oldest_valid_round_ = 1;
   Round awaited_round_ = 1;
   bool round_requested_ = false;
+  bool hurried_ = false;
+  bool lingers_ = false;
   std::uint64_t transfers_ = 0;
   LogIndex commit_at_last_tick_;
   Stall own_stall_;

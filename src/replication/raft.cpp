@@ -285,8 +285,22 @@ Record Raft::take_checkpoint(Buffer state) {
   return checkpoint;
 }
 
+// Entries that are committed already are on a majority's disks without this one.
+bool Raft::holds_update() const {
+  const Entries& entries = local_.entries;
+  const LogIndex last = entries.last().index;
+  return !update_due_ && !needs_checkpoint_ && !leader_ && !recovery_ && written_ < last &&
+         last <= local_.commit && entries.bytes_between(written_, last) < options_.append_bytes;
+}
+
+void Raft::hurry() {
+  hurry_update();
+  if (leader_) leader_->hurry();
+}
+
 std::optional<Update> Raft::take_update() {
-  if (!update_due_ && written_ == local_.entries.last().index) return std::nullopt;
+  if (!update_due_ && (written_ == local_.entries.last().index || holds_update()))
+    return std::nullopt;
   return begin_write(written_);
 }
 

@@ -28,6 +28,9 @@ class Raft {
   void install(const Snapshot& snapshot);
   // The oldest record that was taken and not yet saved is now durable.
   void on_saved();
+  // Lets go of the record, or of that and the messages, that lingers() speaks of.
+  void hurry_update() { update_due_ |= holds_update(); }
+  void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
   // Gives the first voters to a replica that knows of none.
   void assume_voters(std::vector<NodeId> voters);
@@ -54,6 +57,9 @@ class Raft {
   Outbox take_messages();
   // Frees committed entries that no follower is likely to ask for.
   void trim();
+  // Whether it has held back anything that nobody waits for. Call hurry() soon.
+  bool lingers() const { return holds_update() || (leader_ && leader_->lingers()); }
+  bool holds_update() const;
 
   Term term() const { return local_.term; }
   LogIndex commit() const { return local_.commit; }

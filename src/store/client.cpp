@@ -37,7 +37,12 @@ const catalog::ClusterMap& Client::map() const { return parts_->cluster.map(); }
 
 NodeId Client::leader_of(GroupId group) const { return parts_->cluster.leader_of(group); }
 
-void Client::drain(Done<> done) { parts_->background.drain(std::move(done)); }
+void Client::drain(Done<> done) {
+  parts_->background.drain([this, done = std::move(done)](const Result<Nothing>&) {
+    parts_->committer.forget_now();
+    parts_->background.drain(done);
+  });
+}
 
 void Client::create(ArrayInfo array, Done<ArrayInfo> done) {
   catalog::Create create{array};

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kInsistence = std::chrono::seconds(3);
 // A commit that a lock stops in one group may be in the holder's way in another. The holder wins.
 constexpr Duration kInsistenceWithLocks = 2 * kInsistence;
+constexpr Duration kForgetAfter = std::chrono::milliseconds(100);
 
 // Whether the recording group has logged this fault, so that no copy of the request can commit.
 bool is_final(Code code) {
@@ -151,10 +152,24 @@ void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool 
         requests, [this, forget, hold = std::move(hold), committed = outcome.ok(),
                    finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
           if (!resolved.ok() || !committed) return finished();
-          cluster_.call(forget, [finished](const Result<Nothing>&) { finished(); });
+          forget_soon(forget);
+          finished();
         });
   }
   std::exchange(attempt->done, nullptr)(catalog::result_of(outcome));
+}
+
+// Each would otherwise cost the home group a sync, just as the caller's next commit wants one.
+void Committer::forget_soon(const blocks::Forget& forget) {
+  to_forget_.push_back(forget);
+  if (to_forget_.size() == 1) cluster_.scheduler().after(kForgetAfter, [this] { forget_now(); });
+}
+
+void Committer::forget_now() {
+  if (to_forget_.empty()) return;
+  cluster_.call_all(
+      std::exchange(to_forget_, {}),
+      [finished = background_.start()](const Result<std::vector<Nothing>>&) { finished(); });
 }
 
 // The groups that prepared learn the decision from the home group, once the lease has lapsed.

@@ -22,6 +22,8 @@ class Committer {
   Transaction begin(GroupId home, std::string name);
   void commit(Commit commit, Done<> done);
   void abandon(const CallId& transaction, const std::set<GroupId>& groups);
+  // Reports the commits that have been resolved everywhere, which otherwise wait for more.
+  void forget_now();
 
  private:
   struct Attempt;
@@ -32,12 +34,14 @@ class Committer {
   void decide(const AttemptPtr& attempt);
   void decide_abort(const AttemptPtr& attempt, const Status& failure);
   void conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded);
+  void forget_soon(const blocks::Forget& forget);
   void leave_unknown(const AttemptPtr& attempt, const Status& cause);
 
   Cluster& cluster_;
   Leases& leases_;
   Background& background_;
   Sessions sessions_;
+  std::vector<blocks::Forget> to_forget_;
 };
 
 }  // namespace tarn::store

@@ -51,6 +51,37 @@ TEST(Host, FollowersLearnOfACommitWithoutAHeartbeat) {
   EXPECT_EQ(await(cluster.ledger().acknowledged + 1, {}), Code::kNotLeader);
 }
 
+TEST(Host, AWriteNeedsOneFollowerAndTheOtherGetsManyAtOnce) {
+  Cluster cluster({.options = {.tick = seconds(1000), .linger = seconds(1)}});
+  ASSERT_TRUE(cluster.settle());
+  cluster.world().run_for(seconds(3));
+  std::map<NodeId, int> messages;
+  cluster.world().on_request = [&](sim::Process&, const net::Request& sent) {
+    ++messages[sent.to.node];
+  };
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(cluster.read_at(0), Code::kOk);
+  EXPECT_EQ(messages[NodeId{1}], 100);
+  EXPECT_EQ(messages[NodeId{2}], 0);
+  cluster.world().run_for(seconds(3));
+  EXPECT_EQ(messages[NodeId{2}], 1);
+  const auto saved = [&](Done<> done) {
+    cluster.host(2).await_saved(kGroup, cluster.ledger().acknowledged, {}, std::move(done));
+  };
+  EXPECT_TRUE(cluster.world().await(saved).ok());
+}
+
+TEST(Host, ASilentFollowerDelaysOneWrite) {
+  constexpr Duration kLinger = seconds(1);
+  Cluster cluster({.options = {.tick = seconds(1000), .linger = kLinger}});
+  ASSERT_TRUE(cluster.settle());
+  cluster.world().run_for(3 * kLinger);
+  cluster.process(1).pause();
+  const Duration began = cluster.world().now();
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  EXPECT_LT(cluster.world().now() - began, 2 * kLinger);
+}
+
 TEST(Host, ALostLeaderIsReplacedWithinOneAndAHalfSeconds) {
   for (std::uint64_t seed = 1; seed <= 150; ++seed) {
     const std::uint32_t size = seed % 2 == 0 ? 3 : 5;

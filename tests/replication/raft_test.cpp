@@ -29,6 +29,7 @@ class FiveCores : public testing::Test {
   Raft& core(Name name) { return *cores_[name]; }
 
   void flush(Name name) {
+    core(name).hurry();
     while (core(name).take_update()) {
       if (name != hung_disk) core(name).on_saved();
     }

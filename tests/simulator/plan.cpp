@@ -43,6 +43,7 @@ server::ServerOptions shrunken_options(Random& random) {
   options.replication.snapshot_chunk_bytes = power_of_two(random, 8, 13);
   options.replication.append_bytes = power_of_two(random, 6, 13);
   options.replication.window_bytes = options.replication.append_bytes * random.between(1, 8);
+  options.replication.linger = random.between(100us, 20ms);
   options.replication.segment_bytes = power_of_two(random, 14, 18);
   options.blobs.lag_bytes = power_of_two(random, 6, 20);
   options.blobs.repair_delay = random.between(100ms, 2s);
