@@ -1,7 +1,5 @@
 #include "loops/connection.hpp"
 
-#include <csignal>
-
 namespace tarn::loops {
 
 Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file) {
@@ -28,17 +26,6 @@ Connection::Connection(const config::Cluster& cluster, const config::ClientKey& 
   store_ = std::make_unique<store::Client>(
       *transport_, std::move(seeds),
       store::ClientOptions{.on_map = [this](const auto& map) { learn(map); }, .user = key.user});
-  thread_ = std::thread([this] {
-    sigset_t all;  // The program's signals are for its own threads.
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    loop_.run();
-  });
-}
-
-Connection::~Connection() {
-  loop_.stop();
-  thread_.join();
 }
 
 void Connection::learn(const catalog::ClusterMap& map) {

@@ -1,15 +1,13 @@
-// A program's link to its cluster: an event loop on a thread of its own, and the store's client on
-// it.
+// A program's link to its cluster: an event loop, and the store's client on it.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
-#include "base/await.hpp"
+#include "loops/driver.hpp"
 #include "net/sockets.hpp"
 #include "store/client.hpp"
 
@@ -19,7 +17,6 @@ namespace tarn::loops {
 class Connection {
  public:
   static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
-  ~Connection();
 
   Scheduler& loop() { return loop_; }
   net::Transport& transport() { return *transport_; }  // For use on the loop.
@@ -29,7 +26,7 @@ class Connection {
   // Runs `start(store, done)` on the loop.
   template <class T = Nothing, class Start>
   Result<T> ask(Start start) {
-    return await<T>(loop_, [&](Done<T> done) { start(*store_, std::move(done)); });
+    return driver_.await<T>([&](Done<T> done) { start(*store_, std::move(done)); });
   }
 
   // Makes the calls, and doesn't wait.
@@ -45,7 +42,7 @@ class Connection {
   std::unique_ptr<store::Client> store_;
   mutable std::mutex mutex_;
   std::shared_ptr<const catalog::ClusterMap> map_;
-  std::thread thread_;
+  Driver driver_{loop_};
 };
 
 // One request for each node's worker, or for each node if `program` is 0. They share their bytes.

@@ -1,7 +1,6 @@
 #include "loops/vigil.hpp"
 
-#include <condition_variable>
-#include <mutex>
+#include <map>
 
 namespace tarn::loops {
 namespace {
@@ -11,68 +10,62 @@ constexpr int kLimitsInPatience = 16;
 
 }  // namespace
 
-// What the loop tells the waiting thread.
+// Used on the loop. It wakes the thread with a silent node to judge, or with none at the end.
 struct Vigil::Wait {
-  std::mutex mutex;
-  std::condition_variable changed;
   std::size_t left = 0;  // It falls to 0 when the thread leaves, and what `take` refers to with it.
   std::map<NodeId, Duration> silences;
+  std::map<NodeId, Duration> graces;
+  std::optional<NodeId> overdue;
+  Done<std::optional<NodeId>> wake;  // Empty while the thread is away.
 
-  void take_reply(const Take& take, std::size_t position, Result<Buffer> reply) {
-    const std::lock_guard lock(mutex);
-    if (left == 0) return;
-    left = take(position, std::move(reply)) ? left - 1 : 0;
-    if (left == 0) changed.notify_one();
-  }
-
-  void note_silence(NodeId node, Duration silence) {
-    const std::lock_guard lock(mutex);
-    silences[node] = silence;
-    changed.notify_one();
-  }
-
-  std::optional<NodeId> finish(const std::function<Duration(NodeId)>& grace_for) {
-    std::map<NodeId, Duration> graces;
-    std::unique_lock lock(mutex);
-    while (true) {
-      changed.wait(lock, [&] { return left == 0 || !silences.empty(); });
-      if (left == 0) return std::nullopt;
+  void review() {
+    if (!wake) return;
+    while (left > 0 && !silences.empty()) {
       const auto [node, silence] = *silences.begin();
-      if (!graces.contains(node)) {
-        lock.unlock();
-        graces[node] = grace_for(node);
-        lock.lock();
-      } else if (silence < graces[node]) {
-        silences.erase(node);
-      } else {
-        left = 0;
-        return node;
-      }
+      if (!graces.contains(node)) return std::exchange(wake, nullptr)(std::optional(node));
+      silences.erase(node);
+      if (silence < graces[node]) continue;
+      left = 0;
+      overdue = node;
     }
+    if (left == 0) std::exchange(wake, nullptr)(std::optional<NodeId>());
   }
 };
 
 std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const Terms& terms,
                                        const Take& take) {
   if (requests.empty()) return std::nullopt;
-  const auto wait = std::make_shared<Wait>();
-  wait->left = requests.size();
+  const auto wait = std::make_shared<Wait>(Wait{requests.size()});
   const std::uint64_t name = ++waits_;
-  connection_.loop().post([this, name, wait, take = &take, requests = std::move(requests),
-                           nodes = terms.nodes, patience = terms.patience]() mutable {
-    connection_.transport().call_each(std::move(requests), {.patience = patience},
-                                      [wait, take](std::size_t position, Result<Buffer> reply) {
-                                        wait->take_reply(*take, position, std::move(reply));
+  const auto resume = [&](const Task& first) {
+    return *connection_.ask<std::optional<NodeId>>([&](store::Client&, auto done) {
+      wait->wake = std::move(done);
+      first();
+      wait->review();
+    });
+  };
+  std::optional<NodeId> silent = resume([&] {
+    connection_.transport().call_each(std::move(requests), {.patience = terms.patience},
+                                      [wait, &take](std::size_t position, Result<Buffer> reply) {
+                                        if (wait->left == 0) return;
+                                        wait->left =
+                                            take(position, std::move(reply)) ? wait->left - 1 : 0;
+                                        wait->review();
                                       });
-    lookout_.watch(name, std::move(nodes),
-                   [wait](NodeId node, Duration silence) { wait->note_silence(node, silence); });
+    lookout_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
+      wait->silences[node] = silence;
+      wait->review();
+    });
   });
-  const std::optional<NodeId> silent = wait->finish(terms.grace);
+  while (silent) {
+    const Duration grace = terms.grace(*silent);
+    silent = resume([&] { wait->graces[*silent] = grace; });
+  }
   connection_.loop().post([this, name] {
     lookout_.end(name);
     limit_ = lookout_.limit();
   });
-  return silent;
+  return wait->overdue;
 }
 
 Duration Vigil::patience() const {

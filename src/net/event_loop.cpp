@@ -71,6 +71,7 @@ struct EventLoop::State {
   explicit State(unsigned max_offload_threads) : pool(max_offload_threads) {}
 
   asio::io_context context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::mt19937_64 generator = seeded_generator();
   LazyPool pool;
 };
@@ -82,12 +83,13 @@ EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
   run_promptly();
-  {
-    const auto keep_running = asio::make_work_guard(context());
-    context().run();
-  }
+  context().run();
   context().restart();
 }
+
+void EventLoop::run_one() { context().run_one(); }
+
+bool EventLoop::run_one_if_ready() { return context().poll_one() > 0; }
 
 void EventLoop::stop() { context().stop(); }
 

@@ -22,6 +22,10 @@ class EventLoop final : public Scheduler {
 
   // Makes the calling thread the loop, until stop(). It may be called again afterwards.
   void run();
+  // In place of run(), for a loop that threads take turns at. The first waits for a task or event,
+  // and the second gives false if there is none.
+  void run_one();
+  bool run_one_if_ready();
   // Any thread may call this. If run() has not begun, it will return at once.
   void stop();
 

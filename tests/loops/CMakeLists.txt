@@ -1,0 +1,1 @@
+tarn_test(loops tarn_loops)
