@@ -77,6 +77,24 @@ struct LocalCall {
   ~LocalCall() { end_call(); }
 };
 
+// Out of line, because an iteration can be sent to its data only if its frame has no handler.
+template <class Body, class... Arguments>
+[[gnu::noinline]] auto call_and_end(const Body& body, const Arguments&... arguments) {
+  try {
+    const LocalCall call;
+    return call_here(body, arguments...);
+  } catch (...) {
+    fail_call();
+    throw;
+  }
+}
+
+template <class Result, class Body, class... Arguments>
+[[gnu::noinline]] Result call_from_caller(const Kernel& kernel, const Anchor& element,
+                                          const Body& body, const Arguments&... arguments) {
+  return unpack_result<Result>(run_call(kernel, element, packed(body, arguments...)).data());
+}
+
 }  // namespace detail
 
 // Runs `body(index..., arguments...)` for every index, in parallel across the cluster.
@@ -112,21 +130,14 @@ auto on(const detail::Anchor& element, Body body, const Arguments&... arguments)
   using Result = decltype(detail::value_of(body, arguments...));
   const detail::Kernel& kernel = detail::kCallKernel<Body, Arguments...>;
   if (!detail::context.in_body) [[unlikely]]
-    return detail::unpack_result<Result>(
-        detail::run_call(kernel, element, detail::packed(body, arguments...)).data());
+    return detail::call_from_caller<Result>(kernel, element, body, arguments...);
 
   if (std::byte* space =
           detail::place_call(kernel, element, detail::packed_size(body, arguments...))) {
     detail::pack_into(space, body, arguments...);
     return detail::unpack_result<Result>(detail::ship_call());
   }
-  try {
-    const detail::LocalCall call;
-    return detail::call_here(body, arguments...);
-  } catch (...) {
-    detail::fail_call();
-    throw;
-  }
+  return detail::call_and_end(body, arguments...);
 }
 
 }  // namespace tarn

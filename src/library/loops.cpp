@@ -43,7 +43,8 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
-  return worker::Run::current().calls().place(kernel, anchor, packed_size);
+  return worker::Run::current().calls().place(kernel, anchor, packed_size,
+                                              __builtin_return_address(0));
 }
 const std::byte* ship_call() { return worker::Run::current().calls().ship(); }
 bool in_window() noexcept { return worker::Run::in_window(); }

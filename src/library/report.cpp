@@ -46,6 +46,8 @@ void print_site(const std::string& source, const worker::SiteReport& site) {
 }
 
 void print_traffic(const worker::Traffic& traffic) {
+  if (traffic.iterations_sent > 0)
+    fmt::print(stderr, "tarn:   {} iterations sent to their data\n", traffic.iterations_sent);
   if (traffic.elements_fetched + traffic.bytes_copied + traffic.iterations_moved > 0)
     fmt::print(stderr,
                "tarn:   {} elements fetched, {} bytes of blocks copied, {} iterations moved\n",

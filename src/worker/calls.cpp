@@ -17,13 +17,24 @@ constexpr double kFewestCallsPerNode = 4;  // Under way, however long they are.
 }  // namespace
 
 std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anchor,
-                        std::size_t size) {
+                        std::size_t size, const void* return_address) {
   run_.check_may_wait();
   const View& view = run_.checked_view(anchor.slot, anchor.index);
   run_.check_size("a call's arguments", size);
   const BlockNumber block = view.array->layout.place_of(anchor.index).block;
+  if (run_.is_scouting()) run_.scout({anchor.slot, true}, block, 0, return_address);
   Reads::Route& route = run_.reads().route(view, block);
   Site& site = site_of(kernel, anchor.source, size);
+  if (const Party* party = run_.visitor_to({anchor.slot, block})) {
+    const NodeId self = run_.launch().host().self.node;
+    const Kind at_origin = route.home == self ? Kind::kHere : Kind::kCopy;
+    const Kind elsewhere = route.home == self ? Kind::kShip : Kind::kShipToCopy;
+    count(site, {party->visits().origin == self ? at_origin : elsewhere},
+          sizeof(RunVisits::Visitor));
+    shipping_ = nullptr;
+    visitors_call_.resize(size);
+    return visitors_call_.data();
+  }
   const cost::Choice choice =
       run_.model().choose(*site.estimates, route.use,
                           {.owner = route.home,
@@ -31,7 +42,7 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                            .block_bytes = view.array->shape.bytes(),
                            .bytes = size,
                            .block_is_here = route.kept || view.find(block) != nullptr,
- .blocks = view.array->layout.block_count()});
+                           .blocks = view.array->layout.block_count()});
   count(site, choice, size);
   const bool stays = choice.node == run_.launch().host().self.node;
   const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;
@@ -62,6 +73,8 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
 }
 
 const std::byte* Calls::ship() {
+  if (shipping_ == nullptr)
+    return run_.call_here(*last_site_->kernel, *last_site_->estimates, visitors_call_);
   Batch& batch = *shipping_;
   run_.export_writes(batch.records);
   if (batch.fibers.count() + 1 >= kBatchCalls ||

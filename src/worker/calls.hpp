@@ -17,7 +17,8 @@ class Calls {
   explicit Calls(Run& run) : run_(run) {}
 
   // From a fiber, as detail::place_call() and detail::ship_call().
-  std::byte* place(const detail::Kernel& kernel, const detail::Anchor& anchor, std::size_t size);
+  std::byte* place(const detail::Kernel& kernel, const detail::Anchor& anchor, std::size_t size,
+                   const void* return_address);
   const std::byte* ship();
 
   // From the scheduler.
@@ -60,7 +61,8 @@ class Calls {
   Run& run_;
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, Site> sites_;
   Site* last_site_ = nullptr;
-  Batch* shipping_ = nullptr;
+  Batch* shipping_ = nullptr;  // Null for the call that a visitor came to make.
+  std::vector<std::byte> visitors_call_;
   Batch* full_ = nullptr;
 };
 

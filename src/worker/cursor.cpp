@@ -4,6 +4,20 @@
 
 namespace tarn::worker {
 
+Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
+  const Slot slot = array.spec.slot;
+  if (dense[slot]) return {};
+  Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
+  if (!space.ok()) return space.status();
+  dense[slot] = std::move(*space);
+  if (array.layout.is_cyclic()) return {};
+  const std::uint64_t shift = array.layout.shift_of(*block);
+  inlined[slot] = {
+      reinterpret_cast<std::uintptr_t>(dense[slot]->values()) - shift * array.element_size,
+      reinterpret_cast<std::uintptr_t>(dense[slot]->marks()) - shift};
+  return {};
+}
+
 void Cursor::borrow(std::vector<Piece> pieces) {
   borrowed_.assign(pieces.rbegin(), pieces.rend());
   exhausted_ = false;
@@ -57,15 +71,16 @@ bool Cursor::find_row() {
     after_row_ -= row_.count;
   }
   detail::context.index = {index_[0], index_[1], index_[2], row_.first};
-  return !launch_.has_failed() ||
-         launch_.pieces()->layout().position_of(detail::context.index) < launch_.lowest_failure();
+  return !follows_failure();
 }
 
 OpenPiece* Cursor::take_ended() {
   if (ended_.empty()) return nullptr;
-  spare_.push_back(ended_.back());
+  OpenPiece* piece = ended_.back();
   ended_.pop_back();
-  return spare_.back();
+  piece->targets.reset();
+  if (piece->party == nullptr) spare_.push_back(piece);
+  return piece;
 }
 
 }  // namespace tarn::worker

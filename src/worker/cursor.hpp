@@ -10,10 +10,31 @@
 
 namespace tarn::worker {
 
+class Party;
+
+// Where an iteration assigns its own element of an array in place. Both are null if it can't.
+struct OwnElement {
+  std::byte* value = nullptr;
+  detail::Mark* mark = nullptr;
+
+  bool is_assigned() const { return mark != nullptr && *mark == detail::Mark::kWritten; }
+};
+
+// Sets Context::index to a lattice's row-major position.
+inline const Point4& set_index(const detail::Lattice& lattice, Index position) {
+  Point4& index = detail::context.index;
+  if (position >= lattice.count[3]) return index = lattice.at(position);
+  return index = {lattice.first[0], lattice.first[1], lattice.first[2],
+                  lattice.first[3] + position * lattice.step[3]};
+}
+
 // Where the iterations in one block write their own elements, by slot.
 struct BlockTargets {
   BlockTargets(std::optional<BlockNumber> number, Slot slots)
       : block(number), inlined(slots), dense(slots) {}
+
+  // Makes sure of the space for an array that is laid out like the loop. It may wait for the disk.
+  Status open(Launch& launch, const workspace::OpenArray& array);
 
   std::optional<BlockNumber> block;
   std::vector<detail::Target> inlined;
@@ -25,7 +46,8 @@ struct OpenPiece {
   Piece piece;
   std::shared_ptr<BlockTargets> targets;
   std::vector<std::max_align_t> results;  // A reduction's values.
-  Index holders = 0;  // Its suspended iterations, and the cursor while it is there.
+  Index holders = 0;       // Its waiting iterations, and the cursor or a round while there.
+  Party* party = nullptr;  // Set instead of the rest, if it stands for visitors.
 };
 
 class Cursor {
@@ -45,29 +67,28 @@ class Cursor {
   const detail::Row& row() const { return row_; }
   void finish_row() { skip(row_.count); }
   // Moves past the iteration in Context::index.
-  void finish_iteration() {
-    const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
-    skip((row_.step == 1 ? distance : distance / row_.step) + 1);
+  void finish_iteration() { skip(done_in_row() + 1); }
+  // That iteration's position in its piece.
+  Index running_position() const {
+    return piece_->piece.iterations.count - after_row_ - row_.count + done_in_row();
   }
-  // In its piece, of the iteration that was finished last.
-  Index position() const { return piece_->piece.iterations.count - after_row_ - row_.count - 1; }
-  // Sets Context::index for one iteration of any open piece, and gives its row.
-  detail::Row row_at(OpenPiece& piece, Index position) const {
+  // Sets Context::index and Context::targets for one iteration of any piece, and gives its row.
+  detail::Row enter(OpenPiece& piece, Index position) const {
     const auto& [lattice, begin, count] = piece.piece.iterations;
-    Point4& index = detail::context.index;
-    if (begin + position < lattice.count[3]) {
-      index = {lattice.first[0], lattice.first[1], lattice.first[2],
-               lattice.first[3] + (begin + position) * lattice.step[3]};
-    } else {
-      index = lattice.at(begin + position);
-    }
-    return {index[3], 1, 1,
+    detail::context.targets = piece.targets->inlined.data();
+    return {set_index(lattice, begin + position)[3], 1, 1,
             reinterpret_cast<std::byte*>(piece.results.data()) + position * value_size_};
+  }
+  // Whether the iteration in Context::index need not run.
+  bool follows_failure() const {
+    return launch_.has_failed() && launch_.pieces()->layout().position_of(detail::context.index) >=
+                                       launch_.lowest_failure();
   }
   void leave_piece() { release(*std::exchange(piece_, nullptr)); }
 
-  void release(OpenPiece& piece) {
-    if (--piece.holders == 0) ended_.push_back(&piece);
+  void release(OpenPiece& piece, Index holders = 1) {
+    piece.holders -= holders;
+    if (piece.holders == 0) ended_.push_back(&piece);
   }
   // A piece whose iterations have all ended, or null. It is valid until the next is opened.
   OpenPiece* take_ended();
@@ -75,6 +96,10 @@ class Cursor {
 
  private:
   std::optional<Piece> next_piece();
+  Index done_in_row() const {
+    const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
+    return row_.step == 1 ? distance : distance / row_.step;
+  }
   void skip(Index count) {
     row_.first += count * row_.step;
     row_.count -= count;

@@ -14,6 +14,7 @@
 #include "cost/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
+#include "worker/survey.hpp"
 
 namespace tarn::worker {
 
@@ -33,6 +34,7 @@ class Executor {
   // For its own thread.
   Fibers& fibers() const { return *fibers_; }
   cost::Links& links() { return links_; }
+  LastPlan& last_plan() { return last_plan_; }
   cost::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
     return sites_[{&kernel, cost::size_class(call_bytes)}];
   }
@@ -49,6 +51,7 @@ class Executor {
 
   Fibers* fibers_ = nullptr;
   cost::Links links_;
+  LastPlan last_plan_;
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, cost::Site> sites_;
   std::vector<std::shared_ptr<Run>> runs_;
 };

@@ -28,6 +28,12 @@ class Once {
     };
   }
 
+  // For a request whose sender has had the reply, and so ignores those to later copies.
+  void forget_reply(std::uint64_t id) {
+    if (const auto known = requests_.find(id); known != requests_.end())
+      known->second->reply = fault(Code::kBusy, "it was answered before");
+  }
+
  private:
   struct Request {
     std::optional<Result<Reply>> reply;

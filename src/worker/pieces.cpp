@@ -7,8 +7,7 @@
 namespace tarn::worker {
 namespace {
 
-// Small enough that a reduction's values stay in cache, and that threads end together.
-constexpr Index kPieceIterations = 2048;
+static_assert(kOrderedChunk <= kPieceIterations);
 
 constexpr Index kFewestPiecesPerThread = 64;
 
@@ -25,12 +24,16 @@ Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t thread
   }
   piece_iterations_ =
       std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
+  for (const detail::Stretch& group : blocks_)
+    if (group.count > 0) first_source_ = layout_.block_at(group.lattice.at(group.begin));
   if (!ordered || !runners.contains(self)) return;
+
   const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
   const Index position = std::distance(runners.begin(), runners.find(self));
   next_chunk_ = chunks * position / std::ssize(runners);
   end_chunk_ = chunks * (position + 1) / std::ssize(runners);
   total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;
+  first_source_ = next_chunk_;
 }
 
 std::optional<Piece> Pieces::next() {
@@ -47,14 +50,26 @@ void Pieces::adopt(std::unique_ptr<Pieces> other) {
   adopted_.push_back(std::move(other));
 }
 
+std::uint64_t Pieces::source_count() const {
+  return ordered_ ? layout::divide_up(layout_.size(), kOrderedChunk) : layout_.block_count();
+}
+
+std::optional<Piece> Pieces::whole(std::uint64_t source) const {
+  if (source >= source_count()) return std::nullopt;
+  if (ordered_) return chunk(static_cast<Index>(source));
+  const detail::Lattice indices = layout_.indices_of(source);
+  if (indices.size() == 0) return std::nullopt;
+  return Piece{{indices, 0, indices.size()}, source};
+}
+
 std::optional<Piece> Pieces::find(const PieceRef& ref) const {
-  const std::uint64_t limit =
-      ordered_ ? layout::divide_up(layout_.size(), kOrderedChunk) : layout_.block_count();
-  if (ref.block_or_chunk >= limit) return std::nullopt;
-  if (ordered_) return chunk(static_cast<Index>(ref.block_or_chunk));
-  const detail::Lattice indices = layout_.indices_of(ref.block_or_chunk);
-  if (ref.begin < 0 || ref.count < 1 || ref.count > indices.size() - ref.begin) return std::nullopt;
-  return Piece{{indices, ref.begin, ref.count}, ref.block_or_chunk};
+  std::optional<Piece> piece = whole(ref.block_or_chunk);
+  if (!piece || ordered_) return piece;
+  if (ref.begin < 0 || ref.count < 1 || ref.count > piece->iterations.count - ref.begin)
+    return std::nullopt;
+  piece->iterations.begin = ref.begin;
+  piece->iterations.count = ref.count;
+  return piece;
 }
 
 Piece Pieces::chunk(Index number) const {

@@ -11,6 +11,10 @@
 
 namespace tarn::worker {
 
+// The most in a piece. Few enough that a reduction's values stay in cache, and that threads end
+// together. A source's pieces are of one size, except for its last.
+inline constexpr Index kPieceIterations = 2048;
+
 struct Piece {
   detail::Stretch iterations;
   // The block of the loop's layout that it lies in. An ordered reduction's pieces ignore blocks.
@@ -31,7 +35,13 @@ class Pieces {
   void adopt(std::unique_ptr<Pieces> other);
   // Any worker's piece, if the loop has it.
   std::optional<Piece> find(const PieceRef& ref) const;
+  // A *source* of pieces is a block of the loop, or an ordered reduction's chunk.
+  std::uint64_t source_count() const;
+  std::optional<Piece> whole(std::uint64_t source) const;  // Unless it is empty.
+  std::optional<std::uint64_t> first_source() const { return first_source_; }  // This worker's.
+
   // These count the padding of blocks that are still to come.
+  Index size() const { return total_; }
   Index handed_out() const { return handed_out_; }
   Index left() const { return total_ - handed_out_; }
   double progress() const {
@@ -47,6 +57,7 @@ class Pieces {
   const bool ordered_;
   std::atomic<Index> total_ = 0;
   Index piece_iterations_ = 1;
+  std::optional<std::uint64_t> first_source_;
   std::atomic<Index> handed_out_ = 0;
 
   std::mutex mutex_;

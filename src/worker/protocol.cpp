@@ -29,6 +29,7 @@ void Traffic::add(const Traffic& other) {
   elements_fetched += other.elements_fetched;
   bytes_copied += other.bytes_copied;
   iterations_moved += other.iterations_moved;
+  iterations_sent += other.iterations_sent;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

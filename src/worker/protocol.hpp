@@ -99,13 +99,14 @@ struct Traffic {
   std::uint64_t elements_fetched = 0;
   std::uint64_t bytes_copied = 0;
   std::uint64_t iterations_moved = 0;
+  std::uint64_t iterations_sent = 0;  // To their data.
   std::uint64_t threads = 0;
   double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
   double ns_per_byte = 0;
   double queued_ns = 0;  // How long a single call waited for a thread, and then took.
   double ran_ns = 0;
-  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, threads, round_trip_ns, ns_per_byte,
-              queued_ns, ran_ns)
+  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, iterations_sent, threads,
+              round_trip_ns, ns_per_byte, queued_ns, ran_ns)
 
   void add(const Traffic& other);
 };
@@ -294,6 +295,66 @@ struct RunPieces {
     Outcome outcome;
     TARN_FIELDS(idle, outcome)
   };
+};
+
+// Iterations that run at the block that they need first. See visits.hpp.
+struct RunVisits {
+  static constexpr net::Method kMethod = 650;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  static constexpr std::uint64_t kMostSources = std::uint64_t{1} << (32 - kOffsetBits);
+
+  // A block, and how many of the next visitors are for it.
+  struct Stop {
+    std::uint32_t block;
+    std::uint32_t count;
+  };
+  struct Visitor {
+    std::uint32_t iteration;
+    std::uint32_t place;  // The low bits of its first read's, from the block's shifted address.
+
+    static Visitor of(std::size_t source, Index position) {
+      return {static_cast<std::uint32_t>(source << kOffsetBits | position), 0};
+    }
+    std::size_t source() const { return iteration >> kOffsetBits; }
+    Index position() const { return iteration & ((1U << kOffsetBits) - 1); }
+  };
+  // Each visitor's own element of one array.
+  struct Column {
+    Slot slot = 0;
+    Buffer values;
+    Buffer marks;  // Empty if all were assigned.
+    TARN_FIELDS(slot, values, marks)
+  };
+
+  LaunchRef launch;
+  std::uint64_t id = 0;                 // Random, so that a duplicate is known.
+  std::vector<std::uint64_t> answered;  // Earlier IDs, whose replies need not be kept.
+  NodeId origin{};
+  Slot slot = 0;
+  bool calls = false;                  // They begin with an `on`, and not with a read.
+  bool returns_elements = false;       // The origin is the home of their own elements.
+  std::vector<std::uint64_t> sources;  // The loop's blocks, or an ordered reduction's chunks.
+  Buffer stops;
+  Buffer visitors;
+  TARN_FIELDS(launch, id, answered, origin, slot, calls, returns_elements, sources, stops, visitors)
+  struct Reply {
+    std::vector<Column> columns;
+    Buffer results;  // A reduction's values.
+    Index lowest_failure = 0;
+    Outcome outcome;  // Empty if a later report will answer for them.
+    TARN_FIELDS(columns, results, lowest_failure, outcome)
+  };
+
+  Index stop_count() const { return static_cast<Index>(stops.size() / sizeof(Stop)); }
+  Index count() const { return static_cast<Index>(visitors.size() / sizeof(Visitor)); }
+  Stop stop(Index k) const { return entry<Stop>(stops, k); }
+  Visitor visitor(Index k) const { return entry<Visitor>(visitors, k); }
+
+  template <class Entry>
+  static Entry entry(const Buffer& entries, Index k) {
+    const std::byte* in = entries.data() + k * sizeof(Entry);
+    return detail::unpack<Entry>(in);
+  }
 };
 
 struct Deliver {

@@ -97,7 +97,11 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   if (home->node == run_.launch().host().self.node) return known;
   known.kept = run_.launch().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
-  known.batch = &batch_to(home->node, slot);
+  const std::optional<NodeId> holder = run_.visits().holder_of({slot, block});
+  if (holder == run_.launch().host().self.node)
+    known.spent_ns = std::numeric_limits<float>::infinity();
+  if (holder) known.misses = kHotMisses;
+  known.batch = &batch_to(holder.value_or(home->node), slot);
   return known;
 }
 

@@ -65,13 +65,18 @@ class Replays {
   }
   void forget() { known_words_ = 0; }
 
-  // Whether the iteration that called for a read, from `return_address`, has nothing to clean up.
-  bool may_abandon(std::uint64_t key, const void* return_address) {
-    if (known_words_ == known_.size() || detail::context.written != 0 || key == kNoKey ||
-        globals::heap::allocations != allocations_)
-      return false;
-    return return_address == bare_[0] || return_address == bare_[1] || is_bare(return_address);
+  // Whether the iteration that has called the runtime, from `return_address`, has nothing to clean
+  // up, and little to lose.
+  bool may_leave(const void* return_address) {
+    return detail::context.written == 0 && globals::heap::allocations == allocations_ &&
+           (return_address == bare_[0] || return_address == bare_[1] || is_bare(return_address));
   }
+  bool may_abandon(std::uint64_t key, const void* return_address) {
+    return known_words_ < known_.size() && key != kNoKey && may_leave(return_address);
+  }
+  // The iteration has done work that is not worth repeating.
+  void keep_iteration() { --allocations_; }
+  [[noreturn, gnu::noinline]] void leave();
 
   [[noreturn]] void abandon(Abandoned& into, OpenPiece& piece, Index position, std::uint64_t key) {
     std::uint64_t* record = into.append(3 + known_words_, 3 + known_.size());
@@ -119,7 +124,6 @@ class Replays {
   };
 
   bool is_bare(const void* return_address);
-  [[noreturn, gnu::noinline]] void leave();
 
   const void* const driver_;
 

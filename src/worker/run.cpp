@@ -39,7 +39,7 @@ Run::Run(Executor& executor, std::shared_ptr<Launch> launch, bool first)
       exceptions_(abi::__cxa_get_globals()),
       cursor_(*launch_),
       partials_(launch_->kernel(), launch_->state()),
-      delivery_id_(random_id()) {
+      message_id_(random_id()) {
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
   if (first && single != nullptr && single->runner == launch_->host().self.node)
     start_single_call();
@@ -80,19 +80,21 @@ bool Run::advance() {
   detail::context.window = {};
   reads_.begin_slice();
   calls_.begin_slice();
+  if (!std::exchange(has_begun_, true)) visits_.begin();
   if (fold_ended() || resume_ready() || start_replays()) return true;
   // Both get a turn, or a node in demand would start its own iterations only after everybody
   // else's.
   const bool served = start_calls();
-  if (start_tile() || start_iterations() || served) return true;
+  if (start_tile() || start_iterations() || start_guests() || served) return true;
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
   return calls_.send_all() || lanes_.run_all() || sent || report_if_done();
 }
 
 std::size_t Run::concurrency() const {
-  return cursor_.is_exhausted() || launch_->pieces() == nullptr ? suspended_ + reads_.awaited()
-                                                                : Reads::kMostAwaited;
+  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr
+             ? suspended_ + reads_.awaited()
+             : Reads::kMostAwaited;
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {
@@ -149,15 +151,25 @@ bool Run::start_calls() {
   return turn > 0;
 }
 
-bool Run::start_iterations() {
+// The first test lets one iteration run however much other launches on this thread have parked.
+bool Run::has_room_to_wait() {
   if (outbox_.count() >= kWritesPerFlush) deliver_writes();
-  // The first test lets one iteration run however much other launches on this thread have parked.
-  if ((suspended_ > 0 &&
-       Fibers::parked_bytes() + thread_locals_.bytes_held() >= kMostParkedBytes) ||
-      reads_.is_crowded() || bytes_awaited_ >= kMostBytesAwaited ||
-      deliveries_ >= kMostDeliveries || calls_.has_enough_under_way())
-    return false;
-  if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
+  return (suspended_ == 0 ||
+          Fibers::parked_bytes() + thread_locals_.bytes_held() < kMostParkedBytes) &&
+         !reads_.is_crowded() && bytes_awaited_ < kMostBytesAwaited &&
+         deliveries_ < kMostDeliveries && !calls_.has_enough_under_way();
+}
+
+bool Run::start_iterations() {
+  if (!has_room_to_wait()) return false;
+  if (cursor_.piece() == nullptr) {
+    if (!visits_.has_room()) return false;
+    if (!cursor_.open_next_piece()) {
+      visits_.stop_scouting();
+      return visits_.send_round();
+    }
+    visits_.take(*cursor_.piece());
+  }
   for (int turn = 0;
        turn < kSlice && cursor_.piece() != nullptr && bytes_awaited_ < kMostBytesAwaited &&
        !reads_.is_crowded() && !launch_->is_over();
@@ -176,8 +188,11 @@ bool Run::start_tile() {
 bool Run::fold_ended() {
   OpenPiece* piece = cursor_.take_ended();
   if (piece == nullptr) return false;
-  if (launch_->kernel().fold != nullptr && !launch_->has_failed())
+  if (piece->party != nullptr) {
+    see_off(*piece->party);
+  } else if (launch_->kernel().fold != nullptr && !launch_->has_failed()) {
     start({.kind = Strand::Kind::kFold, .piece = piece});
+  }
   return true;
 }
 
@@ -195,7 +210,7 @@ bool Run::deliver_writes() {
       continue;
     }
     ++deliveries_;
-    delivery.id = ++delivery_id_;
+    delivery.id = next_id();
     launch_->call<Deliver>(node, delivery, [delivered = later([](Run& run) {
                                               --run.deliveries_;
                                             })](Nothing, Duration) { delivered(); });
@@ -212,10 +227,12 @@ bool Run::start_loan() {
   return true;
 }
 
-// It reports on its own pieces first, and then on each loan.
+// It reports on its own pieces first, and then on each loan, and on visitors that come later.
 bool Run::report_if_done() {
   if (reported_) return start_loan();
-  if (making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces()) return false;
+  if (making_single_call_ || !cursor_.is_exhausted() || cursor_.has_open_pieces() ||
+      !guests_.empty())
+    return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   if (!launch_->has_failed() && deliver_writes()) return true;
   if (deliveries_ > 0) return false;
@@ -224,6 +241,10 @@ bool Run::report_if_done() {
     outcome_.read[launch_->view(slot)->array->spec.id].add(block);
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
   calls_.report(outcome_);
+  if (std::exchange(reports_to_guest_, false)) {
+    std::exchange(last_guest_, nullptr)->reply(std::exchange(outcome_, {}));
+    return true;
+  }
   if (loan_) {
     std::exchange(loan_, nullptr)->repay(std::exchange(outcome_, {}));
     return true;

@@ -2,7 +2,7 @@
 // when what they wait for arrives.
 //
 // run.cpp schedules. run_strands.cpp starts, suspends and ends fibers. run_elements.cpp reads and
-// writes.
+// writes. run_visits.cpp moves iterations to their data.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,12 +14,14 @@
 #include "worker/calls.hpp"
 #include "worker/cursor.hpp"
 #include "worker/executor.hpp"
+#include "worker/guests.hpp"
 #include "worker/incoming.hpp"
 #include "worker/lanes.hpp"
 #include "worker/partials.hpp"
 #include "worker/parts.hpp"
 #include "worker/reads.hpp"
 #include "worker/thread_locals.hpp"
+#include "worker/visits.hpp"
 #include "workspace/outbox.hpp"
 
 namespace tarn::worker {
@@ -66,6 +68,11 @@ class Run {
   Calls& calls() { return calls_; }
   Replays& replays() { return replays_; }
   Lanes& lanes() { return lanes_; }
+  Cursor& cursor() { return cursor_; }
+  Visits& visits() { return visits_; }
+  Guests& guests() { return guests_; }
+  const cost::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
+  std::uint64_t next_id() { return ++message_id_; }
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
 
@@ -77,6 +84,9 @@ class Run {
   // Does a little of what can be done now, and returns whether there was any.
   bool advance();
   void serve(std::shared_ptr<Incoming> batch);
+  void host(const std::shared_ptr<Party>& party);
+  void run_sample(const std::shared_ptr<Party>& sample);
+  void add(Outcome outcome) { outcome_.add(std::move(outcome)); }  // To the next report.
   void borrow(std::shared_ptr<Loan> loan) { loans_.push_back(std::move(loan)); }
   void wake(Parked fibers, Answers answers) {
     ready_.push_back({std::move(fibers), std::move(answers)});
@@ -118,6 +128,13 @@ class Run {
   void assign(Slot slot, const Point4& index, Bits value);
   void add(Slot slot, const Point4& index, Bits increment);
   void end_iteration();
+  // While it scouts, the iteration is noted and left, if it can be.
+  bool is_scouting() const { return detail::context.tables == visits_.blind_tables(); }
+  void scout(Errand errand, BlockNumber block, std::uint64_t place, const void* return_address);
+  // The running iteration's party, if it came here in order to make a call about this block.
+  const Party* visitor_to(const workspace::BlockKey& key) const;
+  // Makes that call, and returns its packed result.
+  const std::byte* call_here(const detail::Kernel& kernel, cost::Site& site, Bytes packed);
 
   const View& checked_view(Slot slot, const Point4& index) {
     const View* view = launch_->view(slot);
@@ -174,6 +191,7 @@ class Run {
     enum class Kind : std::uint8_t {
       kRows,       // Runs the cursor's iterations.
       kReplays,    // Runs abandoned iterations again.
+      kVisits,     // Runs the iterations that were sent here.
       kIteration,  // Was suspended, and only finishes one.
       kCall,
       kFold,
@@ -181,7 +199,7 @@ class Run {
     };
     Kind kind = Kind::kRows;
     std::uint16_t depth = 0;     // Of calls.
-    std::uint32_t position = 0;  // A call's in its batch, or a replay's in its piece.
+    std::uint32_t position = 0;  // A call's in its batch, or a replay's or visitor's in its piece.
     union {
       OpenPiece* piece = nullptr;
       Incoming* batch;
@@ -221,6 +239,7 @@ class Run {
   bool resume_ready();
   bool start_replays();
   bool start_calls();
+  bool has_room_to_wait();
   bool start_iterations();
   bool start_tile();
   bool fold_ended();
@@ -237,6 +256,7 @@ class Run {
   void start(Strand strand);
   void run_rows();
   static void drive(Run& run);
+  detail::Row take_up(OpenPiece& piece, Index position);
   void run_call();
   void run_fold();
   void run_tile();
@@ -246,7 +266,12 @@ class Run {
   void fail(std::string cause, bool crashed);
 
   // run_windows.cpp
-  bool try_in_window(const detail::Kernel& kernel, const CallRecord& call);
+  bool try_in_window(const detail::Kernel& kernel, const workspace::BlockKey& key,
+                     const std::byte* packed);
+
+  // run_visits.cpp
+  bool start_guests();
+  void see_off(const Party& ended);
 
   // run_elements.cpp
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
@@ -254,7 +279,7 @@ class Run {
   const std::byte* read_from_part(const View& view, const Point4& index);
   Bits read_own(const View& view, layout::Place place);
   workspace::OwnWrites& own_writes(Slot slot);
-  const workspace::DenseWrites* own_element(const View& view, layout::Place place, bool create);
+  OwnElement own_element(const View& view, layout::Place place, bool create);
   void assign(const View& view, layout::Place place, Bits value);
   void import_writes(const CallRecord& record);
   void pass_on_writes(Index iteration);
@@ -284,6 +309,10 @@ class Run {
   Parts parts_{*this};
   Calls calls_{*this};
   Lanes lanes_{*this};
+  Visits visits_{*this};
+  Guests guests_{*this};
+  cost::Average& visit_ns_ = executor_.site(launch_->kernel(), 0).body_ns;
+  std::vector<std::byte> local_result_;
   workspace::Outbox outbox_;
   Partials partials_;
   Pool<workspace::OwnWrites> own_writes_;
@@ -299,10 +328,13 @@ class Run {
   CallQueue unstarted_;
   absl::flat_hash_map<Incoming*, std::shared_ptr<Incoming>> incoming_;
   std::size_t deliveries_ = 0;
-  std::uint64_t delivery_id_;
+  std::uint64_t message_id_;
 
   bool making_single_call_ = false;
+  bool has_begun_ = false;
   bool reported_ = false;
+  bool reports_to_guest_ = false;
+  std::shared_ptr<Party> last_guest_;
   std::deque<std::shared_ptr<Loan>> loans_;
   std::shared_ptr<Loan> loan_;  // The one that is running.
   Outcome outcome_;

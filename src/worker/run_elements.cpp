@@ -45,20 +45,22 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   const View* view = launch_->view(slot);
   if (view == nullptr) [[unlikely]]
     refuse_index(view, 0, 0, 0, 0);
+  if (is_scouting()) scout({slot, false}, block, shifted, return_address);
   Reads::Route& route = reads_.route(*view, block);
   const Place place{block, static_cast<std::uint32_t>(shifted) - route.shift};
   const std::uint64_t key = Replays::key_of(slot, place);
   if (const Bits* known = replays_.find(key)) return *known;
   Reads::Batch* batch = reads_.batch_for(*view, block, route);
   if (batch == nullptr) return reads_.read_whole(*view, place);
-  if (strand_.kind > Strand::Kind::kReplays || !replays_.may_abandon(key, return_address))
+  if (strand_.kind >= Strand::Kind::kIteration || !replays_.may_abandon(key, return_address))
     return reads_.await(*batch, place);
   Abandoned& waiting = reads_.await_replay(*batch, place);
-  if (strand_.kind == Strand::Kind::kReplays)
+  if (strand_.kind != Strand::Kind::kRows)
     replays_.abandon(waiting, *std::exchange(strand_.piece, nullptr), strand_.position, key);
+  const Index position = cursor_.running_position();
   cursor_.finish_iteration();
   ++strand_.piece->holders;
-  replays_.abandon(waiting, *strand_.piece, cursor_.position(), key);
+  replays_.abandon(waiting, *strand_.piece, position, key);
 }
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
@@ -66,10 +68,8 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   if (strand_.sample != nullptr) ++strand_.sample->reads;
   log_increment();
   const auto unlogged = [&] {
-    const workspace::DenseWrites* dense = own_element(view, place, false);
-    return dense != nullptr && dense->is_marked(place.offset)
-               ? view.array->load(dense->values(), place.offset)
-               : reads_.read(view, place);
+    const OwnElement own = own_element(view, place, false);
+    return own.is_assigned() ? view.array->load(own.value, 0) : reads_.read(view, place);
   };
   return strand_.writes != nullptr ? strand_.writes->read(*view.array, place, unlogged)
                                    : unlogged();
@@ -86,10 +86,10 @@ void Run::assign(const View& view, Place place, Bits value) {
   const Slot slot = view.array->spec.slot;
   log_increment();
   const bool logged = strand_.writes != nullptr && strand_.writes->find(slot, place) != nullptr;
-  const workspace::DenseWrites* dense = logged ? nullptr : own_element(view, place, true);
-  if (dense == nullptr) return own_writes(slot).assign(slot, place, value);
-  view.array->store(dense->values(), place.offset, value);
-  dense->marks()[place.offset] = detail::Mark::kWritten;
+  const OwnElement own = logged ? OwnElement{} : own_element(view, place, true);
+  if (own.value == nullptr) return own_writes(slot).assign(slot, place, value);
+  view.array->store(own.value, 0, value);
+  *own.mark = detail::Mark::kWritten;
   context.written |= bit_of(slot);
 }
 
@@ -121,43 +121,39 @@ workspace::OwnWrites& Run::own_writes(Slot slot) {
   return *strand_.writes;
 }
 
-// The dense writes that hold `place`, if it is the running iteration's own element.
-const workspace::DenseWrites* Run::own_element(const View& view, Place place, bool create) {
-  if (strand_.kind > Strand::Kind::kIteration) return nullptr;
+// Where `place` is written in place, if it is the running iteration's own element.
+OwnElement Run::own_element(const View& view, Place place, bool create) {
+  if (strand_.kind > Strand::Kind::kIteration) return {};
   const workspace::OpenArray& array = *view.array;
-  BlockTargets& targets = *strand_.piece->targets;
-  std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
-  if (targets.block != place.block) return nullptr;
-  if (!dense && (!create || array.spec.layout != launch_->pieces()->layout().spec()))
-    return nullptr;
-  if (array.layout.place_of(context.index).offset != place.offset) return nullptr;
-  if (dense) return &*dense;
+  const auto is_own = [&] {
+    const Place own = array.layout.place_of(context.index);
+    return own.block == place.block && own.offset == place.offset;
+  };
+  if (Party* party = strand_.piece->party)
+    return array.layout.contains(context.index) && is_own()
+               ? party->own_element(array, strand_.position, create)
+               : OwnElement{};
 
-  if (reads_.route(view, place.block).home != launch_->host().self.node) return nullptr;
-  Result<workspace::DenseWrites> space = launch_->dense_writes({array.spec.slot, place.block});
-  if (!space.ok()) abandon();
-  dense = std::move(*space);
-  if (!array.layout.is_cyclic()) {
-    const std::uint64_t shift = array.layout.shift_of(place.block);
-    targets.inlined[array.spec.slot] = {
-        reinterpret_cast<std::uintptr_t>(dense->values()) - shift * array.element_size,
-        reinterpret_cast<std::uintptr_t>(dense->marks()) - shift};
-  }
-  return &*dense;
+  BlockTargets& targets = *strand_.piece->targets;
+  const std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
+  if (targets.block != place.block) return {};
+  if (!dense && (!create || array.spec.layout != launch_->pieces()->layout().spec() ||
+                 reads_.route(view, place.block).home != launch_->host().self.node))
+    return {};
+  if (!is_own()) return {};
+  if (!targets.open(*launch_, array).ok()) abandon();
+  return {dense->values() + place.offset * array.element_size, dense->marks() + place.offset};
 }
 
 void Run::export_writes(CallRecords& records) {
   log_increment();
   if (context.written == 0) return;
-  if (strand_.kind != Strand::Kind::kCall) {
-    const auto& all_dense = strand_.piece->targets->dense;
-    for (Slot slot = 0; slot < all_dense.size(); ++slot) {
-      if (!all_dense[slot]) continue;
-      const workspace::OpenArray& array = *launch_->view(slot)->array;
-      const Place place = array.layout.place_of(context.index);
-      if (all_dense[slot]->is_marked(place.offset))
-        records.add({slot, place, array.load(all_dense[slot]->values(), place.offset)});
-    }
+  for (Slot slot = 0; !is_in_shipped_call() && slot < launch_->message().slots; ++slot) {
+    const View* view = (context.written & bit_of(slot)) != 0 ? launch_->view(slot) : nullptr;
+    if (view == nullptr || !view->array->layout.contains(context.index)) continue;
+    const Place place = view->array->layout.place_of(context.index);
+    if (const OwnElement own = own_element(*view, place, false); own.is_assigned())
+      records.add({slot, place, view->array->load(own.value, 0)});
   }
   if (strand_.writes == nullptr) return;
   for (const auto& entry : strand_.writes->entries()) records.add(entry);

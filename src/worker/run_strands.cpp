@@ -58,10 +58,19 @@ void Run::start(Strand strand) {
   context.attention = false;
   const bool in_rows = strand.kind == Strand::Kind::kRows;
   context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
-  static constexpr std::array<void (*)(void*), 6> kEntries{
-      enter<&Run::run_rows>, enter<&Run::run_rows>, nullptr,
+  if (in_rows ? visits_.is_scouting() : visits_.is_sampling())
+    context.tables = visits_.blind_tables();
+  static constexpr std::array<void (*)(void*), 7> kEntries{
+      enter<&Run::run_rows>, enter<&Run::run_rows>, enter<&Run::run_rows>, nullptr,
       enter<&Run::run_call>, enter<&Run::run_fold>, enter<&Run::run_tile>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(strand.kind)], this));
+}
+
+inline detail::Row Run::take_up(OpenPiece& piece, Index position) {
+  strand_.piece = &piece;
+  strand_.position = position;
+  replays_.begin_row();
+  return piece.party != nullptr ? piece.party->enter(position) : cursor_.enter(piece, position);
 }
 
 void Run::run_rows() { drive(*this); }
@@ -80,11 +89,13 @@ void Run::run_rows() { drive(*this); }
   }
   while (run.strand_.kind == Strand::Kind::kReplays && run.replays_.has_ready()) {
     const auto [piece, position] = run.replays_.take();
-    run.strand_.piece = piece;
-    run.strand_.position = position;
-    context.targets = piece->targets->inlined.data();
-    run.replays_.begin_row();
-    run_row(state, run.cursor_.row_at(*piece, position));
+    run_row(state, run.take_up(*piece, position));
+    run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
+  }
+  while (run.strand_.kind == Strand::Kind::kVisits && run.guests_.has_next()) {
+    const auto [party, position] = run.guests_.take();
+    const detail::Row row = run.take_up(party->piece(), position);
+    if (!run.cursor_.follows_failure()) run_row(state, row);
     run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
   }
 }
@@ -96,7 +107,8 @@ void Run::run_call() {
   import_writes(call);
   if (call.header.copies != 0) reads_.copy(*launch_->view(call.header.slot), call.header.block);
   begin_call(site_of(batch));
-  if (!try_in_window(batch.kernel(), call)) batch.kernel().call(call.bytes);
+  if (!try_in_window(batch.kernel(), {call.header.slot, call.header.block}, call.bytes))
+    batch.kernel().call(call.bytes);
   end_call();
   export_writes(batch.results());
 }
@@ -121,7 +133,9 @@ void Run::run_tile() {
 
 void Run::end_iteration() {
   context.attention = false;
-  if (increment_.array != nullptr) {
+  if (strand_.piece->party != nullptr && strand_.piece->party->is_sample()) [[unlikely]] {
+    drop_writes();
+  } else if (increment_.array != nullptr) {
     outbox_.add(*std::exchange(increment_.array, nullptr), increment_.place, increment_.term);
   } else if (strand_.writes != nullptr) {
     pass_on_writes(launch_->pieces()->layout().position_of(context.index));
@@ -134,7 +148,7 @@ const void* Run::suspend(Parked& into) {
     strand_.kind = Strand::Kind::kIteration;
     ++strand_.piece->holders;
     cursor_.finish_iteration();
-  } else if (strand_.kind == Strand::Kind::kReplays) {
+  } else if (strand_.kind < Strand::Kind::kIteration) {
     strand_.kind = Strand::Kind::kIteration;
   }
   if (increment_.array != nullptr) log_increment();
@@ -166,11 +180,12 @@ const void* Run::suspend(Parked& into) {
   context.index = saved.index;
   context.written = saved.written;
   context.attention = true;
-  context.targets =
-      (strand_.kind == Strand::Kind::kIteration ? *strand_.piece->targets : no_targets_)
-          .inlined.data();
+  const bool has_targets = strand_.kind == Strand::Kind::kIteration && strand_.piece->targets;
+  context.targets = (has_targets ? *strand_.piece->targets : no_targets_).inlined.data();
   exceptions = {saved.caught, saved.uncaught};
   *errno_ = saved.error;
+  if (strand_.kind == Strand::Kind::kIteration && strand_.piece->party != nullptr)
+    strand_.piece->party->enter(strand_.position);
   if (strand_.sample != nullptr && !strand_.sample->part) [[unlikely]]
     strand_.sample->started += launch_->host().loop.now().time_since_epoch();
   return value;
@@ -184,6 +199,7 @@ Bits Run::await_bits(Parked& into) {
 
 void Run::stopped(Fibers::Ending ending) {
   replays_.forget();
+  context.tables = launch_->tables();
   if (ending == Fibers::Ending::kSuspended) {
     ++suspended_;
     reads_.send_full();
@@ -295,6 +311,7 @@ void Run::end_call() {
     drop_sample();
   }
   --strand_.depth;
+  replays_.keep_iteration();
 }
 
 void Run::note_wait() {
@@ -310,7 +327,9 @@ void Run::note_shared_work(double ns) {
 
 std::byte* Run::result_space(std::size_t size) {
   check_size("a call's results", size);
-  return strand_.batch->begin_result(strand_.position, size);
+  if (is_in_shipped_call()) return strand_.batch->begin_result(strand_.position, size);
+  local_result_.resize(std::max(local_result_.size(), size));
+  return local_result_.data();
 }
 
 const std::byte* Run::take_result(const CallRecord& result) {

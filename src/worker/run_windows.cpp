@@ -1,6 +1,6 @@
-// Most shipped calls read only the block that they name. Each is first tried in a version of its
-// body that knows no other, and that the compiler can therefore make much tighter. If it strays, it
-// starts again.
+// Most calls that went to their data read only the block that they name. Each is first tried in a
+// version of its body that knows no other, and that the compiler can therefore make much tighter.
+// If it strays, it starts again.
 #include "worker/frames.hpp"
 #include "worker/run.hpp"
 
@@ -20,10 +20,12 @@ constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops tr
 
 }  // namespace
 
-bool Run::try_in_window(const detail::Kernel& kernel, const CallRecord& call) {
-  const View* view = launch_->view(call.header.slot);
+bool Run::try_in_window(const detail::Kernel& kernel, const workspace::BlockKey& key,
+                        const std::byte* packed) {
+  const auto [slot, block] = key;
+  const View* view = launch_->view(slot);
   if (kernel.call_in_window == nullptr || context.written != 0 || view == nullptr ||
-      view->array->layout.is_cyclic() || view->find(call.header.block) == nullptr)
+      view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;
   std::array<void*, 5> exit{};
   const auto [entry, is_new] = windows_.try_emplace(&kernel);
@@ -34,19 +36,19 @@ bool Run::try_in_window(const detail::Kernel& kernel, const CallRecord& call) {
   }
   if (!use.allowed) return false;
 
-  if (context.window.slot != call.header.slot || window_block_ != call.header.block) {
-    const detail::Lattice indices = view->array->layout.indices_of(call.header.block);
-    context.window = {call.header.slot, view->shifted[call.header.block], indices.first,
-                      indices.count};
-    window_block_ = call.header.block;
+  if (context.window.slot != slot || window_block_ != block) {
+    const detail::Lattice indices = view->array->layout.indices_of(block);
+    context.window = {slot, view->shifted[block], indices.first, indices.count};
+    window_block_ = block;
   }
   const std::uint64_t allocations = globals::heap::allocations;
   strand_.window_exit = exit.data();
   entering_window = true;
   ++use.tries;
-  if (call_with_exit(exit.data(), kernel, call.bytes)) return true;
+  if (call_with_exit(exit.data(), kernel, packed)) return true;
 
   drop_writes();
+  if (!is_in_shipped_call()) strand_.piece->party->forget_own_elements(strand_.position);
   context.written = 0;
   // What the body had allocated is lost, which must not happen often.
   use.allowed = ++use.strays * kTriesPerStray <= use.tries + kTriesPerStray &&

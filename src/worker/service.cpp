@@ -68,6 +68,9 @@ Service::Service(Host& host) : host_(host) {
   serve_in_launch<RunPieces>([this](const auto& launch, const RunPieces& loan, auto done) {
     run_pieces(launch, loan, std::move(done));
   });
+  serve_in_launch<RunVisits>([this](const auto& launch, RunVisits visits, auto done) {
+    run_visits(launch, std::move(visits), std::move(done));
+  });
   serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, Done<> done) {
     launch->accept(std::move(delivery), std::move(done));
   });
@@ -106,6 +109,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
   open.loans = {};
+  open.visits = {};
   if (previous) open.launch->keep_copies_of(*previous);
   open.launch->begin();
   for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
@@ -222,6 +226,20 @@ void Service::run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces&
                                      from_any_thread(host_.loop, std::move(done)));
   executors_[next_executor_++ % executors_.size()]->post(
       launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
+}
+
+void Service::run_visits(const std::shared_ptr<Launch>& launch, RunVisits visits,
+                         Done<RunVisits::Reply> done) {
+  Once<RunVisits::Reply>& once = open_.at(launch->ref().workspace).visits;
+  for (const std::uint64_t id : visits.answered) once.forget_reply(id);
+  done = once.admit(visits.id, std::move(done));
+  if (!done) return;
+  if (!Party::fits(*launch, visits))
+    return done(fault(Code::kInvalid, "a worker was sent iterations that its loop doesn't have"));
+  auto party = std::make_shared<Party>(launch, std::move(visits),
+                                       from_any_thread(host_.loop, std::move(done)));
+  executors_[next_executor_++ % executors_.size()]->post(
+      launch, [party = std::move(party)](Run& run) { run.host(party); });
 }
 
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {

@@ -22,6 +22,7 @@ class Service {
     std::shared_ptr<workspace::Workspace> workspace;
     std::shared_ptr<Launch> launch;  // The latest.
     Once<RunPieces::Reply> loans;    // In that launch.
+    Once<RunVisits::Reply> visits;   // Likewise.
     Once<SaveStep::Reply> saves;
   };
   using WithLaunch = Done<std::shared_ptr<Launch>>;
@@ -38,6 +39,8 @@ class Service {
   template <class Message, class Handler>
   void serve_in_launch(Handler handler);
   void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
+  void run_visits(const std::shared_ptr<Launch>& launch, RunVisits visits,
+                  Done<RunVisits::Reply> done);
   void run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
                   Done<RunPieces::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);

@@ -1,0 +1,90 @@
+// Iterations that go to their data: how they are stopped where they start, and run where it is.
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+
+constexpr double kTurnNs = 300e3;
+constexpr double kMostVisitGrowth = 2;
+constexpr std::size_t kLargestCallInWindow = 1024;
+
+}  // namespace
+
+void Run::run_sample(const std::shared_ptr<Party>& sample) {
+  guests_.begin_sample(sample);
+  start({.kind = Strand::Kind::kVisits});
+  if (guests_.left_in_turn() > 0 || suspended_ > 0) visits_.stop_scouting();
+}
+
+void Run::scout(Errand errand, BlockNumber block, std::uint64_t place, const void* return_address) {
+  if (replays_.may_leave(return_address)) [[likely]] {
+    if (strand_.kind == Strand::Kind::kRows) {
+      if (visits_.note(errand, block, place, cursor_.running_position())) [[likely]] {
+        cursor_.finish_iteration();
+        replays_.leave();
+      }
+    } else if (strand_.kind == Strand::Kind::kVisits && visits_.note(errand, block, place, 0)) {
+      cursor_.release(*std::exchange(strand_.piece, nullptr));
+      replays_.leave();
+    }
+  }
+  visits_.stop_scouting();
+}
+
+// Once a thread has reported, it answers for what its visitors do in the reply to the last of them.
+void Run::host(const std::shared_ptr<Party>& party) {
+  reports_to_guest_ |= std::exchange(reported_, false);
+  if (last_guest_) std::exchange(last_guest_, nullptr)->reply({});
+  guests_.admit(party);
+}
+
+void Run::see_off(const Party& ended) {
+  std::shared_ptr<Party> party = guests_.part_with(ended);
+  if (reports_to_guest_ && guests_.empty()) {
+    last_guest_ = std::move(party);
+  } else {
+    party->reply({});
+  }
+}
+
+bool Run::start_guests() {
+  const auto most = static_cast<Index>(kTurnNs / visit_ns_.value()) + 1;
+  if (!has_room_to_wait() || !guests_.begin_turn(most)) return false;
+  const double started_ns = launch_->age_ns();
+  while (guests_.has_next() && !launch_->is_over()) {
+    start({.kind = Strand::Kind::kVisits});
+    resume_ready();
+  }
+  if (const Index ran = most - guests_.left_in_turn(); ran > 0)
+    visit_ns_.add_time((launch_->age_ns() - started_ns) / static_cast<double>(ran),
+                       kMostVisitGrowth);
+  return true;
+}
+
+const Party* Run::visitor_to(const workspace::BlockKey& key) const {
+  const bool is_visit = strand_.kind == Strand::Kind::kVisits && strand_.depth == 0 &&
+                        strand_.piece->party->visits().calls && guests_.block() == key;
+  return is_visit ? strand_.piece->party : nullptr;
+}
+
+// The call is copied to the stack, because it may be suspended and then have to start again.
+const std::byte* Run::call_here(const detail::Kernel& kernel, cost::Site& site, Bytes packed) {
+  const auto* call = packed.data();
+  const bool is_small = packed.size() <= kLargestCallInWindow;
+  if (is_small)
+    call = static_cast<std::byte*>(std::memcpy(alloca(packed.size()), call, packed.size()));
+  begin_call(site);
+  try {
+    if (!is_small || !try_in_window(kernel, guests_.block(), call)) kernel.call(call);
+  } catch (...) {
+    end_call();
+    fail_with_current_exception();
+    throw;
+  }
+  end_call();
+  return local_result_.data();
+}
+
+}  // namespace tarn::worker
