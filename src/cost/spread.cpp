@@ -41,6 +41,7 @@ class Planner {
       fair_ += 2 * copy_ / static_cast<double>(nodes_.size());
       moved.push_back(demand);
     }
+    fair_ += copy_;  // Most nodes share a block with the next.
     std::ranges::sort(moved, {}, &Demand::block);
     return moved;
   }
@@ -52,13 +53,11 @@ class Planner {
 
   // Neighbouring blocks go to one node, as an iteration often reads on into the next.
   void fill(Demand& demand) {
-    while (demand.count > 0 && next_ < nodes_.size()) {
+    for (std::size_t tried = 0; demand.count > 0; ++tried) {
+      if (tried >= nodes_.size() && tried % nodes_.size() == 0) fair_ += least_;
       give(demand, nodes_[next_], copy_);
-      if (demand.count > 0) ++next_;
+      if (demand.count > 0) next_ = (next_ + 1) % nodes_.size();
     }
-    if (demand.count == 0) return;
-    const NodeId idlest = std::ranges::min(nodes_, {}, [&](NodeId node) { return load_[node]; });
-    assign(demand, idlest, demand.count, copy_);
   }
 
   Plan take() { return std::move(plan_); }
@@ -66,7 +65,7 @@ class Planner {
  private:
   void give(Demand& demand, NodeId node, double copy) {
     const double room = fair_ - load_[node] - copy;
-    if (demand.count == 0 || node == demand.owner || room < least_ / 2) return;
+    if (demand.count == 0 || room < least_ / 2) return;
     assign(demand, node, demand.count < room + least_ / 2 ? demand.count : room, copy);
   }
 
