@@ -7,18 +7,22 @@ namespace {
 
 constexpr double kHalfLifeNs = 20e6;
 constexpr double kColdCacheNs = 1e6;  // Another replica may have to load the block.
+constexpr double kFetchNs = 2e6;
 
 }  // namespace
 
-NodeId Queues::choose(NodeId owner, std::span<const NodeId> others, double now_ns) const {
+NodeId Queues::choose(NodeId owner, std::span<const NodeId> replicas,
+                      std::span<const NodeId> others, double now_ns) const {
   const std::lock_guard lock(mutex_);
   NodeId best = owner;
   double best_ns = wait_ns(owner, now_ns) - kColdCacheNs;
-  for (const NodeId node : others) {
-    const double ns = wait_ns(node, now_ns);
-    if (ns >= best_ns) continue;
-    best = node;
-    best_ns = ns;
+  for (const auto& [nodes, extra_ns] : {std::pair(replicas, 0.0), std::pair(others, kFetchNs)}) {
+    for (const NodeId node : nodes) {
+      const double ns = wait_ns(node, now_ns) + extra_ns;
+      if (ns >= best_ns) continue;
+      best = node;
+      best_ns = ns;
+    }
   }
   return best;
 }

@@ -13,8 +13,10 @@ namespace tarn::cost {
 // Any thread may call it. Times are on any one clock.
 class Queues {
  public:
-  // The owner, unless a call would start much sooner on one of `others`.
-  NodeId choose(NodeId owner, std::span<const NodeId> others, double now_ns) const;
+  // The owner, unless a call would start much sooner on one of its `replicas` or, failing that,
+  // on one of `others`, which must fetch the block.
+  NodeId choose(NodeId owner, std::span<const NodeId> replicas, std::span<const NodeId> others,
+                double now_ns) const;
 
   void begin(NodeId node);
   // The call waited `queued_ns` for a thread, and then ran for `ran_ns`.

@@ -17,6 +17,7 @@ using worker::Outcome;
 constexpr std::size_t kBytesPerRound = std::size_t{64}
                                        << 20;  // Of blocks read or written by the caller.
 
+constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
 constexpr Duration kLongestGrace = std::chrono::seconds(10);
 
 std::atomic<std::uint64_t> workspaces = 0;
@@ -41,15 +42,19 @@ double now_ns(const Program& program) {
   return static_cast<double>(program.connection->loop().now().time_since_epoch().count());
 }
 
-// A workspace of one group, as a single call has, is as much at home on any of its replicas.
+// A workspace of one group, as a single call has, can be at home anywhere.
 std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::ClusterMap& map,
                                     const Program& program, const store::Snapshot& snapshot) {
   if (program.policy.kind != cost::Policy::Kind::kAdaptive || snapshot.index.size() != 1)
     return homes;
   const std::size_t group = number(snapshot.index.begin()->first);
-  std::vector<NodeId> others = map.groups.at(group);
-  std::erase_if(others, [&](NodeId node) { return program.workers.is_suspect(node); });
-  homes.at(group) = program.queues.choose(homes.at(group), others, now_ns(program));
+  std::vector<NodeId> replicas = map.groups.at(group);
+  std::vector<NodeId> others;
+  for (std::size_t k = 1; k <= std::min(kOtherHomes, map.members.size()); ++k)
+    others.push_back(map.members[(group * kOtherHomes + k) % map.members.size()].id);
+  for (std::vector<NodeId>* nodes : {&replicas, &others})
+    std::erase_if(*nodes, [&](NodeId node) { return program.workers.is_suspect(node); });
+  homes.at(group) = program.queues.choose(homes.at(group), replicas, others, now_ns(program));
   return homes;
 }
 
@@ -58,7 +63,7 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
   workspace::WorkspaceSpec spec{.id = ++workspaces};
   for (const auto& [slot, array] : arrays.live) spec.arrays.push_back(array->spec);
   for (const auto& [group, index] : snapshot.index)
-    spec.homes[group] = {nodes_by_group.at(number(group)), index};
+    spec.homes.emplace_back(group, workspace::Home{nodes_by_group.at(number(group)), index});
   return spec;
 }
 
@@ -138,7 +143,8 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
   std::set<NodeId> runners;
   for (const GroupId group : layout::Layout(loop.layout).groups())
-    runners.insert(loop.runners[group] = node_for(group));
+    runners.insert(loop.runners.emplace_back(group, node_for(group)).second);
+  std::ranges::sort(loop.runners);
   if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step);
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
@@ -181,6 +187,7 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
   Roll enrolled = roll();
+  const std::size_t briefed = enrolled.starts.size();
   Outcome started = program_.workers.enrol(nodes, enrolled);
   {
     const std::lock_guard lock(mutex_);
@@ -191,7 +198,8 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
   reading_ = std::holds_alternative<worker::Idle>(kind);
   const bool single = std::holds_alternative<worker::SingleCall>(kind);
   worker::StartLaunch message{
-      snapshot_.spec(),
+      snapshot_.spec().id,
+      enrolled.starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
       {launches_++, step},
       slots_,
       most_blocks_,
@@ -243,7 +251,7 @@ bool Crew::can_spare(NodeId node, const worker::StartLaunch& message) {
   if (needed_.contains(node) || (loop != nullptr && loop->stencil) || others.empty() ||
       others.size() == message.nodes.size())
     return false;
-  const worker::CanSpare question{{message.workspace.id, message.turn.launch}, node};
+  const worker::CanSpare question{{message.workspace, message.turn.launch}, node};
   bool agreed = true;
   const Outcome asked =
       call_each<bool>(requests_for(others, roll().program, question),

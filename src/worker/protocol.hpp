@@ -37,7 +37,7 @@ struct Idle {
 
 struct Loop {
   catalog::LayoutSpec layout;
-  absl::btree_map<GroupId, NodeId> runners;  // Where each group's iterations start.
+  std::vector<std::pair<GroupId, NodeId>> runners;  // Where each group's iterations start.
   std::optional<stencil_form::Pass> stencil;
   TARN_FIELDS(layout, runners, stencil)
 };
@@ -145,7 +145,8 @@ struct StandIn {
 struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  workspace::WorkspaceSpec workspace;
+  std::uint64_t workspace = 0;
+  std::optional<workspace::WorkspaceSpec> spec;  // Unless all of `nodes` have had it.
   workspace::Turn turn;
   Slot slots = 1;                 // More than any handle's slot.
   std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
@@ -156,8 +157,8 @@ struct StartLaunch {
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;
   std::vector<StandIn> stand_ins;  // All of the workspace's.
-  TARN_FIELDS(workspace, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind, job,
-              stand_ins)
+  TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
+              job, stand_ins)
   using Reply = Outcome;
 };
 

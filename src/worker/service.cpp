@@ -90,7 +90,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!connection_)
     return awaiting_connection_.push_back([this, message, done] { start(message, done); });
   if (!connection_->ok()) return done(fault(Code::kUnreachable, "{}", connection_->message));
-  const LaunchRef ref{message.workspace.id, message.turn.launch};
+  const LaunchRef ref{message.workspace, message.turn.launch};
   if (closed_.contains(ref.workspace)) return done(over());
   Open& open = open_[ref.workspace];
   if (open.launch && open.launch->ref() >= ref) {
@@ -101,9 +101,9 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
 
   const Result<const detail::Kernel*> kernel = prepare(message);
   if (!kernel.ok()) return done(kernel.status());
+  if (!open.workspace && !message.spec) return done(over());
   if (!open.workspace)
-    open.workspace =
-        std::make_shared<workspace::Workspace>(std::move(message.workspace), host_.cache);
+    open.workspace = std::make_shared<workspace::Workspace>(std::move(*message.spec), host_.cache);
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(

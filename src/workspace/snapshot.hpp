@@ -1,8 +1,6 @@
 // The arrays that a workspace can see, and the worker that is home to each group's blocks.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <atomic>
 #include <list>
@@ -19,10 +17,12 @@ struct Home {
   TARN_FIELDS(node, index)
 };
 
+using Homes = std::vector<std::pair<GroupId, Home>>;  // In order of group.
+
 struct WorkspaceSpec {
   std::uint64_t id = 0;
   std::vector<ArraySpec> arrays;
-  absl::btree_map<GroupId, Home> homes;  // Of the groups in the snapshot.
+  Homes homes;  // Of the groups in the snapshot.
   TARN_FIELDS(id, arrays, homes)
 };
 
@@ -43,8 +43,8 @@ class Snapshot {
   }
   const Home* home_of(GroupId group) const {
     const Homes& homes = *homes_.load(std::memory_order_acquire);
-    const auto found = homes.find(group);
-    return found == homes.end() ? nullptr : &found->second;
+    const auto found = std::ranges::lower_bound(homes, group, {}, &Homes::value_type::first);
+    return found == homes.end() || found->first != group ? nullptr : &found->second;
   }
 
   // Gives one node's groups to another, while other threads may call home_of(). spec() keeps the
@@ -58,8 +58,6 @@ class Snapshot {
   }
 
  private:
-  using Homes = absl::btree_map<GroupId, Home>;
-
   WorkspaceSpec spec_;
   std::list<Homes> later_homes_;
   std::atomic<const Homes*> homes_ = &spec_.homes;

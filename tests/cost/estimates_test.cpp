@@ -85,7 +85,7 @@ TEST(Queues, SpreadsLongCallsOverReplicasAndLeavesShortOnes) {
     queues.end(kOwner, 0, ran_ns, 0);
     std::map<NodeId, int> calls;
     for (int k = 0; k < 30; ++k) {
-      const NodeId node = queues.choose(kOwner, kReplicas, 0);
+      const NodeId node = queues.choose(kOwner, kReplicas, {}, 0);
       queues.begin(node);
       ++calls[node];
     }
@@ -93,12 +93,24 @@ TEST(Queues, SpreadsLongCallsOverReplicasAndLeavesShortOnes) {
   }
 }
 
+TEST(Queues, GoesBeyondTheReplicasOnlyOnceTheyHaveQueues) {
+  constexpr std::array kOthers{NodeId{1}};
+  Queues queues;
+  queues.begin(kOwner);
+  queues.end(kOwner, 0, 5e6, 0);
+  for (int k = 0; k < 4; ++k) {
+    const NodeId node = queues.choose(kOwner, kReplicas, kOthers, 0);
+    EXPECT_EQ(node == kOthers[0], k == 3);
+    queues.begin(node);
+  }
+}
+
 TEST(Queues, ReturnsToAnOwnerThatWasBusy) {
   Queues queues;
   queues.begin(kOwner);
   queues.end(kOwner, 50e6, 1e3, 0);
-  EXPECT_NE(queues.choose(kOwner, kReplicas, 1e6), kOwner);
-  EXPECT_EQ(queues.choose(kOwner, kReplicas, 500e6), kOwner);
+  EXPECT_NE(queues.choose(kOwner, kReplicas, {}, 1e6), kOwner);
+  EXPECT_EQ(queues.choose(kOwner, kReplicas, {}, 500e6), kOwner);
 }
 
 }  // namespace
