@@ -181,6 +181,7 @@ class Node {
         loop_, *transport_, options_.id, folder,
         WorkerOptions{.threads = cluster_.threads,
                       .memory_bytes = cluster_.memory_bytes,
+                      .disk_bytes = cluster_.disk_bytes,
                       .one_user = options_.one_user,
                       .prefix = os::install_prefix(),
                       .readable = options_.readable,

@@ -1,6 +1,7 @@
 #include "node/supervisor.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -176,12 +177,17 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
         [] {});
   };
   if (const Status made = os::make_folder(scratch); !made.ok()) return end(worker, made);
-  auto started = launch_worker(
-      loop_, options_, {{self_, worker->program}, is_trusted(*worker), *executable, scratch},
-      [this, worker, clean_up](const Ending& ending) {
-        process_ended(worker, ending);
-        clean_up();
-      });
+  share_memory();
+  auto started = launch_worker(loop_, options_,
+                               {{self_, worker->program},
+                                is_trusted(*worker),
+                                *executable,
+                                scratch,
+                                worker->memory.allowance},
+                               [this, worker, clean_up](const Ending& ending) {
+                                 process_ended(worker, ending);
+                                 clean_up();
+                               });
   if (!started.ok()) {
     clean_up();
     return end(worker, started.status());
@@ -210,16 +216,38 @@ void Supervisor::schedule_tick() {
 void Supervisor::tick() {
   for (const WorkerHandle& worker : all()) {
     if (worker->pid == 0) continue;
+    if (options_.memory_bytes != 0) worker->memory.resident = os::private_memory(worker->pid);
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
     } else if (options_.memory_bytes != 0 && !is_trusted(*worker) &&
-               os::private_memory(worker->pid) > options_.memory_bytes + kMemoryMarginBytes) {
+               worker->memory.resident > options_.memory_bytes + kMemoryMarginBytes) {
       end(worker, no_worker(*worker, fmt::format("was killed for using more than {} MiB of memory",
                                                  options_.memory_bytes >> 20)));
     }
   }
+  share_memory();
   ticking_ = false;
   schedule_tick();
+}
+
+void Supervisor::share_memory() {
+  if (options_.memory_bytes == 0) return;
+  const std::vector<WorkerHandle> workers = all();
+  std::vector<MemoryUse> uses;
+  uses.reserve(workers.size());
+  for (const WorkerHandle& worker : workers) uses.push_back(worker->memory);
+  own_memory_ = std::max(os::private_memory(::getpid()), own_memory_ - own_memory_ / 64);
+  const std::vector<std::uint64_t> shares = memory_shares(options_.memory_bytes, own_memory_, uses);
+  for (std::size_t k = 0; k < workers.size(); ++k) {
+    Worker& worker = *workers[k];
+    if (!is_worth_telling(worker.memory.allowance, shares[k])) continue;
+    worker.memory.allowance = shares[k];
+    if (worker.pid == 0) continue;
+    transport_.call(net::request({self_, worker.program}, SetAllowance{shares[k]}), {},
+                    [worker = workers[k]](const Result<Buffer>& reply) {
+                      if (!reply.ok()) worker->memory.allowance = 0;  // It is told again.
+                    });
+  }
 }
 
 void Supervisor::end(const WorkerHandle& worker, const Status& reason) {

@@ -10,6 +10,7 @@
 #include "net/sockets.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/executable_cache.hpp"
+#include "node/memory_shares.hpp"
 #include "node/worker_launcher.hpp"
 
 namespace tarn::node {
@@ -37,6 +38,7 @@ class Supervisor {
     ExecutableCache::Executable executable;
     pid_t pid = 0;  // 0 unless the process exists.
     int silent_ticks = 0;
+    MemoryUse memory;
   };
   using WorkerHandle = std::shared_ptr<Worker>;
 
@@ -55,6 +57,7 @@ class Supervisor {
   void process_ended(const WorkerHandle& worker, const Ending& ending);
   void tick();
   void schedule_tick();
+  void share_memory();
 
   // Kills the process, and fails all calls to the worker with `reason`.
   void end(const WorkerHandle& worker, const Status& reason);
@@ -70,6 +73,7 @@ class Supervisor {
   std::map<ProgramId, WorkerHandle> workers_;
   std::deque<std::pair<ProgramId, Status>> endings_;  // The most recent, newest first.
   std::uint64_t launches_ = 0;
+  std::uint64_t own_memory_ = 0;  // The node's recent peak.
   bool ticking_ = false;
 };
 

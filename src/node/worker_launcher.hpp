@@ -11,7 +11,8 @@ namespace tarn::node {
 
 struct WorkerOptions {
   std::uint32_t threads = 1;
-  std::uint64_t memory_bytes = 0;  // Or 0 for no limit.
+  std::uint64_t memory_bytes = 0;  // For the node and all its workers, or 0 for no limit.
+  std::uint64_t disk_bytes = 0;
   // The operator is the only user. Their workers may read any file that is not hidden, have no hard
   // limit on memory, and run unconfined if the kernel can't confine them.
   bool one_user = false;
@@ -25,6 +26,7 @@ struct WorkerLaunch {
   bool trusted = false;  // It is the operator's, on a cluster of one user.
   os::Path executable;
   os::Path scratch;  // An empty folder for the worker alone.
+  std::uint64_t allowance_bytes = 0;
 };
 
 struct StartedWorker {

@@ -16,9 +16,11 @@ inline constexpr const char* kWorkerVariable = "TARN_WORKER";
 
 struct WorkerSetup {
   net::Address address;
-  std::uint32_t threads = 1;       // For bodies.
-  std::uint64_t memory_bytes = 0;  // What this worker may use, or 0 for no limit.
-  TARN_FIELDS(address, threads, memory_bytes)
+  std::uint32_t threads = 1;          // For bodies.
+  std::uint64_t memory_bytes = 0;     // The node's, or 0 for no limit.
+  std::uint64_t allowance_bytes = 0;  // This worker's share of it at first.
+  std::uint64_t disk_bytes = 0;       // What it may spill to disk, or 0 for no limit.
+  TARN_FIELDS(address, threads, memory_bytes, allowance_bytes, disk_bytes)
 };
 
 // The descriptors under which a worker inherits its ends of the sockets to its node.
@@ -66,6 +68,15 @@ struct KeepWorker {
   ProgramId program{};
   Activity activity;
   TARN_FIELDS(program, activity)
+  using Reply = Nothing;
+};
+
+// From a node to its worker: the share of the node's memory that the process is to keep within.
+struct SetAllowance {
+  static constexpr net::Method kMethod = 509;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::uint64_t bytes = 0;
+  TARN_FIELDS(bytes)
   using Reply = Nothing;
 };
 

@@ -27,6 +27,7 @@ class ExtentSet {
   void remove(Extent extent);
 
   std::uint64_t bytes() const { return bytes_; }
+  std::uint64_t largest() const { return by_size_.empty() ? 0 : by_size_.rbegin()->first; }
   bool covers(Extent extent) const;
   // The set must not be empty.
   Extent highest() const;

@@ -41,6 +41,7 @@ void Executor::enqueue(Task task) {
 void Executor::work() {
   pthread_setname_np(pthread_self(), "tarn-bodies");
   net::run_in_background();
+  Hand::take_seat();
   Fibers fibers;
   fibers_ = &fibers;
   bool busy = false;

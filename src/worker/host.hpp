@@ -16,8 +16,7 @@ struct Host {
   net::Transport& transport;  // Only for the loop's thread, as is the store.
   store::Client& store;
   workspace::BlockCache& cache;
-  std::size_t most_kept_bytes = 0;  // Of copies that one launch leaves to the next.
-  Task wake_threads;                // Makes those that run bodies look at their launches again.
+  Task wake_threads;  // Makes those that run bodies look at their launches again.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   std::atomic<std::uint32_t> loans = 0;      // Of other workers' pieces.
 

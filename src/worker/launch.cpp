@@ -4,24 +4,40 @@ namespace tarn::worker {
 
 using workspace::BlockKey;
 
+namespace {
+
+constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one launch leaves the next.
+constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
+constexpr Index kMostBlocksAhead = 4;
+
+// The block that a loop over the array comes to `distance` blocks after this one, within its group.
+std::optional<BlockNumber> block_after(const layout::Layout& layout, BlockNumber block,
+                                       Index distance) {
+  if (layout.is_cyclic()) return std::nullopt;
+  const auto [blocks, begin, count] = layout.blocks_of(layout.group_of(block));
+  const Point4 first = layout.indices_of(block).first;
+  Index position = 0;
+  for (int a = 0; a < kMaxRank; ++a)
+    position = position * blocks.count[a] +
+               (first[a] / layout.spec().block[a] - blocks.first[a]) / blocks.step[a];
+  position += distance;
+  if (position < begin || position >= begin + count) return std::nullopt;
+  return layout.block_at(blocks.at(position));
+}
+
+}  // namespace
+
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
                const detail::Kernel* kernel)
     : host_(host),
       workspace_(std::move(workspace)),
       message_(std::move(message)),
       kernel_(kernel),
-      views_(message_.slots),
       no_blocks_(message_.most_blocks),
-      tables_(message_.slots, no_blocks_.data()),
       reports_due_(kernel == nullptr ? 0 : host.threads) {
-  for (Slot slot = 0; slot < views_.size(); ++slot) {
-    View& view = views_[slot];
-    view.array = workspace_->array(slot);
-    if (view.array == nullptr) continue;
-    view.blocks = decltype(view.blocks)(view.array->layout.block_count());
-    view.shifted = decltype(view.shifted)(view.array->layout.block_count());
-    tables_[slot] = view.shifted.data();
-  }
+  hands_.reserve(reports_due_ + 1);
+  while (hands_.size() <= reports_due_)
+    hands_.emplace_back(*workspace_, message_.slots, no_blocks_.data());
   if (const auto* loop = std::get_if<Loop>(&message_.kind)) {
     pieces_ = std::make_unique<Pieces>(*loop, kernel_->ordered, host.self.node, host.threads);
     state_ = kernel_->load(message_.job.packed.data());
@@ -38,25 +54,25 @@ void Launch::keep_copies_of(Launch& previous) {
   if (previous.ref().number + 1 != ref().number) return;
   std::size_t bytes = 0;
   const std::lock_guard lock(previous.mutex_);
-  for (const auto* blocks : {&previous.at_hand_, &previous.kept_}) {
-    for (const auto& [key, contents] : *blocks) {
-      const workspace::OpenArray& array = *workspace_->array(key.first);
-      if (message_.written.contains(array.spec.id) ||
-          bytes + contents.size() > host_.most_kept_bytes ||
-          workspace_->home_of(array.layout.group_of(key.second))->node == host_.self.node)
+  for (const Copies* copies : {&previous.copies_, &previous.kept_}) {
+    for (const auto& [key, contents] : *copies) {
+      if (message_.written.contains(array(key.first).spec.id) ||
+          bytes + contents.size() > host_.cache.capacity_bytes() / kKeptShare)
         continue;
       if (kept_.emplace(key, contents).second) bytes += contents.size();
     }
   }
 }
 
-bool Launch::bring_kept(const BlockKey& key) {
-  const auto kept = kept_.find(key);
-  if (kept != kept_.end()) install(key, kept->second);
-  return kept != kept_.end();
-}
-
 void Launch::begin() {
+  on_shortage_ = std::make_shared<Task>([&host = host_, weak = weak_from_this()] {
+    host.wake_threads();
+    host.loop.post([weak] {
+      if (const std::shared_ptr<Launch> self = weak.lock())
+        self->hands_.front().heed(self->pager_, 0);
+    });
+  });
+  pager_.watch_shortages(on_shortage_);
   const auto* loop = std::get_if<Loop>(&message_.kind);
   if (loop == nullptr) return;
   if (!loop->stencil) {
@@ -68,105 +84,143 @@ void Launch::begin() {
 }
 
 const workspace::Home* Launch::home_of(const BlockKey& key) {
-  const GroupId group = views_[key.first].array->layout.group_of(key.second);
+  const GroupId group = array(key.first).layout.group_of(key.second);
   const workspace::Home* home = workspace_->home_of(group);
   if (home == nullptr)
     report({.status = fault(Code::kNotFound, "a read lies outside the snapshot"), .needed = group});
   return home;
 }
 
-Result<Buffer> Launch::hold(const BlockKey& key) {
-  Result<Buffer> contents = workspace_->read(key, message_.turn.launch);
-  if (!contents.ok()) give_up(contents.status());
-  return contents;
+bool Launch::is_home_of(const BlockKey& key) const {
+  const workspace::Home* home = workspace_->home_of(array(key.first).layout.group_of(key.second));
+  return home != nullptr && home->node == host_.self.node;
 }
 
-Status Launch::load(const BlockKey& key) {
-  Result<Buffer> contents = hold(key);
-  if (contents.ok()) install(key, std::move(*contents));
-  return contents.status();
+std::size_t Launch::working_bytes() const {
+  return std::min(pager_.allowance() / 4 / host_.threads, kMostWorkingBytes);
+}
+
+// What one thread has paid to copy, the others should not go on reading element by element.
+const std::uintptr_t* const* Launch::tables() {
+  Hand& hand = hands_[Hand::seat()];
+  hand.heed(pager_, working_bytes() / 2);
+  while (hand.copies_seen < copy_count_) {
+    std::unique_lock lock(mutex_);
+    const BlockKey key = copied_[hand.copies_seen++];
+    lock.unlock();
+    if (!pager_.is_paging()) bring(key);
+  }
+  return hand.tables();
+}
+
+Result<Buffer> Launch::hold(const BlockKey& key) {
+  TARN_CHECK(is_home_of(key));
+  return or_give_up(workspace_->read(key, message_.turn.launch));
+}
+
+Buffer Launch::hold_at_once(const BlockKey& key) {
+  if (is_home_of(key)) return workspace_->read_at_once(key, message_.turn.launch);
+  const std::lock_guard lock(mutex_);
+  if (const auto copy = copies_.find(key); copy != copies_.end())
+    return copy->second.hold_at_once();
+  const auto kept = kept_.find(key);
+  if (kept == kept_.end()) return {};
+  copies_.insert(*kept);
+  return kept->second.hold_at_once();
+}
+
+void Launch::take(const BlockKey& key, Buffer contents) {
+  Hand& hand = hands_[Hand::seat()];
+  hand.heed(pager_, Hand::seat() == 0 ? 0 : working_bytes() / 2);
+  hand.take(key, std::move(contents));
 }
 
 bool Launch::bring(const BlockKey& key) {
-  if (views_[key.first].find(key.second) != nullptr || bring_kept(key)) return true;
-  const workspace::Home* home = home_of(key);
-  return home != nullptr && home->node == host_.self.node && load(key).ok();
+  if (view(key.first)->find(key.second) != nullptr) return true;
+  Buffer contents = hold_at_once(key);
+  if (contents.empty()) return false;
+  take(key, std::move(contents));
+  if (pager_.is_paging() && is_home_of(key)) read_ahead_of(key);
+  return true;
 }
 
-void Launch::ask_ahead(const BlockKey& /*key*/) {}
-
-std::size_t Launch::working_bytes() const {
-  return host_.cache.capacity_bytes() / 2 / host_.threads;
+Status Launch::load(const BlockKey& key) {
+  if (bring(key)) return {};
+  read_ahead_of(key);
+  hands_[Hand::seat()].heed(pager_, working_bytes() / 2);
+  Result<Buffer> contents = hold(key);
+  if (contents.ok()) take(key, std::move(*contents));
+  return contents.status();
 }
 
-Result<workspace::BlockMemory> Launch::whole_writes(const BlockKey& key) {
-  const Result<workspace::DenseWrites> dense = dense_writes(key);
-  if (!dense.ok()) return dense.status();
-  const workspace::OpenArray& array = *views_[key.first].array;
-  dense->mark({array.spec.layout.block, {.count = array.layout.indices_of(key.second).count}});
-  return dense->memory();
+// Once two blocks have been wanted in a loop's order. No block is asked for twice, so reads that
+// are scattered waste little.
+void Launch::read_ahead_of(const BlockKey& key) {
+  if (!pieces_) return;
+  const workspace::OpenArray& open = array(key.first);
+  const std::optional<BlockNumber> before = block_after(open.layout, key.second, -1);
+  std::unique_lock lock(mutex_);
+  loaded_.insert(key);
+  if (!before || !loaded_.contains({key.first, *before})) return;
+  const auto depth =
+      std::min<Index>(kMostBlocksAhead + host_.threads,
+                      static_cast<Index>(working_bytes() * host_.threads / 4 / open.shape.bytes()));
+  std::vector<BlockNumber> wanted;
+  for (Index distance = 1; distance <= depth; ++distance) {
+    const std::optional<BlockNumber> next = block_after(open.layout, key.second, distance);
+    if (next && loaded_.insert({key.first, *next}).second) wanted.push_back(*next);
+  }
+  lock.unlock();
+  for (const BlockNumber block : wanted) ask_ahead({key.first, block});
 }
 
-void Launch::install(const BlockKey& key, Buffer contents) {
-  const std::byte* data = contents.data();
-  const std::lock_guard lock(mutex_);
-  if (!at_hand_.emplace(key, std::move(contents)).second) return;
-  const View& view = views_[key.first];
-  const std::uintptr_t shift = view.array->layout.shift_of(key.second) * view.array->element_size;
-  view.blocks[key.second].store(data, std::memory_order_release);
-  std::atomic_ref(view.shifted[key.second])
-      .store(reinterpret_cast<std::uintptr_t>(data) - shift, std::memory_order_release);
+void Launch::ask_ahead(const BlockKey& key) {
+  if (!is_home_of(key) || !hold_at_once(key).empty()) return;
+  host_.loop.post([self = shared_from_this(), key] { self->loader_.read_ahead(key); });
 }
 
-Buffer Launch::contents(const BlockKey& key) {
-  const std::lock_guard lock(mutex_);
-  return at_hand_.at(key);
+Result<std::shared_ptr<workspace::Draft>> Launch::draft(const BlockKey& key) {
+  {
+    const std::lock_guard lock(mutex_);
+    assigned_.insert(key);
+  }
+  return workspace_->draft(key, message_.turn);
 }
 
 Result<workspace::DenseWrites> Launch::dense_writes(const BlockKey& key) {
-  Result<workspace::DenseWrites> dense = workspace_->dense_writes(key, message_.turn);
-  if (!dense.ok()) give_up(dense.status());
-  const std::lock_guard lock(mutex_);
-  assigned_.insert(key);
-  return dense;
+  const auto found = draft(key);
+  return or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
 }
 
-void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<> done) {
-  if (views_[key.first].find(key.second) != nullptr || bring_kept(key)) return done(Nothing{});
+Result<workspace::BlockMemory> Launch::whole_writes(const BlockKey& key) {
+  const auto found = draft(key);
+  return or_give_up<workspace::BlockMemory>(found.ok() ? (*found)->open_whole() : found.status());
+}
+
+void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<Buffer> done) {
   const workspace::Home* home = home_of(key);
   if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
-  auto& waiting = obtaining_[key];
-  waiting.push_back(std::move(done));
-  if (waiting.size() == 1) seek(key, source);
+  if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
+  if (home->node == host_.self.node) return loader_.read(key, std::move(done));
+  loader_.copy(key, source && !peers_.is_replaced(*source) ? *source : home->node,
+               source.has_value(), std::move(done));
 }
 
-void Launch::seek(const BlockKey& key, std::optional<NodeId> source) {
-  if (const NodeId home = home_of(key)->node; home != host_.self.node)
-    return fetch(key, source && !peers_.is_replaced(*source) ? *source : home);
-  const auto status = std::make_shared<Status>();
-  host_.loop.offload([self = shared_from_this(), key, status] { *status = self->load(key); },
-                     [self = shared_from_this(), key, status] { self->obtained(key, *status); });
-}
-
-void Launch::fetch(const BlockKey& key, NodeId source) {
-  call<FetchBlock>(source, {ref(), key.first, key.second},
-                   [this, key](const FetchBlock::Reply& reply, Duration) {
-                     const std::size_t size = views_[key.first].array->shape.bytes();
-                     if (reply.contents.size() == size) {
-                       const workspace::BlockMemory aligned(size);
-                       std::ranges::copy(reply.contents.bytes(), aligned.data());
-                       install(key, aligned.freeze());
-                     } else {
-                       install(key, workspace::zero_block(size));
-                     }
-                     obtained(key, {});
-                   });
-}
-
-void Launch::obtained(const BlockKey& key, const Status& status) {
-  auto waiting = obtaining_.extract(key);
-  if (waiting.empty()) return;
-  for (const Done<>& done : waiting.mapped()) status.ok() ? done(Nothing{}) : done(status);
+Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {
+  if (Buffer earlier = hold_at_once(key); !earlier.empty()) return earlier;
+  const std::size_t size = array(key.first).shape.bytes();
+  workspace::Page page = workspace::Page::zeros(size);
+  Buffer contents = workspace::zero_block(size);
+  if (received.size() == size) {
+    const workspace::Pager::Fresh fresh = pager_.allocate(size);
+    std::ranges::copy(received.bytes(), fresh.memory.data());
+    page = fresh.page.loose();
+    contents = fresh.memory.freeze();
+  }
+  const std::lock_guard lock(mutex_);
+  if (copies_.insert_or_assign(key, std::move(page)).second) copied_.push_back(key);
+  copy_count_ = copied_.size();
+  return contents;
 }
 
 void Launch::send(Peers::Call call) {
@@ -183,7 +237,7 @@ bool Launch::accept(const StandIn& stand_in) {
   workspace_->move_homes(stand_in.silent, stand_in.node);
   peers_.replace(stand_in);
   // A copy that was to come by way of the silent worker might now wait for itself.
-  for (const auto& [key, waiting] : obtaining_) seek(key, std::nullopt);
+  loader_.ask_homes_again();
   if (stand_in.node != host_.self.node || !lender_) return false;
   auto estate = std::make_unique<Pieces>(std::get<Loop>(message_.kind), kernel_->ordered,
                                          stand_in.silent, host_.threads);
@@ -204,7 +258,7 @@ bool Launch::reopen() {
 
 void Launch::accept(Deliver delivery, Done<> done) {
   if (!is_first_copy(delivery.id)) return done(Nothing{});
-  std::vector<BlockKey> piled;
+  const auto slow = std::make_shared<std::vector<workspace::BlockWrites>>();
   for (workspace::BlockWrites& writes : delivery.writes) {
     const View* target = view(writes.slot);
     if (target == nullptr || !writes.fit(*target->array))
@@ -214,25 +268,27 @@ void Launch::accept(Deliver delivery, Done<> done) {
       const std::lock_guard lock(mutex_);
       assigned_.insert(key);
     }
-    if (workspace_->has_earlier_writes(key, message_.turn.launch)) piled.push_back(key);
-    if (Status status = workspace_->add_writes(std::move(writes), message_.turn); !status.ok())
+    if (!slow->empty() || !workspace_->takes_writes_at_once(key, message_.turn.launch)) {
+      slow->push_back(std::move(writes));
+    } else if (Status status = workspace_->add_writes(std::move(writes), message_.turn);
+               !status.ok()) {
       return done(status);
+    }
   }
-  if (piled.empty()) return done(Nothing{});
+  if (slow->empty()) return done(Nothing{});
+  // The reply waits too, which holds the sender back.
   const auto status = std::make_shared<Status>();
   host_.loop.offload(
-      [self = shared_from_this(), piled = std::move(piled), status] {
-        for (std::size_t k = 0; k < piled.size() && status->ok(); ++k)
-          *status = self->workspace_->apply_earlier_writes(piled[k], self->message_.turn.launch);
+      [self = shared_from_this(), slow, status] {
+        for (std::size_t k = 0; k < slow->size() && status->ok(); ++k)
+          *status = self->workspace_->add_writes(std::move((*slow)[k]), self->message_.turn);
       },
       [status, done = std::move(done)] { status->ok() ? done(Nothing{}) : done(*status); });
 }
 
 void Launch::keep(workspace::BlockWrites writes) {
-  Status status =
-      workspace_->apply_earlier_writes({writes.slot, writes.block}, message_.turn.launch);
-  if (status.ok()) status = workspace_->add_writes(std::move(writes), message_.turn);
-  if (!status.ok()) give_up(std::move(status));
+  if (Status status = workspace_->add_writes(std::move(writes), message_.turn); !status.ok())
+    give_up(std::move(status));
 }
 
 void Launch::reply_to(Done<Outcome> done) {
@@ -289,11 +345,11 @@ Outcome Launch::why_over() {
 
 void Launch::note_dense_writes() {
   for (const BlockKey& key : assigned_) {
-    const workspace::OpenArray& array = *views_[key.first].array;
-    outcome_.groups_written.insert(array.layout.group_of(key.second));
-    outcome_.arrays_written.insert(array.spec.id);
+    const workspace::OpenArray& open = array(key.first);
+    outcome_.groups_written.insert(open.layout.group_of(key.second));
+    outcome_.arrays_written.insert(open.spec.id);
     if (workspace_->is_covered(key, message_.turn.launch))
-      outcome_.overwritten[array.spec.id].add(key.second);
+      outcome_.overwritten[open.spec.id].add(key.second);
   }
 }
 
@@ -304,8 +360,7 @@ void Launch::finish(Outcome outcome) {
   if (gathered_.status.ok() && --endings_due_ > 0) return;
   final_ = std::exchange(gathered_, {});
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(*final_);
-  if (final_->status.ok()) return;
-  while (!obtaining_.empty()) obtained(BlockKey(obtaining_.begin()->first), final_->status);
+  if (!final_->status.ok()) loader_.fail_all(final_->status);
 }
 
 }  // namespace tarn::worker

@@ -9,7 +9,9 @@
 #include <memory>
 #include <mutex>
 
+#include "worker/hand.hpp"
 #include "worker/host.hpp"
+#include "worker/loader.hpp"
 #include "worker/loans.hpp"
 #include "worker/peers.hpp"
 #include "worker/pieces.hpp"
@@ -17,17 +19,6 @@
 #include "worker/sweeps.hpp"
 
 namespace tarn::worker {
-
-// The blocks of one array that a launch has at hand.
-struct View {
-  const workspace::OpenArray* array = nullptr;
-  workspace::BlockTable<std::atomic<const std::byte*>> blocks;
-  workspace::BlockTable<std::uintptr_t> shifted;  // For Context::tables.
-
-  const std::byte* find(BlockNumber block) const {
-    return blocks[block].load(std::memory_order_acquire);
-  }
-};
 
 // Any thread may call it, except where a member says otherwise.
 class Launch : public std::enable_shared_from_this<Launch> {
@@ -47,11 +38,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
-  // Null for a slot that is not in the snapshot.
-  const View* view(Slot slot) const {
-    return slot < views_.size() && views_[slot].array != nullptr ? &views_[slot] : nullptr;
-  }
-  const std::uintptr_t* const* tables() const { return tables_.data(); }
+  // The calling thread's. Null for a slot that is not in the snapshot.
+  const View* view(Slot slot) const { return hands_[Hand::seat()].view(slot); }
+  // A thread that runs bodies asks for these between fibers, and may then let blocks go.
+  const std::uintptr_t* const* tables();
 
   // Null, once the launch has been given up, if the block's group is not in the snapshot.
   const workspace::Home* home_of(const workspace::BlockKey& key);
@@ -67,13 +57,16 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void ask_ahead(const workspace::BlockKey& key);
   // How much one thread may hold at once, in blocks and in buffers of its own.
   std::size_t working_bytes() const;
-  // On the loop's thread: brings any block to hand, from `source` if this is not its home.
-  void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<> done);
-  Buffer contents(const workspace::BlockKey& key);  // Of a block at hand.
-  // Whether an earlier launch left a copy of another home's block. It is brought to hand only when
-  // it is wanted, so that the read is noted.
+  // Brings contents that obtain() gave to this thread's hand.
+  void take(const workspace::BlockKey& key, Buffer contents);
+  // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`
+  // if that is for one of its own threads.
+  void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
+  // For the loader. `received` is empty for zeros.
+  Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
+  // Whether an earlier launch left a copy of another home's block, though it may have left memory
+  // since. It is brought to hand only when it is wanted, so that the read is noted.
   bool has_kept(const workspace::BlockKey& key) const { return kept_.contains(key); }
-  bool bring_kept(const workspace::BlockKey& key);
   // Space for this launch's own elements of a block of this home. It is held as by hold().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
   // The same without marks, for a launch that writes every element of the block, or fails.
@@ -133,11 +126,17 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
  private:
   void send(Peers::Call call);
-  void seek(const workspace::BlockKey& key, std::optional<NodeId> source);
   bool reopen();
-  void install(const workspace::BlockKey& key, Buffer contents);
-  void fetch(const workspace::BlockKey& key, NodeId source);
-  void obtained(const workspace::BlockKey& key, const Status& status);
+  const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
+  bool is_home_of(const workspace::BlockKey& key) const;
+  Buffer hold_at_once(const workspace::BlockKey& key);
+  void read_ahead_of(const workspace::BlockKey& key);
+  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
+  template <class T>
+  Result<T> or_give_up(Result<T> result) {
+    if (!result.ok()) give_up(result.status());
+    return result;
+  }
   void note_dense_writes();
   void finish(Outcome outcome);
 
@@ -150,22 +149,28 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
   std::unique_ptr<Lender> lender_;
-  std::vector<View> views_;
-  absl::flat_hash_map<workspace::BlockKey, Buffer> kept_;
+  workspace::Pager& pager_ = host_.cache.pager();
   workspace::BlockTable<std::uintptr_t> no_blocks_;
-  std::vector<const std::uintptr_t*> tables_;
+  std::vector<Hand> hands_;  // By seat.
+  std::shared_ptr<Task> on_shortage_;
+  // Copies are loose pages, as they can be fetched again.
+  using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;
+  Copies kept_;
+  std::atomic<std::size_t> copy_count_ = 0;
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<bool> over_ = false;
   std::atomic<std::uint32_t> caller_count_ = 0;
 
   std::mutex mutex_;
-  absl::flat_hash_map<workspace::BlockKey, Buffer> at_hand_;
+  Copies copies_;
+  std::vector<workspace::BlockKey> copied_;          // In order, for every thread to bring to hand.
+  absl::flat_hash_set<workspace::BlockKey> loaded_;  // Or asked for, while reading ahead is of use.
   absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
   Outcome outcome_;
   std::uint32_t reports_due_;
 
   // The loop's thread owns the rest.
-  absl::flat_hash_map<workspace::BlockKey, std::vector<Done<>>> obtaining_;
+  Loader loader_{*this};
   absl::flat_hash_set<std::uint64_t> message_ids_;
   absl::flat_hash_set<NodeId> callers_;
   Peers peers_{*this};

@@ -49,7 +49,8 @@ void Reads::copy(const View& view, BlockNumber block) {
   Route& known = route(view, block);
   note(known, key);
   Launch& launch = run_.launch();
-  if (known.kept && launch.bring_kept(key)) return;
+  if (launch.bring(key)) return;
+  known.kept = false;
   run_.note_wait();
   if (known.batch == nullptr) {
     if (!launch.load(key).ok()) run_.abandon();
@@ -60,17 +61,24 @@ void Reads::copy(const View& view, BlockNumber block) {
     const NodeId source = run_.model().copy_source(known.home, key_of(view, block));
     const std::size_t bytes = view.array->shape.bytes();
     run_.traffic().bytes_copied += bytes;
-    const auto wake = run_.later([this, key, exchange = run_.model().sent(source, 0, bytes),
+    const auto copy = std::make_shared<Buffer>();
+    const auto wake = run_.later([this, key, copy, exchange = run_.model().sent(source, 0, bytes),
                                   sent = launch.host().loop.now()](Run& run) {
       const Duration taken = run.launch().host().loop.now() - sent;
       run.model().answered(exchange, {exchange.bytes, static_cast<double>(taken.count())});
-      run.wake(std::move(copying_.extract(key).mapped()), {});
+      run.wake(std::move(copying_.extract(key).mapped()), {std::move(*copy)});
     });
-    launch.host().loop.post([launch = launch.shared_from_this(), key, source, wake] {
-      launch->obtain(key, source, [wake](const Result<Nothing>&) { wake(); });
+    launch.host().loop.post([launch = launch.shared_from_this(), key, source, copy, wake] {
+      launch->obtain(key, source, [copy, wake](const Result<Buffer>& contents) {
+        if (contents.ok()) *copy = *contents;
+        wake();
+      });
     });
   }
   run_.suspend(waiting->second);
+  if (!launch.load(key).ok())
+    run_.abandon();    // The copy is held until all who waited have resumed.
+  known.spent_ns = 0;  // If it leaves memory, another must be earned.
 }
 
 std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,

@@ -1,5 +1,7 @@
 #include "worker/serve_blocks.hpp"
 
+#include <algorithm>
+
 namespace tarn::worker {
 namespace {
 
@@ -14,71 +16,105 @@ Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const det
   return part.freeze();
 }
 
-// Gives the values, or else the blocks that must be brought to hand first.
-Result<Buffer> gather(const View& view, const Gather& request, std::set<BlockNumber>& missing) {
-  const Bytes addresses = request.addresses.bytes();
+// A reply that is being filled in. Items whose blocks are not at hand are put off, and each such
+// block is then asked for once.
+struct Answer {
+  MutableBuffer values;
+  std::function<void(std::uint32_t item, const std::byte* block)> fill;
+  absl::flat_hash_map<BlockNumber, std::vector<std::uint32_t>> put_off;
+};
+
+Result<Answer> begin_answer(const View& view, const Gather& request) {
   const workspace::OpenArray& array = *view.array;
   const AddressForm form(array);
-  const std::size_t count = addresses.size() / form.size;
-  const MutableBuffer values(count * sizeof(Bits));
-  auto* out = reinterpret_cast<Bits*>(values.data());
+  const std::size_t count = request.addresses.size() / form.size;
+  Answer answer{MutableBuffer(count * sizeof(Bits))};
+  auto* out = reinterpret_cast<Bits*>(answer.values.data());
   const std::uint64_t blocks = array.layout.block_count();
   const std::size_t elements = array.shape.elements();
   // Finding every address first leaves the second loop free to have many cache misses in flight.
-  const std::byte* in = addresses.data();
+  const std::byte* in = request.addresses.data();
   for (std::size_t k = 0; k < count; ++k) {
     const layout::Place place = form.unpack(in);
     if (place.block >= blocks || place.offset >= elements) return no_such_element();
     const std::byte* block = view.find(place.block);
-    if (block == nullptr) missing.insert(place.block);
+    if (block == nullptr) [[unlikely]] {
+      answer.put_off[place.block].push_back(k);
+      block = workspace::zero_block(0).data();
+    }
     out[k] = reinterpret_cast<std::uintptr_t>(block) + place.offset * array.element_size;
   }
-  if (!missing.empty()) return Buffer();
   for (std::size_t k = 0; k < count; ++k)
     out[k] = array.load(reinterpret_cast<const std::byte*>(out[k]), 0);
-  return values.freeze();
+  answer.fill = [&array, form, out, addresses = request.addresses](std::uint32_t item,
+                                                                   const std::byte* block) {
+    const std::byte* address = addresses.data() + item * form.size;
+    out[item] = array.load(block, form.unpack(address).offset);
+  };
+  return answer;
 }
 
-Result<Buffer> gather(const View& view, const FetchParts& request, std::set<BlockNumber>& missing) {
+Result<Answer> begin_answer(const View& view, const FetchParts& request) {
   const workspace::OpenArray& array = *view.array;
-  std::vector<FetchParts::Part> parts(request.parts.size() / sizeof(FetchParts::Part));
+  std::vector<std::pair<FetchParts::Part, std::size_t>> parts(request.parts.size() /
+                                                              sizeof(FetchParts::Part));
   const std::byte* in = request.parts.data();
   std::size_t bytes = 0;
-  for (FetchParts::Part& part : parts) {
+  for (auto& [part, offset] : parts) {
     part = detail::unpack<FetchParts::Part>(in);
     const detail::Lattice box = part.box();
     if (part.block >= array.layout.block_count() || !array.has_box(box.first, box.count) ||
         bytes > kMaxPackedBytes)
       return no_such_element();
-    bytes += box.size() * array.element_size;
-    if (view.find(part.block) == nullptr) missing.insert(part.block);
+    offset = std::exchange(bytes, bytes + box.size() * array.element_size);
   }
-  if (!missing.empty()) return Buffer();
-  const MutableBuffer values(bytes);
-  std::byte* out = values.data();
-  for (const FetchParts::Part& part : parts) {
-    const detail::Lattice box = part.box();
-    layout::copy(view.find(part.block), {array.spec.layout.block, box}, out,
+  Answer answer{MutableBuffer(bytes)};
+  answer.fill = [&array, parts, out = answer.values.data()](std::uint32_t item,
+                                                            const std::byte* block) {
+    const detail::Lattice box = parts[item].first.box();
+    layout::copy(block, {array.spec.layout.block, box}, out + parts[item].second,
                  layout::Selection::packed(box.count), array.element_size);
-    out += box.size() * array.element_size;
+  };
+  for (std::uint32_t item = 0; item < parts.size(); ++item) {
+    const BlockNumber number = parts[item].first.block;
+    const std::byte* block = view.find(number);
+    block != nullptr ? answer.fill(item, block) : answer.put_off[number].push_back(item);
   }
-  return values.freeze();
+  return answer;
 }
 
 template <class Request>
-void answer(const std::shared_ptr<Launch>& launch, const Request& request, Time arrived,
+void answer(const std::shared_ptr<Launch>& launch, const Request& request,
             Done<Gather::Reply> done) {
-  std::set<BlockNumber> missing;
-  Result<Buffer> values = gather(*launch->view(request.slot), request, missing);
-  if (!values.ok()) return done(values.status());
-  if (missing.empty()) return done(Gather::Reply{launch->load_since(arrived), std::move(*values)});
+  const View* view = launch->view(request.slot);
+  if (view == nullptr) return done(no_such_element());
+  const Time arrived = launch->host().loop.now();
+  Result<Answer> begun = begin_answer(*view, request);
+  if (!begun.ok()) return done(begun.status());
+  if (begun->put_off.empty())
+    return done(Gather::Reply{launch->load_since(arrived), begun->values.freeze()});
 
-  const auto waiting = std::make_shared<std::pair<std::size_t, Status>>(missing.size(), Status{});
-  for (const BlockNumber block : missing) {
-    launch->obtain({request.slot, block}, std::nullopt, [=](const Result<Nothing>& result) {
-      if (!result.ok()) waiting->second = result.status();
-      if (--waiting->first > 0) return;
-      waiting->second.ok() ? answer(launch, request, arrived, done) : done(waiting->second);
+  struct Waiting {
+    Answer answer;
+    std::size_t blocks;
+    Done<Gather::Reply> done;
+    Status status;
+  };
+  const std::size_t blocks = begun->put_off.size();
+  const auto waiting =
+      std::make_shared<Waiting>(Waiting{std::move(*begun), blocks, std::move(done)});
+  for (const auto& [block, items] : waiting->answer.put_off) {
+    const workspace::BlockKey key{request.slot, block};
+    launch->obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
+      if (contents.ok()) {
+        for (const std::uint32_t item : *items) waiting->answer.fill(item, contents->data());
+        launch->take(key, *contents);
+      } else {
+        waiting->status = contents.status();
+      }
+      if (--waiting->blocks > 0) return;
+      if (!waiting->status.ok()) return waiting->done(waiting->status);
+      waiting->done(Gather::Reply{launch->load_since(arrived), waiting->answer.values.freeze()});
     });
   }
 }
@@ -86,14 +122,12 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request, Time 
 }  // namespace
 
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
-  if (launch->view(request.slot) == nullptr) return done(no_such_element());
-  answer(launch, request, launch->host().loop.now(), std::move(done));
+  answer(launch, request, std::move(done));
 }
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done) {
-  if (launch->view(request.slot) == nullptr) return done(no_such_element());
-  answer(launch, request, launch->host().loop.now(), std::move(done));
+  answer(launch, request, std::move(done));
 }
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
@@ -102,20 +136,18 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
   if (view == nullptr || request.block >= view->array->layout.block_count() ||
       (request.box && !view->array->has_box(request.box->first, request.box->second)))
     return done(no_such_element());
-  const workspace::BlockKey key{request.slot, request.block};
-  launch->obtain(
-      key, std::nullopt,
-      [launch, key, box = request.box, done = std::move(done),
-       arrived = launch->host().loop.now()](const Result<Nothing>& result) {
-        if (!result.ok()) return done(result.status());
-        Buffer contents = launch->contents(key);
-        if (workspace::is_zero_block(contents)) {
-          contents = {};
-        } else if (box) {
-          contents = part_of(*launch->view(key.first)->array, contents, {box->first, box->second});
-        }
-        done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
-      });
+  launch->obtain({request.slot, request.block}, std::nullopt,
+                 [launch, array = view->array, box = request.box, done = std::move(done),
+                  arrived = launch->host().loop.now()](const Result<Buffer>& result) {
+                   if (!result.ok()) return done(result.status());
+                   Buffer contents = *result;
+                   if (workspace::is_zero_block(contents)) {
+                     contents = {};
+                   } else if (box) {
+                     contents = part_of(*array, contents, {box->first, box->second});
+                   }
+                   done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
+                 });
 }
 
 }  // namespace tarn::worker

@@ -24,9 +24,14 @@ namespace {
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
-  workspace::BlockCache cache(loop, store, setup.memory_bytes);
-  Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store,
-            cache,         cache.capacity_bytes() / 4};
+  workspace::Pager pager({setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes});
+  net::serve<node::SetAllowance>(
+      *transport, [&](const net::Caller&, node::SetAllowance message, const Done<>& done) {
+        pager.set_allowance(message.bytes);
+        done(Nothing{});
+      });
+  workspace::BlockCache cache(loop, store, pager, setup.memory_bytes);
+  Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store, cache};
   const Service service(host);
   loop.run();
   std::_Exit(EXIT_SUCCESS);

@@ -1,23 +1,22 @@
 #include "workspace/block_cache.hpp"
 
 #include "base/await.hpp"
-#include "workspace/memory.hpp"
 
 namespace tarn::workspace {
 namespace {
 
 constexpr std::size_t kCapacityWithoutLimit = std::size_t{4} << 30;
-constexpr std::size_t kEntryOverheadBytes = 256;
+// More than an entry takes, so that entries alone never fill the memory.
+constexpr std::size_t kEntryOverheadBytes = 2048;
 
 // Unwritten blocks all share one run of zeros.
-std::size_t bytes_held_by(const Buffer& contents) {
-  return kEntryOverheadBytes + (is_zero_block(contents) ? 0 : contents.size());
+std::size_t bytes_held_by(const Page& contents) {
+  return kEntryOverheadBytes + (contents == Page::zeros(0) ? 0 : contents.size());
 }
 
-Result<Buffer> decode(const OpenArray& array, const blocks::BlockContents& stored) {
+Status decode(const OpenArray& array, const blocks::BlockContents& stored,
+              const BlockMemory& block) {
   const blocks::Patch& patch = stored.patch;
-  if (stored.encoded.empty() && patch.offsets.empty()) return zero_block(array.shape.bytes());
-  const BlockMemory block(array.shape.bytes());
   if (stored.encoded.empty()) {
     std::ranges::fill(block.bytes(), std::byte{0});
   } else if (Status status = codec::decode(array.shape, stored.encoded.bytes(), block.bytes());
@@ -30,31 +29,60 @@ Result<Buffer> decode(const OpenArray& array, const blocks::BlockContents& store
                    array.spec.name);
     array.store(block.data(), patch.offsets[k], patch.values[k]);
   }
-  return block.freeze();
+  return {};
 }
 
 }  // namespace
 
-Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIndex at) {
-  if (at == 0) return zero_block(array.shape.bytes());  // Nothing in the group had been written.
-  const Key key{array.spec.id, block};
-  std::optional<Version> held = find(key);
-  if (held && held->current_at == at) return held->contents;
+std::size_t BlockCache::capacity_bytes() const {
+  return memory_bytes_ == 0 ? kCapacityWithoutLimit : pager_.allowance();
+}
 
-  const blocks::BlockWanted wanted{block, held ? std::optional(held->stamp) : std::nullopt};
+Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIndex at) {
+  const std::size_t size = array.shape.bytes();
+  if (at == 0) return zero_block(size);  // Nothing in the group had been written.
+  const Key key{array.spec.id, block};
+  std::optional<Version> known = find(key);
+  const Buffer held = known ? known->contents.hold_at_once() : Buffer();
+  if (!held.empty() && known->current_at == at) return held;
+
+  const blocks::BlockWanted wanted{block,
+                                   held.empty() ? std::nullopt : std::optional(known->stamp)};
   const auto stored = await<std::vector<blocks::BlockContents>>(loop_, [&](auto done) {
     store_.read(array.layout.group_of(block), at, array.spec.id, {wanted}, done);
   });
   if (!stored.ok()) return stored.status();
-  const blocks::Stamp stamp = stored->front().stamp;
-  Result<Buffer> contents = wanted.held == stamp ? held->contents : decode(array, stored->front());
-  if (contents.ok()) keep(key, {stamp, at, *contents});
-  return contents;
+  const blocks::BlockContents& contents = stored->front();
+  if (wanted.held == contents.stamp) {
+    keep(key, {contents.stamp, at, known->contents});
+    return held;
+  }
+  if (contents.encoded.empty() && contents.patch.offsets.empty()) {
+    keep(key, {contents.stamp, at, Page::zeros(size)});
+    return zero_block(size);
+  }
+  if (Status status = pager_.make_room(size); !status.ok()) return status;
+  const Pager::Fresh fresh = pager_.allocate(size);
+  if (Status status = decode(array, contents, fresh.memory); !status.ok()) return status;
+  keep(key, {contents.stamp, at, fresh.page.loose()});
+  return fresh.memory.freeze();
+}
+
+Buffer BlockCache::read_at_once(const OpenArray& array, BlockNumber block, LogIndex at) {
+  if (at == 0) return zero_block(array.shape.bytes());
+  const std::optional<Version> known = find({array.spec.id, block});
+  return known && known->current_at == at ? known->contents.hold_at_once() : Buffer();
 }
 
 void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp,
-                          Buffer contents) {
-  keep({array, block}, {stamp, std::nullopt, std::move(contents)});
+                          const Page& contents) {
+  keep({array, block}, {stamp, std::nullopt, contents.loose()});
+}
+
+void BlockCache::forget(ArrayId array, BlockNumber block) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = versions_.find({array, block}); found != versions_.end())
+    drop(found->second);
 }
 
 std::optional<BlockCache::Version> BlockCache::find(const Key& key) {
@@ -70,28 +98,13 @@ void BlockCache::keep(const Key& key, Version version) {
   if (const auto found = versions_.find(key); found != versions_.end()) drop(found->second);
   bytes_ += bytes_held_by(version.contents);
   versions_[key] = order_.emplace(order_.begin(), key, std::move(version));
-  shrink();
-}
-
-void BlockCache::set_aside(std::ptrdiff_t bytes) {
-  const std::lock_guard lock(mutex_);
-  set_aside_ += bytes;
-  shrink();
+  while (order_.size() > 1 && bytes_ > capacity_bytes()) drop(std::prev(order_.end()));
 }
 
 void BlockCache::drop(Order::iterator entry) {
   bytes_ -= bytes_held_by(entry->second.contents);
   versions_.erase(entry->first);
   order_.erase(entry);
-}
-
-std::size_t BlockCache::capacity_bytes() const {
-  return memory_bytes_ == 0 ? kCapacityWithoutLimit : memory_bytes_ / 2;
-}
-
-void BlockCache::shrink() {
-  const auto is_crowded = [&] { return memory_bytes_ > 0 && bytes_ + set_aside_ > memory_bytes_; };
-  while (bytes_ > capacity_bytes() || (bytes_ > 0 && is_crowded())) drop(std::prev(order_.end()));
 }
 
 }  // namespace tarn::workspace

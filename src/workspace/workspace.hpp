@@ -30,67 +30,90 @@ struct Turn {
 
 using BlockKey = std::pair<Slot, BlockNumber>;
 
-// Any thread may call it, but those that can fail may wait for the store, and are not for the
-// loop's.
+// An Edit whose block is held in memory.
+struct Change {
+  Buffer whole;
+  Overlay overlay;
+  bool uses_old = false;
+};
+
+// Any thread may call it, but those that can fail may wait for the disk or the store, and are not
+// for the loop's. They fail with kNoSpace if the unsaved writes fit neither memory nor disk, and
+// with kLimit if so many blocks are written that their records take three quarters of the node's
+// memory.
 class Workspace : public Snapshot {
  public:
-  Workspace(WorkspaceSpec spec, BlockCache& cache) : Snapshot(std::move(spec)), cache_(cache) {}
-  ~Workspace() { cache_.set_aside(-held_bytes_); }
+  Workspace(WorkspaceSpec spec, BlockCache& cache)
+      : Snapshot(std::move(spec)), cache_(cache), pager_(cache.pager()) {}
 
-  // Unsaved writes may take three quarters of the worker's memory, and past that the members below
-  // fail with kLimit. This bounds those of one iteration, which are kept apart until it ends.
+  // Bounds the writes of one iteration, which are kept apart until it ends.
   std::size_t most_own_writes() const;
 
   // The block as this launch sees it.
   Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
+  // The same, or empty if that would wait or take long.
+  Buffer read_at_once(const BlockKey& key, std::uint32_t launch);
 
-  // Space for a launch's own elements, which several threads may fill at once.
-  Result<DenseWrites> dense_writes(const BlockKey& key, Turn turn);
+  // Space for a launch's own elements.
+  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn);
   Status add_writes(BlockWrites writes, Turn turn);
-  // A block that is written but never read would pile up write sets, unless those of earlier
-  // launches were applied when more arrive.
-  bool has_earlier_writes(const BlockKey& key, std::uint32_t launch);
-  Status apply_earlier_writes(const BlockKey& key, std::uint32_t launch);
-  // Whether a launch's dense writes replace the whole block.
+  // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
+  bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
+  // Whether a launch is known to have replaced the whole block.
   bool is_covered(const BlockKey& key, std::uint32_t launch);
 
   std::vector<BlockKey> written_in(std::uint32_t step);
-  // What a step, whose launches all come before `launch`, did to a block. It is given once,
-  // and a whole block stays in memory until it is dropped. The cache notes that the block will have
+  // What a step, whose launches all come before `launch`, did to a block. It is given once, and a
+  // whole block stays in memory until it is dropped. The cache notes that the block will have
   // `stamp` if its transaction commits.
   Result<Change> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
                              const blocks::Stamp& stamp);
 
  private:
   struct Block {
-    std::mutex contents_mutex;                // Held while waiting for the store.
-    Buffer contents;                          // Empty while it is still the snapshot's.
-    Overlay overlay;                          // On top of `contents`.
-    std::map<std::uint32_t, Change> unsaved;  // By step.
+    std::mutex contents_mutex;              // Held while waiting for the disk or the store.
+    Page contents;                          // Empty while it is still the snapshot's.
+    Overlay overlay;                        // On top of `contents`.
+    std::map<std::uint32_t, Edit> unsaved;  // By step.
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
-    std::size_t counted_bytes = 0;  // Of the above, in held_bytes_.
+    std::size_t counted_bytes = 0;  // Of the above, in record_bytes_.
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
+    std::optional<BlockKey> saved_later;  // What to read ahead when this is saved.
   };
 
+  Block* find(const BlockKey& key);
   Block& block(const BlockKey& key);
-  // These need the block's pending_mutex and contents_mutex respectively.
-  WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);
-  Status apply_before(const BlockKey& key, Block& block, std::uint32_t launch);
+  LogIndex index_of(const BlockKey& key) const;
+  // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
+  Result<Block*> ready_for_writes(const BlockKey& key, std::uint32_t launch);
+  WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
+
+  // These need the block's contents_mutex. With `at_once`, it stops at writes that need work, and
+  // then fails with kBusy.
+  Status apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
+                      bool at_once = false);
   Result<Buffer> beneath_overlay(const BlockKey& key, const Block& block);
   Status apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes);
+  Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
+  void recount(Block& block);
 
-  // Notes that `before` bytes have become `after`.
-  Status count(std::size_t before, std::size_t after);
-  Status recount(Block& block);  // Needs its contents_mutex.
+  void ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch);
+  Status check_records() const;
+  bool has_many_lists() const;
+  Status pack_lists();
 
   BlockCache& cache_;
-  std::atomic<std::ptrdiff_t> held_bytes_ = 0;
+  Pager& pager_;
+  std::atomic<std::size_t> record_bytes_ = 0;  // What can't leave memory.
+  std::atomic<std::size_t> listed_bytes_ = 0;  // In write sets, and not yet packed.
+  std::mutex packing_;
 
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
   std::map<std::uint32_t, std::vector<BlockKey>> written_;  // By step, with repeats.
+  std::vector<BlockKey> listed_;  // Blocks that may have lists to pack, with repeats.
 };
 
 }  // namespace tarn::workspace

@@ -1,6 +1,7 @@
 #include "workspace/write_set.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace tarn::workspace {
 
@@ -19,103 +20,124 @@ bool BlockWrites::fit(const OpenArray& array) const {
                                detail::Lattice{.count = box->count}.size() * array.element_size));
 }
 
-DenseWrites::DenseWrites(const OpenArray& array, BlockNumber block)
-    : values_(array.shape.bytes()), marks_(array.shape.elements()) {
-  std::ranges::fill(marks_.bytes(), std::byte{0});
-  const bool padded = array.layout.indices_of(block).count != array.spec.layout.block;
-  if (padded) std::ranges::fill(values_.bytes(), std::byte{0});
+const std::shared_ptr<Draft>& WriteSet::draft() {
+  if (!draft_) draft_ = std::make_shared<Draft>(*array_, block_, *pager_);
+  return draft_;
 }
 
-std::size_t DenseWrites::count_marks() const {
-  const auto bytes = marks_.bytes();
-  if (std::memchr(bytes.data(), 0, bytes.size()) == nullptr) return bytes.size();
-  // Marks are 0 or 1, so a multiplication sums a word of them into its top byte.
-  std::size_t count = 0;
-  std::size_t next = 0;
-  for (std::uint64_t word = 0; next + sizeof word <= bytes.size(); next += sizeof word) {
-    std::memcpy(&word, &bytes[next], sizeof word);
-    count += word * 0x0101010101010101 >> 56;
-  }
-  return count + std::count(bytes.begin() + next, bytes.end(), std::byte{1});
-}
-
-void DenseWrites::mark(const layout::Selection& box) const {
-  layout::for_each_row(box, [&](Index offset) {
-    std::fill_n(marks() + offset, box.elements.count[3], detail::Mark::kWritten);
-  });
-}
-
-// Marks mostly come in long runs, so those are skipped or copied whole.
-void DenseWrites::fill_unmarked(const OpenArray& array, const std::byte* old) const {
-  const std::size_t size = array.element_size;
-  const std::size_t count = marks_.bytes().size();
-  const auto find = [&](std::size_t from, detail::Mark mark) {
-    const auto* found = static_cast<const detail::Mark*>(
-        std::memchr(marks() + from, static_cast<int>(mark), count - from));
-    return found == nullptr ? count : static_cast<std::size_t>(found - marks());
-  };
-  for (std::size_t first = 0, end = 0; (first = find(end, detail::Mark::kUnwritten)) < count;) {
-    end = find(first, detail::Mark::kWritten);
-    std::memcpy(values() + first * size, old + first * size, (end - first) * size);
-  }
-}
-
-DenseWrites& WriteSet::dense() {
-  if (!dense_) dense_.emplace(*array_, block_);
-  return *dense_;
-}
-
-std::size_t WriteSet::bytes() const {
+std::size_t WriteSet::listed_bytes() const {
   constexpr std::size_t kAssignmentBytes = sizeof(std::uint32_t) + sizeof(Bits) + sizeof(Index);
-  return (dense_ ? array_->shape.bytes() + array_->shape.elements() : 0) +
-         assignment_count_ * kAssignmentBytes + increments_.count() * 2 * sizeof(Bits);
+  constexpr std::size_t kBatchBytes = 160;
+  return assignments_.size() * kBatchBytes + assignment_count_ * kAssignmentBytes +
+         increments_.count() * 2 * sizeof(Bits);
 }
 
-void WriteSet::add(BlockWrites writes) {
-  assignment_count_ += writes.assignments.offsets.size();
-  if (!writes.assignments.offsets.empty()) assignments_.push_back(std::move(writes.assignments));
-  increments_.add(std::move(writes.increments));
-  if (!writes.box) return;
-  const layout::Selection box{array_->spec.layout.block, {writes.box->first, writes.box->count}};
-  layout::copy(writes.box->values.data(), layout::Selection::packed(writes.box->count),
-               dense().values(), box, array_->element_size);
-  dense_->mark(box);
+void WriteSet::add(Assignments assignments, TermList increments) {
+  assignment_count_ += assignments.offsets.size();
+  if (!assignments.offsets.empty()) assignments_.push_back(std::move(assignments));
+  if (assignment_count_ > 2 * array_->shape.elements()) keep_only_winners();
+  increments_.add(std::move(increments));
+}
+
+void WriteSet::keep_only_winners() {
+  constexpr Index kNone = std::numeric_limits<Index>::min();
+  std::vector<std::pair<Index, Bits>> latest(array_->shape.elements(), {kNone, 0});
+  for (const Assignments& batch : std::exchange(assignments_, {})) {
+    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
+      if (batch.iterations[k] >= latest[batch.offsets[k]].first)
+        latest[batch.offsets[k]] = {batch.iterations[k], batch.values[k]};
+    }
+  }
+  Assignments& winners = assignments_.emplace_back();
+  for (std::uint32_t offset = 0; offset < latest.size(); ++offset) {
+    if (latest[offset].first == kNone) continue;
+    winners.offsets.push_back(offset);
+    winners.iterations.push_back(latest[offset].first);
+    winners.values.push_back(latest[offset].second);
+  }
+  assignment_count_ = winners.offsets.size();
+}
+
+WriteSet::Lists WriteSet::take_lists() {
+  assignment_count_ = 0;
+  return {std::exchange(assignments_, {}), increments_.take()};
+}
+
+Payload WriteSet::pack() { return wire::encode(take_lists()); }
+
+// What was packed came first, and among an iteration's assignments the last wins.
+Status WriteSet::unpack() {
+  if (packed_.empty()) return {};
+  const auto add_all = [this](Lists lists) {
+    for (Assignments& batch : lists.assignments) add(std::move(batch), {});
+    add({}, std::move(lists.increments));
+  };
+  Lists newest = take_lists();
+  for (const Packed& packed : packed_) packed.page.ask_ahead();
+  for (const Packed& packed : std::exchange(packed_, {})) {
+    const Result<Buffer> bytes = packed.page.hold();
+    if (!bytes.ok()) return bytes.status();
+    std::optional<Lists> lists = wire::decode<Lists>(bytes->slice(packed.offset, packed.size));
+    TARN_CHECK(lists.has_value());
+    add_all(std::move(*lists));
+  }
+  add_all(std::move(newest));
+  return {};
+}
+
+bool WriteSet::is_only_a_complete_draft() const {
+  return packed_.empty() && listed_bytes() == 0 && draft_ && draft_->is_complete();
+}
+
+bool WriteSet::surely_covers_block() const {
+  if (!draft_) return covers_block(nullptr);
+  if (draft_->is_complete()) return true;
+  if (assignments_.empty() || pager_->is_paging()) return false;
+  const Result<DenseWrites> dense = draft_->open();
+  return dense.ok() && covers_block(&*dense);
 }
 
 // A piece that ran on another worker sends as assignments what would have been dense writes here.
-bool WriteSet::covers_block() const {
+bool WriteSet::covers_block(const DenseWrites* dense) const {
   const auto size = static_cast<std::size_t>(array_->layout.indices_of(block_).size());
-  std::size_t covered = dense_ ? dense_->count_marks() : 0;
-  std::size_t most = covered;
-  for (const Assignments& batch : assignments_) most += batch.offsets.size();
-  if (covered == size || most < size) return covered == size;
+  std::size_t covered = dense != nullptr ? draft_->count_written() : 0;
+  if (covered == size || covered + assignment_count_ < size) return covered == size;
   std::vector<bool> seen(array_->shape.elements());
   for (const Assignments& batch : assignments_) {
     for (const std::uint32_t offset : batch.offsets) {
-      if (!seen[offset] && !(dense_ && dense_->is_marked(offset))) ++covered;
+      if (!seen[offset] && (dense == nullptr || !dense->is_marked(offset))) ++covered;
       seen[offset] = true;
     }
   }
   return covered == size;
 }
 
-Change WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
-                         absl::FunctionRef<Buffer()> old_block) {
-  if (covers_block()) return resolve_many(true, old_block);
+Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
+                               absl::FunctionRef<Buffer()> old_block) {
+  if (is_only_a_complete_draft()) return Edit{draft_->values()};
+  if (Status status = unpack(); !status.ok()) return status;
+  std::optional<DenseWrites> opened;
+  if (draft_) {
+    Result<DenseWrites> dense = draft_->open();
+    if (!dense.ok()) return dense.status();
+    opened = std::move(*dense);
+  }
+  const DenseWrites* dense = opened ? &*opened : nullptr;
+  const bool covered = covers_block(dense);
   const std::size_t count =
-      assignment_count_ + increments_.count() + (dense_ ? dense_->count_marks() : 0);
-  return count <= overlay_limit(*array_) ? resolve_few(old_element)
-                                         : resolve_many(false, old_block);
+      assignment_count_ + increments_.count() + (draft_ ? draft_->count_written() : 0);
+  if (!covered && count <= overlay_limit(*array_)) return resolve_few(dense, old_element);
+  return resolve_many(dense, covered, old_block);
 }
 
 template <class Latest, class Store>
-void WriteSet::play_assignments(Latest& latest, Store store) const {
+void WriteSet::play_assignments(const DenseWrites* dense, Latest& latest, Store store) const {
   const layout::Layout& layout = array_->layout;
   for (const Assignments& batch : assignments_) {
     for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
       const std::uint32_t offset = batch.offsets[k];
       Index& winner = latest[offset];
-      if (winner == 0 && dense_ && dense_->is_marked(offset))
+      if (winner == 0 && dense != nullptr && dense->is_marked(offset))
         winner = layout.position_of(layout.index_of({block_, offset}));
       if (batch.iterations[k] < winner) continue;
       winner = batch.iterations[k];
@@ -124,45 +146,57 @@ void WriteSet::play_assignments(Latest& latest, Store store) const {
   }
 }
 
-Change WriteSet::resolve_few(absl::FunctionRef<Bits(std::uint32_t)> old_element) {
-  Change change;
-  const auto store = [&](std::uint32_t offset, Bits value) { change.overlay[offset] = value; };
-  for (std::uint32_t offset = 0; dense_ && offset < array_->shape.elements(); ++offset)
-    if (dense_->is_marked(offset)) store(offset, array_->load(dense_->values(), offset));
+Edit WriteSet::resolve_few(const DenseWrites* dense,
+                           absl::FunctionRef<Bits(std::uint32_t)> old_element) {
+  Edit edit;
+  const auto store = [&](std::uint32_t offset, Bits value) { edit.overlay[offset] = value; };
+  for (std::uint32_t offset = 0; dense != nullptr && offset < array_->shape.elements(); ++offset)
+    if (dense->is_marked(offset)) store(offset, array_->load(dense->values(), offset));
   absl::flat_hash_map<std::uint32_t, Index> latest;
-  play_assignments(latest, store);
+  play_assignments(dense, latest, store);
   const auto load = [&](std::uint32_t offset) {
-    if (const auto found = change.overlay.find(offset); found != change.overlay.end())
+    if (const auto found = edit.overlay.find(offset); found != edit.overlay.end())
       return found->second;
-    change.uses_old = true;
+    edit.uses_old = true;
     return old_element(offset);
   };
   increments_.apply(load, store);
-  return change;
+  return edit;
 }
 
-Change WriteSet::resolve_many(bool covered, absl::FunctionRef<Buffer()> old_block) {
+Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
+                                    absl::FunctionRef<Buffer()> old_block) {
   const OpenArray& array = *array_;
-  const BlockMemory block = dense_ || covered ? dense().memory() : BlockMemory(array.shape.bytes());
-  const auto store = [&](std::uint32_t offset, Bits value) {
-    array.store(block.data(), offset, value);
-  };
+  const Result<BlockMemory> memory =
+      dense != nullptr ? draft_->values().hold_to_write() : draft()->open_whole();
+  if (!memory.ok()) return memory.status();
+  std::byte* block = memory->data();
+  const auto store = [&](std::uint32_t offset, Bits value) { array.store(block, offset, value); };
   if (!covered) {
     const Buffer old = old_block();
-    dense_ ? dense_->fill_unmarked(array, old.data())
-           : void(std::ranges::copy(old.bytes(), block.data()));
+    dense != nullptr ? dense->fill_unmarked(array, old.data())
+                     : void(std::ranges::copy(old.bytes(), block));
   }
-  std::vector<Index> latest(assignments_.empty() ? 0 : array.shape.elements());
-  play_assignments(latest, store);
-  increments_.apply([&](std::uint32_t offset) { return array.load(block.data(), offset); }, store);
-  return {.whole = block.freeze(), .uses_old = !covered};
+  if (!assignments_.empty()) {
+    const BlockMemory winners(array.shape.elements() * sizeof(Index));
+    std::ranges::fill(winners.bytes(), std::byte{0});
+    auto* latest = reinterpret_cast<Index*>(winners.data());
+    play_assignments(dense, latest, store);
+  }
+  increments_.apply([&](std::uint32_t offset) { return array.load(block, offset); }, store);
+  return Edit{.whole = draft_->values(), .uses_old = !covered};
+}
+
+void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
+                       const BlockMemory& copy) {
+  std::ranges::copy(block.bytes(), copy.data());
+  for (const auto& [offset, value] : overlay) array.store(copy.data(), offset, value);
 }
 
 Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay) {
   if (overlay.empty()) return block;
   const BlockMemory copy(block.size());
-  std::ranges::copy(block.bytes(), copy.data());
-  for (const auto& [offset, value] : overlay) array.store(copy.data(), offset, value);
+  copy_with_overlay(array, block, overlay, copy);
   return copy.freeze();
 }
 

@@ -7,9 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "layout/overlap.hpp"
+#include "workspace/draft.hpp"
 #include "workspace/increments.hpp"
-#include "workspace/memory.hpp"
 
 namespace tarn::workspace {
 
@@ -19,14 +18,6 @@ struct Assignments {
   std::vector<Bits> values;
   std::vector<Index> iterations;
   TARN_FIELDS(offsets, values, iterations)
-};
-
-// A box of a block's elements, packed.
-struct BoxWrite {
-  Point4 first{};
-  Point4 count{};
-  Buffer values;
-  TARN_FIELDS(first, count, values)
 };
 
 // Writes on their way to a block's home.
@@ -42,67 +33,74 @@ struct BlockWrites {
   bool fit(const OpenArray& array) const;
 };
 
-// The elements that were assigned by the iteration of the same index, in place.
-class DenseWrites {
- public:
-  DenseWrites(const OpenArray& array, BlockNumber block);
-
-  std::byte* values() const { return values_.data(); }
-  detail::Mark* marks() const { return reinterpret_cast<detail::Mark*>(marks_.data()); }
-  bool is_marked(std::uint32_t offset) const { return marks()[offset] == detail::Mark::kWritten; }
-  std::size_t count_marks() const;
-  // Marks a box of elements whose values have been filled in.
-  void mark(const layout::Selection& box) const;
-  // Gives the elements that are not marked their old values.
-  void fill_unmarked(const OpenArray& array, const std::byte* old) const;
-  const BlockMemory& memory() const { return values_; }
-
- private:
-  BlockMemory values_;
-  BlockMemory marks_;
-};
-
 // New values for a few elements.
 using Overlay = absl::flat_hash_map<std::uint32_t, Bits>;
 
 // Either a whole new block, or a few new values.
-struct Change {
-  Buffer whole;
+struct Edit {
+  Page whole;
   Overlay overlay;
   bool uses_old = false;  // Whether it was computed from the old contents.
 };
 
 class WriteSet {
  public:
-  WriteSet(const OpenArray& array, BlockNumber block)
-      : array_(&array), block_(block), increments_(array.shape) {}
+  // Where the result of pack() is kept.
+  struct Packed {
+    Page page;
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
 
-  DenseWrites& dense();
-  void add(BlockWrites writes);
+  WriteSet(const OpenArray& array, BlockNumber block, Pager& pager)
+      : array_(&array), block_(block), pager_(&pager), increments_(array.shape) {}
 
-  std::size_t bytes() const;
+  // For boxes, and elements that were assigned by the iteration of the same index.
+  const std::shared_ptr<Draft>& draft();
+  void add(Assignments assignments, TermList increments);
 
-  // Whether the dense writes replace every element.
-  bool covers_block() const;
+  // The memory that add() has taken, and that pack() frees.
+  std::size_t listed_bytes() const;
+  Payload pack();
+  void add(Packed packed) { packed_.push_back(std::move(packed)); }
 
-  // Uses up the writes. `old_element` and `old_block` give the contents before them, and are called
-  // only if they are needed.
-  Change resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
-                 absl::FunctionRef<Buffer()> old_block);
+  // Whether every element is assigned. It doesn't read the disk, and so may miss that they are.
+  bool surely_covers_block() const;
+  // Whether resolve() has nothing to do or wait for.
+  bool is_only_a_complete_draft() const;
+
+  // Uses up the writes, and may wait for the disk. `old_element` and `old_block` give the contents
+  // before them, and are called only if they are needed.
+  Result<Edit> resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
+                       absl::FunctionRef<Buffer()> old_block);
 
  private:
-  Change resolve_few(absl::FunctionRef<Bits(std::uint32_t)> old_element);
-  Change resolve_many(bool covered, absl::FunctionRef<Buffer()> old_block);
+  struct Lists {
+    std::vector<Assignments> assignments;
+    TermList increments;
+    TARN_FIELDS(assignments, increments)
+  };
+
+  Lists take_lists();
+  Status unpack();
+  void keep_only_winners();
+  // Each takes the opened draft, if there is one.
+  bool covers_block(const DenseWrites* dense) const;
+  Edit resolve_few(const DenseWrites* dense, absl::FunctionRef<Bits(std::uint32_t)> old_element);
+  Result<Edit> resolve_many(const DenseWrites* dense, bool covered,
+                            absl::FunctionRef<Buffer()> old_block);
   // Calls `store(offset, value)` so that the last call for an offset is the assignment that wins.
   template <class Latest, class Store>
-  void play_assignments(Latest& latest, Store store) const;
+  void play_assignments(const DenseWrites* dense, Latest& latest, Store store) const;
 
   const OpenArray* array_;
   BlockNumber block_;
-  std::optional<DenseWrites> dense_;
+  Pager* pager_;
+  std::shared_ptr<Draft> draft_;
   std::vector<Assignments> assignments_;
   std::size_t assignment_count_ = 0;
   Increments increments_;
+  std::vector<Packed> packed_;
 };
 
 // Up to this many changed elements, a block is kept and saved as an overlay.
@@ -110,6 +108,8 @@ inline std::size_t overlay_limit(const OpenArray& array) {
   return std::min<std::size_t>(array.shape.elements() / 16 + 4, 2048);
 }
 
+void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
+                       const BlockMemory& copy);
 Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay);
 
 }  // namespace tarn::workspace

@@ -54,7 +54,7 @@ std::vector<Setting> settings() {
       {"OverlappedSteps", 4},
       {"Programs", 4, "random"},
       {"Threads", 4, "random"},
-      {"SmallMemory", 3, "adaptive", 2, "64M"},
+      {"SmallMemory", 3, "adaptive", 2, "64M", "160M"},
       {"SmallDisks", 3, "adaptive", 2, "4G", "128M"},
       {"Callers", 3},
       {"ManyNodes", 16, "adaptive", 1},
@@ -74,6 +74,8 @@ std::vector<Setting> settings() {
   for (const char* suite : {"Loops", "Calls", "FailingBodies"})
     for (const char* policy : {"adaptive", "ship", "fetch", "random"})
       all.push_back({suite, 4, policy});
+  for (const char* policy : {"adaptive", "ship", "fetch", "random"})
+    all.push_back({"BeyondMemory", 3, policy, 2, "16M"});
   return all;
 }
 

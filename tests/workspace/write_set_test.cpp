@@ -32,9 +32,27 @@ Bits random_term(std::mt19937_64& random, int round) {
                             static_cast<int>(random() % 300) - 200));
 }
 
-Change resolved(const OpenArray& array, WriteSet& writes, const Buffer& old) {
-  return writes.resolve([&](std::uint32_t offset) { return array.load(old.data(), offset); },
-                        [&] { return old; });
+Pager& pager() {
+  static Pager unlimited({});
+  return unlimited;
+}
+
+void add(WriteSet& writes, BlockWrites given) {
+  writes.add(std::move(given.assignments), std::move(given.increments));
+  EXPECT_TRUE(!given.box || writes.draft()->put(*given.box).ok());
+}
+
+void pack(WriteSet& writes) {
+  const Buffer bytes = flatten(writes.pack());
+  const Pager::Fresh fresh = pager().allocate(bytes.size());
+  std::ranges::copy(bytes.bytes(), fresh.memory.data());
+  writes.add({fresh.page, 0, bytes.size()});
+  EXPECT_EQ(writes.listed_bytes(), 0);
+}
+
+Edit resolved(const OpenArray& array, WriteSet& writes, const Buffer& old) {
+  return *writes.resolve([&](std::uint32_t offset) { return array.load(old.data(), offset); },
+                         [&] { return old; });
 }
 
 void check_random_writes(const OpenArray& array, int round) {
@@ -55,12 +73,14 @@ void check_random_writes(const OpenArray& array, int round) {
     for (const auto& entry : own.entries()) senders.at(random() % 3).add(array, entry, iteration);
   }
 
-  WriteSet writes(array, 0);
-  for (Outbox& sender : senders)
-    for (BlockWrites& batch : sender.take()) writes.add(std::move(batch));
-  const Change change = resolved(array, writes, old);
+  WriteSet writes(array, 0, pager());
+  for (Outbox& sender : senders) {
+    for (BlockWrites& batch : sender.take()) add(writes, std::move(batch));
+    if (random() % 3 == 0) pack(writes);
+  }
+  const Edit edit = resolved(array, writes, old);
   const Buffer block =
-      with_overlay(array, change.whole.empty() ? old : change.whole, change.overlay);
+      with_overlay(array, edit.whole.empty() ? old : *edit.whole.hold(), edit.overlay);
   for (std::uint32_t offset = 0; offset < kElements; ++offset)
     ASSERT_EQ(array.load(block.data(), offset),
               add_terms(array.spec.type, winners[offset], terms[offset]))
@@ -75,8 +95,8 @@ TEST(WriteSet, GivesTheLastAssignmentPlusEveryIncrement) {
 TEST(WriteSet, UsesOldContentsOnlyIfItMust) {
   const OpenArray array = one_block(ElementType::int64);
   const auto uses_old = [&](BlockWrites given) {
-    WriteSet writes(array, 0);
-    writes.add(std::move(given));
+    WriteSet writes(array, 0, pager());
+    add(writes, std::move(given));
     return resolved(array, writes, zero_block(array.shape.bytes())).uses_old;
   };
   const auto box_of = [](Index count) {

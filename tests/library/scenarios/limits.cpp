@@ -18,8 +18,8 @@ void expect_filled(const Line& a, std::uint64_t salt) {
   EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return Index{a(i) != mix(i, salt)}; }), 0);
 }
 
-// Three nodes have 64 MiB each.
-const auto kNoRoom = AllOf(HasSubstr("48 MiB"), HasSubstr("--memory"));
+// Three nodes have 64 MiB of memory each, and 160 MiB of disk.
+const auto kNoRoom = AllOf(HasSubstr("--disk allows 160 MiB"), HasSubstr("--memory"));
 
 TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
   const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
@@ -27,7 +27,15 @@ TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
   EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i ^ 1) = 1; }); }), kNoRoom);
   EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) += 1; }); }), kNoRoom);
   // These are few, but each block that they change is held whole.
-  EXPECT_THAT(error_from([&] { forall(Domain{kMebi}, [=](Index i) { a(i * 32) = 1; }); }), kNoRoom);
+  EXPECT_THAT(error_from([&] { forall(Domain{4 * kMebi}, [=](Index i) { a(i * 32) = 1; }); }),
+              kNoRoom);
+  EXPECT_THAT(a.get({{0}, {100}}), Each(0));
+}
+
+TEST(SmallMemory, RefusesALoopThatWritesTooManyBlocks) {
+  const Line a = fresh<std::uint64_t>("a", spread(Index{1} << 24));
+  EXPECT_THAT(error_from([&] { forall(Domain{kMebi}, [=](Index i) { a(i * 16) = 1; }); }),
+              AllOf(HasSubstr("48 MiB"), HasSubstr("--memory")));
   EXPECT_THAT(a.get({{0}, {100}}), Each(0));
 }
 
