@@ -38,7 +38,7 @@ void Guests::expect(const workspace::BlockKey& key) {
     if (waiting_.contains(key)) order_.push_front(key);
   });
   launch.host().loop.post([launch = launch.shared_from_this(), key, arrived] {
-    launch->obtain(key, std::nullopt, [arrived](const Result<Nothing>&) { arrived(); });
+    launch->obtain(key, std::nullopt, [arrived](const Result<Buffer>&) { arrived(); });
   });
 }
 
