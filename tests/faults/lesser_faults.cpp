@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTrapPatience = 1500ms;
+constexpr auto kSurveyTime = 200ms;
 
 struct Target {
   const char* name;
@@ -58,7 +59,8 @@ void Nemesis::run_lesser_faults(Milliseconds least, Milliseconds most) {
         {&Nemesis::kill_caller, &Nemesis::kill_caller_in_commit, &Nemesis::pause_caller_in_commit,
          &Nemesis::cut_caller, &Nemesis::break_connections, &Nemesis::kill_worker,
          &Nemesis::pause_worker, &Nemesis::lose_reply, &Nemesis::lose_reply, &Nemesis::lose_reply,
-         &Nemesis::repeat_request, &Nemesis::repeat_request, &Nemesis::repeat_request});
+         &Nemesis::repeat_request, &Nemesis::repeat_request, &Nemesis::repeat_request,
+         &Nemesis::disturb_peers, &Nemesis::disturb_peers, &Nemesis::disturb_peers});
     (this->*fault)();
   }
   std::this_thread::sleep_until(until);
@@ -177,6 +179,34 @@ void Nemesis::repeat_request() {
   if (rig_.proxy().trap({chosen, late ? Proxy::Fate::kRepeatLate : Proxy::Fate::kRepeat},
                         kTrapPatience)) {
     count(late ? "repeat a request later" : "repeat a request", chosen.name);
+  }
+}
+
+// The method is that of a request drawn from those that go by, each method being as likely, so this
+// needs no list of them.
+void Nemesis::disturb_peers() {
+  constexpr std::array<std::pair<Proxy::Fate, const char*>, 3> kFates{
+      {{Proxy::Fate::kLoseReply, "lose a reply"},
+       {Proxy::Fate::kRepeat, "repeat a request"},
+       {Proxy::Fate::kRepeatLate, "repeat a request later"}}};
+  const auto [fate, name] = kFates.at(below(kFates.size()));
+  const bool of_workers = below(4) != 0;
+  std::set<net::Method> seen;
+  const auto survey = [&](const net::Header& header) {
+    if (!of_workers || header.to_program != ProgramId{}) seen.insert(header.method);
+    return false;
+  };
+  rig_.proxy().trap({.matches = survey, .sender = Party::Kind::kNode}, kSurveyTime);
+  const std::uint64_t choice = random_();
+  if (seen.empty()) return;
+  const net::Method method = *std::next(seen.begin(), static_cast<int>(choice % seen.size()));
+  if (rig_.proxy().trap({.matches = Target{"", method, method},
+                         .fate = fate,
+                         .moment = Proxy::Moment::kBeforeReply,
+                         .sender = Party::Kind::kNode},
+                        kTrapPatience)) {
+    count(fmt::format("{} between {}", name, of_workers ? "workers" : "nodes"),
+          fmt::format("method {}", method));
   }
 }
 

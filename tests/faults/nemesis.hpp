@@ -69,6 +69,7 @@ class Nemesis {
   void pause_worker();
   void lose_reply();
   void repeat_request();
+  void disturb_peers();
 
   void start_caller(const std::string& role);
   void run_and_recover(Fault fault);

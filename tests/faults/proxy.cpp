@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using Lock = std::unique_lock<std::mutex>;
+using Clock = std::chrono::steady_clock;
+using LateRequests = std::list<std::pair<Clock::time_point, std::string>>;
 
 constexpr auto kLateBy = 3s;
 
@@ -52,7 +54,7 @@ struct Proxy::Ports {
 
 struct Proxy::Trapped {
   Trap trap;
-  net::CallNumber call = net::kOneWay;
+  std::pair<Party, net::CallNumber> call;              // With its sender.
   std::optional<std::pair<int, int>> caller_and_node;  // Set when the moment has come.
   bool released = false;
 };
@@ -100,10 +102,12 @@ class Proxy::Connection {
   // One message of the handshake is left in each direction.
   void carry(const os::Descriptor& in, const os::Descriptor& out, Party from, Party to) {
     std::string bytes;
+    LateRequests late;
     bool open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
     for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
       open = await_way(from, to) &&
-             (from.is_node() ? pass_reply(header) : pass_request(header, bytes)) &&
+             (header.kind == net::FrameKind::kRequest ? pass_request(from, header, bytes, late)
+                                                      : pass_reply(to, header)) &&
              send_all(out, bytes);
     }
     await_way(from, to);  // The end of a stream does not cross a cut either.
@@ -118,28 +122,27 @@ class Proxy::Connection {
   }
 
   // May add requests to `bytes`.
-  bool pass_request(const net::Header& header, std::string& bytes) {
+  bool pass_request(Party from, const net::Header& header, std::string& bytes, LateRequests& late) {
     Lock lock(proxy_.mutex_);
     const std::shared_ptr<Trapped> armed = proxy_.armed_;
-    if (armed && dialler_->number != kOperator && header.kind == net::FrameKind::kRequest &&
+    if (armed && from.kind == armed->trap.sender && from != Party::caller(kOperator) &&
         header.call != net::kOneWay && armed->trap.matches(header)) {
       proxy_.armed_ = nullptr;
-      armed->call = header.call;
+      armed->call = {from, header.call};
       trapped_.push_back(armed);
       if (armed->trap.moment == Moment::kBeforeRequest) spring(lock, *armed);
       if (armed->trap.fate == Fate::kRepeat) bytes += std::string(bytes);
-      if (armed->trap.fate == Fate::kRepeatLate) late_.emplace_back(Clock::now() + kLateBy, bytes);
+      if (armed->trap.fate == Fate::kRepeatLate) late.emplace_back(Clock::now() + kLateBy, bytes);
     }
-    for (; !late_.empty() && late_.front().first < Clock::now(); late_.pop_front()) {
-      bytes += late_.front().second;
+    for (; !late.empty() && late.front().first < Clock::now(); late.pop_front()) {
+      bytes += late.front().second;
     }
     return !severed_;
   }
 
-  bool pass_reply(const net::Header& header) {
-    if (dialler_->is_node()) return true;
+  bool pass_reply(Party to, const net::Header& header) {
     Lock lock(proxy_.mutex_);
-    const auto found = std::ranges::find(trapped_, header.call, &Trapped::call);
+    const auto found = std::ranges::find(trapped_, std::pair(to, header.call), &Trapped::call);
     if (found == trapped_.end()) return true;
     const std::shared_ptr<Trapped> trapped = *found;
     trapped_.erase(found);
@@ -153,8 +156,6 @@ class Proxy::Connection {
     proxy_.changed_.wait(lock, [&] { return trapped.released; });
   }
 
-  using Clock = std::chrono::steady_clock;
-
   Proxy& proxy_;
   os::Descriptor front_;
   os::Descriptor back_ = make_socket();
@@ -163,7 +164,6 @@ class Proxy::Connection {
   std::optional<Party> dialler_;
   bool severed_ = false;
   std::list<std::shared_ptr<Trapped>> trapped_;  // Those whose replies have not come.
-  std::list<std::pair<Clock::time_point, std::string>> late_;
   std::atomic<bool> finished_ = false;
   std::jthread thread_;
 };

@@ -50,10 +50,11 @@ class Proxy {
   enum class Moment : std::uint8_t { kBeforeRequest, kBeforeReply };
 
   struct Trap {
-    std::function<bool(const net::Header&)> matches;  // Asked about callers' requests.
+    std::function<bool(const net::Header&)> matches;
     Fate fate = Fate::kDeliver;
     Moment moment = Moment::kBeforeRequest;
     std::function<void(int caller, int node)> spring = [](int, int) {};
+    Party::Kind sender = Party::Kind::kCaller;  // A worker's requests count as its node's.
   };
 
   Proxy();
