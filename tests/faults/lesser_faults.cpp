@@ -54,13 +54,14 @@ void Nemesis::run_lesser_faults(Milliseconds least, Milliseconds most) {
   const auto until = std::chrono::steady_clock::now() + least + 1ms * below((most - least).count());
   while (std::chrono::steady_clock::now() + 300ms < until) {
     std::this_thread::sleep_for(1ms * (100 + below(400)));
-    const Fault fault = draw(
-        lesser_deck_,
-        {&Nemesis::kill_caller, &Nemesis::kill_caller_in_commit, &Nemesis::pause_caller_in_commit,
-         &Nemesis::cut_caller, &Nemesis::break_connections, &Nemesis::kill_worker,
-         &Nemesis::pause_worker, &Nemesis::lose_reply, &Nemesis::lose_reply, &Nemesis::lose_reply,
-         &Nemesis::repeat_request, &Nemesis::repeat_request, &Nemesis::repeat_request,
-         &Nemesis::disturb_peers, &Nemesis::disturb_peers, &Nemesis::disturb_peers});
+    const Fault fault =
+        draw(lesser_deck_,
+             {&Nemesis::kill_caller, &Nemesis::kill_caller_in_commit,
+              &Nemesis::pause_caller_in_commit, &Nemesis::cut_caller, &Nemesis::break_connections,
+              &Nemesis::kill_worker, &Nemesis::pause_worker, &Nemesis::lose_reply,
+              &Nemesis::lose_reply, &Nemesis::lose_reply, &Nemesis::repeat_request,
+              &Nemesis::repeat_request, &Nemesis::repeat_request, &Nemesis::disturb_peers,
+              &Nemesis::disturb_peers, &Nemesis::disturb_peers, &Nemesis::echo_requests});
     (this->*fault)();
   }
   std::this_thread::sleep_until(until);
@@ -180,6 +181,13 @@ void Nemesis::repeat_request() {
                         kTrapPatience)) {
     count(late ? "repeat a request later" : "repeat a request", chosen.name);
   }
+}
+
+void Nemesis::echo_requests() {
+  count("lose the first reply to every request", "");
+  rig_.proxy().set_echo([](const net::Header&) { return true; });
+  std::this_thread::sleep_for(1ms * (500 + below(1500)));
+  rig_.proxy().set_echo(nullptr);
 }
 
 // The method is that of a request drawn from those that go by, each method being as likely, so this

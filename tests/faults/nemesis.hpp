@@ -70,6 +70,7 @@ class Nemesis {
   void lose_reply();
   void repeat_request();
   void disturb_peers();
+  void echo_requests();
 
   void start_caller(const std::string& role);
   void run_and_recover(Fault fault);

@@ -107,7 +107,7 @@ class Proxy::Connection {
     for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
       open = await_way(from, to) &&
              (header.kind == net::FrameKind::kRequest ? pass_request(from, header, bytes, late)
-                                                      : pass_reply(to, header)) &&
+                                                      : pass_reply(to, header, bytes)) &&
              send_all(out, bytes);
     }
     await_way(from, to);  // The end of a stream does not cross a cut either.
@@ -134,14 +134,20 @@ class Proxy::Connection {
       if (armed->trap.fate == Fate::kRepeat) bytes += std::string(bytes);
       if (armed->trap.fate == Fate::kRepeatLate) late.emplace_back(Clock::now() + kLateBy, bytes);
     }
+    if (proxy_.echo_ && header.call != net::kOneWay && proxy_.echo_(header)) {
+      bytes += std::string(bytes);
+      echoed_.emplace(from, header.call);
+    }
     for (; !late.empty() && late.front().first < Clock::now(); late.pop_front()) {
       bytes += late.front().second;
     }
     return !severed_;
   }
 
-  bool pass_reply(Party to, const net::Header& header) {
+  // May empty `bytes`.
+  bool pass_reply(Party to, const net::Header& header, std::string& bytes) {
     Lock lock(proxy_.mutex_);
+    if (echoed_.erase({to, header.call}) > 0) bytes.clear();
     const auto found = std::ranges::find(trapped_, std::pair(to, header.call), &Trapped::call);
     if (found == trapped_.end()) return true;
     const std::shared_ptr<Trapped> trapped = *found;
@@ -163,7 +169,8 @@ class Proxy::Connection {
   Party node_;
   std::optional<Party> dialler_;
   bool severed_ = false;
-  std::list<std::shared_ptr<Trapped>> trapped_;  // Those whose replies have not come.
+  std::list<std::shared_ptr<Trapped>> trapped_;         // Those whose replies have not come.
+  std::set<std::pair<Party, net::CallNumber>> echoed_;  // Likewise.
   std::atomic<bool> finished_ = false;
   std::jthread thread_;
 };
@@ -214,6 +221,11 @@ void Proxy::break_connections(Party party) {
   for (Connection& connection : connections_) {
     if (connection.joins(party)) connection.sever();
   }
+}
+
+void Proxy::set_echo(std::function<bool(const net::Header&)> matches) {
+  const Lock lock(mutex_);
+  echo_ = std::move(matches);
 }
 
 bool Proxy::trap(const Trap& trap, std::chrono::milliseconds limit) {

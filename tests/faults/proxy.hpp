@@ -28,7 +28,7 @@ struct Party {
   static Party node(int number) { return {Kind::kNode, number}; }
   static Party caller(int number) { return {Kind::kCaller, number}; }
   bool is_node() const { return kind == Kind::kNode; }
-  bool operator==(const Party&) const = default;
+  auto operator<=>(const Party&) const = default;
 };
 
 // Callers with this number are never trapped.
@@ -74,6 +74,10 @@ class Proxy {
   void set_cut(Cut cut, bool reset = false);
   void break_connections(Party party);
 
+  // Until it is replaced, each request that matches is delivered twice, and only the later reply
+  // gets through. That is what both ends see when a route breaks and a call is sent by another.
+  void set_echo(std::function<bool(const net::Header&)> matches);
+
   // Waits for the next request that matches, and runs the trap's `spring` on this thread. Gives
   // whether that happened within `limit`.
   bool trap(const Trap& trap, std::chrono::milliseconds limit);
@@ -90,6 +94,7 @@ class Proxy {
   std::condition_variable changed_;
   Cut cut_;
   bool reset_ = false;
+  std::function<bool(const net::Header&)> echo_;
   std::shared_ptr<Trapped> armed_;
   std::list<Connection> connections_;
   std::vector<std::jthread> acceptors_;

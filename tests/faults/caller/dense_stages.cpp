@@ -216,15 +216,15 @@ Value expect_get_box(Mirror& mirror, Value salt) {
   return digest;
 }
 
-constexpr std::array kStages{Stage{"fill", fill, expect_fill},
+constexpr std::array kStages{Stage{"fill", fill, expect_fill, false},
                              Stage{"flip", flip, expect_flip},
                              Stage{"stencil", sweep, expect_sweep},
                              Stage{"stencil", sweep, expect_sweep},
                              Stage{"along", average_levels, expect_average_levels},
                              Stage{"along", sum_rows, expect_sum_rows},
                              Stage{"exact sum", summarise, expect_summarise},
-                             Stage{"put", put_box, expect_put_box},
-                             Stage{"get", get_box, expect_get_box}};
+                             Stage{"put", put_box, expect_put_box, false},
+                             Stage{"get", get_box, expect_get_box, false}};
 
 }  // namespace
 

@@ -86,7 +86,17 @@ struct Stage {
   const char* name;
   Value (*run)(const Model& model, Value salt);
   Value (*expect)(Mirror& mirror, Value salt);
+  bool reads_all_over = true;  // It reads the field at each of its salt's places.
 };
+
+struct Place {
+  Index level = 0;
+  Index y = 0;
+  Index x = 0;
+};
+
+// A salt's places are those for each `k` below shape.calls().
+Place place_of(Shape shape, Value salt, Index k);
 
 std::span<const Stage> dense_stages();
 std::span<const Stage> scattered_stages();

@@ -2,12 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "faults/caller/operations.hpp"
 
 namespace tarn::faults {
 namespace {
 
 constexpr Index kRecentModels = 3;
+
+const Stage& draw_stage(Actor& actor) {
+  const auto choices = actor.below(2) == 0 ? dense_stages() : scattered_stages();
+  return choices[actor.below(std::ssize(choices))];
+}
 
 std::vector<std::uint32_t> find_models(Actor& actor) {
   std::vector<std::uint32_t> numbers;
@@ -23,10 +30,11 @@ Modeller::Modeller(Actor& actor, std::uint32_t number, Index scale)
 }
 
 void Modeller::advance(Actor& actor) {
-  const Index choice = actor.below(10);
-  const bool saved = choice < 6   ? run_stage(actor)
-                     : choice < 8 ? run_step(actor)
-                                  : run_chain(actor);
+  constexpr std::array kWays{&Modeller::run_stage,      &Modeller::run_stage,
+                             &Modeller::run_stage,      &Modeller::run_step,
+                             &Modeller::run_chain,      &Modeller::run_doomed_step,
+                             &Modeller::run_doomed_step};
+  const bool saved = (this->*kWays.at(actor.below(kWays.size())))(actor);
   if (!saved || actor.below(2) == 0) read_back(actor, saved);
 }
 
@@ -34,19 +42,22 @@ void Modeller::advance(Actor& actor) {
 Attempt Modeller::plan(Actor& actor, const std::string& kind, Index stages,
                        std::vector<Task>& tasks) {
   for (unchecked_ += " " + kind + ":"; std::ssize(tasks) < stages;) {
-    const auto choices = actor.below(2) == 0 ? dense_stages() : scattered_stages();
-    const Stage& stage = digest_ == 0 && tasks.empty() ? dense_stages().front()
-                                                       : choices[actor.below(std::ssize(choices))];
+    const Stage& stage = digest_ == 0 && tasks.empty() ? dense_stages().front() : draw_stage(actor);
     const Value salt = actor.unique();
     tasks.push_back({&stage, salt, stage.expect(mirror_, salt)});
     unchecked_ += fmt::format(" {} ({:x}),", stage.name, salt);
   }
+  Attempt attempt =
+      actor.plan("model " + (kind.empty() ? tasks[0].stage->name : kind), note_change());
+  attempt.context = unchecked_;
+  return attempt;
+}
+
+Accesses Modeller::note_change() {
   const Value before = std::exchange(digest_, digest_of(mirror_));
   Accesses accesses{history::read(cell_, before)};
   if (digest_ != before) accesses.push_back(history::write(cell_, digest_));
-  Attempt attempt = actor.plan("model " + (kind.empty() ? tasks[0].stage->name : kind), accesses);
-  attempt.context = unchecked_;
-  return attempt;
+  return accesses;
 }
 
 Accesses Modeller::run(Attempt& attempt, const std::vector<Task>& tasks) const {
@@ -81,6 +92,38 @@ bool Modeller::run_chain(Actor& actor) {
   for (auto& tasks : steps) attempts.push_back(plan(actor, "chain", 1 + actor.below(3), tasks));
   return perform_chain(
       actor, attempts, [&](std::size_t k) { return run(attempts[k], steps[k]); }, false);
+}
+
+bool Modeller::run_doomed_step(Actor& actor) {
+  const Stage* stage = &draw_stage(actor);
+  while (!stage->reads_all_over) stage = &draw_stage(actor);
+  const Value salt = actor.unique();
+  const Place place = place_of(model_.shape, salt, actor.below(model_.shape.calls()));
+  Attempt attempt = actor.plan("model doomed step");
+  attempt.context = fmt::format(" {} ({:x})", stage->name, salt);
+  const auto closure = [&] {
+    stage->run(model_, salt);
+    model_.profile(0) += 1;
+    if (!std::async(std::launch::async, [&] { return intrude(actor, place); }).get()) {
+      throw Error("the write that was to doom this step failed");
+    }
+  };
+  const auto call = [&] {
+    step(closure);
+    attempt.wrong =
+        fmt::format("a step was saved, though field({}, {}, {}) had changed since it read it",
+                    place.level, place.y, place.x);
+  };
+  actor.perform(attempt, call, true);
+  return attempt.conflict;
+}
+
+bool Modeller::intrude(Actor& actor, const Place& place) {
+  const double value = 0x1p-64 * static_cast<double>(actor.unique());
+  mirror_.field(place.level, place.y, place.x) = value;
+  unchecked_ += " a doomed step,";
+  Attempt attempt = actor.plan("model intrusion", note_change());
+  return actor.perform(attempt, [&] { model_.field(place.level, place.y, place.x) = value; });
 }
 
 void Modeller::read_back(Actor& actor, bool all_saved) {

@@ -9,7 +9,7 @@ namespace tarn::faults {
 
 // Before it sends a transaction, it records the model's digest as it is and as the mirror says that
 // it will be. So the history has both even if the caller dies. As nobody else writes the model,
-// none of its steps may conflict.
+// none of its steps may conflict unless it sees to that itself.
 class Modeller {
  public:
   Modeller(Actor& actor, std::uint32_t number, Index scale);
@@ -26,11 +26,17 @@ class Modeller {
 
   // Draws some stages, and puts the mirror through them.
   Attempt plan(Actor& actor, const std::string& kind, Index stages, std::vector<Task>& tasks);
+  // Of a transaction that has changed the mirror.
+  Accesses note_change();
   Accesses run(Attempt& attempt, const std::vector<Task>& tasks) const;
 
   bool run_stage(Actor& actor);
   bool run_step(Actor& actor);
   bool run_chain(Actor& actor);
+  // Another thread changes one element that a step has read, so the step must conflict. This finds
+  // a block that is missing from a read set far more often than waiting for a race would.
+  bool run_doomed_step(Actor& actor);
+  bool intrude(Actor& actor, const Place& place);
   // Replaces the mirror. They must agree if `all_saved`.
   void read_back(Actor& actor, bool all_saved);
 

@@ -6,20 +6,6 @@
 namespace tarn::faults {
 namespace {
 
-struct Place {
-  Index level = 0;
-  Index y = 0;
-  Index x = 0;
-};
-
-// With one salt in four, most iterations crowd into a corner.
-Place place_of(Shape shape, Value salt, Index k) {
-  const Value bits = hash(salt, k);
-  const bool crowded = salt % 4 == 0 && k % 8 != 0;
-  return {pick(bits, Shape::kLevels), pick(bits >> 8, crowded ? 10 : shape.rows),
-          pick(bits >> 40, crowded ? 10 : Shape::kWidth)};
-}
-
 // Depends on a value that was read, and is near `from` or anywhere.
 Place place_after(Shape shape, Value salt, const Place& from, double value) {
   const Place anywhere = place_of(shape, bits_of(value) | 1, from.x);
@@ -264,10 +250,18 @@ constexpr std::array kStages{Stage{"lookups", look_up, expect_look_up},
                              Stage{"lanes", relax_columns, expect_relax_columns},
                              Stage{"patches", call_patches, expect_call_patches},
                              Stage{"nested on", nest, expect_nest},
-                             Stage{"serial for", look_up_serially, expect_look_up_serially},
-                             Stage{"throws", fail_lookups, expect_fail_lookups}};
+                             Stage{"serial for", look_up_serially, expect_look_up_serially, false},
+                             Stage{"throws", fail_lookups, expect_fail_lookups, false}};
 
 }  // namespace
+
+// With one salt in four, most iterations crowd into a corner.
+Place place_of(Shape shape, Value salt, Index k) {
+  const Value bits = hash(salt, k);
+  const bool crowded = salt % 4 == 0 && k % 8 != 0;
+  return {pick(bits, Shape::kLevels), pick(bits >> 8, crowded ? 10 : shape.rows),
+          pick(bits >> 40, crowded ? 10 : Shape::kWidth)};
+}
 
 std::span<const Stage> scattered_stages() { return kStages; }
 

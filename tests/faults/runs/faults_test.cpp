@@ -98,6 +98,15 @@ TEST_F(Faults, AMinorityAnswersNothingAndEveryUnknownOutcomeIsSettled) {
   EXPECT_GT(count("fetch_add", Outcome::kUnknown), 0);
 }
 
+TEST_F(Faults, ThatRepeatEveryRequestAndLoseItsFirstReplyChangeNothing) {
+  start(4);
+  rig->proxy().set_echo([](const net::Header&) { return true; });
+  for (const char* policy : {"adaptive", "ship", "fetch"}) rig->start_caller("model", policy);
+  rig->start_caller("mix");
+  EXPECT_TRUE(succeeds_again("model intrusion", 40));
+  expect_no_violation();
+}
+
 TEST_F(Faults, OneFullDiskStopsNoNewProgram) {
   start(5);
   rig->set_disk_full(0, true);
