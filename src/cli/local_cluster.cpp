@@ -15,7 +15,6 @@
 #include <set>
 #include <thread>
 
-#include "net/priority.hpp"
 #include "os/process.hpp"
 
 namespace tarn::cli {
@@ -113,7 +112,7 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   return os::spawn({.arguments = arguments,
                     .descriptors = {os::kNullDevice, log->get(), log->get()},
                     .folder = "/",
-                    .own_session = !net::is_on_trial('1')});
+                    .own_session = true});
 }
 
 Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {

@@ -13,8 +13,6 @@
 #include <thread>
 #include <vector>
 
-#include "net/priority.hpp"
-
 namespace tarn::net {
 namespace {
 
@@ -82,7 +80,6 @@ EventLoop::EventLoop(unsigned max_offload_threads)
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
-  run_promptly();
   context().run();
   context().restart();
 }

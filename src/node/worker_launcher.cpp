@@ -36,13 +36,9 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   const WorkerSetup setup{worker.address, options.threads, options.memory_bytes,
                           worker.allowance_bytes, options.disk_bytes};
   const Buffer encoded = wire::encode_flat(setup);
-  std::vector<std::string> variables{
+  return {
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
-  if (const char* trial = std::getenv("TRIAL_SCHEDULING")) {
-    variables.push_back(fmt::format("TRIAL_SCHEDULING={}", trial));
-  }
-  return variables;
 }
 
 }  // namespace

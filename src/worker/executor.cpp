@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "net/priority.hpp"
 #include "worker/run.hpp"
 
 namespace tarn::worker {
@@ -40,7 +39,6 @@ void Executor::enqueue(Task task) {
 
 void Executor::work() {
   pthread_setname_np(pthread_self(), "tarn-bodies");
-  net::run_in_background();
   Hand::take_seat();
   Fibers fibers;
   fibers_ = &fibers;

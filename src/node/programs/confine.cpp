@@ -8,7 +8,6 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "net/priority.hpp"
 #include "node/confinement.hpp"
 #include "os/process.hpp"
 
@@ -19,7 +18,7 @@ constexpr int kNiceness = 10;
 
 // When cores or memory run short, the node must be served before its workers.
 void yield_to_node() {
-  [[maybe_unused]] const int niceness = ::nice(net::is_on_trial('0') ? 0 : kNiceness);
+  [[maybe_unused]] const int niceness = ::nice(kNiceness);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);

@@ -1,0 +1,34 @@
+# Who gets a core first
+
+## The problem
+
+Beside a nightly run, 200 clients' p99 was 109 ms, where the aim is 10. A worker's network thread has the
+same niceness as its bodies, and where the kernel shares cores out by session, a local cluster's nodes are
+each a session, so that niceness does nothing between one node and another's worker. The guess was that
+event loops wait for bodies.
+
+## What was tried
+
+Commit 9ae7e20 has five candidates, in any combination. Each row is one run on an otherwise idle 32-core
+machine with Linux 6.18, of `bench-users --programs 1 --no-changes --lat 1024 --lon 1280 clients` and of the
+medium nightly run under a profiler.
+
+| candidates | p99 alone, ms | beside a nightly run | its reads' p99 | the nightly run, s |
+|---|---|---|---|---|
+| none (kept) | 5.8, 8.5 | 55, 56 | 12, 9.3 | 6.2, 6.1 |
+| one session for all nodes | 5.0 | 57 | 10 | 6.2 |
+| slices of 0.1 ms for event loops | 8.0 | 52 | 11 | 6.3 |
+| both | 7.3 | 67 | 19 | 6.5 |
+| bodies in the idle class | 7.1 | 58 | 8.8 | 5.6 |
+| that, in one session | 3.8 | 52 | 11 | 5.6 |
+| that, with short slices | 7.2, 5.2 | 56, 64 | 13, 13 | 6.4, 6.4 |
+| bodies at niceness 19, short slices, one session | 5.1 | 59 | 21 | 5.5 |
+| that, and network threads at niceness 0 | 4.0 | 52 | 26 | 6.0 |
+| the same without the one session | 7.6 | 64 | 13 | 6.2 |
+
+## The choice
+
+The guess was wrong: nothing moved the p99, which belongs to writes. Runs that followed each other agree
+better than runs of the same candidate, so the last column shows the machine's moods. The idle class also
+has a price that was only reasoned about: beside any other busy process, a body would get 0.3% of a core
+where it now gets 10%. All five were removed.
