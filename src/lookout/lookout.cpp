@@ -19,7 +19,7 @@ std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
   std::vector<NodeId> nodes;
   for (const auto& watch : watches) std::ranges::copy(nodes_of(watch), std::back_inserter(nodes));
   std::ranges::sort(nodes);
-  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   return nodes;
 }
 

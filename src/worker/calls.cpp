@@ -147,13 +147,14 @@ bool Calls::send_all() {
 void Calls::send(Batch& batch) {
   const std::size_t reply_bytes = result_bytes(batch);
   ++batch.requests;
-  batch.is_urgent = false;
-  const RunCalls calls{run_.launch().ref(), run_.launch().host().self.node, batch.site->address,
-                       static_cast<std::uint32_t>(batch.fibers.count()), batch.records.take()};
+  const bool is_nested = std::exchange(batch.is_urgent, false);
+  const RunCalls calls{run_.launch().ref(),  run_.launch().host().self.node,
+                       batch.site->address,  static_cast<std::uint32_t>(batch.fibers.count()),
+                       batch.records.take(), known_[{batch.node, is_nested}]};
   run_.exchange<RunCalls>(
       batch.node, calls,
       {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
-      [this, &batch, estimates = batch.site->estimates](RunCalls::Reply& reply) {
+      [this, &batch, is_nested, estimates = batch.site->estimates](RunCalls::Reply& reply) {
         --batch.requests;
         if (reply.given_up) {
           run_.launch().report(std::move(*reply.given_up));
@@ -163,7 +164,8 @@ void Calls::send(Batch& batch) {
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(
             reply.records.size() / reply.offsets.size()));  // NOLINT(bugprone-integer-division)
-        std::ranges::copy(reply.read, std::back_inserter(run_.reads().unreported()));
+        for (const workspace::BlockKey& key : reply.read) run_.reads().note(key, is_nested);
+        known_[{batch.node, is_nested}] = reply.known;
         return Answers{.values = std::move(reply.records), .offsets = std::move(reply.offsets)};
       });
 }

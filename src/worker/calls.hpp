@@ -1,6 +1,7 @@
 // One thread's `on` calls: where each runs, and the batches of those that are shipped.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "cost/model.hpp"
@@ -60,6 +61,8 @@ class Calls {
 
   Run& run_;
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, Site> sites_;
+  // Kept apart for batches with nested calls, whose reads go into this worker's log too.
+  absl::flat_hash_map<std::pair<NodeId, bool>, RunCalls::LogMark> known_;
   Site* last_site_ = nullptr;
   Batch* shipping_ = nullptr;  // Null for the call that a visitor came to make.
   std::vector<std::byte> visitors_call_;

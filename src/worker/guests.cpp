@@ -74,7 +74,7 @@ bool Guests::open_next_block() {
     order_.pop_front();
     block_ = key;
     segments_ = std::move(waiting_.extract(found).mapped());
-    run_.reads().unreported().push_back(key);
+    run_.reads().note(key, true);
     warm(launch.view(key.first)->find(key.second));
     return next_segment();
   }

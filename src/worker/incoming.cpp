@@ -43,13 +43,13 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const cost::Site& site, std::vector<workspace::BlockKey> read) {
+void Incoming::reply(const cost::Site& site) {
   const auto known = [](const cost::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
   std::exchange(reply_, nullptr)({launch_->load_since(arrived_), known(site.body_ns),
-                                  known(site.reads), offsets_, results_.take(), std::move(read)});
+                                  known(site.reads), offsets_, results_.take()});
 }
 
 void CallQueue::add(Incoming& batch) {

@@ -36,7 +36,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(const cost::Site& site, std::vector<workspace::BlockKey> read);
+  void reply(const cost::Site& site);
 
  private:
   const std::shared_ptr<Launch> launch_;

@@ -16,6 +16,7 @@
 #include "worker/peers.hpp"
 #include "worker/pieces.hpp"
 #include "worker/protocol.hpp"
+#include "worker/read_log.hpp"
 #include "worker/sweeps.hpp"
 
 namespace tarn::worker {
@@ -36,6 +37,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const detail::Kernel& kernel() const { return *kernel_; }
   const void* state() const { return state_; }
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
+  ReadLog& read_log() { return read_log_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
   // The calling thread's. Null for a slot that is not in the snapshot.
@@ -150,6 +152,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Sweeps> sweeps_;
   std::unique_ptr<Lender> lender_;
   workspace::Pager& pager_ = host_.cache.pager();
+  ReadLog read_log_{host_.self.node};
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<Hand> hands_;  // By seat.
   std::shared_ptr<Task> on_shortage_;

@@ -256,22 +256,29 @@ struct FetchBlock {
 struct RunCalls {
   static constexpr net::Method kMethod = 603;
   static constexpr net::Lane kLane = net::Lane::kControl;
+  // How much of a worker's ReadLog has been received.
+  struct LogMark {
+    NodeId node{};
+    std::uint64_t length = 0;
+    TARN_FIELDS(node, length)
+  };
   LaunchRef launch;
   NodeId caller{};
   CodeAddress kernel;
   std::uint32_t count = 0;
   Buffer records;
-  TARN_FIELDS(launch, caller, kernel, count, records)
+  LogMark known;
+  TARN_FIELDS(launch, caller, kernel, count, records, known)
   struct Reply {
     Load load;
     float body_ns = 0;  // The latest estimates, or less than 0 if there are none.
     float reads = 0;
     std::vector<std::uint32_t> offsets;  // Of each call's record.
     Buffer records;
-    // Blocks that this worker has read and not yet reported. Its own report may have gone already.
-    std::vector<workspace::BlockKey> read;
+    std::vector<workspace::BlockKey> read;  // The rest of the log.
+    LogMark known;
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, given_up)
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, known, given_up)
   };
 };
 

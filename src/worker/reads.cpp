@@ -34,8 +34,15 @@ Bits Reads::await(Batch& batch, layout::Place place) {
   return run_.await_bits(batch.fibers);
 }
 
-void Reads::note(Route& known, const workspace::BlockKey& key) {
-  if (!std::exchange(known.noted, true)) unreported_.push_back(key);
+void Reads::note(const workspace::BlockKey& key, bool logs) {
+  unreported_.push_back(key);
+  if (logs) run_.launch().read_log().add(key);
+}
+
+void Reads::note(Route& known, const workspace::BlockKey& key, bool comes_to_hand) {
+  const bool logs = !known.logged && (comes_to_hand || run_.is_in_shipped_call());
+  known.logged |= logs;
+  if (!std::exchange(known.noted, true) || logs) note(key, logs);
 }
 
 [[gnu::noinline]] Bits Reads::read_whole(const View& view, layout::Place place) {
@@ -47,7 +54,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   if (view.find(block) != nullptr) return;
   const workspace::BlockKey key{view.array->spec.slot, block};
   Route& known = route(view, block);
-  note(known, key);
+  note(known, key, true);
   Launch& launch = run_.launch();
   if (launch.bring(key)) return;
   known.kept = false;
@@ -85,7 +92,7 @@ std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,
                                             std::size_t bytes) {
   const Slot slot = view.array->spec.slot;
   Route& known = route(view, block);
-  note(known, {slot, block});
+  note(known, {slot, block}, false);
   known.spent_ns +=
       static_cast<float>(static_cast<double>(bytes) * run_.model().links().ns_per_byte());
   if (known.spent_ns > copy_after_ns_[slot]) copy(view, block);

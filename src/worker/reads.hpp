@@ -36,8 +36,9 @@ class Reads {
     std::uint32_t shift;  // The low bits of Layout::shift_of().
     NodeId home;
     bool located;
-    bool kept;   // An earlier launch left a copy.
-    bool noted;  // As read.
+    bool kept;    // An earlier launch left a copy.
+    bool noted;   // As read,
+    bool logged;  // and in the launch's ReadLog.
   };
 
   explicit Reads(Run& run);
@@ -51,8 +52,8 @@ class Reads {
   Batch* batch_for(const View& view, BlockNumber block, Route& known) {
     if (view.find(block) != nullptr) return nullptr;
     const Slot slot = view.array->spec.slot;
-    if (!known.noted) [[unlikely]]
-      note(known, {slot, block});
+    if (!known.noted || (is_serving_ && !known.logged)) [[unlikely]]
+      note(known, {slot, block}, false);
     // Scattered reads of a copy would miss the cache one by one, which costs about what gathering
     // them does.
     known.spent_ns +=
@@ -91,7 +92,11 @@ class Reads {
   bool is_crowded() const { return awaited_ >= kMostAwaited; }
   static constexpr std::size_t kMostAwaited = 1 << 17;
 
-  // The blocks read that nobody has been told of.
+  // A block is logged if a shipped call has read it, or could do so unseen as it is at hand.
+  void note(const workspace::BlockKey& key, bool logs);
+  // Shipped calls have come to this thread.
+  void begin_serving() { is_serving_ = true; }
+  // The blocks read since this thread's last report.
   std::vector<workspace::BlockKey>& unreported() { return unreported_; }
 
  private:
@@ -102,7 +107,7 @@ class Reads {
   Route& locate(const View& view, BlockNumber block);
   Batch& batch_to(NodeId node, Slot slot);
   void spread(Route& known, const View& view, BlockNumber block);
-  void note(Route& known, const workspace::BlockKey& key);
+  void note(Route& known, const workspace::BlockKey& key, bool comes_to_hand);
   void send(Batch& batch);
 
   Run& run_;
@@ -114,6 +119,7 @@ class Reads {
   std::vector<workspace::BlockKey> unreported_;
   std::size_t awaited_ = 0;
   std::size_t sent_ = 0;  // The part of those that are on their way.
+  bool is_serving_ = false;
   float miss_ns_ = 0;
   std::vector<float> copy_after_ns_;  // By slot.
 };

@@ -59,7 +59,6 @@ void Run::start_single_call() {
         if (reply.given_up) return;
         making_single_call_ = false;
         traffic().ran_ns = launch_->age_ns() - traffic().queued_ns;
-        reads_.unreported() = std::move(reply.read);
         const CallRecord result(reply.records.data() + reply.offsets.front());
         if (result.header.state != CallHeader::State::kOk) {
           outcome_.failure = {0,
@@ -98,6 +97,7 @@ std::size_t Run::concurrency() const {
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {
+  reads_.begin_serving();
   batch->expect(site_of(*batch).body_ns.value());
   unstarted_.add(*batch);
   incoming_[batch.get()] = batch;

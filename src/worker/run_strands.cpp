@@ -227,7 +227,7 @@ void Run::end_strand() {
     return cursor_.release(*strand_.piece);
   if (strand_.kind != Strand::Kind::kCall || !strand_.batch->end(strand_.position)) return;
   const std::shared_ptr<Incoming> batch = std::move(incoming_.extract(strand_.batch).mapped());
-  batch->reply(site_of(*batch), std::exchange(reads_.unreported(), {}));
+  batch->reply(site_of(*batch));
 }
 
 void Run::fail(std::string cause, bool crashed) {

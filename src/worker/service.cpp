@@ -202,8 +202,13 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
   const Result<const detail::Kernel*> kernel = kernel_at(calls.kernel);
   if (!kernel.ok()) return done(kernel.status());
   launch->note_caller(calls.caller);
+  const auto reply = [launch, known = calls.known,
+                      done = std::move(done)](Result<RunCalls::Reply> answer) {
+    launch->read_log().tell(known, *answer);
+    done(std::move(answer));
+  };
   auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),
-                                          from_any_thread(host_.loop, std::move(done)));
+                                          from_any_thread<RunCalls::Reply>(host_.loop, reply));
   executors_[next_executor_++ % executors_.size()]->post(
       launch, [batch = std::move(batch)](Run& run) { run.serve(batch); });
 }

@@ -1,0 +1,55 @@
+# Telling a stopped node from a busy one
+
+## The problem
+
+Each call gave up on its worker after 0.5 s plus 5 ms for each node, and the step was replayed. That was wrong
+both ways. A paused node cost 0.6 s among 16 and 5.6 s among 1,000. Yet from 32 machines up, busy workers were
+given up: on 200 local nodes, one cycle of a 2560 x 5120 nightly run lost workers in its lookups and again in its
+patches, which took 21 s and 19 s. The pings took the same relays and queues as the reads, where round trips had
+grown to 100 ms on average. So they measured the load, and no patience could be both short and safe.
+
+## Who pings
+
+| option | | |
+|---|---|---|
+| each call, along its own route | the figures above | kept only as a backstop |
+| the same, with a patience that follows the round trip | reasoned | the patience must cover the worst queue, so a pause under load takes seconds to find |
+| replication's heartbeats | reasoned | elections take 0.7 to 1.0 s, and say nothing of a node that leads no group |
+| the caller pings every node | reasoned | 1,000 connections for each program |
+| the caller pings 32 nodes, and each of those a run of others (chosen) | in simulated time, a pause is found within 0.275 s among 16 and 0.425 s among 1,000 | pings are direct, and answered by the node, not its worker |
+
+A deputy only names a late node, and the caller then pings it too. Otherwise a cut between two nodes would have
+the caller drop a node and take it back for ever. The watch is separate from launches, because a worker that has
+already reported still holds blocks that others wait for.
+
+The limit is four times the slowest recent answer, or four times the median of the present silences, and at least
+175 ms. The median matters when a load begins: no slow answer has come yet, but most nodes are late together.
+
+## What a false alarm costs
+
+No limit is safe: on the shaped test bed, slowing one link tenfold queued its pings behind megabytes of data, and
+the node was taken for silent for one loop. So the answer to an alarm depends on what acting on it costs.
+
+- **A node with no unsaved writes** gets a stand-in at once. The launch is sent again with one more field. That
+  needed no second way to gather outcomes, since a worker already answered a repeated launch with its first reply.
+- **Any other** is awaited for half of what a replay would take, up to 10 s. If it is gone, that adds at most half
+  to the cost. If it was only slow, nothing is lost.
+
+Hedging, with both workers running and the first to finish counted, was only reasoned about. Increments must count
+once, so every delivery would need to say which piece made it, and homes could no longer merge them as they
+arrive. Instead each worker remembers with whom it has exchanged writes, and any of them can refuse a stand-in.
+
+Through a pause of 2 s on the shaped test bed, the longest of a stream of loops in one step took 0.21 s.
+
+## Other causes of replays
+
+- A relay that seems silent makes the network send a request again by another route. A repeated loan or save was
+  refused, since it must not run twice, and the step was replayed. Now every copy gets the first one's reply.
+- The keep-alive messages, which go through the grid, marked a node as suspect after 1 s.
+- A node that was passed over stayed out for the rest of its chain, up to 64 steps. Now the next step waits for the
+  saves under way, and takes a new workspace.
+
+## Not done
+
+A stopped worker on a live node, or a cut between two nodes that both answer the caller, is found only by a call's
+own patience, now at least 3 s. A stencil's pass and a single `on` get no stand-in.

@@ -1,0 +1,41 @@
+// The blocks that calls shipped to this worker may have read in one launch.
+//
+// The worker's own report may have gone already, or may be lost with it, so the replies to calls
+// tell of these. Any reply may be lost too, so each tells all that its asker doesn't know yet.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <mutex>
+#include <vector>
+
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// Any thread may call it.
+class ReadLog {
+ public:
+  explicit ReadLog(NodeId self) : self_(self) {}
+
+  void add(const workspace::BlockKey& key) {
+    const std::lock_guard lock(mutex_);
+    if (logged_.insert(key).second) keys_.push_back(key);
+  }
+
+  // `known` is of another worker's log if this one stands in for it.
+  void tell(RunCalls::LogMark known, RunCalls::Reply& reply) {
+    const std::lock_guard lock(mutex_);
+    const std::size_t first = known.node == self_ ? std::min(known.length, keys_.size()) : 0;
+    reply.read.assign(keys_.begin() + static_cast<std::ptrdiff_t>(first), keys_.end());
+    reply.known = {self_, keys_.size()};
+  }
+
+ private:
+  const NodeId self_;
+  std::mutex mutex_;
+  std::vector<workspace::BlockKey> keys_;
+  absl::flat_hash_set<workspace::BlockKey> logged_;
+};
+
+}  // namespace tarn::worker
