@@ -71,6 +71,77 @@ Value expect_chase(Mirror& mirror, Value salt) {
   return digest;
 }
 
+// An iteration may assign its own element, then another's, and then add to a third.
+struct Scribble {
+  std::int32_t value = 0;
+  Place assigned;
+  Place increased;
+
+  Scribble(Shape shape, Value salt, const auto& field, Index k) {
+    const Place place = place_of(shape, salt, k);
+    const double read = at(field, place);
+    value = static_cast<std::int32_t>(hash(bits_of(read), k) >> 44);
+    assigned = place_after(shape, salt, place, read);
+    increased = place_of(shape, salt + 1, k);
+  }
+
+  void assign(auto& marks, Index y, Index x) const {
+    if (value % 4 != 0) marks(y, x) = value;
+    if (value % 3 == 0) marks(assigned.y, assigned.x) = ~value;
+  }
+};
+
+Value scribble(const Model& model, Value salt) {
+  forall(model.marks.domain(),
+         [salt, shape = model.shape, field = model.field, marks = model.marks](Index y, Index x) {
+           const Scribble scribble(shape, salt, field, y * Shape::kWidth + x);
+           scribble.assign(marks, y, x);
+           marks(scribble.increased.y, scribble.increased.x) += scribble.value;
+         });
+  return 0;
+}
+
+Value expect_scribble(Mirror& mirror, Value salt) {
+  for (Index k = 0; k < mirror.shape.points(); ++k) {
+    Scribble(mirror.shape, salt, mirror.field, k).assign(mirror.marks, k / Shape::kWidth, k % Shape::kWidth);
+  }
+  for (Index k = 0; k < mirror.shape.points(); ++k) {
+    const Scribble scribble(mirror.shape, salt, mirror.field, k);
+    std::int32_t& mark = mirror.marks(scribble.increased.y, scribble.increased.x);
+    mark = static_cast<std::int32_t>(Index{mark} + scribble.value);
+  }
+  return 0;
+}
+
+// Composing such maps is associative, but not commutative.
+struct Affine {
+  Value times = 1;
+  Value plus = 0;
+};
+
+constexpr auto kCompose = [](Affine first, Affine then) {
+  return Affine{first.times * then.times, first.plus * then.times + then.plus};
+};
+
+Affine affine_at(const auto& field, Shape shape, Value salt, Index k) {
+  const Value bits = hash(bits_of(at(field, place_of(shape, salt, k))), k);
+  return {bits | 1, scrambled(bits)};
+}
+
+Value compose(const Model& model, Value salt) {
+  return reduce(model.found.domain(), kCompose, [salt, shape = model.shape, field = model.field](Index k) {
+    return affine_at(field, shape, salt, k);
+  }).plus;
+}
+
+Value expect_compose(Mirror& mirror, Value salt) {
+  Affine all;
+  for (Index k = 0; k < mirror.shape.lookups(); ++k) {
+    all = kCompose(all, affine_at(mirror.field, mirror.shape, salt, k));
+  }
+  return all.plus;
+}
+
 Value deposit(const Model& model, Value salt) {
   forall(model.found.domain(), [salt, shape = model.shape, field = model.field, heat = model.heat,
                                 rain = model.rain](Index k) {
@@ -246,7 +317,7 @@ Value expect_fail_lookups(Mirror& mirror, Value salt) { return first_failure(mir
 constexpr std::array kStages{Stage{"lookups", look_up, expect_look_up},
                              Stage{"lookups", look_up, expect_look_up},
                              Stage{"chase", chase, expect_chase},
-                             Stage{"float +=", deposit, expect_deposit},
+                             Stage{"scribble", scribble, expect_scribble}, Stage{"ordered reduce", compose, expect_compose}, Stage{"float +=", deposit, expect_deposit},
                              Stage{"lanes", relax_columns, expect_relax_columns},
                              Stage{"patches", call_patches, expect_call_patches},
                              Stage{"nested on", nest, expect_nest},
