@@ -19,24 +19,22 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 option(TARN_TESTS "Build the tests" ON)
 option(TARN_PYTHON "Build the Python package" ON)
 set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python for the package and the tests")
-set(TARN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi -ffp-contract=off
                     -fno-semantic-interposition)
 # g++ 12 sees uninitialised values in correct uses of std::optional and std::variant.
 add_compile_options(-Wno-maybe-uninitialized)
-if(TARN_SANITIZE)
-  add_compile_options(-fsanitize=${TARN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=${TARN_SANITIZE})
-endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/sanitizers.cmake)
 include(cmake/parts.cmake)
 include(cmake/program.cmake)
 
 tarn_add_folders(src)
 tarn_add_folders(examples)
-tarn_add_folders(bench)
+if(NOT TARN_SANITIZE)
+  tarn_add_folders(bench)
+endif()
 include(cmake/install.cmake)
 include(cmake/package.cmake)
 if(TARN_PYTHON)

@@ -7,9 +7,11 @@ target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)
   target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
   target_link_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
+  # A sanitizer's operator new comes before a library's, but not before the executable's.
+  set(TARN_PROGRAM_SOURCES ${PROJECT_SOURCE_DIR}/src/globals/operator_new.cpp)
 endif()
+tarn_runs_on_fibers(tarn_program_options INTERFACE)
 
-# Generator expressions for them. Only a build with sanitizers adds sources.
+# Generator expressions for them.
 set(TARN_PROGRAM_COMPILE_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_COMPILE_OPTIONS>)
 set(TARN_PROGRAM_LINK_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_LINK_OPTIONS>)
-set(TARN_PROGRAM_SOURCES $<TARGET_PROPERTY:tarn_program_options,INTERFACE_SOURCES>)

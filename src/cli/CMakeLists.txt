@@ -10,4 +10,4 @@ add_dependencies(tarn_cli tarn-files tarn-node tarn-worker)  # The worker brings
 
 set_property(SOURCE compile.cpp PROPERTY COMPILE_DEFINITIONS
   "TARN_COMPILE_OPTIONS=\"$<JOIN:${TARN_PROGRAM_COMPILE_OPTIONS}, >\""
-  "TARN_LINK_OPTIONS=\"$<JOIN:${TARN_PROGRAM_LINK_OPTIONS}, > $<JOIN:${TARN_PROGRAM_SOURCES}, >\"")
+  "TARN_LINK_OPTIONS=\"$<JOIN:${TARN_PROGRAM_LINK_OPTIONS}, > ${TARN_PROGRAM_SOURCES}\"")

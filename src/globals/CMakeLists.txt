@@ -12,7 +12,5 @@ foreach(name malloc calloc realloc aligned_alloc posix_memalign free __cxa_guard
   target_link_options(tarn_globals_link INTERFACE LINKER:--wrap=${name})
 endforeach()
 if(TARN_SANITIZE)
-  # A sanitizer's operator new comes before a library's, but not before the executable's.
-  target_sources(tarn_globals_link
-                 INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/operator_new.cpp>)
+  target_sources(tarn_globals_link INTERFACE $<${TARN_IN_EXECUTABLES}:${TARN_PROGRAM_SOURCES}>)
 endif()

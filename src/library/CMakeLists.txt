@@ -5,6 +5,7 @@ target_include_directories(tarn PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/i
                                        $<INSTALL_INTERFACE:include>)
 target_link_libraries(tarn PRIVATE tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
 target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
+tarn_runs_on_fibers(tarn PRIVATE)
 set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
 add_library(tarn_main STATIC programs/wrap_main.cpp)

@@ -10,3 +10,7 @@ add_executable(tarn-confine programs/confine.cpp)
 target_link_libraries(tarn-node PRIVATE tarn_node CLI11::CLI11)
 target_link_libraries(tarn-confine PRIVATE tarn_node CLI11::CLI11)
 add_dependencies(tarn-node tarn-confine)
+if(TARN_SANITIZE)
+  set_property(SOURCE worker_launcher.cpp PROPERTY COMPILE_DEFINITIONS
+               TARN_SANITIZER_REPORTS="${TARN_SANITIZER_REPORTS}")
+endif()

@@ -29,6 +29,9 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
   add("--hide", "/dev");  // Root's worker could otherwise read the disk itself.
   add("--write", "/dev/null");
   add("--write", worker.scratch);
+#ifdef TARN_SANITIZER_REPORTS
+  add("--write", TARN_SANITIZER_REPORTS);
+#endif
   return arguments;
 }
 

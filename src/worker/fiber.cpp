@@ -15,6 +15,14 @@
 
 #include "base/check.hpp"
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.
+extern "C" int __sigaction(int, const struct sigaction*, struct sigaction*) noexcept;
+constexpr auto kSetHandler = __sigaction;
+#else
+constexpr auto kSetHandler = sigaction;
+#endif
+
 namespace tarn::worker {
 namespace {
 
@@ -124,7 +132,7 @@ struct Fibers::Switch {
     action.sa_sigaction = on_signal;
     action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
     for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP})
-      sigaction(signal, &action, nullptr);
+      kSetHandler(signal, &action, nullptr);
   }
 };
 

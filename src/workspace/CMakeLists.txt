@@ -1,1 +1,2 @@
 tarn_part(workspace tarn_layout tarn_store tarn_storage tarn_codec tarn_exact tarn_os)
+tarn_runs_on_fibers(tarn_workspace PRIVATE)

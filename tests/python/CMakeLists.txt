@@ -1,4 +1,3 @@
-# A library built with sanitizers can't be loaded into a plain interpreter.
-if(TARN_PYTHON AND NOT TARN_SANITIZE)
+if(TARN_PYTHON)
   tarn_python_test(python)
 endif()

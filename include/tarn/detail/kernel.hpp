@@ -29,6 +29,8 @@ struct Lattice {
   // The index at a row-major position.
   Point4 at(Index position) const {
     Point4 index{};
+    // As a loop, this has led g++ 12 to drop its caller's later stores to the same stack slot.
+#pragma GCC unroll 4
     for (int axis = kMaxRank - 1; axis >= 0; --axis) {
       index[axis] = first[axis] + position % count[axis] * step[axis];
       position /= count[axis];
