@@ -8,7 +8,7 @@
 namespace tarn::testing {
 namespace {
 
-Outcome compile(const std::string& statements) {
+Outcome compile(const std::string& statements, const std::string& level = "") {
   const Scratch scratch;
   write_text(scratch.path() / "program.cpp", R"(
     #include <cstdio>
@@ -20,7 +20,8 @@ Outcome compile(const std::string& statements) {
       std::vector<double> v(10);
       const double* p = v.data();
   )" + statements + "}");
-  return run({.arguments = {built("tarn"), "c++", "program.cpp", "-fsyntax-only"},
+  return run({.arguments = {built("tarn"), "c++", "program.cpp", "-S",
+                            level.empty() ? "-fsyntax-only" : level},
               .folder = scratch.path()});
 }
 
@@ -74,13 +75,36 @@ INSTANTIATE_TEST_SUITE_P(
         {"FiveAxes", "tarn::Domain big{1, 2, 3, 4, 5};", "from 1 to 4 axes"},
     }));
 
+// These are found only when code is generated.
+TEST(Compiling, RefusesPointersInsideArraysAtAnyLevel) {
+  for (const char* level : {"-O0", "-O3"}) {
+    const Outcome outcome = compile(R"(
+      const double* rows[2]{p, p};
+      const std::array<std::string_view, 2> names{"x", "y"};
+      tarn::forall(line, [=](Index i) { a(i) = *rows[i % 2]; });
+      tarn::forall(line, [=](Index i, const auto& all) { a(i) = all[0][0]; }, names);
+    )",
+                                    level);
+    EXPECT_NE(outcome.exit_code, 0);
+    EXPECT_THAT(outcome.err, ::testing::ContainsRegex("array of pointers(.|\n)*array of pointers"));
+    EXPECT_THAT(outcome.err, ::testing::AllOf(::testing::HasSubstr("[with T = main()::<lambda"),
+                                              ::testing::HasSubstr("[with T = std::array<")));
+  }
+}
+
 // Shows that the others fail for their own reasons.
 TEST(Compiling, AcceptsWhatTravels) {
   const Outcome outcome = compile(R"(
     const auto cell = [=](Index i) { return a(i); };
     tarn::forall(line, [=](Index i, const std::vector<double>& w) { a(i) = cell(i) + w[i]; }, v);
+    const double weights[3]{1, 2, 1};
+    const char name[16] = "text";
+    const std::array<std::intptr_t, 2> numbers{};
+    tarn::forall(line, [=](Index i) { a(i) = weights[i % 3] + numbers[i % 2]; });
+    tarn::forall(line, [=](Index i) { a(i) = name[i]; });
     std::printf("%f", double(a(0)) + *p);
-  )");
+  )",
+                                  "-O3");
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
 }
 

@@ -13,6 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "tarn/detail/hidden_pointers.hpp"
+
 namespace tarn::detail {
 
 template <class T>
@@ -51,6 +53,7 @@ constexpr void check_captures() {
       "a body runs on other machines, so it can't capture a pointer, a reference, `this`, a "
       "std::optional or an object that owns memory. Capture numbers and arrays by value, with "
       "[=], and pass vectors, strings and optionals as arguments after the body");
+  if constexpr (Plain<Body>) refuse_hidden_pointers<Body>();
 }
 
 // Gives the value's bytes to `sink(data, size)`, in pieces.
@@ -73,6 +76,7 @@ void pack(const T& value, Sink&& sink) {
         "an argument or result travels to another machine, so it must be made of numbers, "
         "arrays' handles, plain structs without pointers, std::array, std::vector, std::string, "
         "std::optional, std::pair and std::tuple");
+    if constexpr (Plain<T>) refuse_hidden_pointers<T>();
     sink(&value, sizeof value);
   }
 }
