@@ -24,8 +24,9 @@ struct StepOptions {
   }
 };
 
-// Locks these arrays against other writers before the step begins, so that reading them can't
-// conflict.
+// Locks these arrays against other writers before the step begins, so that it never throws
+// Conflict. Arrays that nobody else writes needn't be listed. If the step relies on an unlisted one
+// that another program does write, it throws a plain Error that names the array.
 template <class... Arrays>
 StepOptions exclusive(const Arrays&... arrays) {
   return {{arrays.slot()...}, {}};

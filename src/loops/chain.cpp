@@ -1,5 +1,7 @@
 #include "loops/chain.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tarn::loops {
@@ -21,6 +23,14 @@ Status conflict() {
   return fault(Code::kConflict,
                "another program changed data that the step had read. Nothing was written. Run the "
                "step again, or lock the arrays first with tarn::exclusive");
+}
+
+Status unlisted(const std::vector<std::string>& names) {
+  return fault(Code::kInvalid,
+               "it uses \"{}\", which another program writes too, and which its tarn::exclusive "
+               "does not list. Nothing was written. List every array that the step shares with "
+               "other writers",
+               fmt::join(names, "\" and \""));
 }
 
 Status lost_locks() {
@@ -57,6 +67,7 @@ Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
       exclusive_(!exclusive.empty()),
       reach_(std::move(reach)),
       locked_(std::move(exclusive)),
+      listed_(locked_),
       guarded_(locked_) {}
 
 Result<std::shared_ptr<Step>> Chain::begin(Step step) {
@@ -356,7 +367,7 @@ Status Chain::renew_basis() {
     if (!step->fate.ok() || step->effects.read.empty()) continue;
     Status status = validate(*basis_, step->effects.read);
     if (status.code == Code::kConflict) {
-      doom_from(*step, has_lost_locks(*step) ? lost_locks() : conflict());
+      doom_from(*step, explain_conflict(*step));
     } else if (!status.ok()) {
       return status;
     }
@@ -380,6 +391,24 @@ bool Chain::has_lost_locks(const Step& step) const {
   blocks::BlockSets read = step.effects.read;
   std::erase_if(read, [&](const auto& entry) { return !guarded_.contains(entry.first); });
   return !read.empty() && validate(*basis_, read).code == Code::kConflict;
+}
+
+// An exclusive step never conflicts, so any other program's change to what it read has a cause that
+// the user must remove.
+Status Chain::explain_conflict(const Step& step) const {
+  if (!exclusive_) return conflict();
+  if (has_lost_locks(step)) return lost_locks();
+  std::vector<std::string> names;
+  for (const auto& [slot, array] : basis_->arrays.live) {
+    const ArrayId id = array->spec.id;
+    if (listed_.contains(id)) continue;
+    const auto read = step.effects.read.find(id);
+    const bool changed =
+        read != step.effects.read.end() && validate(*basis_, {*read}).code == Code::kConflict;
+    if (changed || (guarded_.empty() && step.effects.arrays_written.contains(id)))
+      names.push_back(array->spec.name);
+  }
+  return names.empty() ? lost_locks() : unlisted(names);
 }
 
 void Chain::doom_from(const Step& first, const Status& cause) {

@@ -68,6 +68,7 @@ class Chain {
   Status renew_basis();
   Status validate(const Basis& basis, const blocks::BlockSets& read) const;
   bool has_lost_locks(const Step& step) const;
+  Status explain_conflict(const Step& step) const;
   worker::Outcome commit(Crew& crew, const Step& step, CallId& committed);
   void doom_from(const Step& first, const Status& cause);
   static void record(Step& step, const worker::Outcome& outcome);
@@ -79,6 +80,7 @@ class Chain {
   std::condition_variable idle_;
   Reach reach_;
   std::set<ArrayId> locked_;
+  const std::set<ArrayId> listed_;
   std::set<ArrayId> guarded_;  // The exclusive arrays, unless the chain has ever let go of them.
   std::optional<Basis> basis_;
   bool basis_is_stale_ = true;

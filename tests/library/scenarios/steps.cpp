@@ -168,6 +168,28 @@ TEST(Steps, ThatAreExclusiveWaitToWriteWhatAnotherHasLocked) {
   EXPECT_EQ(Index(a(0)), 11);
 }
 
+TEST(Steps, ThatAreExclusiveNeverConflictButNameTheArrayThatTheyShouldList) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line constant = fresh<Index>("constant", spread(kSize));
+  const Line shared = fresh<Index>("shared", spread(kSize));
+  const auto copy = [&] {
+    forall(a.domain(), [=](Index i) { a(i) += constant(i) + shared(i) + 1; });
+  };
+  step(exclusive(a), copy);
+  const std::string error = error_from([&] {
+    try {
+      step(exclusive(a), [&] {
+        copy();
+        from_outside([&] { shared(0) = 5; });
+      });
+    } catch (const Conflict&) {
+      ADD_FAILURE() << "it conflicted";
+    }
+  });
+  EXPECT_THAT(error, AllOf(HasSubstr("uses \"shared\", "), HasSubstr("does not list")));
+  EXPECT_THAT(a.get(), Each(1));
+}
+
 TEST(Steps, OfOneNameAreSavedOnce) {
   const Line a = fresh<Index>("a", spread(kSize));
   const std::string name = new_name();
