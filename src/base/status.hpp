@@ -30,10 +30,11 @@ enum class Code : std::uint8_t {
   kNoSpace = 13,
   kCorrupt = 14,
   kIo = 15,
-  kNoWorker = 16,    // The program has no worker on that node, or it has ended.
-  kBodyFailed = 17,  // A user's body threw, crashed or indexed out of bounds.
-  kLimit = 18,       // A stated limit was passed.
-  kGaveWay = 19,     // Waiting might deadlock. Let go of what is held, and start again.
+  kNoWorker = 16,     // The program has no worker on that node, or it has ended.
+  kBodyFailed = 17,   // A user's body threw, crashed or indexed out of bounds.
+  kLimit = 18,        // A stated limit was passed.
+  kGaveWay = 19,      // Waiting might deadlock. Let go of what is held, and start again.
+  kOtherTables = 20,  // A worker's static initialisers gave other results. Send them.
 };
 
 struct [[nodiscard]] Status {

@@ -12,8 +12,8 @@ namespace tarn::globals {
 struct Range {
   Address begin = 0;
   Address end = 0;
-  std::uint64_t id =
-      0;  // The same for the same thing in another process, where that has a meaning.
+  // The same for the same thing in another process, where that has a meaning.
+  std::uint64_t id = 0;
   TARN_FIELDS(begin, end, id)
 
   std::size_t size() const { return end - begin; }
@@ -22,6 +22,14 @@ struct Range {
   bool holds(Address pointer) const { return begin <= pointer && pointer <= end; }
   auto operator<=>(const Range&) const = default;
 };
+
+inline Range range_of(Area area) {
+  return {address_of(area.data()), address_of(area.data()) + area.size_bytes()};
+}
+inline Address round_up(Address address) {
+  return (address + sizeof(Word) - 1) & ~(sizeof(Word) - 1);
+}
+inline Address round_down(Address address) { return address & ~(sizeof(Word) - 1); }
 
 // The element of `sorted` that holds `pointer`, or null.
 template <class Sorted>
@@ -41,12 +49,13 @@ bool is_mapped(Address address);
 
 // The executable and its libraries, sorted. Another build of a library has another id.
 std::vector<Range> modules();
-Range executable();
-
-// The executable's .data and .bss, less the variables that it holds on behalf of libraries.
-std::vector<Area> global_areas();
 
 // All that is mapped, sorted. Slow.
 std::vector<Range> mappings();
+
+// Consecutive pages, each with a change, less the unchanged words before the first change.
+std::vector<Snapshot::Part> changed_stretches(const std::vector<Snapshot::Part>& parts);
+// All of a stretch's pages but the first and last, which may hold other variables. It may be empty.
+Range inner_pages(Area area);
 
 }  // namespace tarn::globals

@@ -21,12 +21,25 @@ struct Move : Range {
   Address shift = 0;
 };
 
-Status malformed() { return fault(Code::kCorrupt, "the caller's globals arrived malformed"); }
+Status malformed() { return fault(Code::kInvalid, "the caller's globals arrived malformed"); }
 
 Status too_large() {
-  return fault(Code::kLimit,
+  return fault(Code::kInvalid,
                "a worker has no room for the global variables that the program changed. Keep "
                "large data in a tarn::Array");
+}
+
+Status check_start(const Changes& changes) {
+  if (changes.tables > Tables::kNone) return malformed();
+  if (changes.build != start().build) {
+    return fault(Code::kInvalid,
+                 "a node has another build of one of the program's shared libraries. Put the same "
+                 "file at the same path on every node, or link it into the program");
+  }
+  if (changes.fingerprint == start().origin(changes.tables).fingerprint) return {};
+  return fault(Code::kOtherTables,
+               "the initialiser of a large global gives other values in a worker, perhaps because "
+               "it reads the environment or a file. Pass that data to the loop as an argument");
 }
 
 // One capture, in place in the worker.
@@ -47,18 +60,18 @@ class Installation {
   }
 
   Status install(const heap::Lock& lock, const Changes& changes) {
-    const Snapshot& origin = start().at(changes.origin);
-    origin.restore();
+    if (Status status = check_start(changes); !status.ok()) return status;
+    const Origin& origin = start().origin(changes.tables);
+    globals::restore(origin.parts);
     set_traps(changes.foreign);
     match_modules(changes.modules);
-    if (Status status = match_start_blocks(changes.start_blocks); !status.ok()) return status;
+    if (!match_start_blocks(changes.start_blocks, origin)) return malformed();
     if (Status status = make_copies(lock, changes.copies); !status.ok()) return status;
     std::ranges::sort(moves_, {}, &Range::begin);
 
     writable_ = copies_;
-    for (const Area area : origin.areas()) {
-      writable_.push_back({address_of(area.data()), address_of(area.data()) + area.size_bytes()});
-    }
+    writable_.insert(writable_.end(), origin.blocks.begin(), origin.blocks.end());
+    for (const Area area : start().loaded.areas()) writable_.push_back(range_of(area));
     std::ranges::sort(writable_);
     if (Status status = write_runs(changes); !status.ok()) return status;
     if (Status status = withhold(changes.withheld); !status.ok()) return status;
@@ -67,7 +80,7 @@ class Installation {
   }
 
   // Undoes what bodies changed.
-  void restore() const { expected_.restore(); }
+  void restore() const { globals::restore(expected_.parts()); }
 
   void begin_local_static(const void* guard) { before_[guard] = Snapshot(expected_.areas()); }
 
@@ -102,21 +115,16 @@ class Installation {
     }
   }
 
-  Status match_start_blocks(const std::vector<Range>& theirs) {
-    if (theirs.empty()) return {};
+  bool match_start_blocks(const std::vector<Range>& theirs, const Origin& origin) {
+    if (theirs.empty()) return true;
     absl::flat_hash_map<std::uint64_t, Range> ours;
-    for (const Range& block : start().blocks) ours[block.id] = block;
+    for (const Range& block : origin.blocks) ours[block.id] = block;
     for (const Range& block : theirs) {
       const auto same = ours.find(block.id);
-      if (same == ours.end() || same->second.size() != block.size()) {
-        return fault(Code::kInvalid,
-                     "the program changed a global container whose initialiser gives it another "
-                     "size in a worker, perhaps because it reads the environment or a file. Fill "
-                     "it in main, or pass it to the loop as an argument");
-      }
+      if (same == ours.end() || same->second.size() != block.size()) return false;
       moves_.push_back({block, same->second.begin - block.begin});
     }
-    return {};
+    return true;
   }
 
   Status make_copies(const heap::Lock& lock, const std::vector<Range>& blocks) {
@@ -124,7 +132,7 @@ class Installation {
     std::vector<Address> offsets;
     Address end = 0;
     for (const Range& block : blocks) {
-      if (block.size() > heap::kMaxLateBlockBytes) return malformed();
+      if (block.size() > kMaxCopiedTableBytes) return malformed();
       offsets.push_back(end + (block.begin - end) % kCongruence);
       end = offsets.back() + block.size() + sizeof(Word);
     }
@@ -219,13 +227,14 @@ Worker& worker = *new Worker;
 
 Status apply(const Buffer& captured) {
   heap::enter(heap::Phase::kOff);
+  if (captured.empty()) return {};
   const heap::Lock lock;
   if (worker.installed == captured) {
     worker.installation->restore();
     return {};
   }
   worker.installed.reset();
-  const auto changes = captured.empty() ? Changes{} : wire::decode<Changes>(captured);
+  const auto changes = wire::decode<Changes>(captured);
   if (!changes) return malformed();
   Status status = worker.installation.emplace().install(lock, *changes);
   if (status.ok()) worker.installed = Buffer::copy_of(captured.bytes());

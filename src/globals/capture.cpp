@@ -1,3 +1,4 @@
+#include <atomic>
 #include <set>
 
 #include "globals/globals.hpp"
@@ -9,26 +10,10 @@ namespace {
 
 // Past this, the longest stretches of changed pages are withheld.
 constexpr std::size_t kMaxChangedBytes = std::size_t{16} << 20;
-// Heap blocks that don't fit in this stay behind.
+// Heap blocks from main that don't fit in this stay behind.
 constexpr std::size_t kMaxCopiedBytes = std::size_t{2} << 20;
 
-// Consecutive pages, each with a change, less the unchanged words before the first change.
-std::vector<Snapshot::Part> changed_stretches(const Snapshot& origin) {
-  const std::size_t page = page_size();
-  std::vector<Snapshot::Part> stretches;
-  for (const auto& [live, saved] : origin.parts()) {
-    for (std::size_t at = next_difference(live, saved, 0); at < live.size();) {
-      const std::size_t begin = at;
-      std::size_t end = 0;
-      do {
-        end = std::min(at + (page - address_of(&live[at]) % page) / sizeof(Word), live.size());
-        at = next_difference(live, saved, end);
-      } while (at < std::min(end + page / sizeof(Word), live.size()));
-      stretches.push_back({live.subspan(begin, end - begin), saved.subspan(begin, end - begin)});
-    }
-  }
-  return stretches;
-}
+std::atomic<Tables> shared_tables = Tables::kLarge;
 
 // Finding mappings is slow, so it is repeated only when the pointers change.
 std::vector<Range> mappings_holding(const heap::Lock& /*lock*/, const std::vector<Word>& pointers) {
@@ -46,9 +31,7 @@ std::vector<Range> mappings_holding(const heap::Lock& /*lock*/, const std::vecto
 class Capture {
  public:
   Buffer run() {
-    changes_.origin = start().origin;
-    std::vector<Snapshot::Part> stretches = changed_stretches(start().at(changes_.origin));
-    if (stretches.empty()) return {};
+    std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
     withhold_longest(stretches);
     for (const Snapshot::Part& stretch : stretches) {
       note_target(address_of(stretch.live.data()));
@@ -69,18 +52,17 @@ class Capture {
   }
 
  private:
-  // A stretch's first and last pages may hold other variables, so those always travel.
   void withhold_longest(std::vector<Snapshot::Part>& stretches) {
     const auto length = [](const Snapshot::Part& part) { return part.live.size_bytes(); };
     std::size_t total = 0;
     for (const Snapshot::Part& stretch : stretches) total += length(stretch);
     if (total <= kMaxChangedBytes) return;
     std::ranges::stable_sort(stretches, std::greater(), length);
-    const std::size_t page = page_size();
-    for (std::size_t i = 0; total > kMaxChangedBytes && length(stretches[i]) > 2 * page; ++i) {
+    const std::size_t longest_kept = 2 * page_size();
+    for (std::size_t i = 0; total > kMaxChangedBytes && length(stretches[i]) > longest_kept; ++i) {
       const auto [live, saved] = stretches[i];
       const Address begin = address_of(live.data());
-      const Range pages{(begin / page + 1) * page, (begin + live.size_bytes() - 1) / page * page};
+      const Range pages = inner_pages(live);
       const std::size_t head = (pages.begin - begin) / sizeof(Word);
       const std::size_t tail = (pages.end - begin) / sizeof(Word);
       stretches[i] = {live.first(head), saved.first(head)};
@@ -91,17 +73,14 @@ class Capture {
   }
 
   void add_run(Area area) {
-    const Address begin = address_of(area.data());
-    changes_.runs.push_back({begin, begin + area.size_bytes()});
+    changes_.runs.push_back(range_of(area));
     const std::size_t before = changes_.words.size();
     changes_.words.resize(before + area.size());
     copy_words(area, changes_.words.data() + before);
   }
 
   void note_target(Address pointer) {
-    const Range* start_block =
-        changes_.origin == Origin::kStarted ? find_range(start().blocks, pointer) : nullptr;
-    if (start_block != nullptr) {
+    if (const Range* start_block = find_range(origin_.blocks, pointer)) {
       used_blocks_.insert(*start_block);
     } else if (const Range* module = find_module(pointer)) {
       used_modules_.insert(*module);
@@ -111,34 +90,47 @@ class Capture {
   }
 
   const Range* find_module(Address pointer) {
-    static const Range program = executable();
-    if (program.holds(pointer)) return &program;
+    if (const Range* own = find_range(start().own_modules, pointer)) return own;
     if (modules_.empty()) modules_ = modules();
     return find_range(modules_, pointer);
   }
 
   bool copy(const Range& block) {
     if (copies_.contains(block)) return true;
-    if (block.size() > std::min(heap::kMaxLateBlockBytes, kMaxCopiedBytes - copied_bytes_))
-      return false;
-    copied_bytes_ += block.size();
+    const bool early = find_range(start().blocks, block.begin) != nullptr;
+    std::size_t& room = early ? room_for_tables_ : room_for_others_;
+    if (block.size() > room) return false;
+    room -= block.size();
     copies_.insert(block);
     add_run(block.area());
     return true;
   }
 
   heap::Lock lock_;  // First, so that it outlives the other members.
-  Changes changes_;
+  const Tables tables_ = shared_tables;
+  const Origin& origin_ = start().origin(tables_);
+  Changes changes_{.build = start().build, .tables = tables_, .fingerprint = origin_.fingerprint};
   std::vector<Range> modules_;
   std::set<Range> used_modules_;
   std::set<Range> used_blocks_;
   std::set<Range> copies_;
-  std::size_t copied_bytes_ = 0;
+  std::size_t room_for_tables_ = kMaxCopiedTableBytes;
+  std::size_t room_for_others_ = kMaxCopiedBytes;
   std::vector<Word> unknown_;
 };
 
 }  // namespace
 
 Buffer capture() { return Capture().run(); }
+
+std::optional<Buffer> capture_more_than(const Buffer& refused) {
+  const std::optional<Changes> changes = wire::decode<Changes>(refused);
+  if (!changes || changes->tables == Tables::kNone) return std::nullopt;
+  // Another thread may have been refused first.
+  Tables tried = changes->tables;
+  shared_tables.compare_exchange_strong(tried,
+                                        tried == Tables::kLarge ? Tables::kHuge : Tables::kNone);
+  return capture();
+}
 
 }  // namespace tarn::globals

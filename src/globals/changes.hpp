@@ -7,14 +7,17 @@
 
 namespace tarn::globals {
 
-// The state from which the changes are counted.
-enum class Origin : std::uint8_t {
-  kStarted = 0,  // After the static initialisers.
-  kLoaded = 1,   // Before them.
-};
+// Which of the tables that the static initialisers made a worker is to have made alike. The rest of
+// their results count as changes.
+enum class Tables : std::uint8_t { kLarge, kHuge, kNone };
+
+// Heap blocks that were allocated before main are copied up to this much in all.
+inline constexpr std::size_t kMaxCopiedTableBytes = std::size_t{16} << 20;
 
 struct Changes {
-  Origin origin = Origin::kStarted;
+  std::uint64_t build = 0;  // Of the executable and its own libraries.
+  Tables tables = Tables::kLarge;
+  std::uint64_t fingerprint = 0;  // Of those tables.
 
   // What the changed words lie in or point into. Each list is sorted.
   std::vector<Range> modules;
@@ -25,7 +28,8 @@ struct Changes {
   std::vector<Range> runs;
   std::vector<Word> words;      // The contents of the runs, in order.
   std::vector<Range> withheld;  // Pages that changed, but are too many to send.
-  TARN_FIELDS(origin, modules, start_blocks, copies, foreign, runs, words, withheld)
+  TARN_FIELDS(build, tables, fingerprint, modules, start_blocks, copies, foreign, runs, words,
+              withheld)
 };
 
 }  // namespace tarn::globals

@@ -1,6 +1,5 @@
 #include "globals/heap.hpp"
 
-#include <dlfcn.h>
 #include <pthread.h>
 
 #include <atomic>
@@ -23,7 +22,7 @@ struct Block {
 // Allocation starts before constructors run and goes on after destructors, so this has neither.
 struct Tracker {
   std::atomic<Phase> phase = Phase::kOff;
-  Range executable;
+  std::span<const Range> own_modules;
   Range library;  // The module that holds this code.
   std::mutex mutex;
   std::map<Address, Block>* blocks = nullptr;
@@ -35,7 +34,6 @@ constinit Tracker tracker;
 
 struct Thread {
   bool is_main = false;
-  bool allocated = false;
   int locks = 0;
 };
 constinit thread_local Thread this_thread;
@@ -54,7 +52,8 @@ bool should_track(std::size_t size, Address caller) {
   if (now == Phase::kOff) return false;
   const bool wanted = now == Phase::kBeforeMain
                           ? !tracker.library.holds(caller)
-                          : tracker.executable.holds(caller) && size <= kMaxLateBlockBytes &&
+                          : find_range(tracker.own_modules, caller) != nullptr &&
+                                size <= kMaxLateBlockBytes &&
                                 tracker.room.load(std::memory_order_relaxed) > 0;
   return wanted && this_thread.is_main && this_thread.locks == 0;
 }
@@ -77,34 +76,24 @@ void* allocate_zeros(std::size_t size, std::size_t alignment) {
   return block != nullptr ? std::memset(block, 0, size) : nullptr;
 }
 
-void begin_tracking() {
-  tracker.executable = executable();
+}  // namespace
+
+void begin_tracking(std::span<const Range> own_modules) {
+  tracker.own_modules = own_modules;
   tracker.library = *find_range(std::vector<Range>(modules()), address_of(&tracker));
   tracker.blocks = new std::map<Address, Block>;
   this_thread.is_main = true;
   const auto unlock = [] { tracker.mutex.unlock(); };
   pthread_atfork([] { tracker.mutex.lock(); }, unlock, unlock);
+  enter(Phase::kBeforeMain);
 }
 
-}  // namespace
-
 void enter(Phase phase) {
-  if (phase == Phase::kBeforeMain) begin_tracking();
   tracker.room = kMaxLateBlocks;
   tracker.phase.store(phase, std::memory_order_release);
 }
 
 Phase phase() { return tracker.phase.load(std::memory_order_acquire); }
-
-bool sees_allocations() {
-  const Lock lock;
-  // Asks the dynamic linker, which is how the program finds these functions.
-  auto* make = reinterpret_cast<void* (*)(std::size_t)>(dlsym(RTLD_DEFAULT, "_Znwm"));
-  auto* destroy = reinterpret_cast<void (*)(void*)>(dlsym(RTLD_DEFAULT, "_ZdlPv"));
-  this_thread.allocated = false;
-  if (make != nullptr && destroy != nullptr) destroy(make(1));
-  return this_thread.allocated;
-}
 
 Lock::Lock() {
   if (this_thread.locks++ == 0) tracker.mutex.lock();
@@ -132,7 +121,6 @@ void forget(const Lock& /*lock*/, const Range& block) {
 }
 
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
-  if (phase() == Phase::kBeforeMain) this_thread.allocated = true;
   if (!should_track(size, address_of(caller))) return allocate_plain(size, alignment);
   const std::size_t rounded = (size + sizeof(Word) - 1) & ~(sizeof(Word) - 1);
   // The spare byte keeps a pointer to the end from being one to the next block.

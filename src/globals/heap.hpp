@@ -1,7 +1,7 @@
 // Knows where the heap blocks that a global may own begin and end.
 //
 // It tracks what the main thread allocates: before main, all but Tarn's own blocks, and afterwards
-// the small ones that the executable's own code asks of operator new. A tracked block starts as
+// the small ones that the program's own modules ask of operator new. A tracked block starts as
 // zeros, so that it holds no stale pointers, and is a whole number of words.
 #pragma once
 
@@ -17,12 +17,11 @@ inline constexpr std::size_t kMaxLateBlockBytes = std::size_t{1} << 20;
 
 enum class Phase : std::uint8_t { kOff, kBeforeMain, kInMain };
 
-// The thread that enters kBeforeMain is taken to be the main thread.
+// Enters kBeforeMain. The calling thread is taken to be the main thread. `own_modules` are sorted,
+// and must last.
+void begin_tracking(std::span<const Range> own_modules);
 void enter(Phase phase);
 Phase phase();
-
-// False if a sanitizer, or another allocator, has replaced Tarn's operator new.
-bool sees_allocations();
 
 // No tracked block is freed while a Lock lives. Its thread's allocations are not tracked, and that
 // thread must not free a tracked block. Locks may nest.

@@ -71,8 +71,8 @@ std::vector<Area> Snapshot::areas() const {
   return areas;
 }
 
-void Snapshot::restore() const {
-  for (const Part& part : parts_) copy_differences(part.saved, part.live);
+void restore(const std::vector<Snapshot::Part>& parts) {
+  for (const Snapshot::Part& part : parts) copy_differences(part.saved, part.live);
 }
 
 }  // namespace tarn::globals

@@ -51,9 +51,6 @@ class Snapshot {
   const std::vector<Part>& parts() const { return parts_; }
   std::vector<Area> areas() const;
 
-  // Writes only the words that differ.
-  void restore() const;
-
  private:
   struct Free {
     void operator()(Word* words) const { std::free(words); }
@@ -62,5 +59,8 @@ class Snapshot {
   std::unique_ptr<Word, Free> memory_;
   std::vector<Part> parts_;
 };
+
+// Writes only the words that differ.
+void restore(const std::vector<Snapshot::Part>& parts);
 
 }  // namespace tarn::globals

@@ -1,22 +1,31 @@
-// The two states that the caller and a worker have in common without being told.
+// The states that the caller and a worker have in common without being told.
 #pragma once
+
+#include <array>
 
 #include "globals/changes.hpp"
 
 namespace tarn::globals {
 
+// A state from which changes are counted: the globals as they were loaded, except that some tables
+// are as the static initialisers left them.
+struct Origin {
+  std::vector<Snapshot::Part> parts;
+  std::vector<Range> blocks;  // The tables' heap blocks, sorted.
+  // Equal in two processes if their initialisers gave the same tables.
+  std::uint64_t fingerprint = 0;
+};
+
 struct Start {
-  // The globals before the static initialisers, but with the pointers that those stored to things
-  // which can't travel, such as open files.
-  Snapshot loaded;
-  // The globals after the initialisers, and then `blocks`.
-  Snapshot started;
+  Snapshot loaded;   // The globals before the static initialisers.
+  Snapshot started;  // The globals after them, and then `blocks`.
   // The heap blocks that the globals led to, sorted. They are never freed.
   std::vector<Range> blocks;
-  // What this process counts from, if it is the caller.
-  Origin origin = Origin::kStarted;
+  std::vector<Range> own_modules;  // Sorted.
+  std::uint64_t build = 0;         // Tells builds of those modules apart.
+  std::array<Origin, 3> origins;   // By Tables.
 
-  const Snapshot& at(Origin which) const { return which == Origin::kLoaded ? loaded : started; }
+  const Origin& origin(Tables tables) const { return origins.at(static_cast<std::size_t>(tables)); }
 };
 
 // Valid after mark_start().

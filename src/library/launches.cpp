@@ -1,5 +1,6 @@
 #include "library/launches.hpp"
 
+#include "globals/globals.hpp"
 #include "library/progress_line.hpp"
 #include "library/report.hpp"
 #include "library/runtime.hpp"
@@ -7,6 +8,20 @@
 #include "worker/mathematics.hpp"
 
 namespace tarn::library {
+namespace {
+
+// Workers are first trusted to have made the program's large constant tables themselves.
+Result<worker::Outcome> run_with_tables(loops::OpenStep& step, loops::Operation operation) {
+  while (true) {
+    Result<worker::Outcome> result = step.run(operation);
+    if (result.code() != Code::kOtherTables) return result;
+    std::optional<Buffer> more = globals::capture_more_than(operation.job.globals);
+    if (!more) return result;
+    operation.job.globals = std::move(*more);
+  }
+}
+
+}  // namespace
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
                                  const loops::Reach& reach, const loops::Operation& operation,
@@ -24,7 +39,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
   const ProgressLine progress(program, what);
   worker::Outcome outcome;
   in_step(what, reach, [&](loops::OpenStep& step) {
-    Result<worker::Outcome> result = step.run(operation);
+    Result<worker::Outcome> result = run_with_tables(step, operation);
     if (!result.ok()) return result.status();
     outcome = std::move(*result);
     if (!outcome.failure) return Status{};

@@ -1,17 +1,15 @@
 // Names a kernel so that another process of the same program can find it.
 #pragma once
 
-#include <string>
-
 #include "base/status.hpp"
 #include "tarn/detail/kernel.hpp"
 
 namespace tarn::worker {
 
 struct CodeAddress {
-  std::string build_id;  // Of the shared library that holds it. Empty for the executable.
+  std::uint64_t module = 0;  // Names the build of the executable or library that holds it.
   std::uint64_t offset = 0;
-  TARN_FIELDS(build_id, offset)
+  TARN_FIELDS(module, offset)
 };
 
 CodeAddress address_of(const detail::Kernel& kernel);

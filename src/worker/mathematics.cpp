@@ -1,46 +1,104 @@
 #include "worker/mathematics.hpp"
 
 #include <dlfcn.h>
-#include <link.h>
+#include <gnu/libc-version.h>
+#include <xxhash.h>
 
-#include <bit>
-#include <cmath>
-#include <string_view>
+#include <cerrno>
+#include <cfenv>
+#include <set>
+#include <string>
+
+#include "globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {
 
-// The variants differ in under one result in a thousand.
-constexpr int kProbes = 20'000;
+// Those whose rounding the standards leave open. Each has forms for float and long double too.
+constexpr std::array kOfOne{"acos",   "acosh", "asin",   "asinh", "atan",  "atanh", "cbrt",  "cos",
+                            "cosh",   "erf",   "erfc",   "exp",   "exp10", "exp2",  "expm1", "j0",
+                            "j1",     "log",   "log10",  "log1p", "log2",  "sin",   "sinh",  "tan",
+                            "tgamma", "tanh",  "lgamma", "y0",    "y1"};
+constexpr std::array kOfTwo{"atan2", "hypot", "pow"};
+constexpr std::array kOfOtherForms{"sincos", "jn", "yn", "gamma", "cabs", "carg", "csqrt"};
 
-bool executable_uses_libm() {
-  const link_map* executable = nullptr;
-  if (dlinfo(dlopen(nullptr, RTLD_LAZY), RTLD_DI_LINKMAP, &executable) != 0) return true;
-  const char* names = nullptr;
-  for (const auto* entry = executable->l_ld; entry->d_tag != DT_NULL; ++entry)
-    if (entry->d_tag == DT_STRTAB) names = reinterpret_cast<const char*>(entry->d_un.d_ptr);
-  for (const auto* entry = executable->l_ld; names != nullptr && entry->d_tag != DT_NULL; ++entry)
-    if (entry->d_tag == DT_NEEDED &&
-        std::string_view(names + entry->d_un.d_val).starts_with("libm.so"))
-      return true;
-  return false;
+// glibc picks all its variants by the same features of the processor. These show the choice, since
+// their variants differ in nearly one result in a thousand, and most others' far more rarely.
+constexpr std::array kWitnesses{"exp", "log", "sin", "atan", "pow"};
+constexpr int kProbesOfWitness = 20'000;
+constexpr int kProbes = 2'000;
+
+bool has(std::span<const char* const> names, std::string_view name) {
+  return std::ranges::count(names, name) > 0;
 }
 
-std::uint64_t probe() {
-  std::uint64_t hash = 0;
-  for (int k = 1; k <= kProbes; ++k) {
-    const double x = k * 0.000731;
-    for (const double result :
-         {std::exp(x), std::log(x), std::sin(x), std::atan(x), std::pow(x, 1.3)})
-      hash = (hash + std::bit_cast<std::uint64_t>(result)) * 0x9e3779b97f4a7c15;
+bool is_listed(std::string_view name) {
+  return has(kOfOne, name) || has(kOfTwo, name) || has(kOfOtherForms, name);
+}
+
+// Also knows the complex, vector and reentrant forms: cexp, _ZGVdN4v_exp and lgamma_r.
+bool is_inexact(std::string_view name) {
+  if (name.starts_with("_ZGV")) name.remove_prefix(name.rfind('_') + 1);
+  if (name.ends_with("_r")) name.remove_suffix(2);
+  const auto is_real_or_complex = [](std::string_view stem) {
+    return is_listed(stem) || (stem.starts_with('c') && is_listed(stem.substr(1)));
+  };
+  return is_real_or_complex(name) || ((name.ends_with('f') || name.ends_with('l')) &&
+                                      is_real_or_complex(name.substr(0, name.size() - 1)));
+}
+
+template <class Real>
+std::uint64_t probe(const std::string& name, bool of_two, int count, std::uint64_t hash) {
+  constexpr std::size_t kBytes = std::numeric_limits<Real>::digits == 64 ? 10 : sizeof(Real);
+  void* function = dlsym(RTLD_DEFAULT, name.c_str());
+  for (int k = 1; function != nullptr && k <= count; ++k) {
+    const auto x = static_cast<Real>(k * 14.62 / count);
+    const Real result = of_two ? reinterpret_cast<Real (*)(Real, Real)>(function)(x, Real(1.3))
+                               : reinterpret_cast<Real (*)(Real)>(function)(x);
+    hash = XXH3_64bits_withSeed(&result, kBytes, hash);
   }
+  return hash;
+}
+
+// Functions of other forms are built on these, and are left to the witnesses and the version.
+std::uint64_t probe(const std::string& name, int count, std::uint64_t hash) {
+  const auto can_call = [](std::string_view stem) {
+    return has(kOfOne, stem) || has(kOfTwo, stem);
+  };
+  if (can_call(name)) return probe<double>(name, has(kOfTwo, name), count, hash);
+  const std::string stem = name.substr(0, name.size() - 1);
+  if (!can_call(stem)) return hash;
+  return name.ends_with('f') ? probe<float>(name, has(kOfTwo, stem), count, hash)
+                             : probe<long double>(name, has(kOfTwo, stem), count, hash);
+}
+
+std::uint64_t take_fingerprint() {
+  std::set<std::string> used;
+  for (const globals::Object& object : globals::program_objects()) {
+    for (const std::string_view name : object.imports()) {
+      if (is_inexact(name)) used.emplace(name);
+    }
+  }
+  if (used.empty()) return 0;
+
+  // The probes must neither heed the program's rounding mode and traps, nor leave it flags.
+  const int error = errno;
+  std::fenv_t environment{};
+  std::fegetenv(&environment);
+  std::fesetenv(FE_DFL_ENV);
+  const std::string_view version = gnu_get_libc_version();
+  std::uint64_t hash = XXH3_64bits(version.data(), version.size());
+  for (const char* name : kWitnesses) hash = probe(name, kProbesOfWitness, hash);
+  for (const std::string& name : used) hash = probe(name, kProbes, hash);
+  std::fesetenv(&environment);
+  errno = error;
   return hash << 1 | 1;
 }
 
 }  // namespace
 
 std::uint64_t mathematics_fingerprint() {
-  static const std::uint64_t kFingerprint = executable_uses_libm() ? probe() : 0;
+  static const std::uint64_t kFingerprint = take_fingerprint();
   return kFingerprint;
 }
 

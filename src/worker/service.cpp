@@ -153,8 +153,7 @@ Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
   }
   if (open_.size() == 1 || globals_ != message.job.globals) {
     globals_.reset();
-    if (Status status = globals::apply(message.job.globals); !status.ok())
-      return fault(Code::kInvalid, "{}", status.message);
+    if (Status status = globals::apply(message.job.globals); !status.ok()) return status;
     globals_ = message.job.globals;
   }
   return kernel_at(message.job.kernel);

@@ -18,7 +18,7 @@ const auto kRefused = ::testing::AnyOf("caller's memory", "crash");
 const auto kRefused = ::testing::Eq("caller's memory");
 #endif
 
-// So large that the results of the static initialisers don't travel.
+// So large that it doesn't travel.
 constexpr const char* kLargeTable = "TABLE=100000";
 
 class Processes : public ::testing::Test {
@@ -111,23 +111,45 @@ TEST_P(Globals, AnArrayTooLargeToSendFaultsOnlyWhenUsed) {
   EXPECT_THAT(results("large"), ElementsAre("1.5", "unused", "0", "caller's memory"));
 }
 
-TEST_P(Globals, AWorkerKeepsTheFileThatItsInitialiserOpened) {
-  EXPECT_THAT(results("file"), ElementsAre("1"));
+TEST_P(Globals, OfTheProgramsLibrariesTravel) {
+  EXPECT_THAT(Processes::results("library", GetParam() + std::string(" VALUE=3"), GetParam()),
+              ElementsAre("1 2 0 3 1 1", "7 20 4 3 9 16", "7 20 4 3 9 16"));
 }
 
-TEST_F(Processes, SmallInitialisersGiveTheCallersValues) {
-  EXPECT_THAT(results("environment", "VALUE=3", "VALUE=50"), ElementsAre("3 3"));
-  EXPECT_THAT(results("environment", "VALUE=0", "VALUE=50"), ElementsAre("0 0"));
+TEST_P(Globals, WhatAnInitialiserGotFromTheCLibraryFaults) {
+  EXPECT_THAT(results("untracked"), ElementsAre(kRefused));
+}
+
+TEST_P(Globals, SmallInitialisersGiveTheCallersValues) {
+  const std::string value = GetParam() + std::string(" VALUE=");
+  EXPECT_THAT(Processes::results("environment", value + "3", value + "50"), ElementsAre("3 3"));
+  EXPECT_THAT(Processes::results("environment", value + "0", value + "50"), ElementsAre("0 0"));
+}
+
+TEST_F(Processes, ALargeTablesPointersToUntrackedMemoryFault) {
+  EXPECT_THAT(results("table_of_pointers", "POINTERS=5000", "POINTERS=5000"),
+              ElementsAre(kRefused));
+}
+
+TEST_F(Processes, AnotherBuildOfALibraryIsRefused) {
+  EXPECT_THAT(results("scalars", "", "LD_LIBRARY_PATH='" REBUILT "'"),
+              ::testing::Each(HasSubstr("another build")));
 }
 
 TEST_F(Processes, OnlyTheChangedPartOfALargeTableTravels) {
   EXPECT_THAT(results("table", kLargeTable, kLargeTable), ElementsAre("5 6"));
-  EXPECT_LT(std::stoi(captures[0]), 200);
-  EXPECT_THAT(run(kLargeTable, "caller", "file"), ElementsAre("0"));
+  EXPECT_LT(std::stoi(captures[0]), 4000);
 }
 
 TEST_F(Processes, AChangedTableOfAnotherSizeIsRefused) {
-  EXPECT_THAT(results("table", kLargeTable, "TABLE=20"), ElementsAre(HasSubstr("another size")));
+  EXPECT_THAT(results("table", kLargeTable, "TABLE=20"), ElementsAre(HasSubstr("other values")));
+}
+
+TEST_F(Processes, ALargeTableThatDiffersIsRefusedAndThenSentWithoutTheHugeOne) {
+  const std::string sizes = kLargeTable + std::string(" HUGE=5000000");
+  EXPECT_THAT(results("filled", sizes + " FILL=3", sizes),
+              ElementsAre(HasSubstr("other values"), "3 8", "3 8"));
+  EXPECT_LT(std::stoi(captures[1]), 1'000'000);
 }
 
 TEST_F(Processes, ATruncatedCaptureIsRefusedAndTheNextIsApplied) {

@@ -8,12 +8,23 @@ add_executable(library-scenarios ${scenarios})
 target_link_libraries(library-scenarios PRIVATE tarn::tarn tarn_test_support GTest::gmock)
 target_compile_options(library-scenarios PRIVATE -g0)
 
-set_target_properties(first-program library-scenarios
+add_library(other-libm SHARED programs/other_libm.cpp)
+add_library(statistics-library SHARED programs/statistics_library.cpp)
+target_link_libraries(statistics-library PUBLIC other-libm)
+add_executable(guarded-mathematics programs/mathematics.cpp)
+target_link_libraries(guarded-mathematics PRIVATE tarn::tarn -Wl,--no-as-needed statistics-library)
+add_executable(guarded-tables programs/tables.cpp)
+target_link_libraries(guarded-tables PRIVATE tarn::tarn)
+set_target_properties(other-libm statistics-library
+                      PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+set_target_properties(first-program library-scenarios guarded-mathematics guarded-tables
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 tarn_test(library tarn_test_support)
 target_compile_definitions(library_test PRIVATE
   FIRST_PROGRAM="$<TARGET_FILE:first-program>"
   FIRST_PROGRAM_OUTPUT="${CMAKE_CURRENT_SOURCE_DIR}/programs/first_program.out"
+  PROGRAMS="${PROJECT_BINARY_DIR}/tests/guarded-"
   SCENARIOS="$<TARGET_FILE:library-scenarios>")
-add_dependencies(library_test first-program library-scenarios)
+add_dependencies(library_test first-program library-scenarios guarded-mathematics guarded-tables)

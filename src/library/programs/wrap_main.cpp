@@ -4,6 +4,12 @@ namespace tarn::library {
 void before_main(const char* built_with);
 }  // namespace tarn::library
 
+namespace tarn::globals {
+void mark_load();
+}  // namespace tarn::globals
+
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto kAtLoad = tarn::globals::mark_load;
+
 extern "C" {
 
 int __real_main(int count, char** arguments, char** environment);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,9 +13,12 @@
 #include <utility>
 #include <vector>
 
+#include "library.hpp"
 #include "runtime.hpp"
 
 using runtime::launch;
+
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto kAtLoad = runtime::mark_load;
 
 int setting(const char* name) {
   const char* text = std::getenv(name);
@@ -55,11 +59,14 @@ std::vector<double> late;
 std::map<std::string, int> names{{"one", 1}};
 std::unique_ptr<Shape> shape;
 std::function<int()> closure;
-FILE* const own_file = std::tmpfile();
+char* const from_a_library = strdup("old");
 
 const int from_environment = setting("VALUE");
 const std::vector<int> sized_by_environment(setting("VALUE"), 7);
 std::vector<int> table(setting("TABLE"), 5);
+const std::vector<int> filled_by_environment(setting("TABLE"), setting("FILL"));
+const std::vector<int> huge_table(setting("HUGE"), 8);
+const std::vector<const char*> table_of_pointers(setting("POINTERS"), from_a_library);
 
 std::vector<int>& local_static() {
   static std::vector<int> values(3, count);
@@ -166,6 +173,21 @@ void fill_large() {
   launch();
 }
 
+void change_libraries() {
+  launch();
+  configure_library();
+  named_by_the_program = 9;
+  set_pool_size(16);
+  launch();
+  launch();
+}
+
+void launch_with_more_tables() {
+  launch();
+  runtime::launch_after(1);
+  launch();
+}
+
 template <auto change>
 void change_and_launch() {
   change();
@@ -196,7 +218,14 @@ constexpr std::array kScenarios{
                       [] { return count == 1 ? "unused" : show(large[100000]); }},
     runtime::Scenario{"environment", launch,
                       [] { return show(from_environment, sized_by_environment.size()); }},
-    runtime::Scenario{"file", launch, [] { return show(std::fputs("text", own_file) >= 0); }},
+    runtime::Scenario{"library", change_libraries,
+                      [] { return show(describe_library(), get_pool_size()); }},
+    runtime::Scenario{"untracked", change_and_launch<[] { from_a_library[0] = 'n'; }>,
+                      [] { return show(from_a_library[0]); }},
+    runtime::Scenario{"table_of_pointers", change_and_launch<[] { from_a_library[0] = 'n'; }>,
+                      [] { return show(table_of_pointers[2500][0]); }},
+    runtime::Scenario{"filled", launch_with_more_tables,
+                      [] { return show(filled_by_environment.at(50'000), huge_table.back()); }},
     runtime::Scenario{"table", change_and_launch<[] { table[10] = 6; }>,
                       [] { return show(table[9], table[10]); }},
 };

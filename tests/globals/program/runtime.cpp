@@ -38,9 +38,12 @@ void report_fault(int /*signal*/, siginfo_t* fault, void* /*context*/) {
 
 }  // namespace
 
-void launch() {
+void mark_load() { tarn::globals::mark_load(); }
+
+void launch_after(int refusals) {
   static std::optional<tarn::Buffer> last;
-  const tarn::Buffer captured = tarn::globals::capture();
+  tarn::Buffer captured = tarn::globals::capture();
+  for (; refusals > 0; --refusals) captured = tarn::globals::capture_more_than(captured).value();
   std::cout << (last == captured ? "same" : std::to_string(captured.size())) << std::endl;
   std::ofstream(next_file()) << captured.text();
   last = captured;

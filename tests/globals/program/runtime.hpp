@@ -13,7 +13,11 @@ struct Scenario {
   std::string (*body)();
 };
 
-void launch();
+void mark_load();
+
+// Saves a capture, as it is after workers have refused this many for their tables.
+void launch_after(int refusals);
+inline void launch() { launch_after(0); }
 
 // `PROGRAM caller NAME FOLDER` prints each capture's size, or "same" if it equals the last.
 // `PROGRAM worker NAME FOLDER` prints each body's result, or why there is none.

@@ -1,0 +1,50 @@
+// Programs whose results would differ between the caller and a worker, if nothing guarded them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/local_cluster.hpp"
+
+namespace tarn::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+// A worker's environment never has `variable`.
+std::string output_of(const LocalCluster& cluster, const std::string& program,
+                      const std::string& variable, const std::string& value) {
+  Command command = cluster.command({PROGRAMS + program});
+  command.environment[variable] = value;
+  const Outcome outcome = run(command);
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  return outcome.out;
+}
+
+TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
+  const LocalCluster cluster(3);
+  EXPECT_EQ(output_of(cluster, "tables", "NOTHING", ""), "0 0 0\n");
+  EXPECT_EQ(output_of(cluster, "tables", "MEDIUM", "3"), "3 0 0\n");
+  EXPECT_EQ(output_of(cluster, "tables", "HUGE", "4"), "0 4 0\n");
+  EXPECT_EQ(output_of(cluster, "tables", "STATIC", "5"), "0 0 5\n");
+}
+
+TEST(Mathematics, ThatRoundsOtherwiseInAWorkerIsRefusedEvenBehindALibrary) {
+  const LocalCluster cluster(3);
+  EXPECT_EQ(output_of(cluster, "mathematics", "NOTHING", ""), "same\n");
+  EXPECT_THAT(output_of(cluster, "mathematics", "SKEW", "1"), HasSubstr("mathematics library"));
+}
+
+TEST(Mathematics, OfAnotherProcessorIsRefusedOnlyIfTheProgramUsesIt) {
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("fma")) GTEST_SKIP() << "this processor has no FMA to turn off";
+  const LocalCluster cluster(3);
+  const std::string without_fma = "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2";
+  EXPECT_THAT(output_of(cluster, "mathematics", "GLIBC_TUNABLES", without_fma),
+              HasSubstr("mathematics library"));
+  EXPECT_EQ(output_of(cluster, "tables", "GLIBC_TUNABLES", without_fma), "0 0 0\n");
+#else
+  GTEST_SKIP() << "only on x86-64 does glibc pick its functions by processor";
+#endif
+}
+
+}  // namespace
+}  // namespace tarn::testing
