@@ -150,11 +150,14 @@ void Rig::await_departure(int node) {
 
 void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(signal); }
 
-// A node takes a limit on the size of files for a full disk.
+// A node takes a limit on the size of files for a full disk. The workers that it starts from then
+// on inherit the limit, and one that is listed may have ended.
 void Rig::set_disk_full(int node, bool full) const {
   const rlimit limit{full ? 0 : RLIM_INFINITY, RLIM_INFINITY};
-  if (::prlimit(nodes_.at(node)->pid(), RLIMIT_FSIZE, &limit, nullptr) == 0) return;
-  require(os::system_fault(errno, "limit a node's files"));
+  if (::prlimit(nodes_.at(node)->pid(), RLIMIT_FSIZE, &limit, nullptr) != 0) {
+    require(os::system_fault(errno, "limit a node's files"));
+  }
+  for (const pid_t worker : workers(node)) ::prlimit(worker, RLIMIT_FSIZE, &limit, nullptr);
 }
 
 std::vector<pid_t> Rig::workers(int node) const {

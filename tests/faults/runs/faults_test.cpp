@@ -116,6 +116,16 @@ TEST_F(Faults, OneFullDiskStopsNoNewProgram) {
   expect_no_violation();
 }
 
+TEST_F(Faults, OneFullDiskStopsNoLoopThatIsBeyondMemory) {
+  rig.emplace(RigOptions{.folder = scratch.path() / "rig", .memory_bytes = 4 << 20, .scale = 2});
+  rig->start_caller("model");
+  ASSERT_TRUE(succeeds_again("model read back", 2));
+  rig->set_disk_full(0, true);
+  EXPECT_TRUE(succeeds_again("model read back", 6));
+  rig->set_disk_full(0, false);
+  expect_no_violation();
+}
+
 TEST_F(Faults, AProgramOutlivesAllItsWorkers) {
   start(12);
   const int caller = rig->start_caller("mix");
