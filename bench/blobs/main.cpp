@@ -72,7 +72,7 @@ class BenchDisk final : public Disk {
     return disk_->list(prefix);
   }
   Result<std::shared_ptr<File>> open(const std::string& name, OpenOptions options) override {
-    return disk_->open(name, {options.create, options.direct && !buffered_});
+    return disk_->open(name, {options.create, options.direct && !buffered_, options.traffic});
   }
   Status rename(const std::string& from, const std::string& to) override {
     return disk_->rename(from, to);
@@ -170,7 +170,8 @@ std::vector<Blob> make_blobs(const Settings& settings) {
   for (std::uint64_t i = 0; i < settings.blobs; ++i) {
     std::vector<std::uint64_t> words(settings.blob_bytes * (60 + random() % 81) / 800 + 1);
     std::ranges::generate(words, std::ref(random));
-    blobs.push_back(Blob::of(Buffer::adopt(std::move(words))));
+    const Payload bytes{Buffer::adopt(std::move(words))};
+    blobs.push_back(Blob::of(flatten_into(MutableBuffer::for_transfer(size_of(bytes)), bytes)));
   }
   return blobs;
 }

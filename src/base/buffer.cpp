@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <new>
 
+#include "base/buffer_pool.hpp"
+
 namespace tarn {
 
 MutableBuffer::MutableBuffer(std::size_t size, std::size_t alignment)
@@ -11,6 +13,13 @@ MutableBuffer::MutableBuffer(std::size_t size, std::size_t alignment)
                 operator delete (memory, std::align_val_t{alignment});
               }),
       size_(size) {}
+
+MutableBuffer MutableBuffer::for_transfer(std::size_t size) {
+  // A process that moves only small things never pays for a huge page.
+  constexpr std::size_t kMostUnpooled = std::size_t{64} << 10;
+  if (size <= kMostUnpooled || size > kMostPooled) return MutableBuffer(size, kPageBytes);
+  return {take_buffer(size), size};
+}
 
 Buffer Buffer::copy_of(Bytes bytes) {
   const MutableBuffer copy(bytes.size());
@@ -26,7 +35,10 @@ std::size_t size_of(const Payload& payload) {
 
 Buffer flatten(const Payload& payload) {
   if (payload.size() == 1) return payload.front();
-  const MutableBuffer whole(size_of(payload));
+  return flatten_into(MutableBuffer(size_of(payload)), payload);
+}
+
+Buffer flatten_into(const MutableBuffer& whole, const Payload& payload) {
   std::byte* next = whole.data();
   for (const Buffer& piece : payload) next = std::copy_n(piece.data(), piece.size(), next);
   return whole.freeze();

@@ -52,6 +52,9 @@ class Buffer {
 class MutableBuffer {
  public:
   explicit MutableBuffer(std::size_t size, std::size_t alignment = alignof(std::max_align_t));
+  // Starts on a page. A large one is from the buffer pool, whose huge pages a disk takes as one
+  // segment instead of 512.
+  static MutableBuffer for_transfer(std::size_t size);
 
   std::byte* data() const { return memory_.get(); }
   std::size_t size() const { return size_; }
@@ -62,6 +65,9 @@ class MutableBuffer {
   Buffer freeze() const { return freeze(size_); }
 
  private:
+  MutableBuffer(std::shared_ptr<std::byte> memory, std::size_t size)
+      : memory_(std::move(memory)), size_(size) {}
+
   std::shared_ptr<std::byte> memory_;
   std::size_t size_;
 };
@@ -71,5 +77,7 @@ using Payload = absl::InlinedVector<Buffer, 1>;
 
 std::size_t size_of(const Payload& payload);
 Buffer flatten(const Payload& payload);
+// Copies it to `whole`, which has its size.
+Buffer flatten_into(const MutableBuffer& whole, const Payload& payload);
 
 }  // namespace tarn

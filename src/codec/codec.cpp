@@ -58,6 +58,10 @@ struct Block {
   TARN_FIELDS(version, shape, contents)
 };
 
+Buffer blob_of(const Payload& pieces) {
+  return flatten_into(MutableBuffer::for_transfer(tarn::size_of(pieces)), pieces);
+}
+
 bool is_constant(Bytes values, std::size_t element_size) {
   return std::memcmp(values.data(), values.data() + element_size, values.size() - element_size) ==
          0;
@@ -138,7 +142,7 @@ struct Prediction {
 };
 
 Prediction finish_unmasked(const BlockShape& shape, const Predicted& block) {
-  Prediction prediction{wire::encode_flat(Block{kVersion, shape, block})};
+  Prediction prediction{blob_of(wire::encode(Block{kVersion, shape, block}))};
   if (!block.near) prediction.method = {block.scale, block.field.predictors};
   return prediction;
 }
@@ -174,7 +178,7 @@ Prediction predict(const BlockShape& shape, Bytes values, const Method* known) {
     Payload pieces = wire::encode(Block{kVersion, shape, block});
     if (best.empty() || tarn::size_of(pieces) < tarn::size_of(best)) best = std::move(pieces);
   }
-  return {flatten(best)};
+  return {blob_of(best)};
 }
 
 bool decode_numbers(const Predicted& block, Arithmetic arithmetic, const Rest& rest,
@@ -252,7 +256,7 @@ Buffer Encoder::encode(const BlockShape& shape, Bytes values) {
   Buffer encoded = with_last_fit(shape, values);
   if (encoded.empty() && is_worth_predicting(shape, values)) encoded = with_new_fit(shape, values);
   if (!encoded.empty() && encoded.size() < values.size()) return encoded;
-  return wire::encode_flat(Block{kVersion, shape, Raw{{nullptr, values}}});
+  return blob_of(wire::encode(Block{kVersion, shape, Raw{{nullptr, values}}}));
 }
 
 // Empty unless the last fit is trusted, and turns out to suit.

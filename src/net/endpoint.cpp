@@ -1,6 +1,6 @@
 #include "net/endpoint.hpp"
 
-#include "net/buffer_pool.hpp"
+#include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
 
 namespace tarn::net {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/buffer_pool.hpp"
+#include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
 
 namespace tarn::net {

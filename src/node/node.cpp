@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "base/await.hpp"
+#include "base/buffer_pool.hpp"
 #include "lookout/lookout.hpp"
-#include "net/buffer_pool.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/identity.hpp"
@@ -239,7 +239,7 @@ Status run_node(const NodeOptions& options) {
   cluster->memory_bytes = options.memory_bytes.value_or(cluster->memory_bytes);
   cluster->disk_bytes = options.disk_bytes.value_or(cluster->disk_bytes);
   os::allow_many_files();
-  net::fit_buffer_pool(cluster->memory_bytes);
+  fit_buffer_pool(cluster->memory_bytes);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on file sizes then reads as a full disk.
   // Never destroyed, as threads may still be at work for it while the process ends.

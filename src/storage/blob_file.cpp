@@ -13,22 +13,35 @@ constexpr std::uint64_t kMostReserve = std::uint64_t{256} << 20;
 
 constexpr std::uint64_t kPlenty = 64;  // Many nodes may share the disk.
 
-// Copies blobs to aligned memory, so that neighbours go to the disk in one write.
-class Stager {
- public:
-  Stager(File& file, std::span<std::byte> staging) : file_(file), staging_(staging) {}
+// Smaller blobs are copied together, since a device takes only so many segments at once.
+constexpr std::size_t kLeastInPlace = std::size_t{32} << 10;
 
-  void add(std::uint64_t offset, Bytes bytes) {
-    if (offset != offset_ + filled_) flush();
-    if (filled_ == 0) offset_ = offset;
-    while (!bytes.empty()) {
-      if (filled_ == staging_.size()) flush();
-      const std::size_t size = std::min(bytes.size(), staging_.size() - filled_);
-      std::byte* const end = std::copy_n(bytes.data(), size, staging_.data() + filled_);
-      std::fill_n(end, round_up_to_page(size) - size, std::byte{0});
-      filled_ += round_up_to_page(size);
-      bytes = bytes.subspan(size);
+// The part of a blob that a direct write can take from where it lies.
+Bytes part_in_place(const Buffer& blob) {
+  const bool is_aligned = reinterpret_cast<std::uintptr_t>(blob.data()) % kPageSize == 0;
+  if (!is_aligned || blob.size() < kLeastInPlace) return {};
+  return blob.bytes().first(blob.size() / kPageSize * kPageSize);
+}
+
+// Sends neighbouring blobs to the disk in one write.
+class Gatherer {
+ public:
+  Gatherer(File& file, std::size_t bytes_to_copy)
+      : file_(file), copies_(MutableBuffer::for_transfer(bytes_to_copy)) {}
+
+  void add(std::uint64_t offset, const Buffer& blob) {
+    if (offset != end_) {
+      flush();
+      begin_ = offset;
     }
+    end_ = offset + round_up_to_page(blob.size());
+    const Bytes in_place = part_in_place(blob);
+    const Bytes rest = blob.bytes().subspan(in_place.size());
+    const auto copy = copies_.bytes().subspan(copied_, round_up_to_page(rest.size()));
+    std::fill(std::ranges::copy(rest, copy.begin()).out, copy.end(), std::byte{0});
+    copied_ += copy.size();
+    append(in_place);
+    append(copy);
   }
 
   Status finish() {
@@ -37,15 +50,24 @@ class Stager {
   }
 
  private:
+  void append(Bytes piece) {
+    if (piece.empty()) return;
+    if (pieces_.empty() || pieces_.back().data() + pieces_.back().size() != piece.data())
+      return pieces_.push_back(piece);
+    pieces_.back() = {pieces_.back().data(), pieces_.back().size() + piece.size()};
+  }
+
   void flush() {
-    if (filled_ > 0 && status_.ok()) status_ = file_.write(offset_, staging_.first(filled_));
-    offset_ += std::exchange(filled_, 0);
+    if (!pieces_.empty() && status_.ok()) status_ = file_.write_pieces(begin_, pieces_);
+    pieces_.clear();
   }
 
   File& file_;
-  std::span<std::byte> staging_;
-  std::uint64_t offset_ = 0;
-  std::size_t filled_ = 0;
+  MutableBuffer copies_;
+  std::size_t copied_ = 0;
+  std::vector<Bytes> pieces_;
+  std::uint64_t begin_ = 0;
+  std::uint64_t end_ = 0;
   Status status_;
 };
 
@@ -73,18 +95,21 @@ Status BlobFile::check_room(const std::vector<PlacedBlob>& blobs) const {
                disk_.path(), *free >> 20, reserve_ >> 20);
 }
 
-void BlobFile::write(std::vector<PlacedBlob>& blobs, std::span<std::byte> staging) const {
+void BlobFile::write(std::vector<PlacedBlob>& blobs) const {
   Status status = check_room(blobs);
   if (status.ok()) {
-    Stager stager(*file_, staging);
+    std::size_t bytes_to_copy = 0;
+    for (const PlacedBlob& blob : blobs)
+      bytes_to_copy += blob.place.extent().size - part_in_place(blob.bytes).size();
+    Gatherer gatherer(*file_, bytes_to_copy);
     for (PlacedBlob& blob : blobs) {
       if (checksum_of(blob.bytes.bytes()) == blob.place.checksum) {
-        stager.add(blob.place.offset, blob.bytes.bytes());
+        gatherer.add(blob.place.offset, blob.bytes);
       } else {
         blob.outcome = fault(Code::kCorrupt, "a blob was damaged on its way to {}", disk_.path());
       }
     }
-    status = stager.finish();
+    status = gatherer.finish();
   }
   for (PlacedBlob& blob : blobs) {
     if (blob.outcome.ok()) blob.outcome = status;
@@ -99,15 +124,10 @@ void BlobFile::prepare(Extent extent) const {
     static_cast<void>(file_->allocate(extent.offset, extent.size));
 }
 
-Result<Blob> BlobFile::read(const BlobPlace& place, std::span<std::byte> staging) const {
-  const MutableBuffer bytes(place.size);
-  for (std::size_t done = 0; done < bytes.size(); done += staging.size()) {
-    const std::size_t size = std::min(bytes.size() - done, staging.size());
-    Status status = file_->read(place.offset + done, staging.first(round_up_to_page(size)));
-    if (!status.ok()) return status;
-    std::copy_n(staging.data(), size, bytes.data() + done);
-  }
-  Blob blob{place.checksum, bytes.freeze()};
+Result<Blob> BlobFile::read(const BlobPlace& place) const {
+  const auto pages = MutableBuffer::for_transfer(place.extent().size);
+  if (Status status = file_->read(place.offset, pages.bytes()); !status.ok()) return status;
+  Blob blob{place.checksum, pages.freeze(place.size)};
   if (blob.intact()) return blob;
   return fault(Code::kCorrupt, "the blob at byte {} of {}/{} does not match its checksum",
                place.offset, disk_.path(), kName);

@@ -24,15 +24,15 @@ class BlobFile {
   // Gives the file's size, in whole pages.
   Result<std::uint64_t> open();
 
-  // Verifies and writes each blob, by way of the page-aligned `staging`, and sets its outcome.
+  // Verifies and writes each blob, and sets its outcome. One that starts on a page is not copied.
   // Refuses them with kNoSpace rather than eat into the room that is kept for the log.
-  void write(std::vector<PlacedBlob>& blobs, std::span<std::byte> staging) const;
+  void write(std::vector<PlacedBlob>& blobs) const;
   // Makes later writes to `extent` quicker, if the disk has plenty of room.
   void prepare(Extent extent) const;
   Status sync() const { return file_->sync(); }
 
   // kCorrupt unless the bytes match their checksum.
-  Result<Blob> read(const BlobPlace& place, std::span<std::byte> staging) const;
+  Result<Blob> read(const BlobPlace& place) const;
 
   // Gives back `unused`, and all beyond `size`.
   Status shrink(const std::vector<Extent>& unused, std::uint64_t size) const;

@@ -218,15 +218,13 @@ void BlobStore::start_write() {
                            ? space_.extend(step)
                            : Extent{};
 
-  const StagingPool::Area staging = staging_.take(bytes);
   ++writes_running_;
   scheduler_.offload(
-      [this, batch, staging, ahead] {
+      [this, batch, ahead] {
         file_.prepare(ahead);
-        file_.write(*batch, staging.bytes());
+        file_.write(*batch);
       },
-      [this, batch, staging] {
-        staging_.give(staging);
+      [this, batch] {
         for (const PlacedBlob& blob : *batch) on_written(blob);
         --writes_running_;
         plan_upkeep();
@@ -319,13 +317,11 @@ void BlobStore::start_shrink() {
 
 // No timer runs in a store that has nothing to tidy.
 void BlobStore::plan_upkeep() {
-  if (upkeep_planned_ || (space_.spare_bytes() == 0 && deletions_.empty() && staging_.empty()))
-    return;
+  if (upkeep_planned_ || (space_.spare_bytes() == 0 && deletions_.empty())) return;
   upkeep_planned_ = true;
   least_spare_ = space_.spare_bytes();
   scheduler_.after(kUpkeepPeriod, [this] {
     upkeep_planned_ = false;
-    staging_.clear();
     commit_due_ = !deletions_.empty();
     to_shed_ = std::max(to_shed_, least_spare_);
     shrink_due_ = to_shed_ > 0;
@@ -362,17 +358,13 @@ void BlobStore::start_reads() {
     }
     const auto blob = std::make_shared<Result<Blob>>(Blob{});
     const BlobPlace place = entry->second.place;
-    const StagingPool::Area staging = staging_.take(place.extent().size);
     ++reads_running_;
-    scheduler_.offload(
-        [this, blob, place, staging] { *blob = file_.read(place, staging.bytes()); },
-        [this, blob, staging, read = std::move(read), serial = entry->second.serial] {
-          --reads_running_;
-          staging_.give(staging);
-          plan_upkeep();
-          start_reads();
-          read.done(judge_read(read.key, serial, std::move(*blob)));
-        });
+    scheduler_.offload([this, blob, place] { *blob = file_.read(place); },
+                       [this, blob, read = std::move(read), serial = entry->second.serial] {
+                         --reads_running_;
+                         start_reads();
+                         read.done(judge_read(read.key, serial, std::move(*blob)));
+                       });
   }
 }
 

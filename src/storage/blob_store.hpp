@@ -12,7 +12,6 @@
 #include "base/scheduler.hpp"
 #include "storage/blob_file.hpp"
 #include "storage/blob_index.hpp"
-#include "storage/staging.hpp"
 
 namespace tarn::storage {
 
@@ -107,7 +106,6 @@ class BlobStore {
   BlobFile file_;
   BlobIndex index_;
   FreeSpace space_;
-  StagingPool staging_;
   BlobCounters counters_;
 
   absl::btree_map<BlobKey, Entry> entries_;

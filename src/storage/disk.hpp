@@ -33,8 +33,10 @@ class File {
 
   // Fills `out`. Holes read as zeros. kCorrupt if the file ends first.
   virtual Status read(std::uint64_t offset, std::span<std::byte> out) = 0;
-  // Writes all of `bytes`, extending the file if need be. After a fault, any part may be written.
-  virtual Status write(std::uint64_t offset, Bytes bytes) = 0;
+  // Writes all of `pieces`, end to end, extending the file if need be. After a fault, any part may
+  // be written.
+  virtual Status write_pieces(std::uint64_t offset, std::span<const Bytes> pieces) = 0;
+  Status write(std::uint64_t offset, Bytes bytes) { return write_pieces(offset, {&bytes, 1}); }
 
   // Makes durable the contents and size left by every call that returned before this one began.
   // After a failed sync nobody can tell what is on the disk, so every later change to the Disk or

@@ -35,7 +35,7 @@ std::uint64_t frame_size(const Payload& body) {
 
 Buffer seal_frame(const Payload& body, const std::string& file_name, std::uint64_t size) {
   TARN_CHECK(size >= frame_size(body));
-  const MutableBuffer out(size, kPageSize);
+  const auto out = MutableBuffer::for_transfer(size);
   std::byte* const begin = out.data() + sizeof(Header);
   std::byte* end = begin;
   for (const Buffer& piece : body) end = std::copy_n(piece.data(), piece.size(), end);

@@ -4,11 +4,13 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <climits>
 #include <filesystem>
 #include <mutex>
 #include <system_error>
@@ -82,6 +84,20 @@ class Health {
   std::atomic<bool> sync_failed_ = false;
 };
 
+// Bytes `from` to `to` of `pieces`, or as many of the first as one system call takes.
+std::vector<iovec> vectors_for(std::span<const Bytes> pieces, std::size_t from, std::size_t to) {
+  std::vector<iovec> vectors;
+  std::size_t start = 0;
+  for (const Bytes piece : pieces) {
+    const std::size_t first = std::max(from, start);
+    const std::size_t end = std::min(to, start + piece.size());
+    if (first < end && vectors.size() < IOV_MAX)
+      vectors.push_back({const_cast<std::byte*>(piece.data()) + (first - start), end - first});
+    start += piece.size();
+  }
+  return vectors;
+}
+
 // What a folder and its files share.
 struct Device {
   Health health;
@@ -109,14 +125,15 @@ class PosixFile final : public File {
     });
   }
 
-  Status write(std::uint64_t offset, Bytes bytes) override {
-    if (traffic_ == Traffic::kBulk) {
-      return device_->right_of_way.in_slices(bytes.size(), [&](std::size_t from, std::size_t size) {
-        return write_all(offset + from, bytes.subspan(from, size));
-      });
-    }
+  Status write_pieces(std::uint64_t offset, std::span<const Bytes> pieces) override {
+    std::size_t total = 0;
+    for (const Bytes piece : pieces) total += piece.size();
+    const auto write_slice = [&](std::size_t from, std::size_t size) {
+      return write_range(offset, pieces, from, from + size);
+    };
+    if (traffic_ == Traffic::kBulk) return device_->right_of_way.in_slices(total, write_slice);
     if (traffic_ == Traffic::kUrgent) device_->right_of_way.begin_urgent();
-    Status status = write_all(offset, bytes);
+    Status status = write_slice(0, total);
     if (traffic_ == Traffic::kUrgent && !status.ok()) device_->right_of_way.end_urgent();
     return status;
   }
@@ -155,17 +172,18 @@ class PosixFile final : public File {
     return {};
   }
 
-  Status write_all(std::uint64_t offset, Bytes bytes) {
-    while (!bytes.empty()) {
+  Status write_range(std::uint64_t offset, std::span<const Bytes> pieces, std::size_t from,
+                     std::size_t to) {
+    while (from < to) {
+      const std::vector<iovec> vectors = vectors_for(pieces, from, to);
       ssize_t count = 0;
       Status status = device_->health.change("write", path_, [&] {
-        return count =
-                   ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+        return count = ::pwritev(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
+                                 static_cast<off_t>(offset + from));
       });
       if (!status.ok()) return status;
       if (count == 0) return system_fault("write", path_, ENOSPC);
-      bytes = bytes.subspan(count);
-      offset += count;
+      from += count;
     }
     return {};
   }

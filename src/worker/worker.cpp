@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-#include "net/buffer_pool.hpp"
+#include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/service.hpp"
@@ -17,7 +17,7 @@ namespace {
   // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
-  net::fit_buffer_pool(setup.memory_bytes);
+  fit_buffer_pool(setup.memory_bytes);
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3);

@@ -22,8 +22,13 @@ class Disk::File final : public storage::File {
     return {};
   }
 
-  Status write(std::uint64_t offset, Bytes bytes) override {
-    check_alignment(offset, bytes);
+  Status write_pieces(std::uint64_t offset, std::span<const Bytes> pieces) override {
+    std::vector<std::byte> joined;
+    for (const Bytes piece : pieces) {
+      check_alignment(offset + joined.size(), piece);
+      joined.insert(joined.end(), piece.begin(), piece.end());
+    }
+    const Bytes bytes = joined;
     if (Status status = disk_.begin_change(); !status.ok()) return status;
     const std::uint64_t room = *disk_.free_bytes() / kPageSize * kPageSize;
     if (!bytes.empty() && room > 0)

@@ -71,6 +71,22 @@ TEST(BlobStore, KeepsBlobsOfEverySizeThroughAPowerCut) {
   EXPECT_EQ(rig.get(2).code(), Code::kNotFound);
 }
 
+TEST(BlobStore, WritesAlignedAndUnalignedBlobsTogether) {
+  Rig rig;
+  const std::vector<std::size_t> sizes{7, 100'000, 100'001, 32 * kPageSize, 9, kMiB + 1, 5000};
+  for (std::size_t i = 0; i < 2 * sizes.size(); ++i) {
+    const std::size_t size = sizes[i % sizes.size()];
+    Blob blob = sample_blob(i, size);
+    if (i % 2 == 0) blob.bytes = flatten_into(MutableBuffer::for_transfer(size), {blob.bytes});
+    rig.store->put(
+        sample_key(i), blob, [](const auto&) {}, Sequel::kMoreSoon);
+  }
+  rig.world.run_for(1s);
+  ASSERT_TRUE(rig.power_cycle().ok());
+  for (std::size_t i = 0; i < 2 * sizes.size(); ++i)
+    EXPECT_TRUE(rig.holds(i, sizes[i % sizes.size()])) << i;
+}
+
 TEST(BlobStore, RefusesBadBlobs) {
   Rig rig;
   EXPECT_EQ(rig.put(1, 0), Code::kInvalid);

@@ -64,6 +64,26 @@ TEST_P(PosixDiskTest, ReadsWritesAndResizes) {
   EXPECT_EQ(file->read(0, out.bytes()).code, Code::kCorrupt);
 }
 
+TEST_P(PosixDiskTest, WritesMorePiecesThanOneCallOrSliceTakes) {
+  constexpr std::size_t kPages = 2500;
+  const Payload sample{sample_blob(1, kPages * kPageSize).bytes};
+  const Buffer bytes = flatten_into(MutableBuffer::for_transfer(size_of(sample)), sample);
+  std::vector<Bytes> pieces;
+  Payload expected;
+  for (std::size_t page = 0; page + 3 <= kPages; page += 1 + page % 2) {
+    expected.push_back(bytes.slice(page * kPageSize, (1 + page % 3) * kPageSize));
+    pieces.push_back(expected.back().bytes());
+  }
+  for (const Traffic traffic : {Traffic::kOrdinary, Traffic::kBulk}) {
+    const auto file = *disk->open("pieces", {.create = true, .direct = true, .traffic = traffic});
+    ASSERT_TRUE(file->truncate(0).ok());
+    ASSERT_TRUE(file->write_pieces(kPageSize, pieces).ok());
+    const auto out = MutableBuffer::for_transfer(size_of(expected));
+    ASSERT_TRUE(file->read(kPageSize, out.bytes()).ok());
+    EXPECT_TRUE(out.freeze() == flatten(expected));
+  }
+}
+
 TEST_P(PosixDiskTest, HoldsABlobStore) {
   sim::World world(1);
   const std::vector<std::size_t> sizes{1, 100, kPageSize, 500001, (std::size_t{3} << 20) + 5};

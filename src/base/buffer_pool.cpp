@@ -1,4 +1,4 @@
-#include "net/buffer_pool.hpp"
+#include "base/buffer_pool.hpp"
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -10,11 +10,10 @@
 
 #include "base/check.hpp"
 
-namespace tarn::net {
+namespace tarn {
 namespace {
 
 constexpr std::size_t kLeastPooled = std::size_t{8} << 10;
-constexpr std::size_t kMostPooled = std::size_t{32} << 20;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kMostSpareBytes = std::size_t{64} << 20;
 constexpr std::size_t kMemoryPerSpareByte = 32;
@@ -160,4 +159,4 @@ void fit_buffer_pool(std::uint64_t memory_bytes) {
 
 void trim_buffer_pool() { pool().trim(); }
 
-}  // namespace tarn::net
+}  // namespace tarn

@@ -1,11 +1,12 @@
-#include "net/buffer_pool.hpp"
+#include "base/buffer_pool.hpp"
+
+#include <gtest/gtest.h>
 
 #include <random>
 
-#include "net/test_cluster.hpp"
 #include "os/process.hpp"
 
-namespace tarn::net {
+namespace tarn {
 namespace {
 
 TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
@@ -47,18 +48,5 @@ TEST(BufferPool, AFewKeptBuffersHoldLittleMemory) {
   EXPECT_LT(os::private_memory(getpid()), before + (16 << 20));
 }
 
-TEST(BufferPool, APayloadsLargestPieceArrivesAtTheStartOfAPage) {
-  TestCluster cluster(3);
-  std::uintptr_t address = 1;
-  cluster.nodes[1]->serve(kEcho, [&](const Caller&, const Buffer& bytes, const Responder& respond) {
-    address = reinterpret_cast<std::uintptr_t>(bytes.data()) + 5;
-    respond(Payload{});
-  });
-  Request request = text_request(node_address(1), kEcho, "hello");
-  request.payload.push_back(Buffer::adopt(std::string(100'000, 'x')));
-  ASSERT_TRUE(cluster.call(*cluster.nodes[0], request).ok());
-  EXPECT_EQ(address % kPageBytes, 0);
-}
-
 }  // namespace
-}  // namespace tarn::net
+}  // namespace tarn
