@@ -1,6 +1,7 @@
 #include "catalog/planner.hpp"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <tuple>
 
@@ -164,15 +165,40 @@ class Planner {
   }
 
   bool balance_leaders() {
+    std::map<NodeId, std::vector<GroupId>> led;
+    std::size_t most = 0;
     for (const GroupId group : groups_) {
-      if (!movable(group)) continue;
-      Replicas replicas = wanted(group);
-      const auto leaders = [&](NodeId node) { return loads_[node].leaders; };
-      const auto lightest = std::ranges::min_element(replicas, {}, leaders);
-      if (!usable(*lightest) || leaders(*lightest) + 2 > leaders(replicas.front())) continue;
-      std::rotate(replicas.begin(), lightest, lightest + 1);
-      move(group, std::move(replicas));
-      return true;
+      if (group == kCatalogGroup) continue;
+      std::vector<GroupId>& groups = led[wanted(group).front()];
+      groups.push_back(group);
+      most = std::max(most, groups.size());
+    }
+    for (auto heavy = static_cast<int>(most); heavy >= 2; --heavy) {
+      if (pass_on_a_lead(led, heavy)) return true;
+    }
+    return false;
+  }
+
+  // A node that leads `heavy` groups may share none with one that leads two fewer, and leads must
+  // then pass along a chain. This makes the last move of the shortest chain.
+  bool pass_on_a_lead(std::map<NodeId, std::vector<GroupId>>& led, int heavy) {
+    Replicas reached;
+    for (const auto& [node, groups] : led) {
+      if (std::ssize(groups) >= heavy) reached.push_back(node);
+    }
+    std::set<NodeId> seen(reached.begin(), reached.end());
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      for (const GroupId group : led[reached[next]]) {
+        Replicas replicas = wanted(group);
+        for (auto node = replicas.begin(); node != replicas.end(); ++node) {
+          if (!usable(*node) || !seen.insert(*node).second) continue;
+          reached.push_back(*node);
+          if (loads_[*node].leaders + 2 > heavy) continue;
+          std::rotate(replicas.begin(), node, node + 1);
+          move(group, std::move(replicas));
+          return true;
+        }
+      }
     }
     return false;
   }

@@ -79,14 +79,30 @@ TEST(Planner, StartsARepairWhileBalancingIsUnderWay) {
   EXPECT_THAT(plan_moves(roster.map(), away(3)), testing::Not(IsEmpty()));
 }
 
-TEST(Planner, GivesANewNodeItsPartOfReplicasAndLeaders) {
-  Roster roster = roster_of({1, 1, 1});
-  for (const int node : {3, 4, 5}) ASSERT_TRUE(roster.change({member_on(node, node)}).ok());
-  settle(roster);
-  EXPECT_THAT(replica_counts(roster.map()), AllOf(testing::SizeIs(6), Each(Pair(testing::_, 3))));
-  std::map<NodeId, int> leaders;
-  for (const auto& replicas : roster.map().groups) ++leaders[replicas.front()];
-  EXPECT_THAT(leaders, AllOf(testing::SizeIs(Ge(5)), Each(Pair(testing::_, Le(2)))));
+TEST(Planner, GivesNewNodesTheirPartOfReplicasAndLeaders) {
+  const std::vector<std::pair<int, int>> growths{{3, 6},   {8, 9},   {8, 16},  {16, 24},
+                                                 {16, 32}, {16, 40}, {60, 120}};
+  for (const auto& [founders, nodes] : growths) {
+    for (const bool one_at_a_time : {false, true}) {
+      SCOPED_TRACE(testing::Message() << founders << " to " << nodes << ", " << one_at_a_time);
+      Roster roster = roster_of(std::vector(founders, 1));
+      for (int node = founders; node < nodes; ++node) {
+        ASSERT_TRUE(roster.change({member_on(node, node)}).ok());
+        if (one_at_a_time) settle(roster);
+      }
+      settle(roster);
+      std::map<NodeId, int> replicas = replica_counts(roster.map());
+      std::map<NodeId, int> leaders;
+      for (const auto& holders : roster.map().groups) ++leaders[holders.front()];
+      const auto part_of = [count = nodes](int all) {
+        return AllOf(Ge(all / count), Le((all + count - 1) / count));
+      };
+      for (const Member& member : roster.map().members) {
+        EXPECT_THAT(replicas[member.id], part_of(6 * founders));
+        EXPECT_THAT(leaders[member.id], part_of(2 * founders));
+      }
+    }
+  }
 }
 
 TEST(Planner, DrainsNodesUntilTheCatalogMustShrink) {
