@@ -12,7 +12,7 @@ constexpr int kRoundsOnOneLease = 100;
 
 blocks::Claim claim_in(const Unchanged& claim, GroupId group) {
   const auto since = claim.since.find(group);
-  if (since == claim.since.end()) return {};
+  if (since == claim.since.end()) return {.own = claim.own};
   return {since->second, claim.blocks, claim.own};
 }
 

@@ -8,7 +8,8 @@
 
 namespace tarn::store {
 
-// One group's part of a claim. It is empty for a group that the claim doesn't name.
+// One group's part of a claim. A group that the claim doesn't name still learns `own`, since it
+// must know whose writes a patch lies on.
 blocks::Claim claim_in(const Unchanged& claim, GroupId group);
 
 class Snapshots {

@@ -199,7 +199,8 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
 Routine<> Caller::transact(Work kind, std::vector<Block> blocks) {
   store::Locks locks;
   std::optional<CallId> lock_id;
-  if (kind == Work::kLockedTransaction) {
+  const bool overlapped = kind == Work::kOverlappedTransactions;
+  if (kind == Work::kLockedTransaction || (overlapped && random_.chance(0.3))) {
     activity_ = fmt::format("caller {}'s lock", number_);
     auto locked =
         co_await until<store::Locks>([&](auto done) { client_.lock(scope_of(blocks), done); });
@@ -216,7 +217,7 @@ Routine<> Caller::transact(Work kind, std::vector<Block> blocks) {
 
   View view;
   Status status = co_await observe(blocks, lock_id, view);
-  auto left = kind == Work::kOverlappedTransactions ? random_.between(2, 3) : 1;
+  auto left = overlapped ? random_.between(2, 3) : 1;
   for (; left > 0 && status.ok(); --left) status = co_await commit_on(view, lock_id, name);
   co_return status;
 }

@@ -160,6 +160,23 @@ TEST_F(Transactions, AChangedReadRefusesTheWholeCommit) {
   EXPECT_THAT(get(bob, array, kRight), Gives(1));
 }
 
+TEST_F(Transactions, OwnBlindPatchesAreNoChangeButWhatTheyCoverIs) {
+  for (const bool bob_writes : {false, true}) {
+    Unchanged claimed = claim(*snapshot(ann));
+    for (const blocks::Bits value : {1, 2}) {
+      Commit blind = setting_both(value);
+      blind.reads.own = claimed.own;
+      claimed.own.push_back(blind.transaction.id);
+      ASSERT_THAT(run(ann, &Client::commit, blind), IsOk());
+      if (bob_writes && value == 1) {
+        ASSERT_THAT(add(bob, array, kRight, 1), IsOk());
+      }
+    }
+    EXPECT_EQ(run(ann, &Client::validate, claimed).code(),
+              bob_writes ? Code::kConflict : Code::kOk);
+  }
+}
+
 TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
   EXPECT_THAT(run(ann, &Client::was_applied, "cycle 1"), Gives(false));
   EXPECT_THAT(run(ann, &Client::commit, setting_both(1, "cycle 1")), IsOk());

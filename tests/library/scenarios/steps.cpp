@@ -231,6 +231,16 @@ TEST(OverlappedSteps, EachBuildOnTheOneBefore) {
   for (const Saving& save : saves) EXPECT_TRUE(save.is_done() && save.wait());
 }
 
+TEST(OverlappedSteps, DoNotConflictWithTheirOwnBlindWrites) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  for (Index round = 1; round <= 10; ++round) {
+    step_async([&] { a(0) = round; });
+    step_async([&] { a(1) = round; });
+    step([&] { a(2) = a(0) + a(1); });
+    EXPECT_EQ(Index(a(2)), 2 * round);
+  }
+}
+
 TEST(OverlappedSteps, SurviveALaterOneThatThrows) {
   const Line a = fresh<Index>("a", spread(kSize));
   step_async([&] { add_to_all(a, 1); });
