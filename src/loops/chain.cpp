@@ -220,7 +220,8 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
   const store::Transaction transaction = *connection.ask<store::Transaction>(
       [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
   worker::SaveStep::Reply saved{.depends_on = step.effects.read};
-  Outcome outcome = crew.save({{0, after}, step.number, transaction.id}, groups, saved);
+  Outcome outcome =
+      crew.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
   if (!outcome.status.ok()) {
     static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
       store.abandon(transaction, groups);

@@ -382,7 +382,8 @@ struct SaveStep {
   LaunchRef after;  // Above the step's launches, and not above any later step's.
   std::uint32_t step = 0;
   CallId transaction;
-  TARN_FIELDS(after, step, transaction)
+  bool overlapped = false;  // The program runs on meanwhile.
+  TARN_FIELDS(after, step, transaction, overlapped)
   struct Reply {
     std::map<GroupId, store::Staged> staged;
     blocks::BlockSets depends_on;

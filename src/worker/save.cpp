@@ -1,6 +1,10 @@
 #include "worker/save.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 
 namespace tarn::worker {
 namespace {
@@ -57,7 +61,7 @@ class Save : public std::enable_shared_from_this<Save> {
     if (idle_encoders_.empty()) idle_encoders_.push_back(std::make_shared<codec::Encoder>());
     const std::shared_ptr<codec::Encoder> encoder = std::move(idle_encoders_.back());
     idle_encoders_.pop_back();
-    host_.loop.offload(
+    offload(
         [self = shared_from_this(), batch, encoder] {
           for (Encoded& block : *batch) self->encode(block, *encoder);
         },
@@ -67,6 +71,20 @@ class Save : public std::enable_shared_from_this<Save> {
           for (Encoded& block : *batch) self->add(std::move(block));
           self->advance();
         });
+  }
+
+  // A save that the program does not wait for takes the time that bodies leave, and otherwise about
+  // a tenth of a core. It needs threads of its own, as a thread can't raise its priority again.
+  void offload(Task work, Task then) {
+    if (!request_.overlapped) return host_.loop.offload(std::move(work), std::move(then));
+    static auto* const threads = new asio::thread_pool(host_.threads);
+    asio::post(*threads,
+               [&loop = host_.loop, work = std::move(work), then = std::move(then)]() mutable {
+                 pthread_setname_np(pthread_self(), "tarn-save");
+                 setpriority(PRIO_PROCESS, 0, PRIO_MAX);
+                 work();
+                 loop.post([work = std::move(work), then = std::move(then)] { then(); });
+               });
   }
 
   // Off the loop's thread.
