@@ -136,6 +136,7 @@ void expect_stand_in(int signal) {
   const Line times = fresh<Index>("times", spread(kSize));
   const Line sums = fresh<Index>("sums", spread(kSize));
   add_quickly(a);
+  ASSERT_TRUE(eventually([] { return !is_in_a_loop(); }));  // The status lags.
   const int victim = a.domain().owner(0);
   Index total = 0;
   std::vector<Index> ran;
