@@ -47,6 +47,14 @@ std::vector<pid_t> workers() {
   return pids;
 }
 
+int node_of_worker(Index pid) {
+  const nlohmann::json status = cluster_status();
+  for (const auto& node : status["nodes"])
+    for (const auto& worker : node.value("workers", nlohmann::json::array()))
+      if (worker["pid"] == pid) return node["id"];
+  return -1;
+}
+
 void send(pid_t process, int signal) {
   ASSERT_GT(process, 0);
   ASSERT_EQ(kill(process, signal), 0);
@@ -137,11 +145,13 @@ void expect_stand_in(int signal) {
   const Line sums = fresh<Index>("sums", spread(kSize));
   add_quickly(a);
   ASSERT_TRUE(eventually([] { return !is_in_a_loop(); }));  // The status lags.
-  const int victim = a.domain().owner(0);
+  std::promise<Index> first_worker;
   Index total = 0;
   std::vector<Index> ran;
   std::future<void> work = std::async(std::launch::async, [&] {
     step([&] {
+      first_worker.set_value(
+          reduce(a.domain(), max, [](Index i) { return Index{i == 0 ? getpid() : 0}; }));
       forall(a.domain(), [=](Index i) {
         times(i) = std::chrono::steady_clock::now().time_since_epoch().count();
         usleep(20'000);
@@ -153,6 +163,7 @@ void expect_stand_in(int signal) {
       total = reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; });
     });
   });
+  const int victim = node_of_worker(first_worker.get_future().get());
   ASSERT_TRUE(eventually(is_in_a_loop));
   usleep(100'000);
   const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
