@@ -137,12 +137,22 @@ void Visits::answered(std::list<Sent>::iterator sent, const RunVisits& visits,
   if (sent->waits_ns.size() == sent->messages) end(sent);
 }
 
+// Among hundreds of nodes one is nearly always late, as it waits for copies. Leaving the plan makes
+// other copies, so it pays only if the rest of the loop would take longer than that wait.
+bool Visits::is_held_up(const std::vector<double>& waits_ns) const {
+  const Launch& launch = run_.launch();
+  if (!errand_.calls || launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
+      waits_ns.empty())
+    return false;
+  const double left_ns = static_cast<double>(launch.pieces()->left()) * run_.visit_ns().value() /
+                         launch.host().threads;
+  return waits_ns.back() > kLateness * waits_ns[waits_ns.size() / 2] + kLeastLateNs &&
+         left_ns > waits_ns.back();
+}
+
 void Visits::end(std::list<Sent>::iterator sent) {
   for (OpenPiece* piece : sent->round->pieces()) run_.cursor().release(*piece);
-  const std::vector<double>& waits = sent->waits_ns;
-  if (errand_.calls && run_.launch().message().policy.kind == cost::Policy::Kind::kAdaptive &&
-      !waits.empty() && waits.back() > kLateness * waits[waits.size() / 2] + kLeastLateNs)
-    state_ = State::kOff;
+  if (is_held_up(sent->waits_ns)) state_ = State::kOff;
   sent_.erase(sent);
 }
 

@@ -57,6 +57,7 @@ class Visits {
   std::span<const cost::Share> shares_of(BlockNumber block);
   void send(std::list<Sent>::iterator sent, NodeId node, const RunVisits& visits);
   void answered(std::list<Sent>::iterator sent, const RunVisits& visits, RunVisits::Reply reply);
+  bool is_held_up(const std::vector<double>& waits_ns) const;
   void end(std::list<Sent>::iterator sent);
 
   Run& run_;
