@@ -12,7 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr int kMixedCallers = 4;
+// Beyond it, the workers of two sets of callers would come near to Linux's usual 32,768 threads.
+constexpr int kMostNodesForTwoSets = 400;
 constexpr auto kBeyondDeadline = 36s;
 
 // Overwrites a few short runs of bytes, anywhere in the file.
@@ -34,8 +35,10 @@ void scribble_on(const fs::path& file, std::mt19937_64& random) {
 Nemesis::Nemesis(Rig& rig, std::function<void(const std::string&)> log)
     : rig_(rig), log_(std::move(log)), random_(rig.seed()), corruptible_(below(rig.size())) {
   rig_.start_caller("watch");
-  for (int caller = 0; caller < kMixedCallers; ++caller) start_caller("mix");
-  for (const char* role : {"model", "model", "inspect"}) start_caller(role);
+  for (int set = rig.size() > kMostNodesForTwoSets ? 1 : 2; set > 0; --set) {
+    for (const char* role : {"mix", "mix", "model"}) start_caller(role);
+  }
+  start_caller("inspect");
   status_ = rig_.await_health();
 }
 

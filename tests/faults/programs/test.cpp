@@ -21,13 +21,21 @@ int report(Rig& rig) {
   return outcome.exit_code;
 }
 
-int inflict_faults(const RigOptions& options, int faults, int rounds_per_change) {
+struct Course {
+  int faults = 500;
+  int rounds_per_change = 4;
+  int seconds = 0;  // For no limit.
+};
+
+int inflict_faults(const RigOptions& options, const Course& course) {
   Rig rig(options);
   std::ofstream log(options.folder / "faults.log");
   Nemesis nemesis(rig, [&](const std::string& line) { log << line << std::endl; });
   int next_outage = kFaultsPerLongOutage / 2;
-  for (int round = 1; nemesis.total() < faults; ++round) {
-    round % rounds_per_change == 0 ? nemesis.run_change() : nemesis.run_round();
+  const auto end = std::chrono::steady_clock::now() + 1s * course.seconds;
+  for (int round = 1; nemesis.total() < course.faults; ++round) {
+    if (course.seconds > 0 && std::chrono::steady_clock::now() > end) break;
+    round % course.rounds_per_change == 0 ? nemesis.run_change() : nemesis.run_round();
     if (nemesis.total() < next_outage) continue;
     nemesis.outlast_deadline();
     next_outage += kFaultsPerLongOutage;
@@ -87,8 +95,7 @@ int time_failovers(const RigOptions& options, int rounds) {
 
 int run(int argc, char** argv) {
   RigOptions options;
-  int faults = 500;
-  int rounds_per_change = 4;
+  Course course;
   int rounds = 5;
   CLI::App app("Inflict faults on real processes under load, and check what callers were told");
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -102,16 +109,17 @@ int run(int argc, char** argv) {
       ->transform(CLI::AsSizeValue(false));
   app.add_option("--scale", options.scale, "The size of a model, in units of 4 MB");
   CLI::App* every_kind = app.add_subcommand("faults", "Faults of every kind");
-  every_kind->add_option("--count", faults);
+  every_kind->add_option("--count", course.faults);
+  every_kind->add_option("--seconds", course.seconds, "Begin no round after so long");
   every_kind
-      ->add_option("--change-every", rounds_per_change, "One round in so many changes members")
+      ->add_option("--change-every", course.rounds_per_change, "One round in so many changes members")
       ->check(CLI::PositiveNumber);
   app.add_subcommand("failover", "Time the loss of a leader at peak load")
       ->add_option("--rounds", rounds);
   CLI11_PARSE(app, argc, argv);
   options.folder = std::filesystem::absolute(options.folder);
   try {
-    return app.got_subcommand("faults") ? inflict_faults(options, faults, rounds_per_change)
+    return app.got_subcommand("faults") ? inflict_faults(options, course)
                                         : time_failovers(options, rounds);
   } catch (const std::exception& error) {
     fmt::print("VIOLATION: {}\n", error.what());
