@@ -14,6 +14,8 @@ using workspace::BlockKey;
 
 constexpr std::size_t kMostBytesUploading = std::size_t{16} << 20;
 constexpr std::size_t kBytesPerTask = std::size_t{256} << 10;  // Small blocks are encoded together.
+// A save as small as this travels with the commit, as patches. Blobs would cost two more syncs.
+constexpr std::size_t kMostElementsLogged = 512;
 
 // What is stored for one block.
 struct Encoded {
@@ -100,7 +102,22 @@ class Save : public std::enable_shared_from_this<Save> {
       block.patch.values.push_back(value);
     }
     if (change->whole.empty()) return;
-    block.blob = encoder.encode(array.shape, change->whole.bytes());
+    if (!is_small_) {
+      block.blob = encoder.encode(array.shape, change->whole.bytes());
+      return;
+    }
+    for (std::uint32_t offset = 0; offset < array.shape.elements(); ++offset) {
+      block.patch.offsets.push_back(offset);
+      block.patch.values.push_back(array.load(change->whole.data(), offset));
+    }
+  }
+
+  bool writes_few_elements() const {
+    std::size_t elements = 0;
+    return std::ranges::all_of(keys_, [&](const BlockKey& key) {
+      elements += workspace_->array(key.first)->shape.elements();
+      return elements <= kMostElementsLogged;
+    });
   }
 
   void add(Encoded block) {
@@ -161,6 +178,7 @@ class Save : public std::enable_shared_from_this<Save> {
   const SaveStep request_;
   Done<SaveStep::Reply> done_;
   const std::vector<BlockKey> keys_;
+  const bool is_small_ = writes_few_elements();
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;
