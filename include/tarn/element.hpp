@@ -119,7 +119,16 @@ class Element {
   // NOLINTEND(performance-no-int-to-ptr)
 
   [[gnu::always_inline]] void add(T increment) const {
-    detail::add(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(increment));
+    detail::IncrementLog& log = detail::context.increments;
+    const detail::Bits bits = detail::to_bits(increment);
+    if (inside_ && log.next != log.end && log.allowed[slot_] == detail::Mark::kWritten) [[likely]] {
+      *log.next++ = {slot_, static_cast<std::uint32_t>(block_), static_cast<std::uint32_t>(place_),
+                     bits};
+      ++log.own;
+      detail::context.written |= bit();
+    } else {
+      detail::add(slot_, index_[0], index_[1], index_[2], index_[3], bits);
+    }
   }
 
   static T negated(T value) {

@@ -8,8 +8,8 @@ constexpr std::size_t kDeliveryBytes = std::size_t{2} << 20;
 }  // namespace
 
 std::size_t bytes_in(const workspace::BlockWrites& writes) {
-  return 64 + 20 * writes.assignments.offsets.size() + 12 * writes.increments.offsets.size() +
-         (writes.box ? writes.box->values.size() : 0);
+  return 64 + 20 * writes.assignments.offsets.size() + 4 * writes.increments.offsets.size() +
+         8 * writes.increments.terms.size() + (writes.box ? writes.box->values.size() : 0);
 }
 
 void SiteReport::add(const SiteReport& other) {

@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
 constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
 constexpr std::size_t kMostDeliveries = 16;
-constexpr std::ptrdiff_t kWritesPerFlush = 1 << 18;
 
 // How many fibers run before the thread looks at its other work.
 constexpr int kSlice = 256;
@@ -153,7 +152,7 @@ bool Run::start_calls() {
 
 // The first test lets one iteration run however much other launches on this thread have parked.
 bool Run::has_room_to_wait() {
-  if (outbox_.count() >= kWritesPerFlush) deliver_writes();
+  if (outbox_.is_full(launch_->working_bytes())) deliver_writes();
   return (suspended_ == 0 ||
           Fibers::parked_bytes() + thread_locals_.bytes_held() < kMostParkedBytes) &&
          !reads_.is_crowded() && bytes_awaited_ < kMostBytesAwaited &&

@@ -210,14 +210,6 @@ class Run {
     void** window_exit = nullptr;
   };
 
-  // An iteration's first write, if that is an increment. Most never need to be looked up, or
-  // logged.
-  struct Increment {
-    const workspace::OpenArray* array = nullptr;
-    layout::Place place;
-    Bits term = 0;
-  };
-
   struct WindowUse {
     bool allowed = false;
     std::uint64_t tries = 0;
@@ -284,7 +276,19 @@ class Run {
   void import_writes(const CallRecord& record);
   void pass_on_writes(Index iteration);
   void drop_writes();
-  void log_increment();
+  bool is_sample() const {
+    return strand_.kind <= Strand::Kind::kIteration && strand_.piece != nullptr &&
+           strand_.piece->party != nullptr && strand_.piece->party->is_sample();
+  }
+  bool may_log() const {
+    return strand_.kind < Strand::Kind::kFold && !is_sample() && !visits_.is_sampling();
+  }
+  void open_increments();
+  static void drop_increments() {
+    detail::context.increments.next -= std::exchange(detail::context.increments.own, 0);
+  }
+  void pass_on_increments();
+  void keep_increments();
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Run* running = nullptr;
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool entering_window =
@@ -301,7 +305,8 @@ class Run {
   void* const exceptions_;  // This thread's C++ exception state.
 
   Strand strand_;
-  Increment increment_;
+  std::vector<detail::Increment> increments_;  // Context::increments points into it.
+  std::vector<detail::Mark> may_increment_ = std::vector<detail::Mark>(launch_->message().slots);
   std::size_t suspended_ = 0;
   Cursor cursor_;
   Replays replays_{reinterpret_cast<const void*>(&drive)};

@@ -1,13 +1,17 @@
 // Element accesses that the inlined code could not finish, and an iteration's own writes.
 //
 // An iteration assigns its own element of an array that is laid out like the loop in place, in the
-// block's DenseWrites. All its other writes wait in its OwnWrites until it ends.
+// block's DenseWrites. Its increments go to a log that all iterations share, from which they
+// are taken back if it looks at them or is suspended. All its other writes wait in its OwnWrites
+// until it ends.
 #include "worker/run.hpp"
 
 namespace tarn::worker {
 
 using detail::context;
 using layout::Place;
+
+constexpr std::size_t kLoggedIncrements = 256;
 
 [[gnu::noinline]] void Run::refuse_index(const View* view, Index i, Index j, Index k, Index l) {
   refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
@@ -24,7 +28,7 @@ const std::byte* Run::read_from_part(const View& view, const Point4& index) {
   Sample* call = strand_.sample;
   const Slot slot = view.array->spec.slot;
   if (call == nullptr || !call->part || call->part->slot != slot) return nullptr;
-  if (increment_.array != nullptr) log_increment();
+  keep_increments();
   if (strand_.writes != nullptr &&
       strand_.writes->find(slot, view.array->layout.place_of(index)) != nullptr)
     return nullptr;
@@ -66,7 +70,7 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {
   check_may_wait();
   if (strand_.sample != nullptr) ++strand_.sample->reads;
-  log_increment();
+  keep_increments();
   const auto unlogged = [&] {
     const OwnElement own = own_element(view, place, false);
     return own.is_assigned() ? view.array->load(own.value, 0) : reads_.read(view, place);
@@ -84,7 +88,7 @@ void Run::assign(Slot slot, const Point4& index, Bits value) {
 
 void Run::assign(const View& view, Place place, Bits value) {
   const Slot slot = view.array->spec.slot;
-  log_increment();
+  keep_increments();
   const bool logged = strand_.writes != nullptr && strand_.writes->find(slot, place) != nullptr;
   const OwnElement own = logged ? OwnElement{} : own_element(view, place, true);
   if (own.value == nullptr) return own_writes(slot).assign(slot, place, value);
@@ -96,23 +100,52 @@ void Run::assign(const View& view, Place place, Bits value) {
 void Run::add(Slot slot, const Point4& index, Bits increment) {
   const workspace::OpenArray& array = *checked_view(slot, index).array;
   const Place place = array.layout.place_of(index);
-  const Bits term = workspace::term_of(array.spec.type, increment);
-  if (strand_.kind > Strand::Kind::kIteration || strand_.writes != nullptr ||
-      increment_.array != nullptr)
-    return own_writes(slot).add(array, place, term);
-  increment_ = {&array, place, term};
+  detail::IncrementLog& log = context.increments;
+  if (!may_log() || log.own >= kLoggedIncrements / 2)
+    return own_writes(slot).add(array, place, workspace::term_of(array.spec.type, increment));
+  if (increments_.empty()) {
+    increments_.resize(kLoggedIncrements);
+    open_increments();
+  }
+  if (log.next == log.end) pass_on_increments();
+  may_increment_[slot] = detail::Mark::kWritten;
+
+  *log.next++ = {slot, static_cast<std::uint32_t>(place.block),
+                 place.offset + workspace::low_shift(array, place.block), increment};
+  ++log.own;
   context.written |= bit_of(slot);
-  context.attention = true;
 }
 
-void Run::log_increment() {
-  if (const workspace::OpenArray* array = std::exchange(increment_.array, nullptr))
-    own_writes(array->spec.slot).add(*array, increment_.place, increment_.term);
+void Run::open_increments() {
+  detail::Increment* first = increments_.data();
+  context.increments = {first, first + (may_log() ? increments_.size() : 0), may_increment_.data()};
+}
+
+// All but the running iteration's.
+void Run::pass_on_increments() {
+  detail::IncrementLog& log = context.increments;
+  detail::Increment* own = log.next - log.own;
+  outbox_.add({increments_.data(), own}, launch_->workspace());
+  log.next = std::copy(own, log.next, increments_.data());
+}
+
+// Moves the running iteration's to its OwnWrites.
+void Run::keep_increments() {
+  detail::IncrementLog& log = context.increments;
+  const std::uint64_t count = std::exchange(log.own, 0);
+  log.next -= count;
+  for (const detail::Increment& increment : std::span(log.next, count)) {
+    const workspace::OpenArray& array = *launch_->view(increment.slot)->array;
+    const Place place{increment.block,
+                      increment.place - workspace::low_shift(array, increment.block)};
+    own_writes(increment.slot)
+        .add(array, place, workspace::term_of(array.spec.type, increment.bits));
+  }
 }
 
 workspace::OwnWrites& Run::own_writes(Slot slot) {
   check_may_wait();
-  log_increment();
+  keep_increments();
   context.written |= bit_of(slot);
   context.attention = true;
   if (strand_.writes == nullptr) strand_.writes = own_writes_.take();
@@ -146,7 +179,7 @@ OwnElement Run::own_element(const View& view, Place place, bool create) {
 }
 
 void Run::export_writes(CallRecords& records) {
-  log_increment();
+  keep_increments();
   if (context.written == 0) return;
   for (Slot slot = 0; !is_in_shipped_call() && slot < launch_->message().slots; ++slot) {
     const View* view = (context.written & bit_of(slot)) != 0 ? launch_->view(slot) : nullptr;
@@ -174,7 +207,6 @@ void Run::pass_on_writes(Index iteration) {
 }
 
 void Run::drop_writes() {
-  increment_.array = nullptr;
   if (strand_.writes == nullptr) return;
   strand_.writes->clear();
   own_writes_.give(std::exchange(strand_.writes, nullptr));

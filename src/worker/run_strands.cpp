@@ -60,6 +60,7 @@ void Run::start(Strand strand) {
   context.targets = (in_rows ? *strand.piece->targets : no_targets_).inlined.data();
   if (in_rows ? visits_.is_scouting() : visits_.is_sampling())
     context.tables = visits_.blind_tables();
+  open_increments();
   static constexpr std::array<void (*)(void*), 7> kEntries{
       enter<&Run::run_rows>, enter<&Run::run_rows>, enter<&Run::run_rows>, nullptr,
       enter<&Run::run_call>, enter<&Run::run_fold>, enter<&Run::run_tile>};
@@ -133,10 +134,8 @@ void Run::run_tile() {
 
 void Run::end_iteration() {
   context.attention = false;
-  if (strand_.piece->party != nullptr && strand_.piece->party->is_sample()) [[unlikely]] {
+  if (is_sample()) [[unlikely]] {
     drop_writes();
-  } else if (increment_.array != nullptr) {
-    outbox_.add(*std::exchange(increment_.array, nullptr), increment_.place, increment_.term);
   } else if (strand_.writes != nullptr) {
     pass_on_writes(launch_->pieces()->layout().position_of(context.index));
   }
@@ -151,7 +150,7 @@ const void* Run::suspend(Parked& into) {
   } else if (strand_.kind < Strand::Kind::kIteration) {
     strand_.kind = Strand::Kind::kIteration;
   }
-  if (increment_.array != nullptr) log_increment();
+  keep_increments();
   if (strand_.sample != nullptr) [[unlikely]] {
     ++strand_.sample->waits;
     if (!strand_.sample->part)
@@ -182,6 +181,7 @@ const void* Run::suspend(Parked& into) {
   context.attention = true;
   const bool has_targets = strand_.kind == Strand::Kind::kIteration && strand_.piece->targets;
   context.targets = (has_targets ? *strand_.piece->targets : no_targets_).inlined.data();
+  open_increments();
   exceptions = {saved.caught, saved.uncaught};
   *errno_ = saved.error;
   if (strand_.kind == Strand::Kind::kIteration && strand_.piece->party != nullptr)
@@ -200,6 +200,10 @@ Bits Run::await_bits(Parked& into) {
 void Run::stopped(Fibers::Ending ending) {
   replays_.forget();
   context.tables = launch_->tables();
+  if (is_in_shipped_call()) drop_increments();  // It has failed, if it has any left.
+  context.increments.own = 0;
+  if (context.increments.next != increments_.data()) pass_on_increments();
+  context.increments = {};
   if (ending == Fibers::Ending::kSuspended) {
     ++suspended_;
     reads_.send_full();

@@ -48,6 +48,7 @@ bool Run::try_in_window(const detail::Kernel& kernel, const workspace::BlockKey&
   if (call_with_exit(exit.data(), kernel, packed)) return true;
 
   drop_writes();
+  drop_increments();
   if (!is_in_shipped_call()) strand_.piece->party->forget_own_elements(strand_.position);
   context.written = 0;
   // What the body had allocated is lost, which must not happen often.

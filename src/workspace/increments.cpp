@@ -13,19 +13,9 @@ namespace {
 using detail::from_bits;
 using detail::to_bits;
 
-// Adds `term` to `sum` and returns what rounding dropped, or changes nothing and returns the whole
-// term if the sum would not be finite.
-double add_exactly(double& sum, double term) {
-  const double rounded = sum + term;
-  const double from_term = rounded - sum;
-  const double dropped = (sum - (rounded - from_term)) + (term - from_term);
-  if (!std::isfinite(dropped)) return term;
-  sum = rounded;
-  return dropped;
-}
-
 // A counting sort, on as few of an offset's bits at a time as keep its counts in cache.
 TermList by_offset(TermList list, std::size_t elements) {
+  if (list.is_uniform()) list.terms.resize(list.offsets.size(), Bits{list.terms.front()});
   if (std::ranges::is_sorted(list.offsets)) return list;
   constexpr int kDigitBits = 9;
   TermList moved = list;
@@ -71,59 +61,50 @@ void merge_term(ElementType type, Terms& terms, Bits term) {
   terms.push_back(term);
 }
 
-void Increments::add(TermList more) {
-  if (more.terms.size() == 1) more.terms.resize(more.offsets.size(), Bits{more.terms.front()});
-  if (count() == 0) {
-    listed_ = std::move(more);
-    return;
+void TermList::append(const TermList& more) {
+  if (!is_uniform() || !more.is_uniform() || terms != more.terms) {
+    if (is_uniform()) terms.resize(offsets.size(), Bits{terms.front()});
+    terms.insert(terms.end(), more.terms.begin(), more.terms.end());
+    if (more.is_uniform()) terms.resize(offsets.size() + more.offsets.size(), more.terms.front());
   }
-  if (high_.empty() && count() + more.terms.size() >= elements_) merge_listed();
-  if (!high_.empty()) return add_merged(more);
-  listed_.offsets.insert(listed_.offsets.end(), more.offsets.begin(), more.offsets.end());
-  listed_.terms.insert(listed_.terms.end(), more.terms.begin(), more.terms.end());
+  offsets.insert(offsets.end(), more.offsets.begin(), more.offsets.end());
+}
+
+// Terms wait even once there are sums, so that many are merged while those are in cache.
+void Increments::add(TermList more) {
+  if (more.offsets.empty()) return;
+  if (listed_.offsets.empty()) {
+    listed_ = std::move(more);
+  } else {
+    listed_.append(more);
+  }
+  if (listed_.offsets.size() >= (is_merged() ? ripe_at_ / 4 : ripe_at_)) merge();
 }
 
 // Adding -0 to a float changes nothing, not even the sign of a zero.
 Bits Increments::nothing() const { return is_float(type_) ? to_bits(-0.0) : 0; }
 
-std::ptrdiff_t Increments::add_merged(std::uint32_t offset, Bits term) {
-  if (!is_float(type_)) {
-    high_[offset] += term;
-    return 0;
-  }
-  auto high = from_bits<double>(high_[offset]);
-  double dropped = add_exactly(high, from_bits<double>(term));
-  high_[offset] = to_bits(high);
-  if (dropped != 0) dropped = add_exactly(low_[offset], dropped);
-  if (dropped == 0) return 0;
-  list(offset, to_bits(dropped));
-  return 1;
-}
-
-// Nearly every term misses the cache, so later ones are asked for early.
-void Increments::add_merged(const TermList& list) {
-  constexpr std::size_t kAhead = 32;
-  const std::size_t count = list.terms.size();
-  for (std::size_t k = 0; k < count + kAhead; ++k) {
-    if (k < count) __builtin_prefetch(&high_[list.offsets[k]], 1);
-    if (k >= kAhead) add_merged(list.offsets[k - kAhead], list.terms[k - kAhead]);
-  }
-}
-
-std::ptrdiff_t Increments::merge_listed() {
+void Increments::merge() {
   const TermList listed = std::exchange(listed_, {});
-  const std::size_t lows = is_float(type_) ? elements_ : 0;
-  std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
-  high_ = {reinterpret_cast<Bits*>(sums), elements_};
-  low_ = {reinterpret_cast<double*>(sums) + elements_, lows};
-  std::ranges::fill(high_, nothing());
-  std::ranges::fill(low_, 0);
-  add_merged(listed);
-  // Merged sums stay as they are until the loop ends, so they don't count towards a flush.
-  return std::ssize(listed_.terms) - std::ssize(listed.terms);
+  if (!is_merged()) {
+    const std::size_t lows = is_float(type_) ? elements_ : 0;
+    std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
+    high_ = {reinterpret_cast<Bits*>(sums), elements_};
+    low_ = {reinterpret_cast<double*>(sums) + elements_, lows};
+    std::ranges::fill(high_, nothing());
+    std::ranges::fill(low_, 0);
+  }
+  constexpr std::size_t kAhead = 32;
+  const std::size_t count = listed.offsets.size();
+  for (std::size_t k = 0; k < count; ++k) {
+    if (k + kAhead < count) __builtin_prefetch(&high_[listed.offsets[k + kAhead]], 1);
+    add_merged(listed.offsets[k], listed.term(k));
+  }
+  ripe_at_ = elements_ + 8 * listed_.offsets.size();  // What is left may never merge.
 }
 
 TermList Increments::take() {
+  if (is_merged()) merge();
   for (std::uint32_t offset = 0; offset < high_.size(); ++offset) {
     if (high_[offset] != nothing()) list(offset, high_[offset]);
     if (!low_.empty() && low_[offset] != 0) list(offset, to_bits(low_[offset]));
@@ -131,6 +112,7 @@ TermList Increments::take() {
   high_ = {};
   low_ = {};
   sums_.reset();
+  ripe_at_ = elements_;
   return std::exchange(listed_, {});
 }
 
@@ -138,8 +120,9 @@ void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
                        absl::FunctionRef<void(std::uint32_t, Bits)> store) {
   TermList all = take();
   if (!is_float(type_)) {
-    for (std::size_t k = 0; k < all.terms.size(); ++k)
-      store(all.offsets[k], add_terms(type_, load(all.offsets[k]), {&all.terms[k], 1}));
+    const Bits mask = add_terms(type_, ~Bits{0}, {});
+    for (std::size_t k = 0; k < all.offsets.size(); ++k)
+      store(all.offsets[k], (load(all.offsets[k]) + all.term(k)) & mask);
     return;
   }
   const TermList sorted = by_offset(std::move(all), elements_);

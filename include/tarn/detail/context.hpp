@@ -68,6 +68,22 @@ struct Window {
   Point4 count{};
 };
 
+// A `+=`, as a body notes it.
+struct Increment {
+  Slot slot;
+  std::uint32_t block;
+  std::uint32_t place;  // The low bits, from the block's shifted address.
+  Bits bits;
+};
+
+// Increments wait here until it is full, and are then passed on together.
+struct IncrementLog {
+  Increment* next = nullptr;
+  Increment* end = nullptr;
+  const Mark* allowed = nullptr;  // By slot.
+  std::uint64_t own = 0;          // How many of the latest are the running iteration's.
+};
+
 // The running iteration.
 struct Context {
   // One bit for each slot, modulo 64, set once the iteration has written that array. Outside a body
@@ -78,6 +94,7 @@ struct Context {
   Point4 index{};
   bool attention = false;  // end_iteration() must be called.
   bool in_body = false;
+  IncrementLog increments;
   Window window;
 };
 

@@ -195,6 +195,7 @@ template <int Rank, class State, class Result>
   for (index[Rank - 1] = row.first; index[Rank - 1] != end; index[Rank - 1] += step) {
     current.index[kMaxRank - 1] = index[Rank - 1];
     current.written = 0;
+    current.increments.own = 0;
     if constexpr (std::is_void_v<Result>) {
       bound(index);
     } else {
