@@ -2,6 +2,8 @@
 # take them from here.
 add_library(tarn_program_options INTERFACE)
 target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format -Wno-psabi)
+# g++ can't inline a helper into a body once it has split the helper's arguments.
+target_compile_options(tarn_program_options INTERFACE --param=ipa-sra-max-replacements=0)
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)

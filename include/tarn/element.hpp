@@ -78,20 +78,7 @@ class Element {
   // indexed.
   [[gnu::always_inline]] T read() const {
     const detail::Context& context = detail::context;
-    if (detail::in_window()) {
-      const detail::Window& window = context.window;
-      const auto within = [&](int a) {
-        return static_cast<std::uint64_t>(index_[a]) - window.first[a];
-      };
-      // All but the last axis go into one limit, so that an inner loop is left with one test.
-      std::uint64_t limit =
-          window.count[kMaxRank - 1] & all_if((slot_ == window.slot) & (context.written == 0));
-#pragma GCC unroll 4
-      for (int a = kMaxRank - Rank; a < kMaxRank - 1; ++a)
-        limit &= all_if(within(a) < static_cast<std::uint64_t>(window.count[a]));
-      if (within(kMaxRank - 1) >= limit) detail::leave_window();
-      return *reinterpret_cast<const T*>(window.values + place_ * sizeof(T));
-    }
+    if (detail::version() != detail::Version::kGeneral) return read_in_window();
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
       const std::uintptr_t base = context.tables[slot_][block_];
       if (base != 0) [[likely]]
@@ -99,6 +86,34 @@ class Element {
       return detail::from_bits<T>(detail::read_absent(slot_, block_, place_));
     }
     return detail::from_bits<T>(detail::read(slot_, index_[0], index_[1], index_[2], index_[3]));
+  }
+
+  [[gnu::always_inline]] T read_in_window() const {
+    detail::Window& window = detail::context.window;
+    const auto within = [&](int a) {
+      return static_cast<std::uint64_t>(index_[a]) - window.first[a];
+    };
+    if (detail::version() == detail::Version::kTraced) {
+      const auto note = [&](int a, std::uint64_t excess) {
+        window.excess[a] =
+            detail::Window::Excess(static_cast<std::uint64_t>(window.excess[a]) | excess);
+      };
+      note(kMaxRank, all_if(slot_ != window.slot));
+#pragma GCC unroll 4
+      for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
+        note(a, within(a) | (window.count[a] - 1 - within(a)));
+      return detail::from_bits<T>(detail::traced_value(place_));
+    }
+    if (detail::version() == detail::Version::kWindowed) {
+      // All but the last axis go into one limit, so that an inner loop is left with one test.
+      std::uint64_t limit = window.count[kMaxRank - 1] &
+                            all_if((slot_ == window.slot) & (detail::context.written == 0));
+#pragma GCC unroll 4
+      for (int a = kMaxRank - Rank; a < kMaxRank - 1; ++a)
+        limit &= all_if(within(a) < static_cast<std::uint64_t>(window.count[a]));
+      if (within(kMaxRank - 1) >= limit) detail::leave_window();
+    }
+    return static_cast<const T*>(window.values)[place_ - window.shift];
   }
 
   [[gnu::always_inline]] T assign(T value) const {

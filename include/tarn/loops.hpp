@@ -52,18 +52,42 @@ void call_packed(const std::byte* in) {
 }
 
 template <class Body, class... Arguments>
-[[gnu::flatten]] void call_in_window(const std::byte* in) {
-  if (in_window())
-    return answer_call<Body, Arguments...>(in,
-                                           [](const auto&... call) { return value_of(call...); });
-  examine_window();
-  asm volatile("");  // Keeps this frame on the stack to be examined.
-}
+struct InWindow {
+  [[gnu::always_inline]] static void answer(const std::byte* in) {
+    answer_call<Body, Arguments...>(in, [](const auto&... call) { return value_of(call...); });
+  }
+  [[gnu::always_inline]] static void call_and_ignore(const std::byte* in) {
+    const auto body = unpack<Body>(in);
+    std::apply([&](const Arguments&... arguments) { value_of(body, arguments...); },
+               unpack<std::tuple<Arguments...>>(in));
+  }
+
+  [[gnu::flatten]] static void windowed(const std::byte* in) {
+    if (version() == Version::kWindowed) return answer(in);
+    examine_window();
+    asm volatile("");  // Keeps this frame on the stack to be examined.
+  }
+  [[gnu::flatten]] static void traced(const std::byte* in) {
+    if (version() == Version::kTraced) call_and_ignore(in);
+  }
+#ifdef __x86_64__
+  [[gnu::target("avx2")]]
+#endif
+  [[gnu::flatten]] static void
+  unchecked(const std::byte* in) {
+    if (version() == Version::kUnchecked) answer(in);
+  }
+  [[gnu::flatten]] static void prove_pure(const std::byte* in) {
+    if (version() == Version::kUnchecked && effects_remain()) call_and_ignore(in);
+  }
+
+  static constexpr WindowCalls kCalls{windowed, traced, unchecked, prove_pure};
+};
 
 template <class Body, class... Arguments>
-inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>, .call_in_window = [] {
+inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>, .in_window = [] {
                                       if constexpr ((Plain<Arguments> && ...))
-                                        return call_in_window<Body, Arguments...>;
+                                        return &InWindow<Body, Arguments...>::kCalls;
                                       else
                                         return nullptr;
                                     }()};

@@ -47,7 +47,9 @@ std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t pa
                                               __builtin_return_address(0));
 }
 const std::byte* ship_call() { return worker::Run::current().calls().ship(); }
-bool in_window() noexcept { return worker::Run::in_window(); }
+Version version() noexcept { return worker::Run::version(); }
+Bits traced_value(std::uint64_t /*place*/) noexcept { leave_window(); }
+bool effects_remain() noexcept { leave_window(); }
 void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
 void leave_window() { worker::Run::current().leave_window(); }
 void end_call() { worker::Run::current().end_call(); }

@@ -166,7 +166,7 @@ class Run {
   void note_shared_work(double ns);
   std::byte* result_space(std::size_t size);
   // As their namesakes in detail.
-  static bool in_window() { return std::exchange(entering_window, false); }
+  static detail::Version version() { return std::exchange(entering, detail::Version::kGeneral); }
   void examine_window(const void* return_address);
   [[noreturn]] void leave_window();
   // The iteration's writes go with a shipped call, and come back with its result.
@@ -212,6 +212,7 @@ class Run {
 
   struct WindowUse {
     bool allowed = false;
+    bool is_traceable = false;
     std::uint64_t tries = 0;
     std::uint64_t strays = 0;
   };
@@ -258,6 +259,9 @@ class Run {
   void fail(std::string cause, bool crashed);
 
   // run_windows.cpp
+  bool run_version(detail::Version version, void (*call)(const std::byte*),
+                   const std::byte* packed);
+  bool try_unchecked(const detail::WindowCalls& calls, WindowUse& use, const std::byte* packed);
   bool try_in_window(const detail::Kernel& kernel, const workspace::BlockKey& key,
                      const std::byte* packed);
 
@@ -291,8 +295,8 @@ class Run {
   void keep_increments();
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Run* running = nullptr;
-  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool entering_window =
-      false;
+  [[gnu::tls_model(
+      "initial-exec")]] static constinit inline thread_local detail::Version entering{};
 
   Executor& executor_;
   Fibers& fibers_;

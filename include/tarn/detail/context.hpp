@@ -60,12 +60,25 @@ struct Target {
   std::uintptr_t marks = 0;
 };
 
-// The one block that a call may read while in_window().
+// The one block that a call may read in the versions below.
 struct Window {
   Slot slot = kNoSlot;
-  std::uintptr_t values = 0;  // Shifted.
+  const void* values = nullptr;
+  std::uint64_t shift = 0;
   Point4 first{};
   Point4 count{};
+  // Negative once a traced read has missed it along that axis, or, for the last, been of another
+  // array. Kept apart, most of them can be worked out before a body's loops.
+  enum class Excess : Index {};
+  std::array<Excess, kMaxRank + 1> excess{};
+};
+
+// The versions in which the body of `on` is compiled.
+enum class Version : std::uint8_t {
+  kGeneral,
+  kWindowed,  // It leaves at a read outside the window.
+  kTraced,    // It notes whether its reads lie in the window, and leaves if it needs their values.
+  kUnchecked  // It takes that for granted, so its loops can be vectorised.
 };
 
 // A `+=`, as a body notes it.
@@ -100,16 +113,20 @@ struct Context {
 
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Context context;
 
-// True just once, as a body's windowed version begins. Being `const`, it tells the compiler which
-// version of every access inlined there to keep. Wherever it is really asked again, the general
-// version runs, and is right too.
-[[gnu::const]] bool in_window() noexcept;
+// Other than kGeneral just once, as such a version begins. Being `const`, it tells the compiler
+// which version of every access inlined there to keep. Wherever it is really asked again, the
+// general version runs, and is right too.
+[[gnu::const]] Version version() noexcept;
+// These are `const` so that the compiler drops the calls that nothing depends on. Any that remains
+// leaves the window.
+[[gnu::const]] Bits traced_value(std::uint64_t place) noexcept;
+[[gnu::const]] bool effects_remain() noexcept;
 // It never throws. But were it noexcept, a body with destructors would have no table of them to be
 // found by.
 [[noreturn, gnu::cold]] void leave_window();
 
 [[gnu::always_inline]] inline void assume_no_window() {
-  if (in_window()) __builtin_unreachable();
+  if (version() != Version::kGeneral) __builtin_unreachable();
 }
 
 // These take the index in registers, which keeps a body's frame small.

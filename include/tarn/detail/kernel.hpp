@@ -56,6 +56,16 @@ struct Row {
 
 struct SweepBox;
 
+// A call's other versions. Each is for when version() will name it.
+struct WindowCalls {
+  void (*windowed)(const std::byte* packed) = nullptr;  // Or else it calls examine_window().
+  void (*traced)(const std::byte* packed) = nullptr;
+  // These need vectors of 32 bytes. The second leaves the window unless the compiler has found that
+  // the body does nothing but give a result, so that it will read just what it was traced to.
+  void (*unchecked)(const std::byte* packed) = nullptr;
+  void (*prove_pure)(const std::byte* packed) = nullptr;
+};
+
 // A kernel is a constant in the executable, so its address names it in every worker. `state` is
 // what `load` made of the packed body and arguments.
 struct Kernel {
@@ -74,9 +84,7 @@ struct Kernel {
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;
-  // The same, reading only Context::window. Unless in_window(), it calls examine_window() instead.
-  // May be null.
-  void (*call_in_window)(const std::byte* packed) = nullptr;
+  const WindowCalls* in_window = nullptr;  // May be null.
 
   // For stencils, by vector level.
   void (*const* sweep)(SweepBox& box) = nullptr;

@@ -137,6 +137,49 @@ TEST_F(Visits, ACallThatStraysStartsAfresh) {
   }
 }
 
+// Most of these squares lie in one block, and are then read without checks.
+template <class Read>
+[[gnu::always_inline]] inline double sum_of_square(const Read& read, Spot corner) {
+  double total = 0;
+  for (Index y = corner.y; y < corner.y + 3; ++y)
+    for (Index x = corner.x; x < corner.x + 4; ++x) total += read(y, x);
+  return total;
+}
+
+TEST_F(Visits, TracedCallsStillCheckTheirBlockArrayAndBounds) {
+  const auto zeros = fresh<double>("zeros", table_.domain());
+  const auto corner = [](Index k) {
+    return Spot{spot(k).y % (kRows - 2), spot(k).x % (kColumns - 3)};
+  };
+  const auto sums = [&](const Table& summed, Index last_shift) {
+    forall(out_.domain(), [=, table = table_, out = out_](Index k) {
+      const Spot at = corner(k);
+      const Index shift = k == kIterations - 1 ? last_shift : 0;
+      out(k) = on(table(at.y, at.x), [=] { return sum_of_square(summed, {at.y, at.x + shift}); });
+    });
+    return out_.get();
+  };
+  for (int run = 0; run < 2; ++run)
+    EXPECT_EQ(sums(table_, 0), tabulated<double>(kIterations, [&](Index k) {
+                return sum_of_square(entry, corner(k));
+              }));
+  EXPECT_THAT(sums(zeros, 0), Each(0.0));
+  EXPECT_THAT(error_from([&] { sums(table_, kColumns); }), HasSubstr("out of bounds"));
+}
+
+// Were it traced, it would be at one place then, and in another block when it ran.
+TEST_F(Visits, ACallWithStateOfItsOwnIsNotTraced) {
+  forall(out_.domain(), [table = table_, out = out_](Index k) {
+    const Spot at = spot(k);
+    out(k) = on(table(at.y, at.x), [=] {
+      thread_local Index turn = 0;
+      const Index y = (at.y + (++turn % 2 == 0 ? kRows / 2 : 0)) % kRows;
+      return table(y, at.x) - entry(y, at.x) + 1;
+    });
+  });
+  EXPECT_THAT(out_.get(), Each(1.0));
+}
+
 TEST_F(Visits, IterationsThatCannotBeSentRunWhereTheyAre) {
   const auto hits = fresh<Index>("hits", Domain{1});
   forall(out_.domain(), [=, table = table_, out = out_](Index k) {
