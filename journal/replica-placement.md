@@ -29,8 +29,23 @@ need an undo for each point at which a target can die. With a goal, the planner 
 The number of groups is fixed. New groups for new nodes would help only new arrays, and would move
 the group that records a named call.
 
+## Stalls in a move
+
+Under load, a drain held a few operations up for as long as an election. In the simulated store, with a client
+writing to every group while two nodes were added and two drained, 16 seeds showed two causes.
+
+| cause | stall | fix |
+|---|---|---|
+| A hint named a new node that the client's map lacked. The call failed at once, and the node was shunned as silent | 320 to 520 ms | Only a node that the map lists is taken for silent |
+| With four voters, the successor's pre-vote outran the old leader's resignation, and was refused until the next tick | up to 220 ms | The request says that the leader has resigned |
+
+With both fixes the longest was 141 ms, on disks that take 3 ms and often far more. The first cause had been
+invisible, because a simulated client could call any node whether or not it knew its address.
+
 ## Wrong guesses
 
+- Moving a lead to a replica that leads two fewer looked enough. With 60 nodes grown to 120 one at a time, 8 nodes
+  ended with two leads or none, so a loop was no faster. Leads now pass along the shortest chain of groups.
 - Promoting before removing looked always safe. When the old and new nodes share a machine it gives that
   machine two of four votes, and a blob could be acknowledged on it alone. There the order is reversed.
 - Answering a probe looked like health. A node with a dead disk answers, and was never replaced.

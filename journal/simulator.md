@@ -40,13 +40,26 @@ three more. Two broke safety, and both needed a change of members and a rolled-b
 | A group's log forked | 33411 | A voter was removed once the others had applied the promotion, though one had failed to sync it | Wait until they have saved it (535a2ac) |
 | Callers waited for locks for ever | 49327 | A gate's lease lapsed unnoticed and let a second caller through | Waiting callers check their gates (0b76c4f) |
 
-Only the first has a scripted test. So one clean sweep proves little about the next version: these turn up about
-once in 100,000 seeds.
+Each has a scripted test that fails without its fix. One clean sweep proves little about the next version: these
+turn up about once in 100,000 seeds.
+
+## Bugs that it missed
+
+| bug | found by | why it was missed | fix |
+|---|---|---|---|
+| A node that left a group forgot its tombstone at the first message from a leader, and for good if it then left again. Seed 136389's lost writes were possible again | reading; then a scripted test, which failed in all three variants | It needs that seed's rare state and a second move back | The tombstone is kept for good, in the log too (6ea2b6d) |
+| A caller that only renewed its leases never learned that its groups had moved, and lost its locks | reading; then a scripted test | Losing a lock is allowed in a run with faults, and a move counts as one | A renewal asks for the map (b9c9fb5) |
+| A blind patch took the step before it for a stranger, so a third overlapped step conflicted with nobody | the fault test, minutes after 10ed5ad removed the flag that had hidden it | Any unlocked commit was allowed to conflict | Every group is told the caller's own transactions. Some chains now lock first, and 3 of 800 seeds then showed it |
+
+The flag made each blind patch of an overlapped step a dependency. It was rightly judged needless for safety, and
+wrongly for progress.
 
 The parts' own seeded tests found some of the replication bugs at about the same time.
 
 ## Wrong guesses
 
+- **A follower whose sync has failed shows the bug of seed 33411.** The first scripted test passed with the fix
+  removed, because a leader sends no more entries to such a follower. The sync must fail on the promotion itself.
 - **Partitions and pauses would expose a leader that reads without confirming.** With that bug planted,
   over 600 seeds showed no stale read. A cut-off leader steps down about when its successor is elected, and
   a paused one hears of the new term as it wakes. It takes a leader that wakes still cut off, and a
