@@ -10,6 +10,8 @@ Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
   if (!space.ok()) return space.status();
   dense[slot] = std::move(*space);
+  bytes += array.shape.bytes();
+  *total_bytes += array.shape.bytes();
   if (array.layout.is_cyclic()) return {};
   const std::uint64_t shift = array.layout.shift_of(*block);
   inlined[slot] = {
@@ -40,7 +42,7 @@ bool Cursor::open_next_piece() {
   piece_ = spare_.back();
   spare_.pop_back();
   if (!targets_ || targets_->block != next->block)
-    targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots);
+    targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots, &target_bytes_);
   piece_->piece = *next;
   piece_->targets = targets_;
   piece_->holders = 1;

@@ -30,8 +30,13 @@ inline const Point4& set_index(const detail::Lattice& lattice, Index position) {
 
 // Where the iterations in one block write their own elements, by slot.
 struct BlockTargets {
-  BlockTargets(std::optional<BlockNumber> number, Slot slots)
-      : block(number), inlined(slots), dense(slots) {}
+  // While it exists, the memory that it holds is added to `total_bytes`.
+  BlockTargets(std::optional<BlockNumber> number, Slot slots, std::size_t* total_bytes = nullptr)
+      : block(number), inlined(slots), dense(slots), total_bytes(total_bytes) {}
+  BlockTargets(const BlockTargets&) = delete;
+  ~BlockTargets() {
+    if (bytes > 0) *total_bytes -= bytes;
+  }
 
   // Makes sure of the space for an array that is laid out like the loop. It may wait for the disk.
   Status open(Launch& launch, const workspace::OpenArray& array);
@@ -39,6 +44,8 @@ struct BlockTargets {
   std::optional<BlockNumber> block;
   std::vector<detail::Target> inlined;
   std::vector<std::optional<workspace::DenseWrites>> dense;
+  std::size_t bytes = 0;
+  std::size_t* total_bytes;
 };
 
 // A piece with iterations that have not ended.
@@ -92,6 +99,8 @@ class Cursor {
   }
   // A piece whose iterations have all ended, or null. It is valid until the next is opened.
   OpenPiece* take_ended();
+  // The memory held for pieces of earlier blocks, whose last iterations are still waiting.
+  std::size_t lingering_bytes() const { return target_bytes_ - (targets_ ? targets_->bytes : 0); }
   bool has_open_pieces() const { return spare_.size() < pieces_.size(); }
 
  private:
@@ -108,6 +117,7 @@ class Cursor {
 
   Launch& launch_;
   const std::size_t value_size_;
+  std::size_t target_bytes_ = 0;
   std::list<OpenPiece> pieces_;
   std::vector<OpenPiece*> ended_;
   std::vector<OpenPiece*> spare_;

@@ -30,15 +30,22 @@ void Guests::admit(const std::shared_ptr<Party>& party) {
 
 void Guests::expect(const workspace::BlockKey& key) {
   Launch& launch = run_.launch();
-  if (copying_.size() == kMostCopying || launch.has_kept(key) || !copying_.insert(key).second)
+  if (copying_.size() == kMostCopying || (launch.has_kept(key) && !waiting_.contains(key)) ||
+      !copying_.insert(key).second)
     return;
+  run_.reads().unreported().push_back(key);  // Any iteration may find it at hand.
   run_.traffic().bytes_copied += launch.view(key.first)->array->shape.bytes();
-  const Task arrived = run_.later([this, key](Run&) {
+  const auto copy = std::make_shared<Buffer>();
+  const Task arrived = run_.later([this, key, copy](Run& run) {
     copying_.erase(key);
+    if (!copy->empty()) run.launch().take(key, std::move(*copy));
     if (waiting_.contains(key)) order_.push_front(key);
   });
-  launch.host().loop.post([launch = launch.shared_from_this(), key, arrived] {
-    launch->obtain(key, std::nullopt, [arrived](const Result<Buffer>&) { arrived(); });
+  launch.host().loop.post([launch = launch.shared_from_this(), key, copy, arrived] {
+    launch->obtain(key, std::nullopt, [copy, arrived](const Result<Buffer>& contents) {
+      if (contents.ok()) *copy = *contents;
+      arrived();
+    });
   });
 }
 
@@ -59,6 +66,9 @@ bool Guests::open_next_block() {
       order_.pop_front();
       continue;
     }
+    for (std::size_t k = 1;
+         k < std::min(order_.size(), kBlocksAhead + 1) && launch.is_on_disk(key.first); ++k)
+      launch.ask_ahead(order_[k]);
     if (!launch.bring(key)) {
       const workspace::Home* home = launch.home_of(key);
       if (home == nullptr) return false;
@@ -67,14 +77,13 @@ bool Guests::open_next_block() {
         expect(key);
         continue;
       }
-      for (std::size_t k = 1; k < std::min(order_.size(), kBlocksAhead + 1); ++k)
-        launch.ask_ahead(order_[k]);
       if (!launch.load(key).ok()) return false;
     }
     order_.pop_front();
     block_ = key;
     segments_ = std::move(waiting_.extract(found).mapped());
     run_.reads().note(key, true);
+    run_.reads().answer_from(key);
     warm(launch.view(key.first)->find(key.second));
     return next_segment();
   }

@@ -100,6 +100,14 @@ std::size_t Launch::working_bytes() const {
   return std::min(pager_.allowance() / 4 / host_.threads, kMostWorkingBytes);
 }
 
+bool Launch::is_on_disk(Slot slot) const {
+  const workspace::OpenArray& open = array(slot);
+  const std::uint64_t homes =
+      std::min<std::uint64_t>(open.spec.layout.shares, message_.nodes.size());
+  return open.layout.block_count() * open.shape.bytes() / std::max<std::uint64_t>(homes, 1) >
+         pager_.allowance() / 2;
+}
+
 // What one thread has paid to copy, the others should not go on reading element by element.
 const std::uintptr_t* const* Launch::tables() {
   Hand& hand = hands_[Hand::seat()];

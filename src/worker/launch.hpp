@@ -59,6 +59,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void ask_ahead(const workspace::BlockKey& key);
   // How much one thread may hold at once, in blocks and in buffers of its own.
   std::size_t working_bytes() const;
+  // Whether a home's share of the array is too large to stay in its memory.
+  bool is_on_disk(Slot slot) const;
   // Brings contents that obtain() gave to this thread's hand.
   void take(const workspace::BlockKey& key, Buffer contents);
   // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`

@@ -5,6 +5,7 @@
 namespace tarn::worker {
 namespace {
 
+constexpr int kBlocksAhead = 3;
 constexpr std::size_t kBatchReads = 1024;
 constexpr std::size_t kSuspendedWeight = 8;  // In abandoned iterations.
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
@@ -83,8 +84,8 @@ void Reads::copy(const View& view, BlockNumber block) {
     });
   }
   run_.suspend(waiting->second);
-  if (!launch.load(key).ok())
-    run_.abandon();    // The copy is held until all who waited have resumed.
+  // The copy is held until all who waited have resumed.
+  if (!launch.load(key).ok()) run_.abandon();
   known.spent_ns = 0;  // If it leaves memory, another must be earned.
 }
 
@@ -137,14 +138,55 @@ void Reads::spread(Route& known, const View& view, BlockNumber block) {
 
 // A part batch waits while replies are due that will fill it further.
 bool Reads::send_all() {
-  if (sent_ > kMostAwaited / 2) return false;
+  if (sent_ > kMostAwaited / 2) return read_next_block();
   bool sent = false;
   for (auto& [key, batch] : batches_) {
     if (batch.requests > 0 || (batch.addresses.empty() && batch.abandoned.empty())) continue;
     send(batch);
     sent = true;
   }
-  return sent;
+  return sent || read_next_block();
+}
+
+// The first read of a block waits for it, which suits a loop that goes through its blocks in turn.
+// One that comes back to a block after it has left memory does not.
+Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
+  last_route_ = &known;
+  if (!std::exchange(known.loaded, true)) return nullptr;
+  if (const auto waiting = on_disk_.find(key); waiting != on_disk_.end()) return &waiting->second;
+  if (run_.launch().bring(key)) return nullptr;
+  return &on_disk_.emplace(key, Batch{.is_for_disk = true}).first->second;
+}
+
+// Blocks are taken in sweeps of rising number, so each has gathered readers for a whole sweep.
+bool Reads::read_next_block() {
+  if (on_disk_.empty()) return false;
+  const auto after = [this](const workspace::BlockKey& key) {
+    const auto next = on_disk_.upper_bound(key);
+    return (next == on_disk_.end() ? on_disk_.begin() : next)->first;
+  };
+  workspace::BlockKey ahead = last_read_ = after(last_read_);
+  for (int k = 0; k < kBlocksAhead && (ahead = after(ahead)) != last_read_; ++k)
+    run_.launch().ask_ahead(ahead);
+  if (run_.launch().load(last_read_).ok()) answer_from(last_read_);
+  return true;
+}
+
+void Reads::answer_from(const workspace::BlockKey& key) {
+  auto waiting = on_disk_.extract(key);
+  if (waiting.empty()) return;
+  Batch& batch = waiting.mapped();
+  if (full_ == &batch) full_ = nullptr;
+  const View& view = *run_.launch().view(key.first);
+  const auto values_at = [&](std::vector<std::uint64_t> addresses) {
+    for (std::uint64_t& word : addresses)
+      word = view.array->load(view.find(key.second), word % (1U << kOffsetBits));
+    return Buffer::adopt(std::move(addresses));
+  };
+  awaited_ -= kSuspendedWeight * batch.addresses.size() + batch.abandoned_addresses.size();
+  if (!batch.abandoned_addresses.empty())
+    run_.replays().add(batch.abandoned.take(), values_at(std::move(batch.abandoned_addresses)));
+  run_.wake(std::move(batch.fibers), {values_at(std::move(batch.addresses)), sizeof(Bits)});
 }
 
 void Reads::send(Batch& batch) {

@@ -1,9 +1,10 @@
 // One thread's reads of blocks that are not at hand: batched by home, or turned into a copy of the
-// block.
+// block. Those of this home's blocks that have left memory are batched by block.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <vector>
 
 #include "cost/model.hpp"
@@ -25,6 +26,7 @@ class Reads {
     std::vector<std::uint64_t> abandoned_addresses;
     Abandoned abandoned;
     std::uint32_t requests = 0;  // On their way.
+    bool is_for_disk = false;
   };
 
   // What this thread knows of a block in this launch. All zeros at first.
@@ -39,6 +41,7 @@ class Reads {
     bool kept;    // An earlier launch left a copy.
     bool noted;   // As read,
     bool logged;  // and in the launch's ReadLog.
+    bool loaded;  // This thread has had it at hand.
   };
 
   explicit Reads(Run& run);
@@ -54,6 +57,7 @@ class Reads {
     const Slot slot = view.array->spec.slot;
     if (!known.noted || (is_serving_ && !known.logged)) [[unlikely]]
       note(known, {slot, block}, false);
+    if (known.batch == nullptr) return batch_for_disk({slot, block}, known);
     // Scattered reads of a copy would miss the cache one by one, which costs about what gathering
     // them does.
     known.spent_ns +=
@@ -84,9 +88,13 @@ class Reads {
   // From the scheduler.
   void begin_slice();
   void send_full() {
-    if (full_ != nullptr) send(*std::exchange(full_, nullptr));
+    if (full_ == nullptr) return;
+    Batch& batch = *std::exchange(full_, nullptr);
+    if (!batch.is_for_disk) send(batch);
   }
   bool send_all();
+  // Answers those who wait for a block of this home that has come to hand.
+  void answer_from(const workspace::BlockKey& key);
   std::size_t awaited() const { return awaited_; }
   // Whether so many reads are on their way that no more iterations should start.
   bool is_crowded() const { return awaited_ >= kMostAwaited; }
@@ -109,11 +117,15 @@ class Reads {
   void spread(Route& known, const View& view, BlockNumber block);
   void note(Route& known, const workspace::BlockKey& key, bool comes_to_hand);
   void send(Batch& batch);
+  Batch* batch_for_disk(const workspace::BlockKey& key, Route& known);
+  bool read_next_block();
 
   Run& run_;
   std::vector<workspace::BlockTable<Route>> routes_;  // By slot.
   absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
   Batch* full_ = nullptr;
+  std::map<workspace::BlockKey, Batch> on_disk_;
+  workspace::BlockKey last_read_;
   Route* last_route_ = nullptr;
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;

@@ -152,10 +152,11 @@ bool Run::start_calls() {
 
 // The first test lets one iteration run however much other launches on this thread have parked.
 bool Run::has_room_to_wait() {
-  if (outbox_.is_full(launch_->working_bytes())) deliver_writes();
-  return (suspended_ == 0 ||
-          Fibers::parked_bytes() + thread_locals_.bytes_held() < kMostParkedBytes) &&
-         !reads_.is_crowded() && bytes_awaited_ < kMostBytesAwaited &&
+  const std::size_t room = launch_->working_bytes();
+  if (outbox_.is_full(room)) deliver_writes();
+  return (suspended_ == 0 || Fibers::parked_bytes() + thread_locals_.bytes_held() <
+                                 std::min(kMostParkedBytes, room / 2)) &&
+         !reads_.is_crowded() && bytes_awaited_ <= std::min(kMostBytesAwaited, room / 2) &&
          deliveries_ < kMostDeliveries && !calls_.has_enough_under_way();
 }
 
@@ -163,6 +164,7 @@ bool Run::start_iterations() {
   if (!has_room_to_wait()) return false;
   if (cursor_.piece() == nullptr) {
     if (!visits_.has_room()) return false;
+    if (cursor_.lingering_bytes() > launch_->working_bytes()) return visits_.send_round();
     if (!cursor_.open_next_piece()) {
       visits_.stop_scouting();
       return visits_.send_round();

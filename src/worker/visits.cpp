@@ -52,6 +52,9 @@ Index Visits::round_size() const {
   const auto fitting =
       static_cast<Index>(launch.working_bytes() / kMostRounds /
                          (Round::kBytesPerVisitor + 3 * launch.kernel().value_size));
+  // Each round may have to read every block, which outweighs all else.
+  if (launch.is_on_disk(errand_.slot) && (visit_ns.measured() || !errand_.calls))
+    return std::min(fitting, launch.pieces()->left() + kPieceIterations);
   const Index most = std::min({fitting, kLargestRound, launch.pieces()->left() + kPieceIterations});
   if (!visit_ns.measured()) return errand_.calls ? kTrialRound : most;
   return std::min(most, static_cast<Index>(kRoundNs / visit_ns.value()));
@@ -142,7 +145,7 @@ void Visits::answered(std::list<Sent>::iterator sent, const RunVisits& visits,
 bool Visits::is_held_up(const std::vector<double>& waits_ns) const {
   const Launch& launch = run_.launch();
   if (!errand_.calls || launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
-      waits_ns.empty())
+      waits_ns.empty() || launch.is_on_disk(errand_.slot))
     return false;
   const double left_ns = static_cast<double>(launch.pieces()->left()) * run_.visit_ns().value() /
                          launch.host().threads;
