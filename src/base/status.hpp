@@ -35,6 +35,7 @@ enum class Code : std::uint8_t {
   kLimit = 18,        // A stated limit was passed.
   kGaveWay = 19,      // Waiting might deadlock. Let go of what is held, and start again.
   kOtherTables = 20,  // A worker's static initialisers gave other results. Send them.
+  kCannotSpill = 21,  // A worker's disk failed it. Another node's may not.
 };
 
 struct [[nodiscard]] Status {

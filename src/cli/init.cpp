@@ -59,7 +59,7 @@ Action define_init(CLI::App& command) {
   command.add_option("--nodes-per-host", options->nodes_per_host)->capture_default_str();
   command.add_option("--port", options->port, "Of each host's first node")->capture_default_str();
   command.add_option("--threads", cluster.threads, "Each node's threads for bodies")->required();
-  node::add_size_option(command, "--memory", cluster.memory_bytes, "For a program on each node")
+  node::add_size_option(command, "--memory", cluster.memory_bytes, "For each node and its programs")
       ->required();
   node::add_size_option(command, "--disk", cluster.disk_bytes, "The most that each node stores");
   return [options] { return init(*options); };

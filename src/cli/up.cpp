@@ -141,7 +141,7 @@ Action define_up(CLI::App& command) {
   command.add_option("--threads", options->threads, "Each node's threads for bodies")
       ->check(CLI::Range(1, 4096).description(""));
   node::add_size_option(command, "--memory", options->memory_bytes,
-                        "Memory for a program on each node, as 4G");
+                        "Memory for each node and its programs, as 4G");
   node::add_size_option(command, "--disk", options->disk_bytes,
                         "The most block data that each node stores");
   command.add_option("--only", options->only, "Start just these nodes, and don't wait for groups")

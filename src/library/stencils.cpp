@@ -44,7 +44,8 @@ void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& sten
   if (swept->layout.size() == 0 || stencil.sweeps == 0) return;
 
   stencil_form::Pass pass{stencil.arrays, stencil.radius, stencil.edges};
-  pass.depth = best_depth(swept->layout, pass, swept->element_size, stencil.sweeps);
+  pass.depth = best_depth(swept->layout, pass, swept->element_size, stencil.sweeps,
+                          program.connection->worker_memory_bytes());
   const loops::Operation::Loop loop{swept->spec.layout, pass, stencil.sweeps};
   library::run(what, program, {}, {loop, library::job_for(kernel, std::move(packed))},
                &swept->layout);

@@ -14,6 +14,7 @@ constexpr Duration kLongestPatience = 16s;
 constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbacks.
 constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
+constexpr std::size_t kMostBadDisks = 3;
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
 // Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
 constexpr Duration kLongestUnlockedStruggle = 30s;
@@ -49,6 +50,7 @@ struct Chain::Setbacks {
   std::set<NodeId> bereaved;
   int widenings = 0;
   std::set<NodeId> suspects;
+  std::size_t bad_disks = 0;
   bool waited_for_space = false;
   std::optional<Time> first_conflict;
 
@@ -324,6 +326,16 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
         return status;
       std::this_thread::sleep_for(program_.garbage_gone_at.load() - now);
       return {};
+    case Code::kCannotSpill:
+      // If more than a few disks are too small, it is the step that is too large.
+      if (outcome.suspect &&
+          ++setbacks.bad_disks <=
+              std::min(kMostBadDisks, (program_.connection->map()->members.size() - 1) / 2)) {
+        program_.workers.note_bad_disk(*outcome.suspect);
+        return {};
+      }
+      program_.workers.forgive_disks();
+      return status;
     case Code::kBusy:
       break;
     default:

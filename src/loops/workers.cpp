@@ -17,6 +17,7 @@ constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
 // After a failed call. The node may answer this program, and still be cut off from the others.
 constexpr auto kSuspectFor = 2s;
+constexpr auto kBadDiskFor = 60s;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
 
@@ -141,9 +142,21 @@ worker::Outcome Workers::note_silence(NodeId node) {
           .suspect = node};
 }
 
+void Workers::note_bad_disk(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  bad_disks_[node] = connection_.loop().now() + kBadDiskFor;
+}
+
+void Workers::forgive_disks() {
+  const std::lock_guard lock(mutex_);
+  bad_disks_.clear();
+}
+
 bool Workers::is_suspect(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  return suspected_.contains(node);
+  const auto bad = bad_disks_.find(node);
+  return suspected_.contains(node) ||
+         (bad != bad_disks_.end() && connection_.loop().now() < bad->second);
 }
 
 void Workers::stop() {

@@ -36,6 +36,9 @@ class Workers {
   void note_fault(const Status& status, NodeId node);
   // Passes over a node that the vigil gave up, until it answers again.
   worker::Outcome note_silence(NodeId node);
+  // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
+  void note_bad_disk(NodeId node);
+  void forgive_disks();
   bool is_suspect(NodeId node) const;
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
@@ -67,6 +70,7 @@ class Workers {
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
   std::map<NodeId, Time> suspected_;  // With when to begin asking whether it is back.
+  std::map<NodeId, Time> bad_disks_;  // With when to try them again.
   node::Activity activity_;
 
   std::condition_variable globals_free_;

@@ -6,7 +6,10 @@
 namespace tarn::node {
 namespace {
 
-constexpr std::uint64_t kLeastNodeBytes = std::uint64_t{16} << 20;
+// A save fills the node's queues sooner than its workers could give way.
+constexpr std::uint64_t kLeastNodeBytes = std::uint64_t{48} << 20;
+// With less, a worker would hardly get on.
+constexpr std::uint64_t kLeastShareBytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t kRoomToGrowBytes = std::uint64_t{32} << 20;
 
 }  // namespace
@@ -29,7 +32,7 @@ std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node
     left -= shares[order[k]];
   }
   for (std::uint64_t& share : shares)
-    share = std::max<std::uint64_t>(share + left / shares.size(), 1);
+    share = std::max(share + left / shares.size(), std::min(kLeastShareBytes, total - total / 2));
   return shares;
 }
 

@@ -23,6 +23,7 @@ constexpr double kUncachedFactor = 3;
 constexpr double kRowNs = 6;
 constexpr double kMemoryNsPerByte = 0.2;
 constexpr double kHaloNsPerByte = 1;
+constexpr double kDiskNsPerByte = 2;
 constexpr double kLaunchNs = 500'000;
 
 // One sweep's planes stay in a core's own cache. All sweeps' may take this much of the shared one.
@@ -178,7 +179,8 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
   return tiles;
 }
 
-Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps) {
+Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,
+                 std::size_t memory_bytes) {
   // A region of the size that a share has, away from the edges.
   const catalog::LayoutSpec& spec = layout.spec();
   Region region{.extents = spec.block};
@@ -188,11 +190,19 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
     region.extents[a] = std::min(region.extents[a], spec.extents[a]);
     region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
   }
+  const double bytes = static_cast<double>(layout.size()) / spec.shares *
+                       static_cast<double>(element_size * (pass.arrays.size() + 1));
+  const bool on_disk = memory_bytes != 0 && bytes > static_cast<double>(memory_bytes);
+  const double disk_ns =
+      on_disk ? volume(region) * static_cast<double>(element_size * (pass.arrays.size() + 1)) *
+                    kDiskNsPerByte
+              : 0;
   Index best = 1;
   double best_ns = std::numeric_limits<double>::infinity();
   for (Index depth = 1; depth <= std::min(sweeps, kDeepest); ++depth) {
     pass.depth = divide_up(sweeps, divide_up(sweeps, depth));  // Passes of equal depth.
-    const double ns = ns_per_sweep(region, spec.extents, pass, element_size);
+    const double ns = ns_per_sweep(region, spec.extents, pass, element_size) +
+                      disk_ns / static_cast<double>(pass.depth);
     if (ns >= best_ns) continue;
     best = pass.depth;
     best_ns = ns;

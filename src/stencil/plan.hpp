@@ -41,8 +41,10 @@ struct Means {
 std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
                            std::size_t element_size, const Means& means);
 
-// The depth, up to `sweeps`, that should be quickest for this layout.
-Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps);
+// The depth, up to `sweeps`, that should be quickest for this layout, on nodes with this much
+// memory (0 for no limit).
+Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,
+                 std::size_t memory_bytes);
 
 // The fewest boxes, more or less, that make up some groups' blocks.
 std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups);

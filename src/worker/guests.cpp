@@ -33,7 +33,7 @@ void Guests::expect(const workspace::BlockKey& key) {
   if (copying_.size() == kMostCopying || (launch.has_kept(key) && !waiting_.contains(key)) ||
       !copying_.insert(key).second)
     return;
-  run_.reads().unreported().push_back(key);  // Any iteration may find it at hand.
+  run_.reads().note(key, true);  // Any iteration may find it at hand.
   run_.traffic().bytes_copied += launch.view(key.first)->array->shape.bytes();
   const auto copy = std::make_shared<Buffer>();
   const Task arrived = run_.later([this, key, copy](Run& run) {

@@ -321,6 +321,8 @@ void Launch::report(Outcome outcome) {
     if (sweeps_) add_to(outcome_.read, sweeps_->read());
     outcome = std::move(outcome_);
   } else {
+    if (outcome.status.code == Code::kCannotSpill && !outcome.suspect)
+      outcome.suspect = host_.self.node;
     outcome_ = outcome;
     over_ = true;
     host_.wake_threads();

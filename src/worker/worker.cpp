@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <malloc.h>
 
+#include <csignal>
 #include <cstdlib>
 
 #include "base/buffer_pool.hpp"
@@ -17,6 +18,7 @@ namespace {
   // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 128 << 20);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   fit_buffer_pool(setup.memory_bytes);
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.

@@ -18,7 +18,7 @@ constexpr std::uint64_t kGrowthBytes = std::uint64_t{16} << 20;
 constexpr std::uint64_t kMostReservedBytes = std::uint64_t{4} << 30;
 
 Status no_space(std::string_view reason) {
-  return fault(Code::kNoSpace,
+  return fault(Code::kCannotSpill,
                "its unsaved writes fit neither a node's memory nor its disk, {}. It has written "
                "nothing. Write less in one loop or step, or give the nodes more disk or --memory",
                reason);
@@ -26,7 +26,7 @@ Status no_space(std::string_view reason) {
 
 Status disk_fault(int error, std::string_view action) {
   if (error == ENOSPC || error == EDQUOT || error == EFBIG) return no_space("which is full");
-  return {Code::kIo, os::system_fault(error, action).message + ". It has written nothing"};
+  return {Code::kCannotSpill, os::system_fault(error, action).message + ". It has written nothing"};
 }
 
 // Direct I/O takes whole pages, which small blocks don't have.
@@ -69,7 +69,7 @@ Status SpillFile::read(const Entry& entry, const BlockMemory& memory) const {
   if (pages.data() != memory.data())
     std::memcpy(memory.data(), pages.data(), memory.bytes().size());
   if (storage::checksum_of(memory.bytes()) == entry.checksum) return {};
-  return fault(Code::kCorrupt,
+  return fault(Code::kCannotSpill,
                "unsaved writes came back changed from {}. It has written nothing. Check that disk, "
                "and run it again",
                folder_.string());

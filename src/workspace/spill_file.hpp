@@ -10,7 +10,7 @@
 namespace tarn::workspace {
 
 // The file has no name, so it goes when its process does. It bypasses the page cache, and is never
-// synced. Any thread may call it.
+// synced. Any thread may call it. Its faults are all kCannotSpill.
 class SpillFile {
  public:
   struct Entry {
@@ -22,9 +22,9 @@ class SpillFile {
   SpillFile(os::Path folder, std::uint64_t most_bytes)
       : folder_(std::move(folder)), most_bytes_(most_bytes) {}
 
-  // Fails with kNoSpace at the limit, or rather than take the last of the disk from its node.
+  // Fails at the limit, or rather than take the last of the disk from its node.
   Result<Entry> write(const BlockMemory& memory);
-  // `memory` has the size that was written. Fails with kCorrupt if the bytes have changed.
+  // `memory` has the size that was written. Fails if the bytes have changed.
   Status read(const Entry& entry, const BlockMemory& memory) const;
   void erase(const Entry& entry);
   // Gives its space back to the file system, if it holds nothing.

@@ -38,9 +38,9 @@ struct Change {
 };
 
 // Any thread may call it, but those that can fail may wait for the disk or the store, and are not
-// for the loop's. They fail with kNoSpace if the unsaved writes fit neither memory nor disk, and
-// with kLimit if so many blocks are written that their records take three quarters of the node's
-// memory.
+// for the loop's. They fail with kCannotSpill if the unsaved writes fit neither memory nor disk,
+// and with kLimit if so many blocks are written that their records take three quarters of the
+// node's memory.
 class Workspace : public Snapshot {
  public:
   Workspace(WorkspaceSpec spec, BlockCache& cache)

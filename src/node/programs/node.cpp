@@ -27,7 +27,7 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
   app.add_option("--threads", options.threads, "Threads for bodies, instead of the file's")
       ->check(CLI::Range(1, 4096).description(""));
   add_size_option(app, "--memory", options.memory_bytes,
-                  "Memory for a worker, instead of the file's");
+                  "Memory for the node and its workers, instead of the file's");
   add_size_option(app, "--disk", options.disk_bytes,
                   "The most block data that this node may store");
   app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
