@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "tarn/detail/context.hpp"
+#include "tarn/detail/dense.hpp"
 
 namespace tarn {
 
@@ -22,10 +23,12 @@ class Element {
 
   [[gnu::always_inline]] Element(detail::Slot slot, const std::array<detail::Axis, Rank>& axes,
                                  const Point<Rank>& index)
-      : slot_(slot), index_(detail::widen<Rank>(index, 0)) {
+      : slot_(slot), index_(detail::widen<Rank>(index, 0)), last_axis_(axes[Rank - 1]) {
 #pragma GCC unroll 4
     for (int a = 0; a < Rank; ++a) {
       const bool last = a == Rank - 1;
+      if (last) row_ = {slot, row_.inside, block_, place_};
+      if (!last) row_.inside &= static_cast<std::uint64_t>(index[a]) < axes[a].limit;
       inside_ = inside_ && static_cast<std::uint64_t>(index[a]) < axes[a].limit;
       block_ += axes[a].block_extent.divide(index[a]) * (last ? 1 : axes[a].block_stride);
       place_ += static_cast<std::uint64_t>(index[a]) * (last ? 1 : axes[a].element_stride);
@@ -77,6 +80,7 @@ class Element {
   // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
   // indexed.
   [[gnu::always_inline]] T read() const {
+    if (detail::dense::is_on()) return detail::dense::read<T>(row_, last_axis_, index_[3]);
     const detail::Context& context = detail::context;
     if (detail::version() != detail::Version::kGeneral) return read_in_window();
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
@@ -117,6 +121,10 @@ class Element {
   }
 
   [[gnu::always_inline]] T assign(T value) const {
+    if (detail::dense::is_on()) {
+      detail::dense::assign(row_, index_, value);
+      return value;
+    }
     detail::Context& context = detail::context;
     bool own = (context.written & bit()) == 0;
 #pragma GCC unroll 4
@@ -165,7 +173,7 @@ class Element {
   template <class Function>
   [[gnu::always_inline]] void update(Function function) const {
     T value = read();
-    if (detail::context.in_body) {
+    if (detail::dense::is_on() || detail::context.in_body) {
       assign(function(value));
       return;
     }
@@ -178,6 +186,8 @@ class Element {
   std::uint64_t block_ = 0;
   std::uint64_t place_ = 0;
   detail::Point4 index_;
+  detail::dense::RowOfArray row_;
+  detail::Axis last_axis_;
 };
 
 }  // namespace tarn

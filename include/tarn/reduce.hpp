@@ -51,6 +51,7 @@ struct Reduction {
   static constexpr Kernel kKernel{.load = load<Reduction>,
                                   .unload = unload<Reduction>,
                                   .run_row = run_row<Rank, Reduction, Value>,
+.run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .value_size = sizeof(Value),
                                   .partial_size = sizeof(Partial),
                                   .ordered = AnyReducer::kOrdered,

@@ -72,7 +72,12 @@ class Cursor {
   // piece's end.
   bool find_row();
   const detail::Row& row() const { return row_; }
-  void finish_row() { skip(row_.count); }
+  // Moves past some of that row.
+  void skip(Index count) {
+    row_.first += count * row_.step;
+    row_.count -= count;
+    row_.results += count * value_size_;
+  }
   // Moves past the iteration in Context::index.
   void finish_iteration() { skip(done_in_row() + 1); }
   // That iteration's position in its piece.
@@ -108,11 +113,6 @@ class Cursor {
   Index done_in_row() const {
     const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
     return row_.step == 1 ? distance : distance / row_.step;
-  }
-  void skip(Index count) {
-    row_.first += count * row_.step;
-    row_.count -= count;
-    row_.results += count * value_size_;
   }
 
   Launch& launch_;

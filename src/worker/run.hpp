@@ -13,6 +13,7 @@
 
 #include "worker/calls.hpp"
 #include "worker/cursor.hpp"
+#include "worker/dense_rows.hpp"
 #include "worker/executor.hpp"
 #include "worker/guests.hpp"
 #include "worker/incoming.hpp"
@@ -73,6 +74,7 @@ class Run {
   Guests& guests() { return guests_; }
   const cost::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
   std::uint64_t next_id() { return ++message_id_; }
+  DenseRows& dense_rows() { return dense_rows_; }
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
 
@@ -196,6 +198,7 @@ class Run {
       kCall,
       kFold,
       kTile,
+      kDense,  // Is kRows, but in the kernel's dense version.
     };
     Kind kind = Kind::kRows;
     std::uint16_t depth = 0;     // Of calls.
@@ -250,6 +253,7 @@ class Run {
   void run_rows();
   static void drive(Run& run);
   detail::Row take_up(OpenPiece& piece, Index position);
+  Index run_dense();
   void run_call();
   void run_fold();
   void run_tile();
@@ -313,6 +317,7 @@ class Run {
   std::vector<detail::Mark> may_increment_ = std::vector<detail::Mark>(launch_->message().slots);
   std::size_t suspended_ = 0;
   Cursor cursor_;
+  DenseRows dense_rows_{*launch_};
   Replays replays_{reinterpret_cast<const void*>(&drive)};
   Reads reads_{*this};
   Parts parts_{*this};

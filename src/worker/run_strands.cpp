@@ -84,9 +84,13 @@ void Run::run_rows() { drive(*this); }
   const auto run_row = run.launch_->kernel().run_row;
   const void* state = run.launch_->state();
   while (run.strand_.kind == Strand::Kind::kRows && run.cursor_.find_row()) {
+    const Index whole = run.cursor_.row().count;
+    const Index count = run.dense_rows_.skips(whole) ? whole : run.run_dense();
+    detail::Row row = run.cursor_.row();
+    row.count = count;
     run.replays_.begin_row();
-    run_row(state, run.cursor_.row());
-    run.cursor_.finish_row();
+    if (count > 0) run_row(state, row);
+    run.cursor_.skip(count);
   }
   while (run.strand_.kind == Strand::Kind::kReplays && run.replays_.has_ready()) {
     const auto [piece, position] = run.replays_.take();
@@ -99,6 +103,13 @@ void Run::run_rows() { drive(*this); }
     if (!run.cursor_.follows_failure()) run_row(state, row);
     run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
   }
+}
+
+Index Run::run_dense() {
+  strand_.kind = Strand::Kind::kDense;
+  const Index left_to_general = dense_rows_.run(cursor_);
+  strand_.kind = Strand::Kind::kRows;
+  return left_to_general;
 }
 
 void Run::run_call() {
@@ -235,6 +246,7 @@ void Run::end_strand() {
 }
 
 void Run::fail(std::string cause, bool crashed) {
+  if (strand_.kind == Strand::Kind::kDense) return dense_rows_.give_up();
   if (strand_.kind == Strand::Kind::kCall)
     return strand_.batch->fail(strand_.position, {0, std::move(cause), crashed});
   const Index iteration = launch_->pieces()->layout().position_of(context.index);

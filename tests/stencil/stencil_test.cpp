@@ -56,6 +56,7 @@ std::vector<Setting> settings() {
                            {"scenarios", "Axes", 8, 2, "random"}};
   for (const char* level : {"O0", "O2", "O3"}) {
     all.push_back({level, "VectorStencils", 4, 2});
+    all.push_back({level, "DenseRows", 4, 1});
     for (const char* policy : {"ship", "fetch", "adaptive"}) {
       all.push_back({level, "Lanes", 4, 2, policy});
       all.push_back({level, "Shortcuts", 4, 1, policy});

@@ -72,6 +72,8 @@ struct Kernel {
   const void* (*load)(const std::byte* packed) = nullptr;
   void (*unload)(const void* state) = nullptr;
   void (*run_row)(const void* state, const Row& row) = nullptr;
+  // As dense::run_row. May be null.
+  void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
 
   // For reductions. `fold` makes a partial result of a stretch's values, and `merge` appends one
   // partial result to another. Unless `ordered`, any order gives the same bits.

@@ -1,0 +1,194 @@
+// The dense version of a loop's row, in which no access has a slow path to come back from. One that
+// would need it leaves the row instead, and the general version takes over. So a read at a constant
+// distance along the row is checked once for the whole row, and the loop can be vectorised.
+//
+// It all rests on what the compiler knows. Where it knows less, as without optimisation, the dense
+// version rules itself out.
+#pragma once
+
+#include <concepts>
+#include <new>
+#include <type_traits>
+
+#include "tarn/detail/context.hpp"
+
+namespace tarn::detail::dense {
+
+// Types of their own, so that the compiler sees that storing one changes nothing else.
+enum class Word : Index {};
+enum class Stage : std::uint8_t { kBegun, kHasRead, kHasWritten };
+template <class T, Stage>
+struct Cell {
+  enum class Value : T {} value;
+};
+template <std::floating_point T, Stage kUse>
+struct Cell<T, kUse> {
+  using Value = T;
+  Value value;
+};
+
+// The indices of the running row.
+struct Span {
+  Word i{}, j{}, k{};
+  Word first{}, last{};
+};
+
+// The compiler passes on what is stored here, and then drops the stores.
+struct Iteration {
+  struct Forgotten {};
+  constexpr Iteration() : at(), written(), stage(), clouded() {}
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): it tells the compiler just that.
+  explicit Iteration(Forgotten /*unused*/) {}
+
+  Word at;       // Along the row.
+  Word written;  // As Context::written.
+  Stage stage;
+  Word clouded;  // Known to be 0, until there is a call that the compiler can't see into.
+};
+
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Span span;
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Iteration iteration;
+
+// Both are always true, but the compiler is told so only of the first, in the dense version.
+[[gnu::const]] bool premise() noexcept;
+[[gnu::const]] bool unknown() noexcept;
+
+// Iterations before `at` have ended. If there is a slot, that array's reads at some distance along
+// the row don't lie in one block. Like leave_window(), it must not be noexcept.
+[[noreturn, gnu::cold]] void leave_row(Index at, Slot slot, Index distance);
+// Has the worker look at the calling function. It uses none that has destructors or handlers.
+void examine();
+
+// Whether this is inlined in the dense version. It costs nothing at run time. (A const variable
+// would be made false by the language, and a plain premise() would be known too late.)
+[[gnu::always_inline]] inline bool is_on() {
+  bool known = premise() ? true : unknown();  // NOLINT(readability-simplify-boolean-expr)
+  return __builtin_constant_p(known) && known;
+}
+
+[[gnu::always_inline]] inline Index value(Word word) { return static_cast<Index>(word); }
+[[gnu::always_inline]] inline Index bit_of(Slot slot) { return Index{1} << (slot % 64); }
+[[gnu::always_inline]] inline void forget() { new (&iteration) Iteration(Iteration::Forgotten{}); }
+
+[[noreturn, gnu::always_inline]] inline void leave(Index at, Slot slot = kNoSlot,
+                                                   Index distance = 0) {
+  forget();
+  leave_row(at, slot, distance);
+}
+
+// What an access has found out from all axes but the last.
+struct RowOfArray {
+  Slot slot = kNoSlot;
+  bool inside = true;
+  std::uint64_t block = 0;
+  std::uint64_t place = 0;
+};
+
+// NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
+// indexed.
+template <class T>
+[[gnu::always_inline]] inline T read(const RowOfArray& array, const Axis& axis, Index index) {
+  const Index at = value(iteration.at);
+  const auto distance = static_cast<std::uint64_t>(index) - at;
+  bool follows_row = __builtin_constant_p(distance);
+  const std::uint64_t first = follows_row ? value(span.first) + distance : index;
+  const std::uint64_t last = follows_row ? value(span.last) + distance : index;
+  const std::uint64_t block = axis.block_extent.divide(static_cast<Index>(first));
+  // Without branches, one test is all that is left in a loop which reads only now and then.
+  const bool uncut = (last < axis.limit) & (first <= last) &
+                     (axis.block_extent.divide(static_cast<Index>(last)) == block);
+  if (!(uncut & array.inside & ((value(iteration.written) & bit_of(array.slot)) == 0)))
+    leave(at, follows_row && !uncut ? array.slot : kNoSlot, static_cast<Index>(distance));
+  const std::uintptr_t base = context.tables[array.slot][array.block + block];
+  if (base == 0) leave(at);
+  if (iteration.stage == Stage::kBegun) iteration.stage = Stage::kHasRead;
+  using Read = Cell<T, Stage::kHasRead>;
+  return static_cast<T>(reinterpret_cast<const Read*>(base + array.place * sizeof(T))[index].value);
+}
+
+template <class T>
+[[gnu::always_inline]] inline void assign(const RowOfArray& array, const Point4& index,
+                                          T assigned) {
+  const Index at = value(iteration.at);
+  if (index[0] != value(span.i) || index[1] != value(span.j) || index[2] != value(span.k) ||
+      index[3] != at)
+    leave(at);
+  const Target& target = context.targets[array.slot];
+  if (target.values == 0) leave(at);
+  using Written = Cell<T, Stage::kHasWritten>;
+  reinterpret_cast<Written*>(target.values + array.place * sizeof(T))[at].value =
+      static_cast<typename Written::Value>(assigned);
+  reinterpret_cast<Mark*>(target.marks + array.place)[at] = Mark::kWritten;
+  iteration.written = Word{value(iteration.written) | bit_of(array.slot)};
+  iteration.stage = Stage::kHasWritten;
+}
+// NOLINTEND(performance-no-int-to-ptr)
+
+template <int Rank, class Result, class State>
+[[gnu::always_inline]] inline void iterate(const State& bound, const Span& row, Index done,
+                                           Result* results) {
+  const Index at = value(row.first) + done;
+  iteration.at = Word{at};
+  iteration.written = Word{};
+  iteration.stage = Stage::kBegun;
+  const Point<Rank> index = narrow<Rank>({value(row.i), value(row.j), value(row.k), at});
+  if constexpr (std::is_void_v<Result>) {
+    bound(index);
+  } else {
+    new (results + done) Result(bound(index));
+  }
+}
+
+// Unless the compiler removes this, it gives the calling function a destructor.
+[[gnu::always_inline]] inline void rule_out() {
+  struct Destructor {
+    [[gnu::always_inline]] ~Destructor() { asm volatile(""); }
+  } const destructor;
+  examine();
+}
+
+// Runs `count` iterations from Context::index, or calls examine() if that is 0. A processor without
+// these vectors does without it.
+template <int Rank, class State, class Result>
+#ifdef __x86_64__
+[[gnu::target("avx2")]]
+#endif
+[[gnu::flatten]] void
+run_row(const void* state, Index count, void* __restrict space) {
+  if (count <= 0) {
+    examine();
+    asm volatile("");  // Keeps this frame on the stack to be examined.
+    return;
+  }
+  if (!premise()) __builtin_unreachable();
+  if (!is_on()) return rule_out();
+  const std::conditional_t<State::kIsPlain, State, const State&> bound =
+      *static_cast<const State*>(state);
+  const Point4& start = context.index;
+  const Span row{Word{Rank > 3 ? start[0] : 0}, Word{Rank > 2 ? start[1] : 0},
+                 Word{Rank > 1 ? start[2] : 0}, Word{start[3]}, Word{start[3] + count - 1}};
+  span = row;
+  auto* const results = static_cast<Result*>(space);
+
+  // The first iteration that gets far enough runs again, in a second loop. There the compiler knows
+  // that its checks have passed.
+  constexpr Stage kFarEnough = std::is_void_v<Result> ? Stage::kHasWritten : Stage::kHasRead;
+  Index done = 0;
+  for (; done < count; ++done) {
+    iteration.clouded = Word{};
+    iterate<Rank>(bound, row, done, results);
+    if (iteration.clouded != Word{}) return rule_out();
+    const Stage stage = iteration.stage;
+    forget();
+    if (stage >= kFarEnough) break;
+  }
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+  for (; done < count; ++done) {
+    iterate<Rank>(bound, row, done, results);
+    forget();
+  }
+}
+
+}  // namespace tarn::detail::dense

@@ -1,0 +1,19 @@
+// What the dense version of a loop's row calls.
+#include "tarn/detail/dense.hpp"
+
+#include "worker/run.hpp"
+
+namespace tarn::detail::dense {
+
+constinit thread_local Span span;
+constinit thread_local Iteration iteration;
+
+bool premise() noexcept { return true; }
+bool unknown() noexcept { return true; }
+
+void leave_row(Index at, Slot slot, Index distance) {
+  worker::Run::current().dense_rows().leave_row(at, slot, distance);
+}
+void examine() { worker::Run::current().dense_rows().examine(__builtin_return_address(0)); }
+
+}  // namespace tarn::detail::dense

@@ -1,0 +1,126 @@
+// Rows run in a dense version of the body where they can. That may change no answer and no error.
+#include "../serial.hpp"
+
+namespace tarn::scenario {
+namespace {
+
+// How many things this worker's bodies have begun and not ended.
+thread_local volatile Index unfinished = 0;
+
+struct Guard {
+  Guard() { unfinished = unfinished + 1; }
+  Guard(const Guard&) = delete;
+  ~Guard() { unfinished = unfinished - 1; }
+};
+
+constexpr Index kRows = 37;
+constexpr Index kColumns = 1003;
+
+Domain<2> grid(Index block_rows = 8, Index block_columns = 100) {
+  return Domain{kRows, kColumns}.distributed(Distribution::block, {block_rows, block_columns});
+}
+
+// Runs `out(y, x) = value(in, y, x)` where `moves(y, x)`, and a sum of the same.
+template <class T, class Moves, class Value>
+void expect_right(Moves moves, Value value) {
+  for (const Domain<2>& layout : {grid(), grid(5, 77), grid(kRows, kColumns)}) {
+    const Twin<T, 2> in("in", layout);
+    Twin<T, 2> out("out", grid(), 2);
+    forall(grid(), [=, a = in.array, b = out.array](Index y, Index x) {
+      if (moves(y, x)) b(y, x) = static_cast<T>(value(a, y, x));
+    });
+    const auto mark = [](T result, Index y, Index x) {
+      return detail::to_bits(result) * static_cast<std::uint64_t>(y * kColumns + x);
+    };
+    const std::uint64_t total = reduce(grid(), sum, [=, a = in.array](Index y, Index x) {
+      return moves(y, x) ? mark(static_cast<T>(value(a, y, x)), y, x) : 0;
+    });
+    const auto read = [&](Index y, Index x) { return in.values[y * kColumns + x]; };
+    std::uint64_t expected = 0;
+    for (Index k = 0; k < kRows * kColumns; ++k) {
+      const Index y = k / kColumns, x = k % kColumns;
+      if (moves(y, x)) expected += mark(out.values[k] = static_cast<T>(value(read, y, x)), y, x);
+    }
+    EXPECT_TRUE(out.agrees());
+    EXPECT_EQ(total, expected);
+  }
+}
+
+constexpr auto kEverywhere = [](Index, Index) { return true; };
+
+TEST(DenseRows, ReadTheirOwnElements) {
+  const auto scaled = [](const auto& a, Index y, Index x) { return a(y, x) / 2 + 1; };
+  expect_right<float>(kEverywhere, scaled);
+  expect_right<std::int64_t>(kEverywhere, scaled);
+  expect_right<std::uint8_t>([](Index y, Index x) { return (y + x) % 3 != 0; }, scaled);
+}
+
+TEST(DenseRows, ReadAcrossBlocksAndStopAtEdges) {
+  expect_right<double>(
+      [](Index y, Index x) { return y > 0 && y < kRows - 1 && x >= 2 && x < kColumns - 70; },
+      [](const auto& a, Index y, Index x) {
+        return a(y - 1, x) + a(y + 1, x + 1) - a(y, x - 2) + a(y, x + 70);
+      });
+}
+
+TEST(DenseRows, ReadAnywhere) {
+  expect_right<double>(kEverywhere, [](const auto& a, Index y, Index x) {
+    return a(y, (x + 1) % kColumns) + a(y, 0) - a(x % kRows, x) + a(y, kColumns - 1 - x);
+  });
+}
+
+TEST(DenseRows, SeeTheirOwnWritesOnly) {
+  Twin<std::int32_t, 2> a("a", grid()), b("b", grid(), 2);
+  forall(grid(), [a = a.array, b = b.array](Index y, Index x) {
+    a(y, x) = a(y, x) / 2;
+    if (x % 300 == 299) b(y, x) = a(y, x);
+    if (x == 555) b(y, 0) = 7;
+  });
+  for (Index k = 0; k < kRows * kColumns; ++k) {
+    a.values[k] /= 2;
+    if (k % kColumns % 300 == 299) b.values[k] = a.values[k];
+    if (k % kColumns == 0) b.values[k] = 7;
+  }
+  EXPECT_TRUE(a.agrees());
+  EXPECT_TRUE(b.agrees());
+}
+
+TEST(DenseRows, SkipNoDestructor) {
+  expect_right<double>([](Index, Index x) { return x > 0; },
+                       [](const auto& a, Index y, Index x) {
+                         const Guard guard;
+                         return a(y, x - 1) + a(kRows - 1 - y, x);
+                       });
+  EXPECT_EQ(reduce(spread(4096), max, [](Index) -> Index { return unfinished; }), 0);
+}
+
+[[gnu::noinline, noreturn]] void complain(const Array<double, 2>& a, Index x) {
+  throw std::runtime_error(a(kRows - 1, kColumns - 1 - x) != 1e300 ? "bad cell" : "");
+}
+
+TEST(DenseRows, FailAtTheFirstIndexThatDoes) {
+  const Twin<double, 2> twin("a", grid());
+  const auto a = twin.array;
+  const auto expect_failure = [&](const char* index, const char* cause, auto body) {
+    EXPECT_THAT(error_from([&] { forall(grid(), body); }),
+                AllOf(HasSubstr(index), HasSubstr(cause)));
+    EXPECT_TRUE(twin.agrees());
+  };
+  expect_failure("at index (0, 1002)", "out of bounds",
+                 [=](Index y, Index x) { a(y, x) = a(y, x + 1); });
+  expect_failure("at index (0, 0)", "out of bounds", [=](Index y, Index x) {
+    const double unused_there = a(y - 1, x);
+    a(y, x) = y > 0 ? unused_there : 0;
+  });
+  expect_failure("at index (3, 150)", "bad cell", [=](Index y, Index x) {
+    a(y, x) = a(y, x) + 1;
+    if (y >= 3 && x >= 150) complain(a, x);
+  });
+  expect_failure("at index (4, 251)", "crashed", [=](Index y, Index x) {
+    a(y, x) = a(y, x) + 1;
+    if (y >= 4 && x >= 251) __builtin_trap();
+  });
+}
+
+}  // namespace
+}  // namespace tarn::scenario
