@@ -21,12 +21,6 @@ namespace detail {
 // Several vectors, so that a chain of dependent operations has others to overlap with.
 inline constexpr int kVectorsInPack = 4;
 
-template <class T, int Bytes>
-struct VectorOf {
-  // NOLINTNEXTLINE(modernize-use-using): an alias would drop the size.
-  typedef T Type __attribute__((vector_size(Bytes)));
-};
-
 // One number from each of many calls. Each operation rounds every lane as it would the number
 // alone.
 template <class T, int Bytes>

@@ -30,10 +30,12 @@ struct Reduction {
   }
   [[gnu::always_inline]] Value operator()(const Point<Rank>& index) const { return body(index); }
 
-  static void fold(const void* state, const void* values, const Stretch& stretch, std::byte* out) {
+  static void fold(const void* state, const void* values, const Stretch& stretch,
+                   std::vector<std::byte>& out) {
     const Partial partial = static_cast<const Reduction*>(state)->reducer.fold(
         static_cast<const Value*>(values), stretch);
-    std::memcpy(out, &partial, sizeof partial);
+    const auto bytes = std::as_bytes(std::span(&partial, 1));
+    out.assign(bytes.begin(), bytes.end());
   }
 
   static Partial partial_at(const std::byte* in) {
@@ -42,18 +44,19 @@ struct Reduction {
     return std::bit_cast<Partial>(bytes);
   }
 
-  static void merge(const void* state, std::byte* into, const std::byte* next) {
-    Partial partial = partial_at(into);
-    static_cast<const Reduction*>(state)->reducer.template merge<Value>(partial, partial_at(next));
-    std::memcpy(into, &partial, sizeof partial);
+  static void merge(const void* state, std::vector<std::byte>& into,
+                    std::span<const std::byte> next) {
+    Partial partial = partial_at(into.data());
+    static_cast<const Reduction*>(state)->reducer.template merge<Value>(partial,
+                                                                        partial_at(next.data()));
+    std::memcpy(into.data(), &partial, sizeof partial);
   }
 
   static constexpr Kernel kKernel{.load = load<Reduction>,
                                   .unload = unload<Reduction>,
                                   .run_row = run_row<Rank, Reduction, Value>,
-.run_dense_row = dense::run_row<Rank, Reduction, Value>,
+                                  .run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .value_size = sizeof(Value),
-                                  .partial_size = sizeof(Partial),
                                   .ordered = AnyReducer::kOrdered,
                                   .fold = fold,
                                   .merge = merge};
@@ -88,17 +91,8 @@ template <int Rank, int Count, class T, int Kept, class Operator, class Body, cl
 void reduce(const LoopOver<Rank>& loop, const Along<Count, Array<T, Kept>>& along,
             const Operator& given, const Body& body, const Arguments&... arguments) {
   static_assert(Count + Kept == Rank, "the result must have one axis for each that is not reduced");
-  check_captures<Body>();
-  const AnyDomain domain = loop.domain.erased();
-  const AxisPlan plan = plan_axes(domain, along.axes, along.into.domain().erased());
-  const auto reducer = reducer_for(given);
-  using State = AxisReduction<Rank, T, Kept, std::remove_const_t<decltype(reducer)>,
-                              Bound<Rank, Body, Arguments...>>;
-  if (run_slices(loop.source, kLoopKernel<Rank, Iterating<State, &State::run_slice>>, domain, plan,
-                 packed(along.into, reducer, body, arguments...)))
-    return;
-  run_loop("reduce", loop.source, kLoopKernel<Kept, Iterating<State, &State::run_result>>,
-           along.into.domain().erased(), packed(plan, along.into, reducer, body, arguments...));
+  reduce_along<T>(loop, along.axes, along.into.slot(), along.into.domain().erased(), given, body,
+                  arguments...);
 }
 
 }  // namespace detail

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <tuple>
 #include <type_traits>
 
@@ -133,6 +134,10 @@ struct Totals : Reducer {
 Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
                        bool skip_nan);
 
+// That value itself, found more quickly, if it is a normal number.
+template <std::floating_point T>
+std::optional<T> plain_extreme(const T* values, Index count, bool greatest, bool skip_nan);
+
 template <bool kGreatest, bool kSkipNan, bool kLocated>
 struct Extreme : Reducer {
   template <class T>
@@ -141,6 +146,11 @@ struct Extreme : Reducer {
   template <class T>
   static Partial<T> fold(const T* values, const Stretch& stretch) {
     static_assert(ElementValue<T>, "the body must return a float, a double or an integer");
+    if constexpr (!kLocated && std::floating_point<T>) {
+      // Equal normal numbers have equal bits, so the index is not needed to choose among them.
+      if (const auto value = plain_extreme(values, stretch.count, kGreatest, kSkipNan))
+        return {*value, {}};
+    }
     const Index position =
         extreme_position(element_type_of<T>, values, stretch.count, kGreatest, kSkipNan);
     return {values[position], stretch.lattice.at(stretch.begin + position)};

@@ -75,6 +75,12 @@ void ExactSum::add_run(const Float* values, std::size_t count) {
     if (zero_signs_matter || highest == Format<Float>::kSpecialField ||
         highest - lowest >= kMaxWindows * kWindowFields) {
       for (std::size_t i = 0; i < run; ++i) add_one(values[i]);
+    } else if (const int exponent = highest - Format<Float>::kBias + Format<Float>::kFractionBits;
+               lowest > 1 && highest - lowest <= exact::kSplitDepth && std::abs(exponent) <= 900) {
+      seen_ |= kOtherFinite;
+      const exact::SplitSum sum = exact::split_sum(values, run, exponent);
+      add_scaled(sum.high, sum.high_exponent);
+      add_scaled(sum.low, sum.low_exponent);
     } else if (highest != 0) {
       seen_ |= kOtherFinite;
       for (int top = highest; top >= lowest; top -= kWindowFields) {

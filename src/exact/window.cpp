@@ -14,7 +14,6 @@ namespace tarn::exact::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 using Words = hn::CappedTag<std::uint64_t, kRunStep>;
-using Integers = hn::RebindToSigned<Words>;
 
 template <class Float>
 HWY_INLINE hn::Vec<Words> load_bits(const Float* values) {
@@ -27,25 +26,67 @@ HWY_INLINE hn::Vec<Words> load_bits(const Float* values) {
   }
 }
 
+// A field lies in a value's top 32 bits, and processors are quicker at comparing those.
 template <class Float>
 FieldRange range_of(const Float* values, std::size_t count) {
   using F = Format<Float>;
-  const Integers d;
-  const auto size_mask = hn::Set(d, (std::uint64_t{1} << F::kSignBit) - 1);
-  auto largest = hn::Zero(d);
-  auto smallest_less_one = size_mask;  // Taking one off sends zeros to the far end.
+  const hn::CappedTag<Float, kRunStep> d;
+  const hn::RebindToUnsigned<decltype(d)> bits;
+#if HWY_TARGET == HWY_SCALAR
+  const auto halves = bits;
+#else
+  const hn::Repartition<std::uint32_t, decltype(d)> halves;
+#endif
+  const auto size_mask = hn::Set(bits, (typename F::Bits{1} << F::kSignBit) - 1);
+  auto largest = hn::Zero(halves);
+  auto smallest_less_one = hn::Not(largest);  // Taking one off sends zeros to the far end.
   for (std::size_t i = 0; i < count; i += hn::Lanes(d)) {
-    const auto size = hn::And(hn::BitCast(d, load_bits(values + i)), size_mask);
-    largest = hn::Max(largest, size);
+    const auto size = hn::And(hn::BitCast(bits, hn::LoadU(d, values + i)), size_mask);
+    largest = hn::Max(largest, hn::BitCast(halves, size));
     smallest_less_one =
-        hn::Min(smallest_less_one, hn::And(hn::Sub(size, hn::Set(d, 1)), size_mask));
+        hn::Min(smallest_less_one, hn::BitCast(halves, hn::Sub(size, hn::Set(bits, 1))));
   }
-  const std::int64_t high = hn::GetLane(hn::MaxOfLanes(d, largest));
+  const auto high = hn::GetLane(hn::MaxOfLanes(bits, hn::BitCast(bits, largest)));
   if (high == 0) return {};
-  const auto low =
-      static_cast<std::uint64_t>(hn::GetLane(hn::MinOfLanes(d, smallest_less_one))) + 1;
+  const auto low = hn::GetLane(hn::MinOfLanes(bits, hn::BitCast(bits, smallest_less_one)));
   return {std::max(static_cast<int>(low >> F::kFractionBits), 1),
           std::max(static_cast<int>(high >> F::kFractionBits), 1)};
+}
+
+// Adding 1.5 * 2^e to a small enough value leaves that value, rounded, in the sum's low bits. What
+// the rounding dropped is exact, and is taken in the same way.
+template <class Float>
+SplitSum split_of(const Float* values, std::size_t count, int exponent) {
+  constexpr int kBits = Format<double>::kFractionBits;
+  const hn::Rebind<double, Words> d;
+  const Words words;
+  const int high_exponent = exponent + 3;
+  const int low_exponent = exponent - kSplitDepth;
+  const auto shifter = [](int power) {
+    return std::uint64_t(power + Format<double>::kBias - kBits) << kBits | std::uint64_t{1}
+                                                                               << (kBits - 1);
+  };
+  const auto high_shifter = hn::BitCast(d, hn::Set(words, shifter(high_exponent)));
+  const auto low_shifter = hn::BitCast(d, hn::Set(words, shifter(low_exponent)));
+  auto high = hn::Zero(words);
+  auto low = hn::Zero(words);
+  for (std::size_t i = 0; i < count; i += hn::Lanes(d)) {
+    hn::Vec<decltype(d)> value;
+    if constexpr (sizeof(Float) == 8) {
+      value = hn::LoadU(d, values + i);
+    } else {
+      value = hn::PromoteTo(d, hn::LoadU(hn::Rebind<Float, Words>(), values + i));
+    }
+    const auto shifted = hn::Add(value, high_shifter);
+    const auto dropped = hn::Sub(value, hn::Sub(shifted, high_shifter));
+    high = hn::Add(high, hn::BitCast(words, shifted));
+    low = hn::Add(low, hn::BitCast(words, hn::Add(dropped, low_shifter)));
+  }
+  return {static_cast<std::int64_t>(hn::GetLane(hn::SumOfLanes(words, high)) -
+                                    count * shifter(high_exponent)),
+          static_cast<std::int64_t>(hn::GetLane(hn::SumOfLanes(words, low)) -
+                                    count * shifter(low_exponent)),
+          high_exponent - kBits, low_exponent - kBits};
 }
 
 template <class Float>
@@ -84,6 +125,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tarn::exact {
 
+SplitSum split_sum(const double* values, std::size_t count, int exponent) {
+  return TARN_DISPATCH(split_of<double>)(values, count, exponent);
+}
+SplitSum split_sum(const float* values, std::size_t count, int exponent) {
+  return TARN_DISPATCH(split_of<float>)(values, count, exponent);
+}
 FieldRange field_range(const double* values, std::size_t count) {
   return TARN_DISPATCH(range_of<double>)(values, count);
 }

@@ -1,130 +1,120 @@
-// Plans the loop over slices that a reduction along axes first tries.
-#include "tarn/detail/axes.hpp"
-
+// Chooses how a reduction along axes runs, and runs it.
+#include "library/axis_plans.hpp"
 #include "library/launches.hpp"
 #include "library/runtime.hpp"
+#include "loops/open_step.hpp"
 
 namespace tarn::detail {
 namespace {
 
 using layout::divide_up;
+using library::blocks_along;
 
-constexpr int kLast = kMaxRank - 1;
 constexpr Index kSlicesPerNode = 64;  // Enough for its threads, and to hide their waits.
 
-// The blocks along the kept axes, or along the reduced ones.
-Lattice blocks_along(const AxisPlan& plan, bool kept) {
-  Lattice blocks;
-  for (int a = 0; a < kMaxRank; ++a)
-    if (plan.is_kept[a] == kept) blocks.count[a] = divide_up(plan.extents[a], plan.block[a]);
-  return blocks;
-}
+// Of all merged bundles, which pass through the caller.
+constexpr double kFewBundleBytes = 1 << 20;
+constexpr double kMostBundleBytes = 16 << 20;
 
-// The first index of each strip under a block.
-Lattice strips_under(const AxisPlan& plan, const Point4& block) {
-  Lattice strips{.step = {1, 1, 1, kStripResults}};
-  for (int a = 0; a < kMaxRank; ++a) {
-    if (!plan.is_kept[a]) continue;
-    strips.first[a] = block[a] * plan.block[a];
-    strips.count[a] =
-        divide_up(std::min(plan.block[a], plan.extents[a] - strips.first[a]), strips.step[a]);
-  }
-  return strips;
-}
-
-// Of the blocks that a slice reads, the one beside which it runs. Steps of the golden ratio spread
-// any run of neighbours evenly over those blocks' nodes.
-bool is_home(const AxisPlan& plan, const Point4& block, Index slice) {
-  const Lattice kept = blocks_along(plan, true);
-  const Lattice reduced = blocks_along(plan, false);
-  Index column = 0;
-  Index position = 0;
-  for (int a = 0; a < kMaxRank; ++a) {
-    Index& number = plan.is_kept[a] ? column : position;
-    number = number * kept.count[a] * reduced.count[a] + block[a];
-  }
-  const auto turn =
-      static_cast<std::uint64_t>(column * plan.homes + slice * plan.homes / plan.slices);
-  constexpr std::uint64_t kGoldenStep = 0x9e3779b97f4a7c15;  // Of 2^64.
-  return position == static_cast<Index>(__uint128_t{turn * kGoldenStep} * reduced.size() >> 64);
-}
-
-}  // namespace
-
-AxisPlan plan_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result) {
-  AxisPlan plan{.extents = domain.extents};
-  int count = 0;
-  bool fits = true;
-  for (int axis = 0; axis < domain.rank; ++axis) {
-    if (std::ranges::count(reduced, axis) > 0) continue;
-    const int wide = kMaxRank - domain.rank + axis;
-    plan.kept.at(count) = wide;
-    plan.is_kept.at(wide) = true;
-    fits = fits && count < result.rank &&
-           result.extents.at(kMaxRank - result.rank + count) == domain.extents.at(wide);
-    ++count;
-  }
-  if (!fits)
+AxisPlan plan_axes(const AnyDomain& domain, std::span<const int> reduced, Slot into,
+                   const AnyDomain& results) {
+  AxisPlan plan{.extents = domain.extents, .into = into};
+  for (int axis = 0; axis < domain.rank; ++axis)
+    plan.is_kept.at(kMaxRank - domain.rank + axis) = std::ranges::count(reduced, axis) == 0;
+  const auto kept = std::ranges::count(plan.is_kept, true);
+  const Point4 extents = plan.result_of(domain.extents);
+  if (kept != results.rank ||
+      !std::equal(extents.end() - kept, extents.end(), results.extents.end() - kept))
     throw Error(
         "reduce along axes needs different axes from 0 up to the domain's rank, and a result whose "
         "extents are those of the other axes");
   return plan;
 }
 
-bool run_slices(SourceLine source, const Kernel& kernel, const AnyDomain& domain, AxisPlan plan,
-                const std::vector<std::byte>& packed) {
-  const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
-  loops::Program& program = library::program(what);
-  const auto planned = loops::layout_for(program, domain);
-  if (!planned.ok() || planned->distribution == Distribution::cyclic ||
-      Lattice{.count = domain.extents}.size() <= 0)
-    return false;
-
-  // The loop has a block for each of the domain's, on the same node.
-  catalog::LayoutSpec spec = *planned;
-  plan.block = spec.block;
-  const Index columns = blocks_along(plan, true).size();
-  plan.slices =
-      std::min(divide_up(kSlicesPerNode * spec.shares, columns), strips_under(plan, {}).size());
-  plan.homes = std::min(divide_up(spec.shares, columns), plan.slices);
-  spec.block = {1, 1, 1, plan.slices};
-  for (int a = 0; a < kMaxRank; ++a)
-    spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
-
-  std::vector<std::byte> state = detail::packed(plan);
-  state.insert(state.end(), packed.begin(), packed.end());
-  const layout::Layout iterations(spec);
-  try {
-    library::run(what, program, {},
-                 {loops::Operation::Loop{spec}, library::job_for(kernel, std::move(state))},
-                 &iterations);
-  } catch (const OutcomeUnknown&) {
-    throw;
-  } catch (const Conflict&) {
-    throw;
-  } catch (const Error&) {
-    return false;
-  }
-  return true;
+std::vector<std::byte> state_of(const AxisPlan& plan, const std::vector<std::byte>& rest) {
+  std::vector<std::byte> state = packed(plan);
+  state.insert(state.end(), rest.begin(), rest.end());
+  return state;
 }
 
-std::vector<Lattice> strips_of(const AxisPlan& plan, const Point4& iteration) {
-  Point4 block = iteration;
-  block[kLast] /= plan.slices;
-  const Index slice = iteration[kLast] % plan.slices;
-  if (!is_home(plan, block, slice)) return {};
-  const Lattice all = strips_under(plan, block);
-  const Index end = std::min((block[kLast] + 1) * plan.block[kLast], plan.extents[kLast]);
-  std::vector<Lattice> strips;
-  for (Index k = all.size() * slice / plan.slices; k < all.size() * (slice + 1) / plan.slices;
-       ++k) {
-    Lattice strip{all.at(k), plan.extents};
-    for (int a = 0; a < kMaxRank; ++a)
-      if (plan.is_kept[a])
-        strip.count[a] = a == kLast ? std::min(kStripResults, end - strip.first[a]) : 1;
-    strips.push_back(strip);
+// Bundles pay if each stands for more than its own size in values, and all are a small part of a
+// node's data. That is counted in doubles, as the body may read anything.
+bool choose_bundles(AxisPlan& plan, std::size_t bundle_size, Index shares) {
+  plan.parts = divide_up(library::strips_under(plan, {}).size(), library::strips_in_bundle(plan));
+  const auto bytes = static_cast<double>(plan.parts * bundle_size);
+  const double merged = bytes * static_cast<double>(blocks_along(plan, true).size());
+  const auto doubles = [](const Point4& extents) {
+    return static_cast<double>(Lattice{.count = extents}.size()) * sizeof(double);
+  };
+  return bundle_size > 0 && blocks_along(plan, false).size() > 1 && bytes <= doubles(plan.block) &&
+         merged <= std::clamp(doubles(plan.extents) / static_cast<double>(4 * shares),
+                              kFewBundleBytes, kMostBundleBytes);
+}
+
+void choose_slices(AxisPlan& plan, Index shares) {
+  const Index columns = blocks_along(plan, true).size();
+  plan.parts =
+      std::min(divide_up(kSlicesPerNode * shares, columns), library::strips_under(plan, {}).size());
+  plan.homes = std::min(divide_up(shares, columns), plan.parts);
+}
+
+Status write_bundles(loops::OpenStep& step, const loops::KnownArray& into, const AxisPlan& plan,
+                     const AxisKernels& kernels, const std::vector<std::byte>& bundles) {
+  std::vector<std::byte> values(into.layout.size() * into.element_size);
+  const std::size_t size = kernels.bundles.value_size;
+  for (std::size_t at = 0; at + size <= bundles.size(); at += size) {
+    std::array<Bits, kStripResults> answers{};
+    const Bits* next = answers.data();
+    for (const Lattice& strip : plan.bundle(kernels.finish(&bundles[at], answers))) {
+      const Index first = into.layout.position_of(plan.result_of(strip.first));
+      for (Index w = 0; w < plan.width_of(strip); ++w)
+        into.store(values.data(), first + w, *next++);
+    }
   }
-  return strips;
+  return step.put(into, {.extents = into.spec.layout.extents}, values);
+}
+
+// Runs a loop with a block for each of the domain's, on the same node.
+void run_by_blocks(const std::string& what, loops::Program& program, catalog::LayoutSpec spec,
+                   const AxisKernels& kernels, AxisPlan plan, const std::vector<std::byte>& rest) {
+  plan.block = spec.block;
+  const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
+  if (!bundles) choose_slices(plan, spec.shares);
+  spec.block = {1, 1, 1, plan.parts};
+  for (int a = 0; a < kMaxRank; ++a)
+    spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
+  const layout::Layout iterations(spec);
+  const loops::Arrays::Pointer into = library::array_in(program, plan.into);
+  library::run(
+      what, program, {},
+      library::loop_over(spec, bundles ? kernels.bundles : kernels.slices, state_of(plan, rest)),
+      &iterations, [&](loops::OpenStep& step, const worker::Outcome& outcome) {
+        return bundles ? write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes)
+                       : Status{};
+      });
+}
+
+}  // namespace
+
+void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
+               std::span<const int> reduced, Slot into, const AnyDomain& results,
+               const std::vector<std::byte>& packed) {
+  const AxisPlan plan = plan_axes(domain, reduced, into, results);
+  const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
+  loops::Program& program = library::program(what);
+  const auto spec = loops::layout_for(program, domain);
+  if (spec.ok() && spec->distribution != Distribution::cyclic &&
+      Lattice{.count = domain.extents}.size() > 0) {
+    try {
+      return run_by_blocks(what, program, *spec, kernels, plan, packed);
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Conflict&) {
+      throw;
+    } catch (const Error&) {  // It has written nothing. The loop below says what is wrong.
+    }
+  }
+  run_loop("reduce", source, kernels.results, results, state_of(plan, packed));
 }
 
 }  // namespace tarn::detail

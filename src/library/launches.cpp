@@ -6,6 +6,7 @@
 #include "library/runtime.hpp"
 #include "library/steps.hpp"
 #include "worker/mathematics.hpp"
+#include "worker/partials.hpp"
 
 namespace tarn::library {
 namespace {
@@ -25,7 +26,7 @@ Result<worker::Outcome> run_with_tables(loops::OpenStep& step, loops::Operation 
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
                                  const loops::Reach& reach, const loops::Operation& operation,
-                                 const layout::Layout* iterations) {
+                                 const layout::Layout* iterations, const Sequel& sequel) {
   if (operation.job.packed.size() > worker::kMaxPackedBytes) {
     raise(what,
           fault(Code::kLimit,
@@ -42,7 +43,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
     Result<worker::Outcome> result = run_with_tables(step, operation);
     if (!result.ok()) return result.status();
     outcome = std::move(*result);
-    if (!outcome.failure) return Status{};
+    if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
     const std::string where =
         iterations == nullptr
             ? ""
@@ -54,6 +55,17 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
   });
   note_loop(what, program.connection->loop().now() - start, outcome);
   return std::move(outcome.partials);
+}
+
+loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,
+                           std::vector<std::byte> packed) {
+  loops::Operation operation{loops::Operation::Loop{layout}, job_for(kernel, std::move(packed))};
+  // This comes before the save, because the user's operator may throw.
+  if (kernel.merge != nullptr)
+    operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {
+      worker::merge_partials(kernel, state, worker::Merge::kToOne, outcome);
+    };
+  return operation;
 }
 
 worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {

@@ -18,13 +18,7 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   loops::Program& program = library::program(what);
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return {};
-  loops::Operation operation{loops::Operation::Loop{layout.spec()},
-                             job_for(kernel, std::move(packed))};
-  // This comes before the save, because the user's operator may throw.
-  if (kernel.merge != nullptr)
-    operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {
-      worker::merge_partials(kernel, state, worker::Merge::kToOne, outcome);
-    };
+  const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
   std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }

@@ -4,13 +4,13 @@ namespace tarn::worker {
 
 void Partials::add(Partial partial) {
   if (!kernel_.ordered && !held_.empty())
-    return kernel_.merge(state_, held_.begin()->second.bytes.data(), partial.bytes.data());
+    return kernel_.merge(state_, held_.begin()->second.bytes, partial.bytes);
   while (true) {
     const auto sibling = held_.find(partial.first_chunk ^ partial.chunks);
     if (sibling == held_.end() || sibling->second.chunks != partial.chunks) break;
     Partial next = std::move(held_.extract(sibling).mapped());
     if (next.first_chunk < partial.first_chunk) std::swap(next, partial);
-    kernel_.merge(state_, partial.bytes.data(), next.bytes.data());
+    kernel_.merge(state_, partial.bytes, next.bytes);
     partial.chunks *= 2;
   }
   const std::uint64_t first = partial.first_chunk;
@@ -29,7 +29,7 @@ std::vector<std::byte> Partials::total() {
     if (total.empty()) {
       total = std::move(next.bytes);
     } else {
-      kernel_.merge(state_, total.data(), next.bytes.data());
+      kernel_.merge(state_, total, next.bytes);
     }
   }
   return total;

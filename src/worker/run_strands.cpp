@@ -130,9 +130,8 @@ void Run::run_fold() {
   const detail::Kernel& kernel = launch_->kernel();
   context.index = piece.piece.iterations.lattice.at(piece.piece.iterations.begin);
   context.written = ~std::uint64_t{0};
-  Partial partial{.first_chunk = piece.piece.chunk,
-                  .bytes = std::vector<std::byte>(kernel.partial_size)};
-  kernel.fold(launch_->state(), piece.results.data(), piece.piece.iterations, partial.bytes.data());
+  Partial partial{.first_chunk = piece.piece.chunk};
+  kernel.fold(launch_->state(), piece.results.data(), piece.piece.iterations, partial.bytes);
   partials_.add(std::move(partial));
 }
 

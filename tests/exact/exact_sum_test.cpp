@@ -187,6 +187,28 @@ TEST(ExactSum, IgnoresTheRoundingMode) {
   std::fesetround(FE_TONEAREST);
 }
 
+TEST(ExactSum, KeepsTheLastBitAtEveryDepthInEveryRoundingMode) {
+  for (const int top : {-901, -900, 0, 900, 901}) {
+    for (int depth = 40; depth < 56; ++depth) {
+      for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO, FE_TONEAREST}) {
+        const double large = std::ldexp(0x1.fffffffffffffp0, top);
+        const double small = std::ldexp(0x1.0000000000001p0, top - depth);
+        std::vector<double> terms(1024, large);
+        std::fill(terms.begin() + 511, terms.end(), -large);
+        terms[1022] = -small;
+        terms[1023] = 0;
+        const Rounded wanted = reference(terms);
+        std::fesetround(mode);
+        ExactSum sum;
+        sum.add(terms.data(), terms.size());
+        const Rounded got = rounded(sum);
+        std::fesetround(FE_TONEAREST);
+        expect_bits(got, wanted);
+      }
+    }
+  }
+}
+
 #ifdef __x86_64__
 TEST(ExactSum, IgnoresFlushingToZero) {
   std::mt19937_64 random(3);

@@ -1,9 +1,13 @@
 // Reductions along some of a domain's axes.
 //
-// They first run as a loop over *slices*. The results are cut as the domain's blocks are, and a
-// slice is some of the results under one block. It runs beside one of the blocks that it reads, and
-// walks them along their rows. That is invisible unless the body writes or fails. Then the loop
-// fails, which writes nothing, and is run again with one iteration for each result.
+// The results are cut as the domain's blocks are, and first tried in one of two ways:
+//   - Few results: each block gives *bundles* of partial results, which are merged on the way to
+//   the
+//     caller. No value leaves its node.
+//   - Many: a *slice* is some of the results under one block. It runs beside one of the blocks that
+//     it reads, and fetches the others.
+// Both walk the blocks along their rows. That is invisible unless the body writes or fails. Then
+// the loop fails, which writes nothing, and is run again with one iteration for each result.
 #pragma once
 
 #include <algorithm>
@@ -22,112 +26,191 @@ namespace tarn::detail {
 // Changing it changes users' answers.
 inline constexpr Index kAxisChunk = 32;
 
-// A strip is up to this many results, next to each other along the domain's last axis.
+// A strip is up to this many results, next to each other along the domain's last axis. A bundle has
+// as many: one strip, or if that axis is reduced, strips of one.
 inline constexpr Index kStripResults = 32;
 
 struct AxisPlan {
   Point4 extents{};
-  Point4 kept{};  // The axes of rank 4 that the results keep, in order.
   std::array<bool, kMaxRank> is_kept{};
+  Slot into = kNoSlot;
   Point4 block{};
-  Index slices = 1;  // Under each block.
-  Index homes = 1;   // How many blocks share those slices out.
+  Index parts = 1;  // The bundles or slices under each block.
+  Index homes = 1;  // How many blocks share those slices out.
+
+  Index width_of(const Lattice& strip) const { return is_kept.back() ? strip.count.back() : 1; }
+  // The index of the result that an index of the domain goes to.
+  Point4 result_of(const Point4& index) const;
+  // The indices that go to a result.
+  Lattice line_of(const Point4& result) const;
+  // The strips of one iteration of the loop over slices. There may be none.
+  std::vector<Lattice> slice(const Point4& iteration) const;
+  // Likewise for bundles, but these span only their block. Bundles of the same results have the
+  // same number.
+  std::vector<Lattice> bundle(const Point4& iteration) const;
+  Index number_of_bundle(const Point4& iteration) const;
+};
+
+// Each kernel's state is an AxisPlan and then what run_along() is given.
+struct AxisKernels {
+  Kernel results;
+  Kernel slices;
+  Kernel bundles;  // Empty for an ordered reducer.
+  // Gives the answers of one of the merged bundles, and an iteration that made it.
+  Point4 (*finish)(const std::byte* bundle, std::array<Bits, kStripResults>& answers) = nullptr;
 };
 
 // Throws unless the axes and the result's extents fit the domain.
-AxisPlan plan_axes(const AnyDomain& domain, std::span<const int> reduced, const AnyDomain& result);
+void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
+               std::span<const int> reduced, Slot into, const AnyDomain& results,
+               const std::vector<std::byte>& packed);
 
-// Runs `kernel` over the slices. Its state is a finished plan and then `packed`. Returns false,
-// having written nothing, if the loop must be run result by result instead.
-bool run_slices(SourceLine source, const Kernel& kernel, const AnyDomain& domain, AxisPlan plan,
-                const std::vector<std::byte>& packed);
+// Makes a member a loop's body.
+template <class State, auto kMember>
+struct Iterating {
+  static constexpr bool kIsPlain = false;
+  State state;
 
-// The strips of one iteration of that loop, which may have none. Each spans the reduced axes.
-std::vector<Lattice> strips_of(const AxisPlan& plan, const Point4& iteration);
+  auto operator()(const Point4& index) const { return (state.*kMember)(index); }
+};
 
-template <int Rank, class T, int Kept, class AnyReducer, class BoundBody>
+template <int Rank, class T, class AnyReducer, class BoundBody>
 struct AxisReduction {
   using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
   using Total = std::optional<typename AnyReducer::template Partial<Value>>;
   static constexpr int kLast = kMaxRank - 1;
+  static constexpr Index kMostTotals = std::max<Index>((8 << 20) / sizeof(Total), kStripResults);
+
+  struct Bundle {
+    Point4 iteration{};
+    Index number = 0;
+    std::array<Total, kStripResults> totals;
+  };
 
   AxisPlan plan;
-  Array<T, Kept> into;
   AnyReducer reducer;
   BoundBody body;
 
   static AxisReduction unpacked(const std::byte*& in) {
-    return {unpack<AxisPlan>(in), unpack<Array<T, Kept>>(in), unpack<AnyReducer>(in),
-            BoundBody::unpacked(in)};
+    return {unpack<AxisPlan>(in), unpack<AnyReducer>(in), BoundBody::unpacked(in)};
   }
 
-  void run_result(const Point<Kept>& result) const {
-    Lattice line{.count = plan.extents};
-    for (int a = 0; a < Kept; ++a) {
-      line.first[plan.kept[a]] = result[a];
-      line.count[plan.kept[a]] = 1;
-    }
+  void run_result(const Point4& result) const {
+    const Lattice line = plan.line_of(result);
     std::array<Value, kAxisChunk> values;  // Few, because a suspended iteration's stack is copied.
     Total total;
-    reduce_strip(line, values.data(), kAxisChunk, &total);
-    into[result] = answer_of(total);
+    for (Index begin = 0; begin < line.size(); begin += kAxisChunk)
+      add_turn(line, begin, values.data(), kAxisChunk, &total);
+    write(result, answer_of(total));
   }
 
-  void run_slice(const Point<Rank>& iteration) const {
-    const std::vector<Lattice> strips = strips_of(plan, widen<Rank>(iteration, 0));
-    if (strips.empty()) return;
-    // Not a power of two, which would put a strip's lines in the same cache sets.
-    const Index depth = (plan.is_kept[kLast] ? 13 : 64) * kAxisChunk;
-    const Index widest = plan.is_kept[kLast] ? std::min(kStripResults, plan.block[kLast]) : 1;
-    const auto values = std::make_unique_for_overwrite<Value[]>(depth * widest);
-    std::vector<Total> totals(widest);
-    std::vector<T> answers;
-    for (const Lattice& strip : strips) {
-      reduce_strip(strip, values.get(), depth, totals.data());
-      for (Index w = 0; w < width_of(strip); ++w) answers.push_back(answer_of(totals[w]));
-      if (context.written != 0) throw Error("the body writes, so its results must be kept apart");
+  void run_slice(const Point4& iteration) const {
+    const std::vector<Lattice> strips = plan.slice(iteration);
+    std::vector<Bits> answers;
+    std::vector<Total> totals;
+    for (std::span<const Lattice> left = strips; !left.empty();) {
+      // Strips go on together, so that each block is wanted just once.
+      const Index width = plan.width_of(left.front());
+      const bool one_turn = left.front().size() / width <= depth();
+      const Index together = std::min(std::ssize(left), one_turn ? 1 : kMostTotals / width);
+      Index results = 0;
+      for (const Lattice& strip : left.first(together)) results += plan.width_of(strip);
+      totals.assign(results, std::nullopt);
+      reduce_strips(left.first(together), totals.data());
+      for (const Total& total : totals) answers.push_back(answer_of(total));
+      left = left.subspan(together);
     }
     auto next = answers.begin();
     for (const Lattice& strip : strips) {
-      Point<Kept> result{};
-      for (int a = 0; a < Kept; ++a) result[a] = strip.first[plan.kept[a]];
-      for (Index w = 0; w < width_of(strip); ++w, ++result.back()) into[result] = *next++;
+      Point4 result = plan.result_of(strip.first);
+      for (Index w = 0; w < plan.width_of(strip); ++w, ++result.back()) write(result, *next++);
     }
   }
 
-  Index width_of(const Lattice& strip) const {
-    return plan.is_kept[kLast] ? strip.count[kLast] : 1;
+  Bundle run_bundle(const Point4& iteration) const {
+    Bundle bundle{iteration, plan.number_of_bundle(iteration)};
+    reduce_strips(plan.bundle(iteration), bundle.totals.data());
+    return bundle;
   }
 
-  static T answer_of(const Total& total) {
-    return static_cast<T>(answer<AnyReducer, Value, Rank>(total ? &*total : nullptr));
+  // A partial result of that loop is a list of bundles with different numbers.
+  static void fold(const void* state, const void* values, const Stretch& stretch,
+                   std::vector<std::byte>& list) {
+    merge(state, list, {static_cast<const std::byte*>(values), stretch.count * sizeof(Bundle)});
   }
 
-  // `values` has room for `depth` of each result's values.
-  [[gnu::noinline]] void reduce_strip(const Lattice& strip, Value* values, Index depth,
-                                      Total* totals) const {
-    const Index width = width_of(strip);
-    Lattice line = strip;
-    line.count[kLast] /= width;
-    for (Index w = 0; w < width; ++w) totals[w].reset();
-    // Where order doesn't matter, strips start in different blocks, which are then fetched at once.
+  static void merge(const void* state, std::vector<std::byte>& list,
+                    std::span<const std::byte> next) {
+    const AnyReducer& reducer = static_cast<const AxisReduction*>(state)->reducer;
+    for (; next.size() >= sizeof(Bundle); next = next.subspan(sizeof(Bundle))) {
+      const auto& bundle = *reinterpret_cast<const Bundle*>(next.data());
+      const std::span known(reinterpret_cast<Bundle*>(list.data()), list.size() / sizeof(Bundle));
+      const auto same = std::ranges::find(known, bundle.number, &Bundle::number);
+      if (same == known.end()) {
+        list.insert(list.end(), next.begin(), next.begin() + sizeof(Bundle));
+        continue;
+      }
+      for (Index k = 0; k < kStripResults && bundle.totals[k]; ++k)
+        reducer.template merge<Value>(*same->totals[k], *bundle.totals[k]);
+    }
+  }
+
+  static Point4 finish(const std::byte* bytes, std::array<Bits, kStripResults>& answers) {
+    const auto& bundle = *reinterpret_cast<const Bundle*>(bytes);
+    for (Index k = 0; k < kStripResults && bundle.totals[k]; ++k)
+      answers[k] = answer_of(bundle.totals[k]);
+    return bundle.iteration;
+  }
+
+  static Bits answer_of(const Total& total) {
+    return to_bits(static_cast<T>(answer<AnyReducer, Value, Rank>(total ? &*total : nullptr)));
+  }
+
+  void write(const Point4& result, Bits value) const {
+    assign(plan.into, result[0], result[1], result[2], result[3], value);
+  }
+
+  // How many of each result's values make a turn. Not a power of two, which would put a strip's
+  // lines in the same cache sets.
+  Index depth() const { return (plan.is_kept[kLast] ? 13 : 64) * kAxisChunk; }
+
+  // The strips have lines of one length.
+  void reduce_strips(std::span<const Lattice> strips, Total* totals) const {
+    if (strips.empty()) return;
+    const auto values = std::make_unique_for_overwrite<Value[]>(
+        depth() * (plan.is_kept[kLast] ? kStripResults : 1));
+    // Where order doesn't matter, slices start in different blocks, which are then fetched at once.
     constexpr Index kPhases = 13;
-    const Index turns = (line.size() + depth - 1) / depth;
+    const Lattice& first = strips.front();
+    const Index turns = (first.size() / plan.width_of(first) + depth() - 1) / depth();
     const Index phase =
-        AnyReducer::kOrdered ? 0 : (line.first[0] + line.first[1] + line.first[2]) % kPhases;
+        AnyReducer::kOrdered ? 0 : (first.first[0] + first.first[1] + first.first[2]) % kPhases;
     for (Index turn = 0; turn < turns; ++turn) {
-      const Index begin = (turn + turns * phase / kPhases) % turns * depth;
-      const Index count = std::min(depth, line.size() - begin);
-      evaluate({line, begin, count}, width, values, depth);
-      Stretch stretch{line};
-      for (Index w = 0; w < width; ++w, ++stretch.lattice.first[kLast]) {
-        for (Index done = 0; done < count; done += stretch.count) {
-          stretch.begin = begin + done;
-          stretch.count = AnyReducer::kOrdered ? std::min(kAxisChunk, count - done) : count;
-          const auto partial = reducer.fold(values + w * depth + done, stretch);
-          totals[w] ? reducer.template merge<Value>(*totals[w], partial)
-                    : void(totals[w].emplace(partial));
-        }
+      const Index begin = (turn + turns * phase / kPhases) % turns * depth();
+      Total* next = totals;
+      for (const Lattice& strip : strips) {
+        add_turn(strip, begin, values.get(), depth(),
+                 std::exchange(next, next + plan.width_of(strip)));
+        if (context.written != 0) throw Error("the body writes, so its results must be kept apart");
+      }
+    }
+  }
+
+  // Adds up to `depth` of each result's values to its total. `values` has room for them.
+  [[gnu::noinline]] void add_turn(const Lattice& strip, Index begin, Value* values, Index depth,
+                                  Total* totals) const {
+    const Index width = plan.width_of(strip);
+    Stretch stretch{strip, begin};
+    stretch.lattice.count[kLast] /= width;
+    const Index count = stretch.count = std::min(depth, stretch.lattice.size() - begin);
+    evaluate(stretch, width, values, depth);
+    for (Index w = 0; w < width; ++w, ++stretch.lattice.first[kLast]) {
+      for (Index done = 0; done < count; done += stretch.count) {
+        stretch.begin = begin + done;
+        stretch.count = AnyReducer::kOrdered ? std::min(kAxisChunk, count - done) : count;
+        const auto partial = reducer.fold(values + w * depth + done, stretch);
+        totals[w] ? reducer.template merge<Value>(*totals[w], partial)
+                  : void(totals[w].emplace(partial));
       }
     }
   }
@@ -140,10 +223,10 @@ struct AxisReduction {
     const Lattice& line = stretch.lattice;
     const bool across = plan.is_kept[kLast];
     const Index stride = across ? depth : 1;
+    const Index row_end = line.first[kLast] + line.count[kLast];
     Point4 next = line.at(stretch.begin);
     for (Index done = 0; done < stretch.count;) {
-      const Index run =
-          across ? width : std::min(stretch.count - done, line.count[kLast] - next[kLast]);
+      const Index run = across ? width : std::min(stretch.count - done, row_end - next[kLast]);
       Point<Rank> index = narrow<Rank>(next);
       Value* value = values + done;
       for (const Index end = index.back() + run; index.back() < end;
@@ -155,16 +238,42 @@ struct AxisReduction {
         next[a] = line.first[a];
     }
   }
+
+  template <auto kMember, class Result = void>
+  static constexpr Kernel kernel_for() {
+    return {.load = load<AxisReduction>,
+            .unload = unload<AxisReduction>,
+            .run_row = run_row<kMaxRank, Iterating<AxisReduction, kMember>, Result>};
+  }
+
+  static constexpr AxisKernels kernels() {
+    AxisKernels all{kernel_for<&AxisReduction::run_result>(),
+                    kernel_for<&AxisReduction::run_slice>()};
+    if constexpr (!AnyReducer::kOrdered) {
+      all.bundles = kernel_for<&AxisReduction::run_bundle, Bundle>();
+      all.bundles.value_size = sizeof(Bundle);
+      all.bundles.fold = fold;
+      all.bundles.merge = merge;
+      all.finish = finish;
+    }
+    return all;
+  }
 };
 
-// Makes one of those members a loop's body.
-template <class State, auto kMember>
-struct Iterating {
-  static constexpr bool kIsPlain = false;
-  State state;
+template <class State>
+inline constexpr AxisKernels kAxisKernels = State::kernels();
 
-  static Iterating unpacked(const std::byte*& in) { return {State::unpacked(in)}; }
-  void operator()(const auto& index) const { (state.*kMember)(index); }
-};
+// Reduces `axes` into an array of T's, whose domain is `results`.
+template <class T, int Rank, class Operator, class Body, class... Arguments>
+void reduce_along(const LoopOver<Rank>& loop, std::span<const int> axes, Slot into,
+                  const AnyDomain& results, const Operator& given, const Body& body,
+                  const Arguments&... arguments) {
+  check_captures<Body>();
+  const auto reducer = reducer_for(given);
+  using State = AxisReduction<Rank, T, std::remove_const_t<decltype(reducer)>,
+                              Bound<Rank, Body, Arguments...>>;
+  run_along(loop.source, kAxisKernels<State>, loop.domain.erased(), axes, into, results,
+            packed(reducer, body, arguments...));
+}
 
 }  // namespace tarn::detail

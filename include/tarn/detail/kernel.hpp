@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <new>
+#include <span>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -78,11 +79,11 @@ struct Kernel {
   // For reductions. `fold` makes a partial result of a stretch's values, and `merge` appends one
   // partial result to another. Unless `ordered`, any order gives the same bits.
   std::size_t value_size = 0;
-  std::size_t partial_size = 0;
   bool ordered = false;
   void (*fold)(const void* state, const void* values, const Stretch& stretch,
-               std::byte* partial) = nullptr;
-  void (*merge)(const void* state, std::byte* partial, const std::byte* next) = nullptr;
+               std::vector<std::byte>& partial) = nullptr;
+  void (*merge)(const void* state, std::vector<std::byte>& partial,
+                std::span<const std::byte> next) = nullptr;
 
   // For `on`. It ends by packing its result into result_space().
   void (*call)(const std::byte* packed) = nullptr;

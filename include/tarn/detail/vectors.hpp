@@ -11,6 +11,12 @@ inline constexpr std::size_t kVectorLevels = 3;  // Of 16, 32 and 64 bytes.
 // The highest that this processor has.
 std::size_t vector_level();
 
+template <class T, int Bytes>
+struct VectorOf {
+  // NOLINTNEXTLINE(modernize-use-using): an alias would drop the size.
+  typedef T Type __attribute__((vector_size(Bytes)));
+};
+
 // `Function::run<Bytes>(argument)` is inlined whole into each version.
 template <class Function, class Argument>
 struct Versions {

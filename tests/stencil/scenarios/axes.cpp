@@ -78,6 +78,17 @@ TEST(Axes, GiveTheSameBitsOnEveryLayout) {
   }
 }
 
+// Few results, under blocks large enough for their partial results to be merged.
+TEST(Axes, MergeFewResults) {
+  for (const Point<3>& block : {Point<3>{35, 40, 50}, Point<3>{16, 67, 33}}) {
+    const auto a = fresh<double>("a", Domain{70, 67, 101}.distributed(Distribution::block, block));
+    forall(a.domain(), [=](Index t, Index y, Index x) { a(t, y, x) = sample(t, y, x); });
+    expect_right_along<0, 1>(a);
+    expect_right_along<1, 2>(a);
+    expect_right_along<0, 2>(a);
+  }
+}
+
 TEST(Axes, KeepOneResultsWritesFromAnother) {
   const auto seen = fresh<Index>("seen", Domain{1});
   const auto lasts = fresh<Index>("lasts", Domain{100});
@@ -92,6 +103,15 @@ TEST(Axes, ReadTheOldResults) {
   const auto body = [=](Index, Index x) { return totals((x + 99) % 100) + 1; };
   for (int turn = 0; turn < 2; ++turn) reduce(Domain{7, 100}, along(totals, 0), sum, body);
   EXPECT_THAT(totals.get(), Each(56));
+}
+
+TEST(Axes, MergeWithinAStepFromTheOldResults) {
+  const auto totals = fresh<Index>("totals", Domain{3});
+  const auto body = [=](Index y, Index) { return totals((y + 1) % 3) + 1; };
+  step([&] {
+    for (int turn = 0; turn < 2; ++turn) reduce(Domain{3, 100'000}, along(totals, 1), sum, body);
+  });
+  EXPECT_THAT(totals.get(), Each(Index{100'001} * 100'000));
 }
 
 TEST(Axes, NameTheLowestResultThatFailed) {
