@@ -90,7 +90,7 @@ bool Run::advance() {
 }
 
 std::size_t Run::concurrency() const {
-  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr
+  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr || launch_->kernel().has_long_iterations
              ? suspended_ + reads_.awaited()
              : Reads::kMostAwaited;
 }

@@ -20,7 +20,7 @@ constexpr double kLeastLateNs = 100e6;
 void Visits::begin() {
   const Launch& launch = run_.launch();
   const cost::Average& visit_ns = run_.visit_ns();
-  if (launch.pieces() == nullptr || visit_ns.value() > kHeavyNs) return;
+  if (launch.pieces() == nullptr || launch.kernel().has_long_iterations || visit_ns.value() > kHeavyNs) return;
   no_blocks_ = decltype(no_blocks_)(launch.message().most_blocks);
   blind_tables_.assign(launch.message().slots, no_blocks_.data());
   state_ = State::kSampling;

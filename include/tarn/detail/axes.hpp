@@ -243,7 +243,8 @@ struct AxisReduction {
   static constexpr Kernel kernel_for() {
     return {.load = load<AxisReduction>,
             .unload = unload<AxisReduction>,
-            .run_row = run_row<kMaxRank, Iterating<AxisReduction, kMember>, Result>};
+            .run_row = run_row<kMaxRank, Iterating<AxisReduction, kMember>, Result>,
+.has_long_iterations = true};
   }
 
   static constexpr AxisKernels kernels() {

@@ -75,6 +75,8 @@ struct Kernel {
   void (*run_row)(const void* state, const Row& row) = nullptr;
   // As dense::run_row. May be null.
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
+  // Each iteration reads on and on, so few share the wait for a read.
+  bool has_long_iterations = false;
 
   // For reductions. `fold` makes a partial result of a stretch's values, and `merge` appends one
   // partial result to another. Unless `ordered`, any order gives the same bits.
