@@ -1,6 +1,7 @@
 // Round trips and throughput over loopback. Two nodes and their workers each have a thread.
 #include <array>
 #include <ctime>
+#include <deque>
 #include <future>
 #include <thread>
 
@@ -10,6 +11,7 @@ namespace tarn::net {
 namespace {
 
 constexpr Method kTake = 600;
+constexpr Method kEcho = 601;
 constexpr ProgramId kProgram{1};
 constexpr Duration kTimePerCase = std::chrono::seconds(1);
 
@@ -22,6 +24,7 @@ constexpr std::array<Case, 5> kCases = {
 
 // Stands for a process.
 struct Process {
+  explicit Process(unsigned cores = 1) : loop(1, cores) {}
   ~Process() { loop.stop(); }
 
   // Holds requests for a while, as a node does until they are on disk.
@@ -32,6 +35,9 @@ struct Process {
       if (next % recent.size() == 0) recent = {};
       respond(Payload{});
     });
+    transport->serve(kEcho, [](const Caller&, Buffer bytes, const Responder& respond) {
+      respond(Payload{std::move(bytes)});
+    });
     thread = std::jthread([this] { loop.run(); });
   }
 
@@ -41,14 +47,15 @@ struct Process {
 };
 
 // Keeps `in_flight` calls going for a while, and returns how many were answered.
-std::size_t make_calls(Process& from, const Request& request, int in_flight) {
+std::size_t make_calls(Process& from, const std::vector<Request>& requests, int in_flight) {
   const Time end = from.loop.now() + kTimePerCase;
   std::size_t answered = 0;
   std::promise<void> finished;
   int running = in_flight;
+  std::size_t made = 0;
   Task call;
   call = [&] {
-    from.transport->call(request, {}, [&](const Result<Buffer>& reply) {
+    from.transport->call(requests[made++ % requests.size()], {}, [&](const Result<Buffer>& reply) {
       TARN_CHECK(reply.ok());
       ++answered;
       if (from.loop.now() < end) return call();
@@ -65,7 +72,7 @@ void measure(std::string_view route, Process& from, Address to) {
     const Request request{to, kTake, Lane::kBulk, {Buffer::adopt(std::string(bytes, 'x'))}};
     const Time began = from.loop.now();
     const std::clock_t cpu_began = std::clock();
-    const auto calls = static_cast<double>(make_calls(from, request, in_flight));
+    const auto calls = static_cast<double>(make_calls(from, {request}, in_flight));
     const double seconds = std::chrono::duration<double>(from.loop.now() - began).count();
     const double cpu_seconds = static_cast<double>(std::clock() - cpu_began) / CLOCKS_PER_SEC;
     fmt::print("{:<22}{:>8}{:>10}{:>10.0f}{:>8.2f}{:>10.1f}{:>8.1f}\n", route, bytes, in_flight,
@@ -102,6 +109,32 @@ void run(bool encrypt) {
           {NodeId{1}, kProgram});
 }
 
+// One node exchanges blobs with many, under TLS, to find how much it can move.
+void find_limit(unsigned cores) {
+  constexpr std::uint32_t kPeers = 8;
+  constexpr std::size_t kBytes = 512 << 10;
+  const config::NodeKey key = config::make_node_key();
+  config::Cluster cluster{.id = 1};
+  std::deque<Process> nodes;
+  std::vector<Request> requests;
+  for (std::uint32_t index = 0; index <= kPeers; ++index) {  // The last one calls.
+    cluster.nodes.push_back({NodeId{index}, "127.0.0.1"});
+    Process& process = nodes.emplace_back(index == kPeers ? cores : 1);
+    auto node =
+        make_node_transport(process.loop, cluster, NodeId{index}, key, {.encrypt_loopback = true});
+    TARN_CHECK(node.ok());
+    cluster.nodes.back().port = (*node)->port();
+    process.transport = std::move(*node);
+    process.start();
+    if (index == kPeers) break;
+    requests.push_back(
+        {{NodeId{index}}, kEcho, Lane::kBulk, {Buffer::adopt(std::string(kBytes, 'x'))}});
+  }
+  const auto calls = static_cast<double>(make_calls(nodes.back(), requests, 8 * kPeers));
+  fmt::print("a node of {} cores moves {:.2f} GB/s each way with TLS\n", cores,
+             calls * kBytes / std::chrono::duration<double>(kTimePerCase).count() / 1e9);
+}
+
 }  // namespace
 }  // namespace tarn::net
 
@@ -110,4 +143,5 @@ int main() {
              "GB/s", "trip us", "CPU us");
   tarn::net::run(false);
   tarn::net::run(true);
+  for (const unsigned cores : {1, 4, 16}) tarn::net::find_limit(cores);
 }

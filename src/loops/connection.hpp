@@ -9,6 +9,7 @@
 
 #include "loops/driver.hpp"
 #include "net/sockets.hpp"
+#include "os/process.hpp"
 #include "store/client.hpp"
 
 namespace tarn::loops {
@@ -37,7 +38,7 @@ class Connection {
   void learn(const catalog::ClusterMap& map);
 
   const std::size_t worker_memory_bytes_;
-  net::EventLoop loop_;
+  net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
   std::unique_ptr<net::ClientTransport> transport_;
   std::unique_ptr<store::Client> store_;
   mutable std::mutex mutex_;

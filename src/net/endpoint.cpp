@@ -12,6 +12,9 @@ constexpr std::size_t kMaxQueueForMessages = std::size_t{64} << 20;
 constexpr std::size_t kMaxQueueForCalls = std::size_t{1} << 30;
 constexpr std::size_t kMaxQueueForReplies = std::size_t{4} << 30;
 
+// Users' programs decide the size of what workers are sent, and must not hold up pings with it.
+constexpr std::size_t kMostControlBytesToWorker = std::size_t{16} << 10;
+
 constexpr Duration kTidyInterval = std::chrono::seconds(5);
 // Without a limit, the pings for a paused process would pile up in the node that forwards them.
 constexpr CallOptions kForwardedPing{kUnwatched.patience, std::chrono::seconds(10)};
@@ -82,7 +85,10 @@ Status Endpoint::link_closed(Link& link, const Status& cause) {
 void Endpoint::tidy() { trim_buffer_pool(); }
 
 void Endpoint::start(Envelope envelope, CallOptions options, Done<Buffer> done) {
-  const Request& request = envelope.request;
+  Request& request = envelope.request;
+  if (request.to.program != ProgramId{} && size_of(request.payload) > kMostControlBytesToWorker) {
+    request.lane = Lane::kBulk;
+  }
   const CallNumber call =
       done ? calls_.add({request.to, goes_direct(request.method)}, options, std::move(done))
            : kOneWay;

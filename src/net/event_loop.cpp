@@ -16,10 +16,16 @@
 namespace tarn::net {
 namespace {
 
+// With fewer cores, handing work to another thread costs more than it gains.
+constexpr unsigned kLeastCoresForMovers = 4;
+constexpr unsigned kMostMovers = 8;
+
 // Asio's pool starts all its threads at once, and a thousand idle nodes can't afford that.
 class LazyPool {
  public:
-  explicit LazyPool(unsigned max_threads) : max_threads_(max_threads) {}
+  LazyPool(const char* name, unsigned max_threads) : name_(name), max_threads_(max_threads) {}
+
+  unsigned max_threads() const { return max_threads_; }
 
   void submit(Task task) {
     {
@@ -34,7 +40,7 @@ class LazyPool {
 
  private:
   void work(const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "tarn-offload");
+    pthread_setname_np(pthread_self(), name_);
     while (const Task task = take(stop)) task();
   }
 
@@ -49,6 +55,7 @@ class LazyPool {
     return task;
   }
 
+  const char* name_;
   unsigned max_threads_;
   std::mutex mutex_;
   std::condition_variable_any ready_;
@@ -66,16 +73,27 @@ std::mt19937_64 seeded_generator() {
 }  // namespace
 
 struct EventLoop::State {
-  explicit State(unsigned max_offload_threads) : pool(max_offload_threads) {}
+  State(unsigned max_offload_threads, unsigned cores)
+      : pool("tarn-offload", max_offload_threads),
+        movers("tarn-mover", cores < kLeastCoresForMovers ? 0 : std::min(cores / 2, kMostMovers)) {}
+
+  Task then_on_loop(Task work, Task then) {
+    return [this, work = std::move(work), then = std::move(then)]() mutable {
+      work();
+      // What the work captured may belong to the loop, so it is released there.
+      asio::post(context, [work = std::move(work), then = std::move(then)] { then(); });
+    };
+  }
 
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   std::mt19937_64 generator = seeded_generator();
   LazyPool pool;
+  LazyPool movers;
 };
 
-EventLoop::EventLoop(unsigned max_offload_threads)
-    : state_(std::make_unique<State>(max_offload_threads)) {}
+EventLoop::EventLoop(unsigned max_offload_threads, unsigned cores)
+    : state_(std::make_unique<State>(max_offload_threads, cores)) {}
 
 EventLoop::~EventLoop() = default;
 
@@ -109,12 +127,13 @@ void EventLoop::after(Duration delay, Task task) {
 }
 
 void EventLoop::offload(Task work, Task then) {
-  state_->pool.submit(
-      [&context = context(), work = std::move(work), then = std::move(then)]() mutable {
-        work();
-        // What the work captured may belong to the loop, so it is released there.
-        asio::post(context, [work = std::move(work), then = std::move(then)] { then(); });
-      });
+  state_->pool.submit(state_->then_on_loop(std::move(work), std::move(then)));
+}
+
+bool EventLoop::has_movers() const { return state_->movers.max_threads() > 0; }
+
+void EventLoop::offload_to_mover(Task work, Task then) {
+  state_->movers.submit(state_->then_on_loop(std::move(work), std::move(then)));
 }
 
 asio::io_context& EventLoop::context() { return state_->context; }

@@ -13,8 +13,11 @@ namespace tarn::net {
 
 class EventLoop final : public Scheduler {
  public:
-  // Threads for offload() are started one at a time, when all the others are busy.
-  explicit EventLoop(unsigned max_offload_threads = 12);
+  static constexpr unsigned kUsualOffloadThreads = 12;
+
+  // Threads for offload() are started one at a time, when all the others are busy. So are those
+  // that move bytes, of which a process may have more the more `cores` it has.
+  explicit EventLoop(unsigned max_offload_threads = kUsualOffloadThreads, unsigned cores = 1);
   // Waits for offloaded work that has begun. Tasks that have not run are dropped.
   ~EventLoop() override;
   EventLoop(const EventLoop&) = delete;
@@ -35,6 +38,10 @@ class EventLoop final : public Scheduler {
   void post(Task task) override;
   void after(Duration delay, Task task) override;
   void offload(Task work, Task then) override;
+
+  // Like offload(), for work that copies or encrypts and never blocks. It waits behind no disk.
+  bool has_movers() const;
+  void offload_to_mover(Task work, Task then);
 
   // For waiting on signals and other descriptors.
   asio::io_context& context();

@@ -5,8 +5,8 @@
 namespace tarn::net {
 namespace {
 
-// With two lanes each, this leaves a third of 100 connections for replication and clients.
-constexpr std::size_t kMaxNeighbours = 32;
+// With two lanes each, this leaves a quarter of 100 connections for replication and clients.
+constexpr std::size_t kMaxNeighbours = 38;
 
 // The fewest dimensions, and so the shortest routes, that keep the neighbours within bounds.
 std::size_t side_for(std::size_t nodes) {
@@ -21,6 +21,12 @@ std::size_t side_for(std::size_t nodes) {
 }  // namespace
 
 Grid::Grid(std::size_t nodes) : nodes_(nodes), side_(side_for(nodes)) {}
+
+std::size_t Grid::most_neighbours() const {
+  std::size_t neighbours = 0;
+  for (std::size_t place = 1; place < nodes_; place *= side_) neighbours += side_ - 1;
+  return neighbours;
+}
 
 // In a grid that is not full, a step that lowers a digit always lands on a node; and if there is no
 // such step, then no step goes past `to`.

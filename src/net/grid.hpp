@@ -17,6 +17,7 @@ class Grid {
   explicit Grid(std::size_t nodes);
 
   bool has_relays() const { return side_ < nodes_; }
+  std::size_t most_neighbours() const;
 
   // The neighbours of `from` that are one step nearer to `to`, best first. There is at least one
   // unless the two are the same.

@@ -5,21 +5,13 @@
 #include <array>
 #include <asio/post.hpp>
 
-#include "net/stream.hpp"
 #include "net/weakly.hpp"
 
 namespace tarn::net {
 namespace {
 
-// What one link may do in one turn of the loop, so that bulk traffic can't hold up control traffic.
-constexpr std::size_t kBytesPerTurn = std::size_t{576} << 10;
 constexpr std::size_t kPiecesPerTurn = 512;
-constexpr int kReadsPerTurn = 4;
-
-// Bytes that arrive before their payload has a buffer are read here, and copied. After a large
-// payload another is likely, so little is read beyond it.
-constexpr std::size_t kScratchBytes = std::size_t{32} << 10;
-constexpr std::size_t kScratchBytesAfterLarge = 1024;
+constexpr std::size_t kLeastBytesForMover = std::size_t{64} << 10;
 
 }  // namespace
 
@@ -43,7 +35,7 @@ Link::~Link() = default;
 void Link::open(std::unique_ptr<Stream> stream) {
   attempt_.reset();
   if (closed_) return;
-  stream_ = std::move(stream);
+  pipe_->stream = std::move(stream);
   asio::post(loop_.context(), weakly(weak_from_this(), [this] { read(); }));
   schedule_flush();
 }
@@ -51,7 +43,7 @@ void Link::open(std::unique_ptr<Stream> stream) {
 void Link::send(const Header& header, Payload payload) {
   if (closed_) return;
   used_ = true;
-  outbox_.push(header, std::move(payload));
+  pipe_->outbox.push(header, std::move(payload));
   schedule_flush();
 }
 
@@ -68,53 +60,65 @@ void Link::retire() {
 void Link::close(Status cause) {
   if (std::exchange(closed_, true)) return;
   attempt_.reset();
-  stream_.reset();
-  outbox_ = {};
+  pipe_ = std::make_shared<Pipe>();
   loop_.post(weakly(weak_from_this(),
                     [this, cause = std::move(cause)] { owner_.on_closed(*this, cause); }));
 }
 
 void Link::drain_and_close(Status cause) {
-  loop_.post(weakly(weak_from_this(), [this, cause = std::move(cause)] {
-    // A peer that is still writing must not keep this going.
-    if (stream_) shutdown(stream_->socket(), SHUT_RD);
-    drain();
-    close(cause);
-  }));
+  closing_ = std::move(cause);
+  loop_.post(weakly(weak_from_this(), [this] { finish_closing(); }));
+}
+
+void Link::finish_closing() {
+  if (must_wait(&Link::finish_closing)) return;
+  // A peer that is still writing must not keep this going.
+  if (pipe_->stream) shutdown(pipe_->stream->socket(), SHUT_RD);
+  drain();
+  close(closing_);
+}
+
+template <class Work, class Then>
+void Link::take_turn(std::size_t bytes, Work work, Then then) {
+  if (bytes < kLeastBytesForMover || !loop_.has_movers()) return then(work(*pipe_));
+  mover_has_pipe_ = true;
+  const auto result = std::make_shared<std::optional<decltype(work(*pipe_))>>();
+  loop_.offload_to_mover([pipe = pipe_, work, result]() mutable { *result = work(*pipe); },
+                         weakly(weak_from_this(), [this, then, result] {
+                           mover_has_pipe_ = false;
+                           if (closed_) return;
+                           then(std::move(**result));
+                           for (const auto again : std::exchange(waiting_, {})) (this->*again)();
+                         }));
+}
+
+bool Link::must_wait(void (Link::*again)()) {
+  if (mover_has_pipe_) waiting_.push_back(again);
+  return mover_has_pipe_;
 }
 
 void Link::read() {
-  More more = More::kYes;
-  for (int reads = 0; reads < kReadsPerTurn && more == More::kYes && stream_; ++reads) {
-    more = read_once();
-  }
-  if (!stream_) return;
-  auto again = weakly(weak_from_this(), [this] { read(); });
-  more == More::kYes ? asio::post(loop_.context(), std::move(again))
-                     : stream_->when_readable(std::move(again));
+  if (must_wait(&Link::read) || !pipe_->stream) return;
+  take_turn(
+      std::max(last_read_bytes_, pipe_->inbox.room().size()),
+      [](Pipe& pipe) { return pipe.read(); },
+      [this](Pipe::Received received) {
+        const bool more = received.more;
+        last_read_bytes_ = more ? received.bytes : 0;
+        take(std::move(received));
+        if (!pipe_->stream) return;
+        auto again = weakly(weak_from_this(), [this] { read(); });
+        more ? asio::post(loop_.context(), std::move(again))
+             : pipe_->stream->when_readable(std::move(again));
+      });
 }
 
-Link::More Link::read_once() {
-  std::array<std::byte, kScratchBytes> scratch;
-  const std::span<std::byte> whole_room = inbox_.room();
-  const std::size_t room = std::min(whole_room.size(), kBytesPerTurn);
-  std::size_t beyond = room < kScratchBytes ? kScratchBytes : kScratchBytesAfterLarge;
-  if (room < whole_room.size()) beyond = 0;
-  std::array<iovec, 2> pieces{{{whole_room.data(), room}, {scratch.data(), beyond}}};
-  const auto size = stream_->read(pieces);
-  if (!size.ok()) {
-    fail(size.status());
-    return More::kNo;
+void Link::take(Pipe::Received received) {
+  for (Frame& frame : received.frames) {
+    if (!closed_) deliver(std::move(frame));
   }
-  inbox_.filled(std::min(*size, room));
-  Bytes input(scratch.data(), *size - std::min(*size, room));
-  while (!closed_) {
-    std::optional<Frame> frame = inbox_.next(input);
-    if (!frame) break;
-    deliver(std::move(*frame));
-  }
-  if (inbox_.malformed()) close({Code::kUnreachable, "it sent a malformed frame"});
-  return *size == room + beyond ? More::kYes : More::kNo;
+  if (pipe_->inbox.malformed()) return close({Code::kUnreachable, "it sent a malformed frame"});
+  if (!received.status.ok()) fail(std::move(received.status));
 }
 
 void Link::deliver(Frame frame) {
@@ -125,36 +129,50 @@ void Link::deliver(Frame frame) {
 }
 
 void Link::schedule_flush() {
-  if (!stream_ || std::exchange(flush_scheduled_, true)) return;
+  if (!pipe_->stream || std::exchange(flush_scheduled_, true)) return;
   asio::post(loop_.context(), weakly(weak_from_this(), [this] { flush(); }));
 }
 
+// It counts as scheduled until its bytes have gone, so that no second one starts meanwhile.
 void Link::flush() {
-  flush_scheduled_ = false;
-  if (!stream_ || (outbox_.empty() && !stream_->has_unsent())) return;
-  std::array<iovec, kPiecesPerTurn> pieces;
-  const Outbox::Batch batch = outbox_.peek(pieces, kBytesPerTurn);
-  const auto sent = stream_->write(batch.pieces);
+  if (must_wait(&Link::flush)) return;
+  if (!pipe_->stream || (pipe_->outbox.empty() && !pipe_->stream->has_unsent())) {
+    flush_scheduled_ = false;
+    return;
+  }
+  std::array<iovec, kPiecesPerTurn> room;
+  const Outbox::Batch batch = pipe_->outbox.peek(room, kBytesPerTurn);
+  take_turn(
+      batch.bytes,
+      [pieces = absl::InlinedVector<iovec, 8>(batch.pieces.begin(), batch.pieces.end())](
+          Pipe& pipe) mutable { return pipe.stream->write(pieces); },
+      [this, wanted = batch.bytes](const Result<std::size_t>& sent) { wrote(wanted, sent); });
+}
+
+void Link::wrote(std::size_t wanted, const Result<std::size_t>& sent) {
   if (!sent.ok()) {
     drain();  // The peer may have answered some calls before it went.
     return fail(sent.status());
   }
-  outbox_.consume(*sent);
-  if (*sent < batch.bytes || stream_->has_unsent()) {
-    flush_scheduled_ = true;
-    return stream_->when_writable(weakly(weak_from_this(), [this] { flush(); }));
+  pipe_->outbox.consume(*sent);
+  if (*sent < wanted || pipe_->stream->has_unsent()) {
+    return pipe_->stream->when_writable(weakly(weak_from_this(), [this] { flush(); }));
   }
-  outbox_.empty() ? take_leave() : schedule_flush();
+  flush_scheduled_ = false;
+  pipe_->outbox.empty() ? take_leave() : schedule_flush();
 }
 
 void Link::drain() {
-  while (stream_ && read_once() == More::kYes) {
+  for (bool more = true; more && pipe_->stream;) {
+    Pipe::Received received = pipe_->read();
+    more = received.more;
+    take(std::move(received));
   }
 }
 
 void Link::fail(Status cause) {
   if (linger_ == Duration::zero()) return close(std::move(cause));
-  stream_.reset();
+  pipe_->stream.reset();
   loop_.after(linger_,
               weakly(weak_from_this(), [this, cause = std::move(cause)] { close(cause); }));
 }
@@ -162,7 +180,7 @@ void Link::fail(Status cause) {
 void Link::take_leave() {
   if (!retired_ || calls_ > 0) return;
   if (!std::exchange(said_goodbye_, true)) return send({.kind = FrameKind::kGoodbye}, {});
-  if (heard_goodbye_ && outbox_.empty() && !flush_scheduled_) {
+  if (heard_goodbye_ && pipe_->outbox.empty() && !flush_scheduled_) {
     close({Code::kUnreachable, "the connection was no longer needed"});
   }
 }

@@ -3,13 +3,11 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
-#include "net/framing.hpp"
+#include "net/pipe.hpp"
 
 namespace tarn::net {
-
-class EventLoop;
-class Stream;
 
 // Who is at the other end.
 struct Peer {
@@ -49,7 +47,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // Whether new calls may use it.
   bool usable() const { return !closed_ && !retired_; }
-  std::size_t queued_bytes() const { return outbox_.bytes(); }
+  std::size_t queued_bytes() const { return pipe_->outbox.bytes(); }
 
   // All that is sent in one turn of the loop leaves together.
   void send(const Header& header, Payload payload);
@@ -70,14 +68,20 @@ class Link : public std::enable_shared_from_this<Link> {
   void linger(Duration time) { linger_ = time; }
 
  private:
-  enum class More : bool { kNo, kYes };
+  // Gives `then` the result of `work`, which a mover does if it is to move many `bytes`.
+  template <class Work, class Then>
+  void take_turn(std::size_t bytes, Work work, Then then);
+  // Whether a mover has the pipe. If so, `again` runs when it has finished.
+  bool must_wait(void (Link::*again)());
 
   void read();
-  More read_once();
+  void take(Pipe::Received received);
   void deliver(Frame frame);
   void schedule_flush();
   void flush();
+  void wrote(std::size_t wanted, const Result<std::size_t>& sent);
   void drain();
+  void finish_closing();
   void fail(Status cause);
   void take_leave();
 
@@ -85,9 +89,11 @@ class Link : public std::enable_shared_from_this<Link> {
   Owner& owner_;
   Peer peer_;
   std::shared_ptr<void> attempt_;
-  std::unique_ptr<Stream> stream_;
-  Inbox inbox_;
-  Outbox outbox_;
+  std::shared_ptr<Pipe> pipe_ = std::make_shared<Pipe>();
+  bool mover_has_pipe_ = false;
+  std::vector<void (Link::*)()> waiting_;
+  std::size_t last_read_bytes_ = 0;
+  Status closing_;  // Why it is to close once it is drained.
   std::size_t calls_ = 0;
   Duration linger_{};
   bool flush_scheduled_ = false;

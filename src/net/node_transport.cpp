@@ -13,14 +13,18 @@ namespace tarn::net {
 namespace {
 
 // Well within a caller's usual patience, so that a request still arrives in time by another way.
-constexpr CallOptions kRelayOptions{.patience = std::chrono::milliseconds(400)};
+constexpr Duration kLeastRelayPatience = std::chrono::milliseconds(400);
+// A relay that is heard again this soon was only busy, and sending its calls again made that worse.
+constexpr Duration kFalseAlarmTime = std::chrono::seconds(2);
+constexpr Duration kMostRelayPatience = 4 * kLeastRelayPatience;
 constexpr Duration kRelayCheckInterval = std::chrono::seconds(1);
 // After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
 constexpr std::uint8_t kMaxDetours = 6;
 
-// For all of a node's workers together. Beside the grid's, this keeps it under 100 connections.
-constexpr std::size_t kMaxShortcutsInGrid = 24;
-constexpr std::size_t kMaxShortcuts = 1024;
+// For a node in a grid and all of its workers together. Some are kept for replication and clients.
+constexpr std::size_t kMaxConnections = 96;
+constexpr std::size_t kConnectionsOffTheGrid = 14;
+constexpr std::size_t kMaxShortcutsWithoutGrid = 1024;
 
 class NodeEndpoint final : public EndpointAs<NodeTransport> {
  public:
@@ -77,6 +81,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
  private:
   struct Relay {
     bool silent = false;
+    Time fell_silent;
     Time checked;
   };
 
@@ -102,8 +107,10 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   }
 
   bool has_room_for_shortcut() const {
-    return workers_.shortcuts() + peers_.shortcuts_being_dialled() <
-           (grid_.has_relays() ? kMaxShortcutsInGrid : kMaxShortcuts);
+    const std::size_t shortcuts = workers_.shortcuts() + peers_.shortcuts_being_dialled();
+    if (!grid_.has_relays()) return shortcuts < kMaxShortcutsWithoutGrid;
+    const std::size_t foreseen = 2 * grid_.most_neighbours() + kConnectionsOffTheGrid;
+    return shortcuts + std::max(links().size(), foreseen) < kMaxConnections;
   }
 
   void open_shortcut(const Caller& caller, OpenShortcut wanted, Done<> done) {
@@ -179,10 +186,10 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
       return transmit(link, kOneWay, std::move(envelope));
     }
     const CallNumber leg = calls().add(
-        {{node}, true}, kRelayOptions,
+        {{node}, true}, {relay_patience_},
         [this, call](Result<Buffer> result) { calls().answer(call, nullptr, std::move(result)); },
         [this, node, call, envelope] {
-          relays_[node].silent = true;
+          note_silence(node);
           if (calls().contains(call)) route(call, envelope);
         });
     transmit(link, leg, std::move(envelope));
@@ -192,14 +199,28 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     const Time now = loop().now();
     if (now - relays_[node].checked < kRelayCheckInterval) return;
     relays_[node].checked = now;
-    ping({{node}, true}, kRelayOptions,
-         [this, node](const Result<Buffer>& pong) { relays_[node].silent = !pong.ok(); });
+    ping({{node}, true}, {relay_patience_}, [this, node](const Result<Buffer>& pong) {
+      pong.ok() ? note_answer(node) : note_silence(node);
+    });
+  }
+
+  void note_silence(NodeId node) {
+    Relay& relay = relays_[node];
+    if (!std::exchange(relay.silent, true)) relay.fell_silent = loop().now();
+  }
+
+  void note_answer(NodeId node) {
+    Relay& relay = relays_[node];
+    if (std::exchange(relay.silent, false) && loop().now() - relay.fell_silent < kFalseAlarmTime) {
+      relay_patience_ = std::min(2 * relay_patience_, kMostRelayPatience);
+    }
   }
 
   // In a large cluster, connections that a burst of direct traffic made must not add up.
   void tidy() override {
     Endpoint::tidy();
     if (!grid_.has_relays()) return;
+    relay_patience_ = std::max(relay_patience_ * 3 / 4, kLeastRelayPatience);
     for (const auto& [link, owned] : links()) {
       const Caller& peer = link->peer().caller;
       if (peer.role == Caller::Role::kNode && link->was_idle() &&
@@ -222,6 +243,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   Workers workers_;
   Grid grid_{0};
   absl::flat_hash_map<NodeId, Relay> relays_;
+  Duration relay_patience_ = kLeastRelayPatience;
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;
   KeyCheck check_key_ = [](const std::string&, std::uint32_t) { return Status{}; };

@@ -39,14 +39,13 @@ Result<std::size_t> Stream::read(std::span<iovec> pieces) {
 
 Result<std::size_t> Stream::write(std::span<iovec> pieces) {
   if (!tls_) return send(pieces);
-  if (Status status = send_ciphertext(); !status.ok()) return status;
-  if (has_unsent()) return std::size_t{0};
-  Status status = tls_->encrypt(pieces);
-  if (status.ok()) status = send_ciphertext();
-  if (!status.ok()) return status;
-  std::size_t size = 0;
-  for (const iovec& piece : pieces) size += piece.iov_len;
-  return size;
+  for (std::size_t total = 0;;) {
+    if (Status status = send_ciphertext(); !status.ok()) return status;
+    if (has_unsent() || pieces.empty()) return total;
+    const auto size = tls_->encrypt(pieces);
+    if (!size.ok()) return size.status();
+    total += *size;
+  }
 }
 
 void Stream::encrypt(Side side, const config::Secret& key) {

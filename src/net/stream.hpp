@@ -23,7 +23,7 @@ class Stream {
   int socket() { return descriptor_.native_handle(); }
 
   // Each returns how many bytes moved, which is short only if no more can for now. The end of the
-  // stream is a fault.
+  // stream is a fault. A write may change `pieces`.
   Result<std::size_t> read(std::span<iovec> pieces);
   Result<std::size_t> write(std::span<iovec> pieces);
 

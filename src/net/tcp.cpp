@@ -26,12 +26,7 @@ void set_option(Stream& stream, int level, int name, int value) {
 
 void tune(Stream& stream) {
   set_option(stream, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (peer_is_loopback(stream)) {
-    // Nothing here is congested, and a default that paces packets costs a timer for each.
-    constexpr std::string_view kUnpaced = "reno";
-    setsockopt(stream.socket(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
-    return;
-  }
+  if (peer_is_loopback(stream)) return;
   set_option(stream, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(stream, IPPROTO_TCP, TCP_KEEPIDLE, kDeadPeerSeconds / 2);
   set_option(stream, IPPROTO_TCP, TCP_KEEPINTVL, 1);

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t kReadAheadBytes = 4 * kRecordBytes;
+// Each connection keeps room for this much, and it is still in the cache when it is sent.
+constexpr std::size_t kEncryptedAtOnce = 7 * kRecordBytes;
 constexpr std::array<unsigned char, 4> kIdentity = {'t', 'a', 'r', 'n'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 
@@ -71,6 +73,16 @@ SSL* make_connection() {
   return SSL_new(context);
 }
 
+// At most `most` bytes of the first piece.
+Bytes take_from(std::span<iovec>& pieces, std::size_t most) {
+  iovec& first = pieces.front();
+  auto* start = static_cast<std::byte*>(first.iov_base);
+  const std::size_t size = std::min(first.iov_len, most);
+  first = {start + size, first.iov_len - size};
+  if (first.iov_len == 0) pieces = pieces.subspan(1);
+  return {start, size};
+}
+
 Status tls_fault() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
@@ -122,28 +134,25 @@ Result<std::size_t> Tls::read(std::span<const iovec> pieces) {
 }
 
 // Small pieces are joined, so that every record but the last is full.
-Status Tls::encrypt(std::span<const iovec> pieces) {
-  std::array<std::byte, kRecordBytes> record;
-  std::size_t filled = 0;
-  for (const iovec& piece : pieces) {
-    Bytes rest(static_cast<const std::byte*>(piece.iov_base), piece.iov_len);
-    while (!rest.empty()) {
-      Bytes part = rest.first(std::min(rest.size(), kRecordBytes - filled));
-      rest = rest.subspan(part.size());
-      if (part.size() < kRecordBytes) {
-        std::ranges::copy(part, record.begin() + filled);
-        filled += part.size();
-        if (filled < kRecordBytes) break;
-        part = record;
-        filled = 0;
+Result<std::size_t> Tls::encrypt(std::span<iovec>& pieces) {
+  std::array<std::byte, kRecordBytes> joined;
+  std::size_t total = 0;
+  while (!pieces.empty() && total < kEncryptedAtOnce) {
+    Bytes record = take_from(pieces, kRecordBytes);
+    if (record.size() < kRecordBytes && !pieces.empty()) {
+      auto* end = std::ranges::copy(record, joined.begin()).out;
+      while (end != joined.end() && !pieces.empty()) {
+        end = std::ranges::copy(take_from(pieces, joined.end() - end), end).out;
       }
-      if (Status status = encrypt(part); !status.ok()) return status;
+      record = {joined.begin(), end};
     }
+    if (Status status = write_record(record); !status.ok()) return status;
+    total += record.size();
   }
-  return filled == 0 ? Status{} : encrypt(Bytes(record).first(filled));
+  return total;
 }
 
-Status Tls::encrypt(Bytes plaintext) {
+Status Tls::write_record(Bytes plaintext) {
   const int size = static_cast<int>(plaintext.size());
   return SSL_write(ssl_.get(), plaintext.data(), size) == size ? Status{} : tls_fault();
 }

@@ -26,13 +26,14 @@ class Tls {
 
   // Fills `pieces` in order, and stops short only when nothing more has arrived.
   Result<std::size_t> read(std::span<const iovec> pieces);
-  Status encrypt(std::span<const iovec> pieces);
+  // Takes a few records' worth from the front of `pieces`, and gives how many bytes that was.
+  Result<std::size_t> encrypt(std::span<iovec>& pieces);
 
   std::string& ciphertext() { return ciphertext_; }
   const config::Secret& key() const { return key_; }
 
  private:
-  Status encrypt(Bytes plaintext);
+  Status write_record(Bytes plaintext);
 
   config::Secret key_;
   std::string ciphertext_;

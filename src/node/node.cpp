@@ -217,7 +217,7 @@ class Node {
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;
   std::unique_ptr<storage::Disk> disk_;
-  net::EventLoop loop_{kOffloadThreads};
+  net::EventLoop loop_{kOffloadThreads, cluster_.threads};
   Time started_ = loop_.now();
   asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};
   std::unique_ptr<net::NodeTransport> transport_;

@@ -22,7 +22,7 @@ namespace {
   fit_buffer_pool(setup.memory_bytes);
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
-  net::EventLoop loop(setup.threads + 3);
+  net::EventLoop loop(setup.threads + 3, setup.threads);
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});

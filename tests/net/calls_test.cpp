@@ -7,13 +7,16 @@
 namespace tarn::net {
 namespace {
 
-class CallsTest : public testing::TestWithParam<bool> {
+// Whether traffic is encrypted, and the cores of the processes: with many, movers carry bulk data.
+class CallsTest : public testing::TestWithParam<std::tuple<bool, unsigned>> {
  protected:
-  TestCluster cluster{3, {.encrypt_loopback = GetParam()}, {2}};
+  TestCluster cluster{
+      3, {.encrypt_loopback = std::get<bool>(GetParam())}, {2}, std::get<unsigned>(GetParam())};
   std::unique_ptr<ClientTransport> client = cluster.client("ada");
 };
 
-INSTANTIATE_TEST_SUITE_P(Encrypted, CallsTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Ways, CallsTest,
+                         testing::Combine(testing::Bool(), testing::Values(1U, 8U)));
 
 Buffer random_bytes(std::size_t size, std::mt19937_64& random) {
   std::vector<std::uint64_t> words(size / 8 + 1);
@@ -128,6 +131,34 @@ TEST_P(CallsTest, ControlTrafficOvertakesBulk) {
   EXPECT_TRUE(cluster.call(*client, text_request(node_address(0), kEcho)).ok());
   EXPECT_FALSE(bulk->has_value());
   EXPECT_TRUE(cluster.await(bulk).ok());
+}
+
+TEST_P(CallsTest, ALargeRequestToAWorkerHoldsUpNoControlTraffic) {
+  const auto worker = cluster.worker(0);
+  const Answer large = TestCluster::begin(
+      *client, {worker_address(0), kWhoCalls, Lane::kControl, repeated_mebibytes(64)});
+  EXPECT_TRUE(cluster.call(*client, text_request(node_address(0), kEcho)).ok());
+  EXPECT_TRUE(cluster.call(*client, text_request(worker_address(0), kEcho)).ok());
+  EXPECT_FALSE(large->has_value());
+  EXPECT_TRUE(cluster.await(large).ok());
+}
+
+TEST_P(CallsTest, AWorkerMayEndAmidBulkTraffic) {
+  for (int round = 0; round < 20; ++round) {
+    auto worker = cluster.worker(0);
+    std::vector<Answer> answers(8);
+    for (Answer& answer : answers) {
+      answer = TestCluster::begin(*cluster.nodes[1],
+                                  {worker_address(0), kEcho, Lane::kBulk, repeated_mebibytes(1)});
+    }
+    EXPECT_TRUE(cluster.await(answers[round % 4]).ok());
+    if (round % 2 == 0) worker.reset();
+    cluster.nodes[0]->detach_worker(kProgram, "it was stopped");
+    for (const Answer& answer : answers) {
+      const auto reply = cluster.await(answer);
+      EXPECT_TRUE(reply.ok() ? reply->size() == 1 << 20 : reply.code() == Code::kNoWorker);
+    }
+  }
 }
 
 TEST_P(CallsTest, AStoppedNodeIsNamedAndIsReachedOnceItReturns) {

@@ -41,7 +41,7 @@ void expect_all_but(const std::set<std::size_t>& unreachable,
 }
 
 TEST(Grid, EveryRouteIsShortAndNeighboursAreFew) {
-  for (const std::size_t nodes : {65, 82, 289, 290, 400, 1000, 1001}) {
+  for (const std::size_t nodes : {65, 82, 289, 290, 400, 401, 1000, 1001}) {
     const Grid grid(nodes);
     for (std::size_t from = 0; from < nodes; ++from) {
       std::set<std::size_t> neighbours;
@@ -50,7 +50,8 @@ TEST(Grid, EveryRouteIsShortAndNeighboursAreFew) {
         int length = 0;
         for (std::size_t at = from; at != to; at = grid.steps(at, to).at(0)) ASSERT_LE(++length, 3);
       }
-      ASSERT_LE(neighbours.size(), 32) << nodes;
+      ASSERT_LE(neighbours.size(), grid.most_neighbours()) << nodes;
+      ASSERT_LE(grid.most_neighbours(), 38) << nodes;
       ASSERT_LT(*neighbours.rbegin(), nodes);
     }
   }

@@ -84,6 +84,7 @@ TEST_P(ShortcutTest, AWorkerWhoseNodeIsPausedIsSilent) {
 INSTANTIATE_TEST_SUITE_P(Encryption, ShortcutTest, ::testing::Bool());
 
 TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
+  constexpr std::ptrdiff_t kShortcuts = 50;  // Beside 32 connections to neighbours, and 14 kept.
   TestCluster cluster(81);
   std::vector<std::unique_ptr<Transport>> workers;
   for (std::size_t node = 0; node <= 60; ++node) workers.push_back(cluster.worker(node));
@@ -99,7 +100,7 @@ TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
   const auto before = open_files();
   for (int round = 0; round < 2; ++round) {
     call_all(true);
-    cluster.run_until([&] { return open_files() == before + 2 * std::ptrdiff_t{24}; });
+    cluster.run_until([&] { return open_files() == before + 2 * kShortcuts; });
     if (round == 0) cluster.run_until([&] { return open_files() == before; });
   }
 }

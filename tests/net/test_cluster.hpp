@@ -56,8 +56,8 @@ class TestCluster {
  public:
   // Each of `pausable` has a loop of its own. The others share the main one.
   explicit TestCluster(std::size_t size, ConnectionOptions options = {},
-                       const std::set<std::size_t>& pausable = {})
-      : options_(std::move(options)) {
+                       const std::set<std::size_t>& pausable = {}, unsigned cores = 1)
+      : loop(1, cores), options_(std::move(options)) {
     rlimit files{};
     getrlimit(RLIMIT_NOFILE, &files);
     files.rlim_cur = files.rlim_max;
