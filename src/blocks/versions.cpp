@@ -126,11 +126,11 @@ std::optional<Version> Versions::at(BlockKey key, LogIndex index) const {
 LogIndex Versions::last_changed(ArrayId array, std::span<const CallId> ignored) const {
   const auto found = arrays_.find(array);
   if (found == arrays_.end()) return 0;
-  const auto& [blocks, by_change] = found->second;
-  for (auto change = by_change.rbegin(); change != by_change.rend(); ++change) {
-    if (!is_among(ignored, blocks.at(change->second).stamp)) return change->first;
-  }
-  return 0;
+  const Array& held = found->second;
+  const auto last = std::find_if(held.by_change.rbegin(), held.by_change.rend(), [&](auto change) {
+    return !is_among(ignored, held.blocks.at(change.second).stamp);
+  });
+  return last == held.by_change.rend() ? 0 : last->first;
 }
 
 bool Versions::holds(const Claim& claim) const {
