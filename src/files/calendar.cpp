@@ -32,6 +32,19 @@ Number day_number(const Date& date, const std::string& calendar) {
   fail("times in the calendar \"{}\" can't be converted", calendar);
 }
 
+// The historical calendars have no year 0, so their year -1 is the one before year 1.
+Date counted_through_zero(Date date, const std::string& calendar) {
+  if (date.year < 0 && (calendar == "standard" || calendar == "julian")) ++date.year;
+  return date;
+}
+
+bool exists(const Date& date, const std::string& calendar) {
+  if (calendar == "standard" && date.year == 1582 && date.month == 10)
+    return (date.day >= 1 && date.day <= 4) || (date.day >= 15 && date.day <= 31);
+  const Date next_month{date.year + date.month / 12, date.month % 12 + 1};
+  return date.day >= 1 && day_number(date, calendar) < day_number(next_month, calendar);
+}
+
 Number seconds_in(std::string unit) {
   static const std::map<std::string, Number> kUnits = {{"nanosecond", 1e-9L},
                                                        {"microsecond", 1e-6L},
@@ -71,7 +84,10 @@ TimeUnits::TimeUnits(const std::string& text, const std::string& calendar) {
   if (lower.size() > kLongest || !std::regex_match(lower, parts, kForm))
     fail(R"(the time units "{}" are not of the form "days since 1850-01-01 00:00:00")", text);
   const auto part = [&](int k) { return parts[k].matched ? std::stold(parts[k]) : 0; };
-  const Date date{std::stoi(parts[2]), std::stoi(parts[3]), std::stoi(parts[4])};
+  const Date date = counted_through_zero(
+      {std::stoi(parts[2]), std::stoi(parts[3]), std::stoi(parts[4])}, calendar);
+  if (!exists(date, calendar))
+    fail(R"(the time units "{}" name a day that the calendar "{}" lacks)", text, calendar);
   const Number zone = (parts[8] == "-" ? -1 : 1) * (part(9) * 3600 + part(10) * 60);
   seconds_per_unit_ = seconds_in(parts[1]);
   origin_ =

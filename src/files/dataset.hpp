@@ -25,12 +25,23 @@ using Path = std::filesystem::path;
 // For a variable that is not made of integers or floats.
 class NotNumbers : public Error {
  public:
-  using Error::Error;
+  NotNumbers(std::string name, std::string_view holds)
+      : Error(fmt::format("\"{}\" holds {}", name, holds)), variable(std::move(name)) {}
+
+  std::string variable;
 };
 
 // A variable as it is stored, before any decoding. Its name is its path, as in "group/name".
 struct Stored : Variable {
   Shape chunk;  // What must be read in order to read one element.
+};
+
+// A variable of names, such as of stations. It is not kept, but files that are joined must agree in
+// it.
+struct Text {
+  std::vector<std::string> dimensions;
+  std::vector<std::string> lines;
+  bool operator==(const Text&) const = default;
 };
 
 class Reader {
@@ -42,6 +53,8 @@ class Reader {
   virtual std::optional<Stored> find(const std::string& name) const = 0;
   // In row-major order, and in this machine's byte order.
   virtual Values read(const Stored& variable, const Region& region) const = 0;
+  // For a variable that is not numbers. Empty unless it is text that this format's reader can read.
+  virtual std::optional<Text> read_text(const std::string& /*name*/) const { return std::nullopt; }
 };
 
 // Is made with a field, and writes all of it but the main variable's values.

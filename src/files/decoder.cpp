@@ -81,6 +81,10 @@ std::span<const T> span_of(const Values& values) {
 
 }  // namespace
 
+bool holds_exactly(ElementType type, Number number) {
+  return with_element_type(type, [&]<class T>(T) { return can_hold<T>(number); });
+}
+
 Decoder::Decoder(const Variable& variable, bool masked)
     : stored_type_(stored_type_of(variable)),
       type_(stored_type_),
@@ -103,8 +107,7 @@ std::vector<Number> Decoder::as_stored(const Variable& variable, const char* att
   for (Number& number : numbers) {
     // Many files give a float32's missing value, such as 1e20, as a double.
     if (stored_type_ == ElementType::float32) number = static_cast<float>(number);
-    if (stored_type_ != variable.type &&
-        with_element_type(variable.type, [&]<class T>(T) { return can_hold<T>(number); }))
+    if (stored_type_ != variable.type && holds_exactly(variable.type, number))
       number = Values{stored_type_, Values::of(variable.type, {number}).bytes}.numbers().front();
   }
   return numbers;
@@ -115,8 +118,7 @@ void Decoder::read_missing(const Variable& variable) {
   if (missing_.empty() && is_float(stored_type_)) missing_ = {kDefaultFloatFill};
   std::ranges::copy(as_stored(variable, "missing_value"), std::back_inserter(missing_));
   std::erase_if(missing_, [&](Number number) {
-    return std::isnan(number) ||
-           !with_element_type(stored_type_, [&]<class T>(T) { return can_hold<T>(number); });
+    return std::isnan(number) || !holds_exactly(stored_type_, number);
   });
 }
 

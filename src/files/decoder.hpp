@@ -42,6 +42,8 @@ class Decoder {
 // Leaves out those that tell how values are stored, which are untrue of decoded ones.
 TypedAttributes without_encoding(TypedAttributes attributes);
 
+bool holds_exactly(ElementType type, Number number);
+
 // `values` in another type. Throws unless it holds each of them exactly.
 Values converted(Values values, ElementType type);
 

@@ -34,12 +34,21 @@ class Draft {
   const fs::path& path() const { return path_; }
 
   void publish(bool overwrite) const {
-    sync();
+    if (fs::is_directory(path_))
+      for (const auto& entry : fs::recursive_directory_iterator(path_)) sync(entry);
+    sync(path_);
     check_destination(destination_, overwrite);
-    if (!fs::is_directory(destination_)) return fs::rename(path_, destination_);
     const Draft old(destination_);  // One folder can't be renamed over another.
-    fs::rename(destination_, old.path_);
-    fs::rename(path_, destination_);
+    const bool replaces_folder = fs::is_directory(destination_);
+    if (replaces_folder) fs::rename(destination_, old.path_);
+    try {
+      fs::rename(path_, destination_);
+    } catch (const fs::filesystem_error&) {
+      if (replaces_folder) fs::rename(old.path_, destination_);
+      throw;
+    }
+    // The new name must last before the old contents go. A folder need not be readable.
+    if (::access(destination_.parent_path().c_str(), R_OK) == 0) sync(destination_.parent_path());
   }
 
   static void check_destination(const fs::path& path, bool overwrite) {
@@ -54,16 +63,11 @@ class Draft {
   }
 
  private:
-  void sync() const {
-    const auto sync_one = [](const fs::path& path) {
-      const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-      const int error = file < 0 || ::fsync(file) != 0 ? errno : 0;
-      if (file >= 0) ::close(file);
-      if (error != 0) fail("cannot sync {}: {}", path.string(), std::strerror(error));
-    };
-    if (fs::is_directory(path_))
-      for (const auto& entry : fs::recursive_directory_iterator(path_)) sync_one(entry);
-    sync_one(path_);
+  static void sync(const fs::path& path) {
+    const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    const int error = file < 0 || ::fsync(file) != 0 ? errno : 0;
+    if (file >= 0) ::close(file);
+    if (error != 0) fail("cannot sync {}: {}", path.string(), std::strerror(error));
   }
 
   fs::path destination_;
@@ -77,6 +81,12 @@ labels::Field field_to_write(const Description& array) {
   if (field.labels.contains(field.variable.name))
     fail("the variable would have the same name as its coordinate \"{}\". Rename the array",
          field.variable.name);
+  std::map<std::string, Index> lengths;
+  for (std::size_t axis = 0; axis < array.extents.size(); ++axis) {
+    const std::string& name = field.variable.dimensions[axis];
+    if (lengths.try_emplace(name, array.extents[axis]).first->second != array.extents[axis])
+      fail(R"(its attribute "dimensions" names two axes of different lengths "{}")", name);
+  }
   return field;
 }
 

@@ -69,6 +69,41 @@ struct Address {
   int id = 0;
 };
 
+void read_axes(Address address, Variable& variable) {
+  int rank = 0;
+  check(nc_inq_varndims(address.group, address.id, &rank));
+  std::vector<int> dimensions(rank);
+  check(nc_inq_vardimid(address.group, address.id, dimensions.data()));
+  for (const int dimension : dimensions) {
+    Name name{};
+    std::size_t extent = 0;
+    check(nc_inq_dim(address.group, dimension, name.data(), &extent));
+    variable.dimensions.emplace_back(name.data());
+    variable.extents.push_back(static_cast<Index>(extent));
+  }
+}
+
+// The last axis of an array of characters runs along each line, which is padded.
+Text read_characters(Address address, const Variable& variable) {
+  std::string all(dynamic::count_of(variable.extents), '\0');
+  check(nc_get_var_text(address.group, address.id, all.data()));
+  Text text{{variable.dimensions.begin(), variable.dimensions.end() - 1}};
+  for (std::size_t at = 0; at < all.size(); at += variable.extents.back()) {
+    const std::string line = all.substr(at, variable.extents.back());
+    text.lines.push_back(line.substr(0, line.find_last_not_of(std::string_view(" \0", 2)) + 1));
+  }
+  return text;
+}
+
+Text read_strings(Address address, const Variable& variable) {
+  std::vector<char*> lines(dynamic::count_of(variable.extents));
+  check(nc_get_var_string(address.group, address.id, lines.data()));
+  Text text{variable.dimensions};
+  for (const char* line : lines) text.lines.emplace_back(line != nullptr ? line : "");
+  nc_free_string(lines.size(), lines.data());
+  return text;
+}
+
 class NetcdfReader : public Reader {
  public:
   explicit NetcdfReader(const Path& path) {
@@ -100,22 +135,14 @@ class NetcdfReader : public Reader {
     const auto [group, id] = found->second;
     const netcdf::Lock lock;
     int rank = 0;
-    check(nc_inq_varndims(group, id, &rank));
-    std::vector<int> dimensions(rank);
     nc_type type = NC_NAT;
-    check(nc_inq_var(group, id, nullptr, &type, nullptr, dimensions.data(), nullptr));
+    check(nc_inq_var(group, id, nullptr, &type, &rank, nullptr, nullptr));
     // A grid mapping is often a single character, of which only the attributes matter.
     const auto element = type == NC_CHAR && rank == 0 ? ElementType::int8 : element_type(type);
-    if (!element) throw NotNumbers(fmt::format("\"{}\" holds text or records, not numbers", name));
+    if (!element) throw NotNumbers(name, "text or records, not numbers");
 
     Stored variable{{.name = name, .type = *element, .attributes = read_attributes(group, id)}};
-    for (const int dimension : dimensions) {
-      Name dimension_name{};
-      std::size_t extent = 0;
-      check(nc_inq_dim(group, dimension, dimension_name.data(), &extent));
-      variable.dimensions.emplace_back(dimension_name.data());
-      variable.extents.push_back(static_cast<Index>(extent));
-    }
+    read_axes(found->second, variable);
     variable.chunk = chunk_of(found->second, variable.extents);
     return variable;
   }
@@ -138,6 +165,20 @@ class NetcdfReader : public Reader {
     if (code == NC_EHDFERR) fail("the values of \"{}\" are truncated or damaged", variable.name);
     check(code);
     return values;
+  }
+
+  std::optional<Text> read_text(const std::string& name) const override {
+    constexpr Index kMostElements = Index{1} << 26;
+    const Address address = addresses_.at(name);
+    const netcdf::Lock lock;
+    nc_type type = NC_NAT;
+    check(nc_inq_vartype(address.group, address.id, &type));
+    Variable variable;
+    read_axes(address, variable);
+    if (variable.extents.empty() || dynamic::count_of(variable.extents) > kMostElements)
+      return std::nullopt;
+    if (type == NC_CHAR) return read_characters(address, variable);
+    return type == NC_STRING ? std::optional(read_strings(address, variable)) : std::nullopt;
   }
 
  private:

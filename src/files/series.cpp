@@ -87,14 +87,19 @@ std::pair<std::string, std::string> units_and_calendar(const Field& field, const
 class Joiner {
  public:
   explicit Joiner(Part first)
-      : axis_(time_axis_of(first)), time_(first.field.variable.dimensions[axis_]) {
+      : axis_(time_axis_of(first)),
+        time_(first.field.variable.dimensions[axis_]),
+        texts_(first.source.take_texts()) {
     parts_.push_back(std::move(first));
   }
 
   std::size_t axis() const { return axis_; }
 
   void add(Part part) {
-    in_context(pair_text(parts_.front(), part) + " do not match", [&] { compare(part.field); });
+    in_context(pair_text(parts_.front(), part) + " do not match", [&] {
+      compare(part.field);
+      compare(part.source.take_texts());
+    });
     std::erase_if(part.field.labels,
                   [&](const auto& entry) { return !axis_of(entry.second.variable, time_); });
     parts_.push_back(std::move(part));
@@ -159,6 +164,15 @@ class Joiner {
       } else {
         compare(label, field, other->second);
       }
+    }
+  }
+
+  void compare(const std::map<std::string, Text>& texts) const {
+    for (const auto& [name, text] : texts) {
+      const auto first = texts_.find(name);
+      if (first != texts_.end() && std::ranges::count(text.dimensions, time_) == 0 &&
+          !text.dimensions.empty() && first->second != text)
+        fail("they have different values of the coordinate \"{}\"", name);
     }
   }
 
@@ -248,6 +262,7 @@ class Joiner {
 
   std::size_t axis_;
   std::string time_;
+  std::map<std::string, Text> texts_;  // The first part's.
   std::vector<Part> parts_;
   std::set<std::string> dropped_;
 };

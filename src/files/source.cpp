@@ -51,6 +51,7 @@ std::string misfit(const Variable& label, const Variable& main) {
 }
 
 std::map<std::string, Label> read_labels(const Reader& reader, const Stored& main,
+                                         std::map<std::string, Text>& texts,
                                          const std::function<void(const std::string&)>& warn) {
   struct Wanted {
     std::string name;
@@ -65,7 +66,8 @@ std::map<std::string, Label> read_labels(const Reader& reader, const Stored& mai
     std::optional<Stored> stored;
     try {
       stored = find_near(reader, main.name, name);
-    } catch (const NotNumbers&) {
+    } catch (const NotNumbers& error) {
+      if (auto text = reader.read_text(error.variable)) texts.emplace(name, std::move(*text));
       warn(fmt::format("the coordinate \"{}\" was not kept, as it does not hold numbers", name));
     }
     if (!stored || stored->name == main.name || found.contains(Path(name).filename())) continue;
@@ -105,7 +107,8 @@ std::pair<Source, Field> Source::open(const Path& path, const std::string& varia
       if (std::ranges::count(warnings, warning) == 0) warnings.push_back(warning);
     };
     Source source(path, *stored);
-    Field field{decoded(*stored, source.decoder_), read_labels(reader, *stored, warn),
+    Field field{decoded(*stored, source.decoder_),
+                read_labels(reader, *stored, source.texts_, warn),
                 without_encoding(reader.attributes())};
     labels::drop_dangling_references(field);
     return std::pair(std::move(source), std::move(field));

@@ -19,6 +19,8 @@ class Source {
 
   // Any thread may call this.
   Values read(const Region& region) const;
+  // The coordinates that hold text. A second call gives none.
+  std::map<std::string, Text> take_texts() { return std::exchange(texts_, {}); }
 
  private:
   Source(Path path, Stored stored);
@@ -26,6 +28,7 @@ class Source {
   Path path_;
   Stored stored_;
   Decoder decoder_;
+  std::map<std::string, Text> texts_;
   std::filesystem::file_time_type modified_;
 };
 

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "files/decoder.hpp"
+
 namespace tarn::files::zarr {
 namespace {
 
@@ -17,8 +19,7 @@ ElementType type_named(const std::string& name, const std::string& variable) {
     const auto type = static_cast<ElementType>(code);
     if (name == name_of(type) || name == short_name_of(type)) return type;
   }
-  throw NotNumbers(
-      fmt::format("\"{}\" holds {}, not integers or 32- or 64-bit floats", variable, name));
+  throw NotNumbers(variable, name + ", not integers or 32- or 64-bit floats");
 }
 
 Values fill_of(const Json& fill, ElementType type) {
@@ -27,7 +28,10 @@ Values fill_of(const Json& fill, ElementType type) {
   if (fill.is_boolean()) return Values::of(type, {fill.get<bool>() ? 1.0L : 0.0L});
   if (fill.is_number()) {
     const auto given = std::get<Values>(attributes_of({{"fill", fill}}).at("fill"));
-    return Values::of(type, given.numbers());
+    const Number number = given.numbers().front();
+    if (!is_float(type) && !holds_exactly(type, number))
+      fail("its fill_value {} does not fit {}", fill.dump(), name_of(type));
+    return Values::of(type, {number});
   }
   const auto text = fill.get<std::string>();
   if (!is_float(type)) fail("its fill_value \"{}\" is not an integer", text);
@@ -54,14 +58,29 @@ void name_dimensions(Variable& variable, const Json& names) {
   }
 }
 
+// In one nested initialiser, g++ 12 destroys the base twice if a later part throws.
+Array array_of(const std::string& name, const std::string& type, const Json& shape,
+               const Json& chunk, const Json& attributes) {
+  Array array;
+  array.variable.name = name;
+  array.variable.type = type_named(type, name);
+  array.variable.extents = shape.get<Shape>();
+  array.variable.attributes = attributes_of(attributes);
+  array.variable.chunk = chunk.get<Shape>();
+  return array;
+}
+
+void check_format(const Json& metadata, int version) {
+  const Json& format = metadata.at("zarr_format");
+  if (format != version) fail("its zarr_format {} is unsupported", format.dump());
+}
+
 Array read_version_2(const Json& metadata, const Json& attributes, const std::string& name) {
+  check_format(metadata, 2);
   const Json& dtype = metadata.at("dtype");
   const std::string type = dtype.is_string() ? dtype.get<std::string>() : "|records";
-  Array array{.variable = {{.name = name,
-                            .type = type_named(type.substr(1), name),
-                            .extents = metadata.at("shape").get<Shape>(),
-                            .attributes = attributes_of(attributes)},
-                           metadata.at("chunks").get<Shape>()}};
+  Array array =
+      array_of(name, type.substr(1), metadata.at("shape"), metadata.at("chunks"), attributes);
   const Json names = attributes.value(kDimensionsKey, Json());
   name_dimensions(array.variable, names);
   const Json fill = metadata.value("fill_value", Json());
@@ -132,17 +151,29 @@ void decode_fill_attribute(Variable& variable) {
   variable.attributes["_FillValue"] = fill;
 }
 
+// A later extension may change what the chunks mean, unless it says that it doesn't.
+void refuse_unknown_fields(const Json& metadata) {
+  constexpr std::array kKnown{
+      "zarr_format",        "node_type",  "shape",  "data_type",  "chunk_grid",
+      "chunk_key_encoding", "fill_value", "codecs", "attributes", "storage_transformers",
+      "dimension_names"};
+  for (const auto& [key, value] : metadata.items()) {
+    const bool optional = value.is_object() && value.value("must_understand", Json()) == false;
+    if (!optional && std::ranges::count(kKnown, key) == 0)
+      fail("it uses the extension \"{}\", which is unsupported", key);
+  }
+}
+
 Array read_version_3(const Json& metadata, const std::string& name) {
+  check_format(metadata, 3);
+  refuse_unknown_fields(metadata);
   const Json& grid = metadata.at("chunk_grid");
   if (name_in(grid) != "regular") fail("its chunk grid \"{}\" is unsupported", name_in(grid));
   if (!metadata.value("storage_transformers", Json()).empty())
     fail("it uses storage transformers, which are unsupported");
   const Json attributes = metadata.value("attributes", Json::object());
-  Array array{.variable = {{.name = name,
-                            .type = type_named(name_in(metadata.at("data_type")), name),
-                            .extents = metadata.at("shape").get<Shape>(),
-                            .attributes = attributes_of(attributes)},
-                           configuration_in(grid).at("chunk_shape").get<Shape>()}};
+  Array array = array_of(name, name_in(metadata.at("data_type")), metadata.at("shape"),
+                         configuration_in(grid).at("chunk_shape"), attributes);
   const Json names = metadata.value("dimension_names", Json());
   name_dimensions(array.variable,
                   names.is_null() ? attributes.value(kDimensionsKey, Json()) : names);

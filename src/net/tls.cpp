@@ -13,6 +13,8 @@ constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t kReadAheadBytes = 4 * kRecordBytes;
 // Each connection keeps room for this much, and it is still in the cache when it is sent.
 constexpr std::size_t kEncryptedAtOnce = 7 * kRecordBytes;
+// RFC 8446 allows one AES-GCM key about 2^24 records, and OpenSSL leaves changing it to its caller.
+constexpr std::uint64_t kRecordsPerKey = 4096;
 constexpr std::array<unsigned char, 4> kIdentity = {'t', 'a', 'r', 'n'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 
@@ -153,6 +155,9 @@ Result<std::size_t> Tls::encrypt(std::span<iovec>& pieces) {
 }
 
 Status Tls::write_record(Bytes plaintext) {
+  if (++records_sent_ % kRecordsPerKey == 0 &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+    return tls_fault();
   const int size = static_cast<int>(plaintext.size());
   return SSL_write(ssl_.get(), plaintext.data(), size) == size ? Status{} : tls_fault();
 }

@@ -37,6 +37,7 @@ class Tls {
 
   config::Secret key_;
   std::string ciphertext_;
+  std::uint64_t records_sent_ = 0;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 

@@ -39,6 +39,17 @@ Result<std::vector<Descriptor>> copies_above_targets(const std::vector<int>& sou
   return copies;
 }
 
+// A limit on any of them applies, as under Slurm or systemd. Each is of cgroup version 2.
+std::vector<Path> own_control_groups() {
+  std::vector<Path> folders{"/sys/fs/cgroup"};
+  std::ifstream lines("/proc/self/cgroup");
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (const Path& name : Path(line.substr(4))) folders.push_back(folders.back() / name);
+  }
+  return folders;
+}
+
 }  // namespace
 
 Result<pid_t> spawn(const Launch& launch) {
@@ -99,19 +110,22 @@ std::uint32_t available_cores() {
   cpu_set_t allowed;
   const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
   std::uint64_t cores = known ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN);
-  std::uint64_t quota = 0;
-  std::uint64_t period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
-    cores = std::min(cores, (quota + period - 1) / period);
+  for (const Path& group : own_control_groups()) {
+    std::uint64_t quota = 0;
+    std::uint64_t period = 0;
+    if (std::ifstream(group / "cpu.max") >> quota >> period && period > 0)
+      cores = std::min(cores, (quota + period - 1) / period);
   }
   return std::max<std::uint64_t>(cores, 1);
 }
 
 std::uint64_t available_memory() {
-  const std::uint64_t installed = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  std::uint64_t limit = 0;
-  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(limit, installed)
-                                                             : installed;
+  std::uint64_t bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  for (const Path& group : own_control_groups()) {
+    if (std::uint64_t limit = 0; std::ifstream(group / "memory.max") >> limit)
+      bytes = std::min(bytes, limit);
+  }
+  return bytes;
 }
 
 std::uint64_t private_memory(pid_t process) {

@@ -1,5 +1,6 @@
 """Many files, joined along time."""
 
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,7 @@ import cftime
 import numpy as np
 import pytest
 import xarray as xr
-from conftest import TARN, imported, refusal, run
+from conftest import TARN, imported, new_name, refusal, run
 
 UNITS = "days since 2000-01-01"
 
@@ -92,3 +93,25 @@ def test_files_need_increasing_times(tmp_path: Path) -> None:
     files = save(tmp_path, part([1, 0]), part([5]), part([7]).drop_vars("time"))
     assert "do not increase" in refusal("import", *files[:2], "--var", "v", "--as", "a")
     assert "time coordinate" in refusal("import", *files[::-1], "--var", "v", "--as", "a")
+
+
+def test_the_historical_calendars_have_no_year_zero(tmp_path: Path) -> None:
+    julian_days = part([2451546], "days since -4713-01-01 12:00", "standard")
+    files = save(tmp_path, part([0], "days since 2000-01-01 12:00", "standard"), julian_days)
+    assert list(joined(files).time) == [0, 1]
+
+
+def test_units_that_name_no_day_are_not_converted(tmp_path: Path) -> None:
+    files = save(tmp_path, part([0]), part([400], "days since 2000-02-29"))
+    assert "lacks" in refusal("import", *files, "--var", "v", "--as", "a")
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_names_of_stations_must_agree(tmp_path: Path, file_format: Any) -> None:
+    files = [tmp_path / f"{k}.nc" for k in range(3)]
+    for k, names in enumerate((["a", "bb", "c"], ["a", "bb", "c"], ["bb", "a", "c"])):
+        labels = {"station": ("lat", names), "edition": ("time", [f"v{k}"])}
+        part([k]).assign_coords(labels).to_netcdf(files[k], format=file_format)
+    subprocess.run([TARN, "import", *files[:2], "--var", "v", "--as", new_name()], check=True)
+    message = refusal("import", *files, "--var", "v", "--as", "a")
+    assert 'different values of the coordinate "station"' in message

@@ -142,3 +142,21 @@ def test_version_3_shards(tmp_path: Path, location: str) -> None:
 
     (store / "c/0/0/0").write_bytes(shard[:-1])
     assert "truncated" in refusal("import", store, "--var", "v", "--as", "cut")
+
+
+def test_what_may_mean_something_else_is_refused(tmp_path: Path) -> None:
+    cases: dict[str, dict[str, Any]] = {
+        'extension "warp"': {"warp": {"name": "spiral"}},
+        "zarr_format 4": {"zarr_format": 4},
+        "fill_value 300 does not fit int8": {"data_type": "int8", "fill_value": 300},
+    }
+    for message, more in cases.items():
+        store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, **more)
+        assert message in refusal("import", store, "--var", "v", "--as", "a")
+    store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, note={"must_understand": False})
+    assert np.isnan(values_in(store)).all()
+
+
+def test_two_axes_of_one_name_and_different_lengths_are_not_exported(tmp_path: Path) -> None:
+    store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, dimension_names=["t", "x", "t"])
+    assert "different lengths" in refusal("export", imported(store), tmp_path / "out.nc")
