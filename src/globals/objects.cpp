@@ -154,4 +154,8 @@ bool is_system_library(const Object& object) {
   return object.path().starts_with("/lib") || object.path().starts_with("/usr/lib");
 }
 
+bool starts_threads(const Object& library) {
+  return std::ranges::count(library.imports(), "pthread_create") > 0;
+}
+
 }  // namespace tarn::globals

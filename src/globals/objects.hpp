@@ -55,5 +55,7 @@ std::vector<Object> program_objects();
 
 // Whether it came with the operating system, so that nodes may have other builds of it.
 bool is_system_library(const Object& object);
+// Such a library's state may be in use while no body runs.
+bool starts_threads(const Object& library);
 
 }  // namespace tarn::globals

@@ -63,7 +63,7 @@ RangeSet runtime_variables(const Object& executable, std::span<const Object> lib
 
 RangeSet variables_of_library(const Object& library) {
   RangeSet data = data_of(library);
-  if (std::ranges::count(library.imports(), "pthread_create") == 0) return data;
+  if (!starts_threads(library)) return data;
   RangeSet exported;
   for (const Elf64_Sym& symbol : library.symbols()) {
     const Address begin = library.base() + symbol.st_value;

@@ -17,18 +17,26 @@ class ThreadLocals {
 
   ThreadLocals();
 
-  // Whether the executable has any.
-  bool exist() const { return !live_.empty(); }
+  // Whether the executable or its own libraries have any.
+  bool exist() const { return size_ > 0; }
   // Of the sets that suspended iterations hold.
-  std::size_t bytes_held() const { return (sets_.size() - idle_.size()) * live_.size(); }
+  std::size_t bytes_held() const { return (sets_.size() - idle_.size()) * size_; }
 
   // Takes the variables' values away, and leaves idle or new ones in their place.
   Set* take();
   void put_back(Set* set);
 
  private:
-  std::span<std::byte> live_;
-  std::span<const std::byte> initial_;  // The rest start as zeros.
+  // One module's variables.
+  struct Part {
+    std::span<std::byte> live;
+    std::span<const std::byte> initial;  // The rest start as zeros.
+  };
+
+  void swap_with(Set& set) const;
+
+  std::vector<Part> parts_;
+  std::size_t size_ = 0;
   std::deque<Set> sets_;
   std::vector<Set*> idle_;
 };

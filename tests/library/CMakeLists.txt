@@ -11,14 +11,10 @@ target_compile_options(library-scenarios PRIVATE -g0)
 add_library(other-libm SHARED programs/other_libm.cpp)
 add_library(statistics-library SHARED programs/statistics_library.cpp)
 target_link_libraries(statistics-library PUBLIC other-libm)
-add_executable(guarded-mathematics programs/mathematics.cpp)
-target_link_libraries(guarded-mathematics PRIVATE tarn::tarn -Wl,--no-as-needed statistics-library)
-add_executable(guarded-tables programs/tables.cpp)
-target_link_libraries(guarded-tables PRIVATE tarn::tarn)
 set_target_properties(other-libm statistics-library
                       PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-set_target_properties(first-program library-scenarios guarded-mathematics guarded-tables
+set_target_properties(first-program library-scenarios
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 tarn_test(library tarn_test_support)
@@ -27,4 +23,13 @@ target_compile_definitions(library_test PRIVATE
   FIRST_PROGRAM_OUTPUT="${CMAKE_CURRENT_SOURCE_DIR}/programs/first_program.out"
   PROGRAMS="${PROJECT_BINARY_DIR}/tests/guarded-"
   SCENARIOS="$<TARGET_FILE:library-scenarios>")
-add_dependencies(library_test first-program library-scenarios guarded-mathematics guarded-tables)
+add_dependencies(library_test first-program library-scenarios)
+
+foreach(name tables mathematics library_state)
+  add_executable(guarded-${name} programs/${name}.cpp)
+  target_link_libraries(guarded-${name} PRIVATE tarn::tarn)
+  set_target_properties(guarded-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_dependencies(library_test guarded-${name})
+endforeach()
+target_link_libraries(guarded-mathematics PRIVATE -Wl,--no-as-needed statistics-library)
+target_link_libraries(guarded-library_state PRIVATE statistics-library)

@@ -92,6 +92,16 @@ TEST(Compiling, RefusesPointersInsideArraysAtAnyLevel) {
   }
 }
 
+// CMake's users don't go through `tarn c++`, which refuses these flags by name.
+TEST(Compiling, RefusesInexactArithmeticInTheHeaderToo) {
+  const Scratch scratch;
+  write_text(scratch.path() / "program.cpp", "#include <tarn/tarn.hpp>");
+  const Outcome outcome = run({.arguments = {"/usr/bin/env", "g++", "-std=c++20", "-Ofast", "-MM",
+                                             "-I", built("../include"), "program.cpp"},
+                               .folder = scratch.path()});
+  EXPECT_THAT(outcome.err, ::testing::HasSubstr("other bits on another machine"));
+}
+
 // Shows that the others fail for their own reasons.
 TEST(Compiling, AcceptsWhatTravels) {
   const Outcome outcome = compile(R"(

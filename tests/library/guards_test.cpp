@@ -27,6 +27,10 @@ TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
   EXPECT_EQ(output_of(cluster, "tables", "STATIC", "5"), "0 0 5\n");
 }
 
+TEST(Libraries, KeepMainsGlobalsAndEachIterationsThreadLocals) {
+  EXPECT_EQ(output_of(LocalCluster(3), "library_state", "TARN_POLICY", "ship"), "0 wrong\n");
+}
+
 TEST(Mathematics, ThatRoundsOtherwiseInAWorkerIsRefusedEvenBehindALibrary) {
   const LocalCluster cluster(3);
   EXPECT_EQ(output_of(cluster, "mathematics", "NOTHING", ""), "same\n");

@@ -2,7 +2,7 @@
 #include <cstdio>
 #include <tarn/tarn.hpp>
 
-float probability_below(float x);
+#include "statistics_library.hpp"
 
 int main() {
   try {
