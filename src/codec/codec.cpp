@@ -273,7 +273,7 @@ Buffer Encoder::with_new_fit(const BlockShape& shape, Bytes values) {
   const auto bytes = static_cast<double>(encoded.size());
   const bool alike = fit_ && std::abs(bytes / fit_->bytes - 1) <= kAlike;
   const std::size_t blocks = alike ? std::min(4 * fit_->blocks, kMostBlocksToAFit) : 1;
-  fit_ = method ? std::make_unique<Fit>(shape, std::move(*method), bytes, blocks) : nullptr;
+  fit_ = method ? std::make_unique<Fit>(Fit{shape, std::move(*method), bytes, blocks}) : nullptr;
   return encoded;
 }
 

@@ -1,49 +1,17 @@
 // Seeded mutations of real requests and real files, which must never end a node or lose a write.
 #include <cstdlib>
 
-#include "store/fixture.hpp"
+#include "fuzz/mutate.hpp"
+#include "store/every_request.hpp"
 
 namespace tarn::store {
 namespace {
 
-constexpr GroupId kFirst{0};
-constexpr GroupId kSecond{1};
+using fuzz::mutate;
 
-// Parsers trip on sizes and counts, so most changes put a telling number in a whole field.
-void mutate(std::string& bytes, sim::Random& random) {
-  constexpr std::array<std::uint64_t, 8> kTelling{0,          1,          2,          4096,
-                                                  0x7fffffff, 0xffffffff, 1ULL << 63, ~0ULL};
-  if (bytes.empty()) return;
-  const std::size_t place = random.below(random.below(2) == 0 ? bytes.size() : 256) % bytes.size();
-  const std::uint64_t kind = random.below(16);
-  if (kind == 0) return bytes.resize(place);
-  if (kind < 6) {
-    bytes[place] = static_cast<char>(bytes[place] ^ 1 << random.below(8));
-    return;
-  }
-  const std::size_t width = std::min<std::size_t>(1 << random.below(4), bytes.size() - place);
-  std::memcpy(&bytes[place], &kTelling.at(random.below(kTelling.size())), width);
-}
-
-class Mutations : public StoreTest, public testing::WithParamInterface<int> {
+class Mutations : public EveryRequest, public testing::WithParamInterface<int> {
  protected:
   void SetUp() override { found({0, 1, 2}); }
-
-  // Sends every kind of request that a program does.
-  void use(const Caller& caller, ArrayId array) {
-    ASSERT_THAT(fill(caller, array, kFirst, 5), IsOk());
-    ASSERT_THAT(add(caller, array, kFirst, 2), Gives(5));
-    const Scope scope{{array, {kFirst, kSecond}}};
-    ASSERT_THAT(run(caller, &Client::lock, scope), IsOk());
-    const auto snapshot = run(caller, &Client::snapshot, scope, std::optional<CallId>());
-    ASSERT_THAT(read_at(caller, *snapshot, array, kFirst), Gives(7));
-    world.run_for(1s);
-    const Transaction both = caller.client.begin(kFirst, "name " + std::to_string(number(array)));
-    ASSERT_THAT(run(caller, &Client::commit, patching(both, array, {kFirst, kSecond}, 9)), IsOk());
-    ASSERT_THAT(run(caller, &Client::settle, both.name), Gives(true));
-    ASSERT_THAT(run(caller, &Client::list, std::string()), IsOk());
-    world.run_for(1s);
-  }
 
   void scramble_a_file(sim::Disk& disk) {
     const std::vector<std::string> names = *disk.list("");
@@ -63,12 +31,7 @@ class Mutations : public StoreTest, public testing::WithParamInterface<int> {
 
 TEST_P(Mutations, OfRequestsEndNoNodeThenOrWhenItsLogIsReplayed) {
   const Caller caller = connect();
-  std::vector<net::Request> samples;
-  world.on_request = [&](sim::Process& sender, const net::Request& request) {
-    if (&sender == &caller.process) samples.push_back(request);
-  };
-  use(caller, create(caller, "a"));
-  world.on_request = nullptr;
+  const std::vector<net::Request> samples = record_every_request(caller);
 
   for (int sent = 0; sent < 1000; ++sent) {
     net::Request request = samples[random.below(samples.size())];

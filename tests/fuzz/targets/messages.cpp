@@ -1,0 +1,49 @@
+// Frames, and the messages that only nodes send or only clients read.
+#include "replication/messages.hpp"
+#include "blobs/protocol.hpp"
+#include "catalog/protocol.hpp"
+#include "fuzz/targets/samples.hpp"
+#include "net/framing.hpp"
+#include "node/admin_protocol.hpp"
+#include "node/worker_protocol.hpp"
+
+namespace tarn::fuzz {
+namespace {
+
+// The first byte says how many arrive at a time.
+bool read_frames(std::string_view input) {
+  const std::size_t most = 1 + take_choice(input, 256);
+  net::Inbox inbox;
+  std::size_t frames = 0;
+  for (Bytes rest = std::as_bytes(std::span(input)); !rest.empty() && !inbox.malformed();) {
+    Bytes arrived = rest.first(std::min(most, rest.size()));
+    rest = rest.subspan(arrived.size());
+    while (const std::optional<net::Frame> frame = inbox.next(arrived)) {
+      TARN_CHECK(frame->payload.size() == frame->header.payload_bytes);
+      TARN_CHECK(net::caller_in(frame->header).user.size() <= config::kMaxUserName);
+      ++frames;
+    }
+  }
+  return frames > 0 && !inbox.malformed();
+}
+
+Inputs frame_seeds() {
+  std::string stream;
+  for (const std::uint32_t size : {0, 5, 300}) {
+    const net::Header header{.payload_bytes = size, .kind = net::FrameKind::kRequest};
+    stream.append(reinterpret_cast<const char*>(&header), sizeof header).append(size, 'x');
+  }
+  return {'\0' + stream, '\x7f' + stream};
+}
+
+using Messages = AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing,
+                       blobs::Copy, blobs::Fetch, blobs::ListUnreferenced, node::StartWorker,
+                       node::KeepWorker, node::SetAllowance, node::StopWorker, node::WorkerSetup,
+                       node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
+
+}  // namespace
+
+constinit const Target kFrames{"frames", read_frames, frame_seeds, 5'000};
+constinit const Target kMessages{"messages", Messages::run, Messages::seeds, 100'000};
+
+}  // namespace tarn::fuzz
