@@ -16,6 +16,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
+set(TARN_TEST_TIMEOUT 300)
 option(TARN_TESTS "Build the tests" ON)
 option(TARN_PYTHON "Build the Python package" ON)
 set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python for the package and the tests")
@@ -23,7 +24,7 @@ set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python for the packag
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi -ffp-contract=off
                     -fno-semantic-interposition)
 # g++ 12 sees uninitialised values in correct uses of std::optional and std::variant.
-add_compile_options(-Wno-maybe-uninitialized)
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
 include(cmake/dependencies.cmake)
 include(cmake/sanitizers.cmake)

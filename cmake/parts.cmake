@@ -26,7 +26,7 @@ function(tarn_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       PROPERTIES TIMEOUT 300)
+                       PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT})
 endfunction()
 
 # Builds this folder's sources as the program that `./run bench NAME` runs. The other arguments are
@@ -51,7 +51,7 @@ function(tarn_python_test name)
     get_filename_component(stem ${script} NAME_WE)
     add_test(NAME ${name}.${stem}
              COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
-    set_tests_properties(${name}.${stem} PROPERTIES TIMEOUT 300 ENVIRONMENT
+    set_tests_properties(${name}.${stem} PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT} ENVIRONMENT
       "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python")
   endforeach()
 endfunction()

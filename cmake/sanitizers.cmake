@@ -14,7 +14,8 @@ if(NOT TARN_SANITIZE)
   return()
 endif()
 
-set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
+set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -gz")  # Line tables only, compressed.
+set(TARN_TEST_TIMEOUT 900)
 add_compile_options(-fsanitize=${TARN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
 add_link_options(-fsanitize=${TARN_SANITIZE})
 if(TARN_SANITIZE STREQUAL thread)

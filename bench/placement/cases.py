@@ -118,7 +118,9 @@ class Cases:
             threading.Timer(3, self.bed.pause, [FAULTY_NODE, 2]).start()
         with ThreadPoolExecutor(len(kinds)) as pool:
             runs = [pool.submit(self.measure, self.policies[0], kind, 7) for kind in kinds]
-        longest = (f"{kind} {times[0]:.3f} s" for run in runs for kind, times in run.result().items())
+        longest = (
+            f"{kind} {times[0]:.3f} s" for run in runs for kind, times in run.result().items()
+        )
         print("the longest wait through a pause:", ", ".join(longest), flush=True)
 
     def faults(self) -> None:

@@ -67,7 +67,7 @@ class TarnBackend(BackendEntrypoint):
 
     description = "Open arrays on a Tarn cluster"
 
-    def open_dataset(
+    def open_dataset(  # type: ignore[override]  # xarray reads the options from this signature.
         self,
         filename_or_obj: Any,
         *,

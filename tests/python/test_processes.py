@@ -33,7 +33,7 @@ def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
     array = tarn.create(new_name(), (1000, 1000))
     values = np.ones(array.shape)
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    for call in (array.sum, lambda: array.__setitem__(..., values)):
+    for call in (lambda: array.sum(), lambda: array.__setitem__(..., values)):
         with paused(cluster), pytest.raises(KeyboardInterrupt):
             # The timer is a Python thread, so it can fire only if the call lets go of the GIL.
             threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()

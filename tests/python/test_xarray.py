@@ -1,6 +1,7 @@
 """The xarray engine."""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -36,13 +37,14 @@ def test_selections(file: Path) -> None:
     lazy = xr.open_dataarray(imported(file), engine="tarn")
     model = xr.load_dataset(file).v
     points = xr.DataArray([29, 0, 7, 7], dims="station")
-    for selection in (
+    selections: list[dict[str, Any]] = [
         {"time": 3, "lon": [5, 1, 1]},
         {"time": slice(None, None, -5), "lat": -1},
         {"lat": [3, 1], "lon": [0, 39, 2]},
         {"lat": points, "lon": points},
         {"time": 0, "lat": 1, "lon": 2},
-    ):
+    ]
+    for selection in selections:
         xr.testing.assert_identical(lazy.isel(selection), model.isel(selection))
 
 

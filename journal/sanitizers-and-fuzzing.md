@@ -1,0 +1,45 @@
+# Sanitizers and fuzzing
+
+## A passing test proves nothing here
+
+Tarn replaces a worker that dies and runs its pieces elsewhere, so a sanitizer can end one while every test
+passes. Every process therefore writes its reports to one folder, and `./run sanitize` fails unless that
+stays empty. A worker has no environment and can write only its own folder, so the options are linked in, and
+a build with sanitizers lets workers write that one folder too.
+
+## Fibers under ThreadSanitizer
+
+It keeps its own call stack, which a copied or abandoned fiber leaves unbalanced.
+
+| option | verdict |
+|---|---|
+| its fiber interface | Reasoned only. Each fiber is a thread to it, of which it allows 8,128, and a worker suspends far more iterations than that |
+| no call stack for the code that runs on fibers | Chosen. Accesses are still checked. A report has only the innermost function there, with what was inlined into it |
+
+Its `sigaction` also blocks all signals in a handler, and ours never returns, so that build calls glibc's.
+
+## What they found
+
+- **A crash in correct programs with several threads a node.** A block was published in two tables, and a
+  call that found it in the first could read a null address from the second. It failed the first program under
+  ThreadSanitizer. Each thread now has tables of its own.
+- **A wrong maximum, from the compiler.** `nanmax` in a tuple of reducers gave 6.7e-310. We first suspected a
+  race, but it repeated on one thread. The optimised tree was right and the machine code was not: after the
+  backward loop in `Lattice::at`, g++ 12 dropped stores to a variable that reused the stack slot. `-fno-dse`,
+  `-fno-ivopts` and `-fstack-reuse=none` each hid it. We saw it only with the sanitizer's options, but nothing
+  in it is particular to them, so that loop is now unrolled.
+
+## Fuzzing
+
+One set of targets has two drivers: seeded mutation in the suite, and libFuzzer in `./run fuzz`. Targets fix up
+checksums, or mutation would never get past them. A sampler fills any type that has a wire form, so a new field
+needs no new seed. Each seeded test also requires that most seeds are accepted, and that mutation gives both
+outcomes, which keeps a target from rotting into one that rejects everything.
+
+Within 20 seconds libFuzzer found that toml++ 3.3 reaches `__builtin_unreachable` on a letter such as é outside
+quotes. The seeded tests, which change numbers, never had. They in turn found what libFuzzer could not, as it
+builds with clang: g++ 12 freed a vector twice when a nested initialiser threw, on Zarr metadata with no `chunks`.
+
+Requests go to whole simulated nodes. Messages between nodes, and between one program's workers, are only decoded,
+apart from lists of writes. Their senders hold the node key or run the same executable, and a well-formed lie from
+one can break an invariant by design.
