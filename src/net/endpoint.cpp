@@ -69,10 +69,14 @@ std::shared_ptr<Link> Endpoint::add_link(Peer peer) {
 }
 
 void Endpoint::receive(Link& link, CallNumber call, Envelope envelope) {
-  if (call == kOneWay) return handle(std::move(envelope), ignore_reply);
-  handle(std::move(envelope), [link = link.weak_from_this(), call](Result<Payload> result) {
+  handle(std::move(envelope), responder_for(link, call));
+}
+
+Responder Endpoint::responder_for(Link& link, CallNumber call) {
+  if (call == kOneWay) return ignore_reply;
+  return [link = link.weak_from_this(), call](Result<Payload> result) {
     if (const auto held = link.lock()) reply(*held, call, std::move(result));
-  });
+  };
 }
 
 Status Endpoint::link_closed(Link& link, const Status& cause) {

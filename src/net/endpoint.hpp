@@ -43,6 +43,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   void transmit_or_reroute(Link& link, CallNumber call, Envelope envelope);
   void deliver(CallNumber call, Envelope envelope);
   void refuse(CallNumber call, Status cause);
+  void handle(Envelope envelope, Responder respond);
+  static Responder responder_for(Link& link, CallNumber call);
   // Passes on a request that came over `link`, and passes its answer back.
   void forward(Link& link, CallNumber call, Envelope envelope);
 
@@ -57,7 +59,6 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
  private:
   void on_frame(Link& link, Frame frame) override;
   void on_closed(Link& link, const Status& cause) override;
-  void handle(Envelope envelope, Responder respond);
   void tidy_later();
 
   EventLoop& loop_;

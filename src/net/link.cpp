@@ -97,8 +97,14 @@ bool Link::must_wait(void (Link::*again)()) {
   return mover_has_pipe_;
 }
 
+void Link::resume_reading() {
+  reading_stopped_ = false;
+  if (std::exchange(read_put_off_, false)) loop_.post(weakly(weak_from_this(), [this] { read(); }));
+}
+
 void Link::read() {
-  if (must_wait(&Link::read) || !pipe_->stream) return;
+  read_put_off_ = reading_stopped_;
+  if (read_put_off_ || must_wait(&Link::read) || !pipe_->stream) return;
   take_turn(
       std::max(last_read_bytes_, pipe_->inbox.room().size()),
       [](Pipe& pipe) { return pipe.read(); },

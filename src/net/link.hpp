@@ -52,6 +52,10 @@ class Link : public std::enable_shared_from_this<Link> {
   // All that is sent in one turn of the loop leaves together.
   void send(const Header& header, Payload payload);
 
+  // Takes effect after the frames that have been read. False if it had stopped already.
+  bool stop_reading() { return !std::exchange(reading_stopped_, true); }
+  void resume_reading();
+
   // Counts the unanswered calls that this end has made.
   void call_began() { ++calls_; }
   void call_ended();
@@ -96,6 +100,8 @@ class Link : public std::enable_shared_from_this<Link> {
   Status closing_;  // Why it is to close once it is drained.
   std::size_t calls_ = 0;
   Duration linger_{};
+  bool reading_stopped_ = false;
+  bool read_put_off_ = false;
   bool flush_scheduled_ = false;
   bool used_ = true;
   bool retired_ = false;

@@ -3,6 +3,7 @@
 
 #include "net/grid.hpp"
 #include "net/handover.hpp"
+#include "net/intake.hpp"
 #include "net/listener.hpp"
 #include "net/peers.hpp"
 #include "net/sockets.hpp"
@@ -28,11 +29,13 @@ constexpr std::size_t kMaxShortcutsWithoutGrid = 1024;
 
 class NodeEndpoint final : public EndpointAs<NodeTransport> {
  public:
-  NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket)
+  NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket,
+               std::uint64_t memory_bytes)
       : EndpointAs(loop, credentials.self),
         id_(credentials.self.address.node),
         peers_(loop, *this, credentials),
         workers_(loop, *this, id_),
+        intake_(memory_bytes),
         listener_(loop, std::move(socket), credentials,
                   {[this](const std::string& user, std::uint32_t generation) {
                      return check_key_(user, generation);
@@ -145,8 +148,14 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   }
 
   void receive(Link& link, CallNumber call, Envelope envelope) override {
-    envelope.request.to == self().address ? Endpoint::receive(link, call, std::move(envelope))
-                                          : forward(link, call, std::move(envelope));
+    const Request& request = envelope.request;
+    if (request.to != self().address) return forward(link, call, std::move(envelope));
+    Responder respond = responder_for(link, call);
+    if (link.peer().caller.role != Caller::Role::kNode && request.lane == Lane::kBulk &&
+        goes_direct(request.method)) {
+      respond = intake_.count(link, size_of(request.payload), std::move(respond));
+    }
+    handle(std::move(envelope), std::move(respond));
   }
 
   void route(CallNumber call, Envelope envelope) override {
@@ -241,6 +250,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   NodeId id_;
   Peers peers_;
   Workers workers_;
+  Intake intake_;
   Grid grid_{0};
   absl::flat_hash_map<NodeId, Relay> relays_;
   Duration relay_patience_ = kLeastRelayPatience;
@@ -269,7 +279,7 @@ Result<std::unique_ptr<NodeTransport>> make_node_transport(EventLoop& loop,
                                 .secret = key.secret,
                                 .options = std::move(options)};
   std::unique_ptr<NodeTransport> node =
-      std::make_unique<NodeEndpoint>(loop, credentials, std::move(*socket));
+      std::make_unique<NodeEndpoint>(loop, credentials, std::move(*socket), cluster.memory_bytes);
   node->set_nodes(cluster.nodes);
   return node;
 }

@@ -1,5 +1,6 @@
 // Calls between clients, nodes and workers, with and without TLS.
 #include <algorithm>
+#include <deque>
 #include <random>
 
 #include "net/test_cluster.hpp"
@@ -141,6 +142,33 @@ TEST_P(CallsTest, ALargeRequestToAWorkerHoldsUpNoControlTraffic) {
   EXPECT_TRUE(cluster.call(*client, text_request(worker_address(0), kEcho)).ok());
   EXPECT_FALSE(large->has_value());
   EXPECT_TRUE(cluster.await(large).ok());
+}
+
+TEST_P(CallsTest, ANodeReadsUploadsOnlyAsFastAsItAnswersThem) {
+  cluster.nodes[0].reset();
+  cluster.config.memory_bytes = 128 << 20;
+  cluster.start_node(0, cluster.loop);
+  std::deque<Responder> uploads;
+  cluster.nodes[0]->serve(kDirectEcho, [&](const Caller&, const Buffer&, Responder respond) {
+    uploads.push_back(std::move(respond));
+  });
+  const auto worker = cluster.worker(0);
+  std::vector<Answer> answers;
+  for (Transport* from : std::vector<Transport*>{client.get(), worker.get()}) {
+    for (int count = 0; count < 20; ++count) {
+      answers.push_back(TestCluster::begin(
+          *from, {node_address(0), kDirectEcho, Lane::kBulk, repeated_mebibytes(1)}));
+    }
+  }
+  cluster.run_until([&] { return uploads.size() >= 8; });
+  cluster.run_for(milliseconds(100));
+  EXPECT_LE(uploads.size(), 10);
+  EXPECT_TRUE(cluster.call(*client, text_request(worker_address(0), kEcho)).ok());
+  for (std::size_t left = answers.size(); left > 0; --left, uploads.pop_front()) {
+    cluster.run_until([&] { return !uploads.empty(); });
+    uploads.front()(Payload{});
+  }
+  for (const Answer& answer : answers) EXPECT_TRUE(cluster.await(answer).ok());
 }
 
 TEST_P(CallsTest, AWorkerMayEndAmidBulkTraffic) {
