@@ -219,7 +219,10 @@ Routine<> Caller::transact(Work kind, std::vector<Block> blocks) {
   Status status = co_await observe(blocks, lock_id, view);
   auto left = overlapped ? random_.between(2, 3) : 1;
   for (; left > 0 && status.ok(); --left) status = co_await commit_on(view, lock_id, name);
-  co_return status;
+  if (!status.ok() || lock_id || random_.chance(0.7)) co_return status;
+  // As the next loop of a program does, while its commit is still being resolved.
+  ledger_.reach("snapshot after a commit");
+  co_return co_await read_all(workload_.blocks);
 }
 
 }  // namespace tarn::sim

@@ -93,6 +93,24 @@ TEST_F(Transactions, ASnapshotTakesOneRoundUnlessOthersHaveWritten) {
   EXPECT_EQ(rounds_of(ann), 2 * one);
 }
 
+TEST_F(Transactions, AnOwnCommitDoesNotHideWritesMadeDuringTheRound) {
+  ann.tap.lose_requests = {blocks::Resolve::kMethod};
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
+  ann.tap.lose_requests = {};
+  world.run_for(600ms);
+  // The left answers at once, and the right when it has resolved the commit, after Bob's writes.
+  std::optional<Snapshot> taken;
+  ann.client.snapshot(both(), std::nullopt, [&](const Result<Snapshot>& seen) { taken = *seen; });
+  world.run_for(20ms);
+  ASSERT_THAT(add(bob, array, kLeft, 1), Gives(7));
+  blocks::ElementOp beside = op(Kind::kWrite, array, kRight, 1);
+  ++beside.block;
+  ASSERT_THAT(run(bob, &Client::element, kRight, beside), IsOk());
+  ASSERT_FALSE(taken);
+  ASSERT_TRUE(world.run_until([&] { return taken.has_value(); }, 400ms));
+  EXPECT_THAT(read_at(ann, taken.value_or(Snapshot{}), array, kLeft), Gives(8));
+}
+
 TEST_F(Transactions, APollDoesNotBelieveADeposedLeader) {
   const std::vector<NodeId>& replicas = first.groups[number(kLeft)];
   const Scope scope{{array, {kLeft}}};
