@@ -16,10 +16,18 @@ cost time but must never leave a call hanging.
 | the same, both ways on one connection | 54 | 2.7 on average | counted over all routes; chosen |
 | a relay for each rack | depends on the racks | up to 3 | only reasoned about: one node carries a rack's traffic, and a test cluster has no racks |
 
-The grid takes the fewest dimensions that give at most 32 neighbours. With 400 real transports in one
+The grid first took the fewest dimensions that give at most 32 neighbours. With 400 real transports in one
 process, each calling all the others on both lanes, a node ended with 38.1 connections on average and
 none of the 320,000 calls failed. That test was not run at 1,000 nodes, which needs more open files
 than the process was allowed.
+
+On 400 separate machines the relays' work was most of a lookup's cost, so the bound is now 38, which makes 400
+nodes a square. That is 1.9 steps for 2.6, and 76 connections for 40, and it leaves room for only 6
+[shortcuts](shortcuts.md). The choice rests on that arithmetic: the two were not timed against each other.
+
+Load there also made relays seem silent, and each time every request under way was sent again. A node now doubles
+its patience when a relay turns out to have been busy. Counting any bytes from a relay as a sign of life was
+rejected, as a relay that can send but not hear would then hold its calls for ever.
 
 Sharing a connection needs a rule for two nodes that dial each other at once (the lower's is kept) and a
 goodbye frame, so that closing the other loses no call.
@@ -51,6 +59,12 @@ frees them, in three runs of `bench-net` on a busy machine:
 The first guess was that malloc is good enough below 32 KiB. It was wrong by almost four times; the
 likely cause is that glibc trims its heap when a burst is freed, and the next burst faults the pages in
 again.
+
+That pool had a shelf for each of four sizes to a doubling. In a medium nightly run the nodes still spent 1.6
+core-seconds faulting pages in, since blobs come in all sizes and each shelf grew to its own peak. Now all sizes are
+cut from the same 2 MiB chunks, by best fit. In five profiles on a busy virtual machine the nodes' share was 0.06,
+0.08, 1.5, 2.3 and 2.3 core-seconds. The likely cause of the spread is that its host takes back freed memory, so
+that the first touch of a page is sometimes very dear.
 
 ## Other things found
 

@@ -1,0 +1,64 @@
+# Taking the nodes out of the way
+
+## The problem
+
+In a medium nightly run, nodes and workers' network threads took 21 of 90 core-seconds. A message between workers
+made three socket hops and woke two nodes. Counted at the nodes, a run has only about 45,000 requests, but they carry
+6.7 GB: 1.5 of blobs from workers to their nodes, 3.0 of copies between nodes, and 2.2 between workers, of which half
+is halos. In the nodes' 12.8 core-seconds, sending on TCP took 3.3, on local sockets 2.6, and receiving on those 2.4.
+
+## Options
+
+| option | hops between workers | |
+|---|---|---|
+| memory shared between a worker and its node | 3, two of them without copies | only reasoned about. All the wake-ups stay, and the node's thread still encrypts every byte. A node can't trust bytes that a worker may change, so it would copy a blob before checking it |
+| workers listen and dial | 1 | only reasoned about. They would need sockets of their own, and a key |
+| **nodes dial, and hand the connection over** | 1 | chosen: commit d877f60 |
+
+With shortcuts the nodes fell from 12.8 to 6.8 core-seconds, and the workers' network threads rose from 10.0 to 12.5,
+in single profiles on a busy machine. Over half of the latter was serving reads, which has since left that thread.
+A lone 64-byte call between workers fell from 56 to 20 µs of CPU, and one of 512 KiB from 685 to 259.
+
+Afterwards the hop from a worker to its node cost 0.8 core-seconds, of which the node's copy would stay. So shared
+memory could gain about 0.6 more, or 1% of the run, and it was not built.
+
+## Decisions within it
+
+- **A shortcut is earned, and nothing waits for one.** Connecting every pair at the start would cost a short program
+  240 handshakes on 16 nodes, and is impossible on 1,000.
+- **TLS starts after the handover.** A session can't move between processes, but its pre-shared key can, and that key
+  is already derived for one connection.
+- **Pings keep to the nodes.** Otherwise a worker whose node is paused would seem well, while it can't read or save.
+- **A broken shortcut fails nothing.** Only a node knows why its worker ended, so the calls are sent again that way.
+
+Two holes showed on reading the design again, before it landed. A TCP socket that has been reset can be connected
+afresh by a send with `MSG_FASTOPEN`, so the filter now refuses that flag, and `setsockopt` altogether. And the operator
+may call any user's worker, but a shortcut serves both directions, so two workers must have the very same user.
+
+## What made no difference
+
+The guess was that wake-ups in the middle of large messages, cold socket buffers or paced packets were much of the
+rest. These are core-seconds in TCP's send and receive calls, summed over nodes and workers, in one medium run each on
+a busy machine. Runs differ by more than the rows do, so none was kept.
+
+| on loopback | core-seconds |
+|---|---|
+| the system's defaults, with BBR | 3.3 |
+| Reno | 3.5 |
+| Reno, and no wake-up until 256 KiB of a payload has come | 3.3 |
+| Reno, with buffers of 256 KiB | 3.4 |
+| Reno, with buffers of 2 MiB | 3.0 |
+
+Splicing a sender's pages into the socket would save one copy, and was not built. A page would have to stay unchanged
+until the peer had read it, even after the connection closed, and traffic between machines is encrypted anyway.
+
+## More than one thread
+
+One thread copied and encrypted all of a node's traffic. Two ways to spread that were considered.
+
+| option | |
+|---|---|
+| several event loops, each with some of the links | only reasoned about. Every small message would cross threads twice, and queues between the loops would need their own flow control |
+| **one loop, which lends a link's large turns to a pool** | chosen. Small messages cost what they did, and a link has one turn under way, so nothing queues. One link is still held to one core |
+
+[The network](../docs/internals/network.md#speed) has the rates.
