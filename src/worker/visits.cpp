@@ -10,7 +10,7 @@ constexpr Index kLargestRound = 1 << 20;
 constexpr Index kTrialRound = 256;  // Of calls that have never been timed.
 constexpr double kRoundNs = 200e6;
 // A heavier iteration hardly notices how it travels, and gains from being placed by itself.
-constexpr double kHeavyNs = 20e3;
+constexpr double kHeavyNs = 40e3;
 // Likewise all do, once a node or a link has fallen this far behind the usual one.
 constexpr double kLateness = 3;
 constexpr double kLeastLateNs = 100e6;
@@ -20,7 +20,9 @@ constexpr double kLeastLateNs = 100e6;
 void Visits::begin() {
   const Launch& launch = run_.launch();
   const cost::Average& visit_ns = run_.visit_ns();
-  if (launch.pieces() == nullptr || launch.kernel().has_long_iterations || visit_ns.value() > kHeavyNs) return;
+  if (launch.pieces() == nullptr || launch.kernel().has_long_iterations ||
+      visit_ns.value() > kHeavyNs)
+    return;
   no_blocks_ = decltype(no_blocks_)(launch.message().most_blocks);
   blind_tables_.assign(launch.message().slots, no_blocks_.data());
   state_ = State::kSampling;
@@ -61,7 +63,8 @@ Index Visits::round_size() const {
 }
 
 bool Visits::has_room() {
-  if (run_.visit_ns().value() > kHeavyNs) state_ = State::kOff;
+  // The first few calls on a block find it cold, so they are judged only once a round has ended.
+  if (sent_.empty() && !round_ && run_.visit_ns().value() > kHeavyNs) state_ = State::kOff;
   if (round_ && (round_->is_full() || !is_scouting())) send_round();
   const bool is_on_trial = errand_.calls && !run_.visit_ns().measured();
   return !is_scouting() || round_ || sent_.size() < (is_on_trial ? 1 : kMostRounds);
@@ -141,7 +144,7 @@ void Visits::answered(std::list<Sent>::iterator sent, const RunVisits& visits,
 }
 
 // Among hundreds of nodes one is nearly always late, as it waits for copies. Leaving the plan makes
-// other copies, so it pays only if the rest of the loop would take longer than that wait.
+// other copies, so it pays only if the rest of the loop would take much longer than that wait.
 bool Visits::is_held_up(const std::vector<double>& waits_ns) const {
   const Launch& launch = run_.launch();
   if (!errand_.calls || launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
@@ -150,7 +153,7 @@ bool Visits::is_held_up(const std::vector<double>& waits_ns) const {
   const double left_ns = static_cast<double>(launch.pieces()->left()) * run_.visit_ns().value() /
                          launch.host().threads;
   return waits_ns.back() > kLateness * waits_ns[waits_ns.size() / 2] + kLeastLateNs &&
-         left_ns > waits_ns.back();
+         left_ns > kLateness * waits_ns.back();
 }
 
 void Visits::end(std::list<Sent>::iterator sent) {
