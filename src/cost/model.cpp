@@ -212,11 +212,25 @@ double Model::copy_ns(std::size_t block_bytes) const {
 NodeId Model::copy_source(NodeId owner, std::uint64_t block_key) const {
   constexpr std::uint32_t kBranches = 4;
   if (!is_in_demand(owner)) return owner;
-  std::uint32_t rank = 0;
-  while (rank < kMostHolders && holder(block_key, rank) != loop_.self) ++rank;
+  const std::uint32_t rank = rank_of(block_key, loop_.self);
   if (rank == 0) return owner;
   return holder(block_key, rank < kMostHolders ? (rank - 1) / kBranches
                                                : number(loop_.self) % (kBranches + 1));
+}
+
+// Going by rank first keeps these requests from forming a cycle with the others.
+NodeId Model::copy_source(NodeId owner, std::uint64_t block_key,
+                          std::span<const Share> shares) const {
+  std::pair first(rank_of(block_key, loop_.self), loop_.self);
+  for (const Share& share : shares)
+    if (share.node != owner) first = std::min(first, {rank_of(block_key, share.node), share.node});
+  return first.second == loop_.self ? owner : first.second;
+}
+
+std::uint32_t Model::rank_of(std::uint64_t block_key, NodeId node) const {
+  std::uint32_t rank = 0;
+  while (rank < kMostHolders && holder(block_key, rank) != node) ++rank;
+  return rank;
 }
 
 // Every caller ranks the same nodes to hold a block's copies, so few copies are made.

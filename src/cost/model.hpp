@@ -14,6 +14,7 @@
 #include "cost/links.hpp"
 #include "cost/policy.hpp"
 #include "cost/reach.hpp"
+#include "cost/spread.hpp"
 
 namespace tarn::cost {
 
@@ -94,6 +95,8 @@ class Model {
   // Where to ask for a copy: the owner or, if that is in far more demand than others, a holder that
   // passes copies on. Such requests never form a cycle.
   NodeId copy_source(NodeId owner, std::uint64_t block_key) const;
+  // The same for a block that a plan shares out: the one holder that asks the owner.
+  NodeId copy_source(NodeId owner, std::uint64_t block_key, std::span<const Share> shares) const;
 
   // Work is set aside for a node, as a call joins a batch.
   void assign(NodeId node, double work_ns);
@@ -149,6 +152,7 @@ class Model {
                     double owner_price) const;
   Choice settled(Priced priced, const Call& call) const;
   NodeId holder(std::uint64_t block_key, std::uint32_t rank) const;
+  std::uint32_t rank_of(std::uint64_t block_key, NodeId node) const;
   std::uint64_t draw();
 
   const Loop loop_;

@@ -41,8 +41,9 @@ void Guests::expect(const workspace::BlockKey& key) {
     if (!copy->empty()) run.launch().take(key, std::move(*copy));
     if (waiting_.contains(key)) order_.push_front(key);
   });
-  launch.host().loop.post([launch = launch.shared_from_this(), key, copy, arrived] {
-    launch->obtain(key, std::nullopt, [copy, arrived](const Result<Buffer>& contents) {
+  launch.host().loop.post([launch = launch.shared_from_this(), key, copy, arrived,
+                           source = run_.visits().source_of(key)] {
+    launch->obtain(key, source, [copy, arrived](const Result<Buffer>& contents) {
       if (contents.ok()) *copy = *contents;
       arrived();
     });

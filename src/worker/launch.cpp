@@ -210,8 +210,9 @@ void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<Buff
   if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
   if (home->node == host_.self.node) return loader_.read(key, std::move(done));
-  loader_.copy(key, source && !peers_.is_replaced(*source) ? *source : home->node,
-               source.has_value(), std::move(done));
+  // Workers that joined a launch after a stand-in rank the holders differently.
+  loader_.copy(key, source && !peers_.has_stand_ins() ? *source : home->node, source.has_value(),
+               std::move(done));
 }
 
 Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {

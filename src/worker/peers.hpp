@@ -39,6 +39,7 @@ class Peers {
 
   bool can_spare(NodeId node) const { return !entangled_.contains(node); }
   bool is_replaced(NodeId node) const { return stand_ins_.contains(node); }
+  bool has_stand_ins() const { return !stand_ins_.empty(); }
   void replace(const StandIn& stand_in);
 
  private:

@@ -94,6 +94,16 @@ std::optional<NodeId> Visits::holder_of(const workspace::BlockKey& key) const {
   return shares[number(run_.launch().host().self.node) % shares.size()].node;
 }
 
+std::optional<NodeId> Visits::source_of(const workspace::BlockKey& key) const {
+  const auto planned = key.first == errand_.slot ? plan_.find(key.second) : plan_.end();
+  if (planned == plan_.end()) return std::nullopt;
+  Launch& launch = run_.launch();
+  const NodeId owner = launch.home_of(key)->node;
+  const NodeId source =
+      run_.model().copy_source(owner, key_of(*launch.view(key.first), key.second), planned->second);
+  return source == owner ? std::nullopt : std::optional(source);
+}
+
 bool Visits::send_round() {
   if (!round_) return false;
   const Launch& launch = run_.launch();

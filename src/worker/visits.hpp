@@ -44,6 +44,8 @@ class Visits {
   void stop_scouting();
   // A worker that the plan gives a copy of this block, if there is one.
   std::optional<NodeId> holder_of(const workspace::BlockKey& key) const;
+  // Another holder to ask for a copy, so that the owner sends each block only once.
+  std::optional<NodeId> source_of(const workspace::BlockKey& key) const;
 
  private:
   enum class State : std::uint8_t { kOff, kSampling, kScouting };

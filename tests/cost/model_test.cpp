@@ -214,6 +214,22 @@ TEST(Model, RequestsForCopiesLeadToTheOwner) {
   EXPECT_LT(direct, 300);
 }
 
+TEST(Model, OneOfAPlansHoldersAsksTheOwnerAndTheRestAskIt) {
+  const NodeId owner{5};
+  const std::vector<Share> shares{{owner, 1}, {NodeId{2}, 1}, {NodeId{7}, 1}, {NodeId{9}, 1}};
+  for (std::uint64_t block = 0; block < 20; ++block) {
+    std::map<NodeId, NodeId> sources;
+    for (const std::uint32_t self : {2, 7, 9})
+      sources[NodeId{self}] = Caller(self).model.copy_source(owner, block, shares);
+    int direct = 0;
+    for (const auto& [node, source] : sources) {
+      direct += source == owner ? 1 : 0;
+      EXPECT_TRUE(source == owner || sources.at(source) == owner);
+    }
+    EXPECT_EQ(direct, 1);
+  }
+}
+
 TEST(Model, FixedPoliciesShipTheirFraction) {
   for (const char* text : {"fetch", "0.3", "ship"}) {
     const Policy policy = *parse_policy(text);
