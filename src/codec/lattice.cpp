@@ -66,7 +66,7 @@ std::optional<Lattice> find_lattice(std::span<const Word> values) {
   return std::nullopt;
 }
 
-void to_points(const Lattice& lattice, std::span<Word> values, Word* offsets) {
+void to_points(Lattice lattice, std::span<Word> values, Word* offsets) {
   const double per_unit = 1 / (static_cast<double>(lattice.step) +
                                0x1p-64 * static_cast<double>(lattice.step_fraction));
   for (Word& value : values) {
@@ -77,7 +77,7 @@ void to_points(const Lattice& lattice, std::span<Word> values, Word* offsets) {
   }
 }
 
-void from_points(const Lattice& lattice, std::span<Word> values, const Word* offsets) {
+void from_points(Lattice lattice, std::span<Word> values, const Word* offsets) {
   for (Word& value : values) value = point(lattice, value) + *offsets++;
 }
 

@@ -19,7 +19,7 @@ struct Lattice {
 std::optional<Lattice> find_lattice(std::span<const Word> values);
 
 // Replaces each value by the number of its nearest point, and gives its distance from that.
-void to_points(const Lattice& lattice, std::span<Word> values, Word* offsets);
-void from_points(const Lattice& lattice, std::span<Word> values, const Word* offsets);
+void to_points(Lattice lattice, std::span<Word> values, Word* offsets);
+void from_points(Lattice lattice, std::span<Word> values, const Word* offsets);
 
 }  // namespace tarn::codec

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "codec/bit_stream.hpp"
 
@@ -15,8 +16,26 @@ constexpr std::size_t kSampleSize = 128;
 constexpr std::size_t kShortRun = 8;
 
 std::size_t words_for(std::size_t bits) { return (bits + 63) / 64; }
-bool is_set(const Word* bitmap, std::size_t index) {
-  return (bitmap[index / 64] >> index % 64 & 1) != 0;
+
+// Calls `visit(first, end, is_set)` for each run of like bits, in order.
+template <class Visit>
+void for_each_run(const Word* bitmap, std::size_t bits, Visit visit) {
+  std::size_t first = 0;
+  bool is_set = false;
+  for (std::size_t at = 0; at < bits; at += 64) {
+    const Word word = bitmap[at / 64];
+    Word edges = (word ^ (word << 1 | Word{is_set})) & low_bits(static_cast<int>(bits - at));
+    for (; edges != 0; edges &= edges - 1, is_set = !is_set) {
+      const std::size_t end = at + std::countr_zero(edges);
+      visit(std::exchange(first, end), end, is_set);
+    }
+  }
+  visit(first, bits, is_set);
+}
+
+template <class Bits>
+void fill(std::byte* values, std::size_t first, std::size_t end, Bits value) {
+  for (std::size_t i = first; i < end; ++i) store(values, i, value);
 }
 
 std::size_t count_set(const Word* bitmap, std::size_t bits) {
@@ -78,10 +97,13 @@ std::size_t mark(Bytes values, Bits value, Word* bitmap) {
   const std::size_t count = values.size() / sizeof(Bits);
   std::size_t runs = 0;
   for (std::size_t first = 0; first < count; first += 64) {
+    std::array<std::byte, 64> flags{};
+    for (std::size_t i = 0; i < std::min<std::size_t>(count - first, 64); ++i)
+      flags[i] = std::byte{load<Bits>(values.data(), first + i) == value};
     Word word = 0;
-    for (std::size_t i = std::min(count, first + 64); i-- > first;) {
-      word = word << 1 | Word{load<Bits>(values.data(), i) == value};
-    }
+    // The product's top byte collects the low bits of eight flags.
+    for (int i = 0; i < 8; ++i)
+      word |= load<Word>(flags.data(), i) * 0x0102040810204080 >> 56 << 8 * i;
     bitmap[first / 64] = word;
     runs += std::popcount(word & ~(word << 1));
   }
@@ -89,16 +111,21 @@ std::size_t mark(Bytes values, Bits value, Word* bitmap) {
 }
 
 template <class Bits>
-void copy_rest(Bytes values, Bits value, bool packed, std::byte* rest) {
-  const std::size_t count = values.size() / sizeof(Bits);
+void copy_rest(Bytes values, const Word* bitmap, Bits value, bool packed, std::byte* rest) {
   Bits held = value;
   for (std::size_t i = 0; held == value; ++i) held = load<Bits>(values.data(), i);
-  for (std::size_t i = 0, next = 0; i < count; ++i) {
-    const auto bits = load<Bits>(values.data(), i);
-    held = bits == value ? held : bits;
-    store(rest, next, held);
-    next += !packed || bits != value ? 1 : 0;
-  }
+  std::size_t next = 0;
+  for_each_run(bitmap, values.size() / sizeof(Bits),
+               [&](std::size_t first, std::size_t end, bool masked) {
+                 if (masked && packed) return;
+                 if (masked) {
+                   fill(rest, first, end, first > 0 ? load<Bits>(values.data(), first - 1) : held);
+                 } else {
+                   std::memcpy(rest + next * sizeof(Bits), values.data() + first * sizeof(Bits),
+                               (end - first) * sizeof(Bits));
+                 }
+                 next += end - first;
+               });
 }
 
 Buffer compress(const Word* bitmap, std::size_t words, Workspace& workspace) {
@@ -128,8 +155,8 @@ std::vector<std::pair<Mask, Rest>> take_mask(const BlockShape& shape, Bytes valu
   const auto add = [&](bool packed) {
     const BlockShape rest_shape = packed ? row_of(shape.type, kept) : shape;
     auto* rest = workspace.take<std::byte>(rest_shape.bytes());
-    with_element_type(shape.type,
-                      [&]<class T>(T) { copy_rest<BitsOf<T>>(values, value, packed, rest); });
+    with_element_type(
+        shape.type, [&]<class T>(T) { copy_rest<BitsOf<T>>(values, bitmap, value, packed, rest); });
     ways.push_back({{value, packed, frame}, {rest_shape, {rest, rest_shape.bytes()}}});
   };
   // Staying in place keeps neighbours on every axis, but masked elements then cost something.
@@ -162,13 +189,14 @@ void MaskReader::finish() const {
   with_element_type(rest_.shape.type, [*this]<class T>(T) {
     using Bits = BitsOf<T>;
     const bool packed = rest_.values.size() < values_.size();
-    const std::size_t last = rest_.values.size() / sizeof(T) - 1;
-    for (std::size_t i = 0, next = 0; i < values_.size() / sizeof(T); ++i) {
-      const bool masked = is_set(bitmap_, i);
-      const auto kept = load<Bits>(rest_.values.data(), std::min(next, last));
-      store(values_.data(), i, masked ? static_cast<Bits>(value_) : kept);
-      next += !packed || !masked ? 1 : 0;
-    }
+    const std::byte* next = rest_.values.data();
+    for_each_run(
+        bitmap_, values_.size() / sizeof(T), [&](std::size_t first, std::size_t end, bool masked) {
+          if (masked) return fill(values_.data(), first, end, static_cast<Bits>(value_));
+          if (!packed) return;
+          std::memmove(values_.data() + first * sizeof(T), next, (end - first) * sizeof(T));
+          next += (end - first) * sizeof(T);
+        });
   });
 }
 

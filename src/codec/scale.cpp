@@ -35,7 +35,7 @@ Tail tail_of(const Scale& scale, Word bits) {
 }
 
 template <class Float>
-Buffer cut(const Scale& scale, Bytes values, Word* room) {
+Buffer cut(Scale scale, Bytes values, Word* room) {
   BitWriter tails(room);
   for (std::size_t i = 0; i < values.size() / sizeof(Float); ++i) {
     const Word bits = load<BitsOf<Float>>(values.data(), i);
@@ -51,7 +51,7 @@ Buffer cut(const Scale& scale, Bytes values, Word* room) {
 }
 
 template <class Float>
-bool join(const Scale& scale, BitReader tails, std::span<std::byte> values) {
+bool join(Scale scale, BitReader tails, std::span<std::byte> values) {
   for (std::size_t i = 0; i < values.size() / sizeof(Float); ++i) {
     Word bits = load<BitsOf<Float>>(values.data(), i);
     if (is_below_unit<Float>(scale, bits)) {
