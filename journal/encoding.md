@@ -64,7 +64,7 @@ too, are in [the encoding's page](../docs/internals/encoding.md).
 - Higher orders made things worse until the first round was held back. The first axis took a high
   order as if noise didn't matter, and later rounds only crept away from that.
 - A pure sine wave took 23.7 bits. The fit saw nothing left after one axis, because it used exact
-  weights where the codec uses 16 fraction bits. It now rounds them first.
+  weights where the codec stores fixed-point ones. It now rounds them first.
 - I expected masked elements to do best left in place, keeping their neighbours on all axes. Packing
   the others into a row was smaller for all three masked files: 10.65 bits against 11.46, 9.53
   against 12.00, and 16.27 against 17.48. In place should still win for a smooth block with padding,
@@ -74,6 +74,60 @@ too, are in [the encoding's page](../docs/internals/encoding.md).
   busy, and prefetching gained nothing there.
 - Highway's library costs every process that loads it 7 ms (8.3 ms to start an empty program, against
   1.3 ms). Tarn uses only its headers.
+
+## Making it fast without AVX-512
+
+The figures above came from a machine with AVX-512. The benchmark machine has AVX2, which can neither
+multiply 64-bit integers nor convert them to doubles, and there encoding and writing took 10 of the nightly
+run's 90 core-seconds. A profile with AVX2 forced gave about 11.5 ns a value, with the block in cache:
+5 in prediction, 2.4 in the first pass (which had not vectorised), and 1 each in conversion, fitting and the
+Rice code. These are nanoseconds a value for the swept field, with AVX2, on a busy machine:
+
+| step | encode | decode |
+|---|---|---|
+| encoding 2, block in cache | 11.5 to 13 | 7.0 to 7.8 |
+| sums in doubles, conversions by shifts, one fit for a series; block from memory | 4.3 to 7.9 | 3.4 to 6.1 |
+| the Rice code packs two rows at once, and takes seven unary levels without a branch | 4.6 to 7.0 | 4.3 to 6.4 |
+| a series keeps its scale too, and is read once | 3.1 to 3.8 | 3.0 to 3.9 |
+
+The Rice step is lost in that noise, and its gain was not measured alone. Sizes did not
+change: 21.41 bits after 40 sweeps before, and 21.37 after, as weights now have 20 fraction bits.
+
+Only the weighted sum moved to doubles. Values and residuals are still wrapping integers, so a prediction
+that overflows costs bits and never correctness, and there is no range check. Only reasoned about:
+
+- **Everything in doubles** saves six of 22 operations on each axis, but must prove that no residual loses a bit.
+- **Fused multiplication** would save about 0.3 core-seconds, but a processor without it would have to emulate
+  it exactly in order to decode.
+- **Bit-packing in place of the Rice code** saves about 0.3 core-seconds and adds about 0.45 bits a value. Those
+  bytes cost sockets and the disk as much.
+- **Lower orders.** A tap costs 0.1 ns, and a bit about 0.4 ns in sockets and writes, so processor time alone would
+  choose lower orders. They would add bytes, and the disk is the next limit.
+
+In the nightly run a value costs 7.5 ns, where the benchmark on one core of the same machine gives 4. Loops that
+touch no memory slow down as much as the others, which suggests that its 16 cores are hyperthreads of 8. We
+therefore didn't fuse the remaining passes.
+
+## Reading less than a block
+
+A scattered read of cold data reads about 350 kB and decodes for 0.5 ms. To read less, a block would have to be
+cut into boxes that decode alone, and their faces predict badly. Bits a value for one block of the field:
+
+| box | 20 sweeps | 40 | 60 | 80 |
+|---|---|---|---|---|
+| 32 x 64 x 64 (whole) | 30.5 | 21.5 | 18.1 | 15.9 |
+| 32 x 32 x 32 | 32.0 | 23.0 | 19.7 | 17.8 |
+| 32 x 16 x 16 | 34.7 | 27.9 | 23.7 | 20.9 |
+| 8 x 8 x 8 (one page, raw) | 42.7 | 39.2 | 36.9 | 35.4 |
+
+Sixteen boxes would add a quarter to every save in order to take 0.5 ms off a rare read, so blocks stay whole. An
+array that is mostly read at scattered points can be created with smaller blocks.
+
+## Encoding what workers send each other
+
+Encoding and decoding take 8 ns a value together and save about 5 bytes, so by arithmetic they pay only on a link
+slower than 0.65 GB/s for each core. Halos are thin, and would shrink less. Halos and hot copies therefore travel
+raw. A machine with many cores and one slow link would gain; that was not built.
 
 ## Left on the table
 

@@ -40,7 +40,7 @@ The likely cause is that each 4 KiB page is its own segment of a request. Blobs 
 2 MiB area marked `MADV_HUGEPAGE`, which is only a hint. Reading through it, with an extra copy, went
 from 1.4–1.5 to 2.5–2.6 GB/s. The table also shows that overwriting beats new space, which is why freed
 space is kept for a few seconds before it is given back. `fallocate` gained a tenth on new space and
-nothing after, and we left it out.
+nothing after, and we left it out at first. [Later changes](saving.md) added it, and removed the copy.
 
 One write in flight for each node, instead of two, halves the log's median wait (21–27 ms) and costs a
 tenth of the throughput (1.92–2.04 GB/s). We kept two. The wait is in the device's queue, so threads
