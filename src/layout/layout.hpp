@@ -67,6 +67,12 @@ class Layout {
     }
     return place;
   }
+  // Its offset plus shift_of() its block, unless the layout is cyclic.
+  std::uint64_t shifted_place_of(const Point4& index) const {
+    std::uint64_t place = 0;
+    for (int a = 0; a < kMaxRank; ++a) place += index[a] * axes_[a].element_stride;
+    return place;
+  }
   Point4 index_of(Place place) const;
 
   // The indices that a block holds, without its padding. In a cyclic layout there may be none.

@@ -22,7 +22,9 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
   const View& view = run_.checked_view(anchor.slot, anchor.index);
   run_.check_size("a call's arguments", size);
   const BlockNumber block = view.array->layout.place_of(anchor.index).block;
-  if (run_.is_scouting()) run_.scout({anchor.slot, true}, block, 0, return_address);
+  if (run_.is_scouting())
+    run_.scout({anchor.slot, true}, block, view.array->layout.shifted_place_of(anchor.index),
+               return_address);
   Reads::Route& route = run_.reads().route(view, block);
   Site& site = site_of(kernel, anchor.source, size);
   if (const Party* party = run_.visitor_to({anchor.slot, block})) {

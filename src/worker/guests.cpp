@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kBlocksAhead = 4;
 constexpr std::size_t kMostCopying = 8;
+constexpr double kOpenNs = 3e6;  // The work that leaves the lobby at once.
+constexpr Index kLeastOpened = 1024;
+constexpr double kRecentNs = 20e6;
 constexpr std::size_t kLineBytes = 64;
 // With a visitor for this many bytes of a block, reading all of it in order beats missing the
 // cache.
@@ -18,28 +21,25 @@ constexpr std::size_t kBytesPerCaller = 16 << 10;
 void Guests::admit(const std::shared_ptr<Party>& party) {
   parties_[party.get()] = party;
   const RunVisits& visits = party->visits();
+  slot_ = visits.slot;
   for (Index k = 0, next = 0; k < visits.stop_count(); ++k) {
     const RunVisits::Stop stop = visits.stop(k);
     const workspace::BlockKey key{visits.slot, stop.block};
-    std::vector<Segment>& segments = waiting_[key];
-    if (segments.empty()) order_.push_back(key);
-    segments.push_back({party.get(), next, next + stop.count});
+    lobby_.add(key, run_.visits().holder_of(key).has_value(),
+               {party.get(), next, next + stop.count});
     next += stop.count;
   }
 }
 
 void Guests::expect(const workspace::BlockKey& key) {
   Launch& launch = run_.launch();
-  if (copying_.size() == kMostCopying || (launch.has_kept(key) && !waiting_.contains(key)) ||
-      !copying_.insert(key).second)
-    return;
+  if (copying_.size() == kMostCopying || !copying_.insert(key).second) return;
   run_.reads().note(key, true);  // Any iteration may find it at hand.
   run_.traffic().bytes_copied += launch.view(key.first)->array->shape.bytes();
   const auto copy = std::make_shared<Buffer>();
   const Task arrived = run_.later([this, key, copy](Run& run) {
     copying_.erase(key);
     if (!copy->empty()) run.launch().take(key, std::move(*copy));
-    if (waiting_.contains(key)) order_.push_front(key);
   });
   launch.host().loop.post([launch = launch.shared_from_this(), key, copy, arrived,
                            source = run_.visits().source_of(key)] {
@@ -57,53 +57,91 @@ bool Guests::begin_turn(Index most) {
   return false;
 }
 
-// A block whose copy is on its way leaves the order, and rejoins it at the front.
-bool Guests::open_next_block() {
+void Guests::note_turn(Index ran, double began_ns) {
+  const double taken_ns = run_.launch().age_ns() - began_ns;
+  const double kept = kRecentNs / (kRecentNs + taken_ns);
+  recent_ns_ = recent_ns_ * kept + taken_ns;
+  recent_visitors_ = recent_visitors_ * kept + static_cast<double>(ran);
+}
+
+double Guests::pace_ns() const {
+  return recent_visitors_ > 0 ? recent_ns_ / recent_visitors_ : run_.visit_ns().value();
+}
+
+// False if a copy of it is yet to come.
+bool Guests::is_ready(const workspace::BlockKey& key) {
   Launch& launch = run_.launch();
-  while (!order_.empty()) {
-    const workspace::BlockKey key = order_.front();
-    const auto found = waiting_.find(key);
-    if (found == waiting_.end() || copying_.contains(key)) {
-      order_.pop_front();
-      continue;
-    }
-    for (std::size_t k = 1;
-         k < std::min(order_.size(), kBlocksAhead + 1) && launch.is_on_disk(key.first); ++k)
-      launch.ask_ahead(order_[k]);
-    if (!launch.bring(key)) {
-      const workspace::Home* home = launch.home_of(key);
-      if (home == nullptr) return false;
-      if (home->node != launch.host().self.node) {
-        if (copying_.size() == kMostCopying) return false;
-        expect(key);
-        continue;
-      }
-      if (!launch.load(key).ok()) return false;
-    }
-    order_.pop_front();
-    block_ = key;
-    segments_ = std::move(waiting_.extract(found).mapped());
-    run_.reads().note(key, true);
-    run_.reads().answer_from(key);
-    warm(launch.view(key.first)->find(key.second));
-    return next_segment();
-  }
+  if (copying_.contains(key)) return false;
+  const workspace::Home* home = launch.home_of(key);
+  if (home == nullptr) return false;
+  if (home->node == launch.host().self.node || launch.bring(key)) return true;
+  expect(key);
   return false;
 }
 
-void Guests::warm(const std::byte* contents) {
-  const workspace::OpenArray& array = *run_.launch().view(block_.first)->array;
+bool Guests::open_next_block() {
+  Launch& launch = run_.launch();
+  std::optional<workspace::BlockKey> next;
+  std::size_t passed = 0;
+  lobby_.look_ahead([&](const workspace::BlockKey& key) {
+    if (is_ready(key)) next = key;
+    return !next && ++passed < 4 * kMostCopying;
+  });
+  if (!next) return false;
+  std::size_t asked = 0;
+  if (launch.is_on_disk(next->first))
+    lobby_.look_ahead([&](const workspace::BlockKey& key) {
+      if (key != *next) launch.ask_ahead(key);
+      return ++asked <= kBlocksAhead;
+    });
+  if (!launch.bring(*next) && !launch.load(*next).ok()) return false;
+  open(*next);
+  return next_segment();
+}
+
+void Guests::open(const workspace::BlockKey& key) {
+  const View& view = *run_.launch().view(key.first);
+  const workspace::OpenArray& array = *view.array;
+  const std::byte* contents = view.find(key.second);
+  const bool is_warm = std::exchange(block_, key) == key;
+  const Index waiting = lobby_.count();
+  segments_ = lobby_.take(
+      key, std::max(kLeastOpened, static_cast<Index>(kOpenNs / run_.visit_ns().value())));
+  run_.reads().note(key, true);
+  run_.reads().answer_from(key);
+
   const bool calls = segments_.front().party->visits().calls;
   contents_ = calls ? 0 : reinterpret_cast<std::uintptr_t>(contents);
-  shift_ = static_cast<std::uint32_t>(array.layout.shift_of(block_.second));
+  shift_ = workspace::low_shift(array, key.second);
   element_size_ = array.element_size;
-  std::size_t count = 0;
-  for (const Segment& segment : segments_) count += segment.end - segment.next;
+  if (calls) sort_calls(array);
   const std::size_t bytes = array.shape.bytes();
-  if (count * (calls ? kBytesPerCaller : kBytesPerReader) < bytes) return;
+  if (is_warm || (waiting - lobby_.count()) * (calls ? kBytesPerCaller : kBytesPerReader) < bytes)
+    return;
   // These are loads, because a processor drops most of a long run of prefetches.
   for (std::size_t line = 0; line < bytes; line += kLineBytes)
     static_cast<void>(*static_cast<const volatile std::byte*>(contents + line));
+}
+
+// A call reads around its element, and mostly further along the slow axes, of which a block has
+// less. So calls overlap most when they are in order of the fast axes first.
+void Guests::sort_calls(const workspace::OpenArray& array) {
+  const Point4& extents = array.spec.layout.block;
+  const auto per_line = static_cast<std::uint32_t>(kLineBytes / array.element_size);
+  const auto row = static_cast<std::uint32_t>(extents[3]);
+  const auto rows = static_cast<std::uint32_t>(extents[2]);
+  std::vector<std::pair<std::uint64_t, Segment>> calls;
+  for (const Segment& segment : segments_) {
+    for (Index k = segment.next; k < segment.end; ++k) {
+      const std::uint32_t offset = segment.party->visits().visitor(k).place - shift_;
+      const std::uint64_t order =
+          std::uint64_t{offset % row / per_line} * rows + offset / row % rows;
+      calls.emplace_back(order, Segment{segment.party, k, k + 1});
+    }
+  }
+  std::ranges::sort(calls, {}, &decltype(calls)::value_type::first);
+  segments_.clear();
+  for (const auto& [order, call] : calls) segments_.push_back(call);
 }
 
 bool Guests::next_segment() {

@@ -5,9 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
-
-#include "worker/party.hpp"
+#include "worker/lobby.hpp"
 
 namespace tarn::worker {
 
@@ -29,6 +27,11 @@ class Guests {
   // Gives up a party whose visitors have all ended.
   std::shared_ptr<Party> part_with(const Party& party);
   bool empty() const { return parties_.empty(); }
+  Lobby& lobby() { return lobby_; }
+  Slot slot() const { return slot_; }  // Of the latest party.
+  // What a visitor has lately taken by the clock, with all else that the processor had to do.
+  double pace_ns() const;
+  void note_turn(Index ran, double began_ns);
 
   // From a fiber.
   bool has_next() { return turn_ > 0 && (current_.next < current_.end || next_segment()); }
@@ -43,14 +46,10 @@ class Guests {
  private:
   static constexpr Index kAhead = 8;
 
-  struct Segment {
-    Party* party = nullptr;
-    Index next = 0;
-    Index end = 0;
-  };
-
+  bool is_ready(const workspace::BlockKey& key);
   bool open_next_block();
-  void warm(const std::byte* contents);
+  void open(const workspace::BlockKey& key);
+  void sort_calls(const workspace::OpenArray& array);
   bool next_segment();
   // NOLINTBEGIN(performance-no-int-to-ptr): the address is only a hint.
   [[gnu::always_inline]] void prefetch(Index position) const {
@@ -61,8 +60,10 @@ class Guests {
 
   Run& run_;
   absl::flat_hash_map<const Party*, std::shared_ptr<Party>> parties_;
-  absl::flat_hash_map<workspace::BlockKey, std::vector<Segment>> waiting_;
-  std::deque<workspace::BlockKey> order_;
+  Lobby lobby_;
+  Slot slot_ = detail::kNoSlot;
+  double recent_ns_ = 0;
+  double recent_visitors_ = 0;
   absl::flat_hash_set<workspace::BlockKey> copying_;
 
   workspace::BlockKey block_;

@@ -45,21 +45,49 @@ bool Party::fits(const Launch& launch, const RunVisits& visits) {
   return fits;
 }
 
+bool Party::fits(const Launch& launch, const RunVisits& visits, const RunVisits::Reply& reply) {
+  const auto count = static_cast<std::size_t>(visits.count());
+  return reply.results.size() == count * launch.kernel().value_size &&
+         std::ranges::all_of(reply.columns, [&](const RunVisits::Column& column) {
+           const View* view = launch.view(column.slot);
+           return visits.returns_elements && view != nullptr &&
+                  view->array->spec.layout == launch.pieces()->layout().spec() &&
+                  column.values.size() == count * view->array->element_size &&
+                  (column.marks.empty() || column.marks.size() == count);
+         });
+}
+
+Party::Column* Party::column_of(const workspace::OpenArray& array, bool create) {
+  const auto found = std::ranges::find(columns_, array.spec.slot, &Column::slot);
+  if (found != columns_.end()) return &*found;
+  const layout::Layout& loop = launch_->pieces()->layout();
+  if (!create || !visits_.returns_elements || array.spec.layout != loop.spec()) return nullptr;
+  const auto count = static_cast<std::size_t>(visits_.count());
+  columns_.push_back({array.spec.slot, array.element_size,
+                      MutableBuffer(count * array.element_size), MutableBuffer(count)});
+  std::ranges::fill(columns_.back().marks.bytes(), std::byte{0});
+  if (!loop.is_cyclic()) ++inlined_;
+  return &columns_.back();
+}
+
 OwnElement Party::own_element(const workspace::OpenArray& array, Index position, bool create) {
-  auto column = std::ranges::find(columns_, array.spec.slot, &Column::slot);
-  if (column == columns_.end()) {
-    const layout::Layout& loop = launch_->pieces()->layout();
-    if (!create || !visits_.returns_elements || array.spec.layout != loop.spec()) return {};
-    const auto count = static_cast<std::size_t>(visits_.count());
-    column =
-        columns_.insert(column, {array.spec.slot, array.element_size,
-                                 MutableBuffer(count * array.element_size), MutableBuffer(count)});
-    std::ranges::fill(column->marks.bytes(), std::byte{0});
-    if (!loop.is_cyclic()) ++inlined_;
-    enter(position);
-  }
+  const Column* column = column_of(array, create);
+  if (column == nullptr) return {};
   return {column->values.data() + position * column->element_size,
           reinterpret_cast<detail::Mark*>(column->marks.data()) + position};
+}
+
+void Party::take_back(const RunVisits::Reply& reply, Index first, Index position, Index count) {
+  const auto copy = [&](const Buffer& from, const MutableBuffer& to, std::size_t size) {
+    std::copy_n(from.data() + first * size, count * size, to.data() + position * size);
+  };
+  copy(reply.results, results_, value_size_);
+  for (const RunVisits::Column& given : reply.columns) {
+    const Column& column = *column_of(*launch_->view(given.slot)->array, true);
+    copy(given.values, column.values, column.element_size);
+    given.marks.empty() ? void(std::fill_n(column.marks.data() + position, count, std::byte{1}))
+                        : copy(given.marks, column.marks, 1);
+  }
 }
 
 void Party::forget_own_elements(Index position) {

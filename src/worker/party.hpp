@@ -20,6 +20,7 @@ class Party {
   ~Party();
 
   static bool fits(const Launch& launch, const RunVisits& visits);
+  static bool fits(const Launch& launch, const RunVisits& visits, const RunVisits::Reply& reply);
 
   const RunVisits& visits() const { return visits_; }
   bool is_sample() const { return is_sample_; }
@@ -45,6 +46,9 @@ class Party {
   OwnElement own_element(const workspace::OpenArray& array, Index position, bool create);
   void forget_own_elements(Index position);
 
+  // Takes the elements and results of `count` visitors that were passed on, from `first` in the
+  // reply to `position` here.
+  void take_back(const RunVisits::Reply& reply, Index first, Index position, Index count);
   void reply(Outcome outcome);
 
  private:
@@ -55,6 +59,7 @@ class Party {
     MutableBuffer marks;
   };
 
+  Column* column_of(const workspace::OpenArray& array, bool create);
   std::span<const Column> inlined_columns() const { return {columns_.data(), inlined_}; }
 
   const std::shared_ptr<Launch> launch_;

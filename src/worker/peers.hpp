@@ -19,7 +19,8 @@ template <class Message>
 bool is_pure(const Message& message) {
   if constexpr (std::is_same_v<Message, RunPieces>) return message.pieces.empty();
   return std::is_same_v<Message, Gather> || std::is_same_v<Message, FetchParts> ||
-         std::is_same_v<Message, FetchBlock> || std::is_same_v<Message, RunCalls>;
+         std::is_same_v<Message, FetchBlock> || std::is_same_v<Message, RunCalls> ||
+         std::is_same_v<Message, OfferHelp>;
 }
 
 // It lives on the loop's thread.

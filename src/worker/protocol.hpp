@@ -318,7 +318,7 @@ struct RunVisits {
   };
   struct Visitor {
     std::uint32_t iteration;
-    std::uint32_t place;  // The low bits of its first read's, from the block's shifted address.
+    std::uint32_t place;  // The low bits of its element's, from the block's shifted address.
 
     static Visitor of(std::size_t source, Index position) {
       return {static_cast<std::uint32_t>(source << kOffsetBits | position), 0};
@@ -363,6 +363,16 @@ struct RunVisits {
     const std::byte* in = entries.data() + k * sizeof(Entry);
     return detail::unpack<Entry>(in);
   }
+};
+
+// From a worker that has nothing to do. The reply says whether it has been sent visitors.
+struct OfferHelp {
+  static constexpr net::Method kMethod = 651;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  NodeId helper{};
+  TARN_FIELDS(launch, helper)
+  using Reply = bool;
 };
 
 struct Deliver {

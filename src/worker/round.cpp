@@ -103,8 +103,6 @@ void scatter(const RunVisits& sent, const RunVisits::Column& column, const layou
   }
 }
 
-Status misfit() { return fault(Code::kInvalid, "a worker's reply fits no iterations of its loop"); }
-
 }  // namespace
 
 Round::Round(Launch& launch, Index most)
@@ -160,7 +158,6 @@ std::vector<std::pair<NodeId, RunVisits>> Round::deal(
 
 Status Round::unpack(const RunVisits& sent, const RunVisits::Reply& reply) {
   const std::size_t size = launch_.kernel().value_size;
-  if (reply.results.size() != sent.count() * size) return misfit();
 
   for (Index k = 0; size > 0 && k < sent.count(); ++k) {
     const Visitor visitor = sent.visitor(k);
@@ -180,10 +177,6 @@ Status Round::unpack(const RunVisits& sent, const RunVisits::Column& column) {
   const layout::Layout& layout = launch_.pieces()->layout();
   const View* view = launch_.view(column.slot);
   const auto count = static_cast<std::size_t>(sent.count());
-  if (!is_at_home_ || view == nullptr || view->array->spec.layout != layout.spec() ||
-      column.values.size() != count * view->array->element_size ||
-      (!column.marks.empty() && column.marks.size() != count))
-    return misfit();
 
   // A block that nothing was assigned to must not count as written.
   std::vector<Destination> destinations(sources_.size());

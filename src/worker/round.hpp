@@ -37,7 +37,7 @@ class Round {
   // Sorts the iterations into messages like `form`, by where `shares` says that each block goes.
   std::vector<std::pair<NodeId, RunVisits>> deal(
       RunVisits form, absl::FunctionRef<std::span<const cost::Share>(BlockNumber)> shares);
-  // Puts a reply's elements and results where the iterations would have.
+  // Puts the elements and results of a reply that fits where the iterations would have.
   Status unpack(const RunVisits& sent, const RunVisits::Reply& reply);
 
  private:

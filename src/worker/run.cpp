@@ -86,7 +86,7 @@ bool Run::advance() {
   if (start_tile() || start_iterations() || start_guests() || served) return true;
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
-  return calls_.send_all() || lanes_.run_all() || sent || report_if_done();
+  return calls_.send_all() || lanes_.run_all() || sent || relief_.offer() || report_if_done();
 }
 
 std::size_t Run::concurrency() const {

@@ -21,6 +21,7 @@
 #include "worker/partials.hpp"
 #include "worker/parts.hpp"
 #include "worker/reads.hpp"
+#include "worker/relief.hpp"
 #include "worker/thread_locals.hpp"
 #include "worker/visits.hpp"
 #include "workspace/outbox.hpp"
@@ -72,7 +73,8 @@ class Run {
   Cursor& cursor() { return cursor_; }
   Visits& visits() { return visits_; }
   Guests& guests() { return guests_; }
-  const cost::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
+  Relief& relief() { return relief_; }
+  cost::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
   std::uint64_t next_id() { return ++message_id_; }
   DenseRows& dense_rows() { return dense_rows_; }
   // How many iterations can share the wait for a reply.
@@ -161,7 +163,7 @@ class Run {
   Bits await_bits(Parked& into);
 
   // Around a call that runs here, to measure some of them.
-  void begin_call(cost::Site& site);
+  void begin_call(cost::Site& site, bool may_count = true);
   void begin_fetching_call(cost::Site& site, const detail::Anchor& anchor, std::size_t size);
   void end_call();
   void note_wait();
@@ -325,7 +327,10 @@ class Run {
   Lanes lanes_{*this};
   Visits visits_{*this};
   Guests guests_{*this};
+  Relief relief_{*this};
   cost::Average& visit_ns_ = executor_.site(launch_->kernel(), 0).body_ns;
+  double timed_ns_ = 0;  // Not yet in it.
+  Index timed_visitors_ = 0;
   std::vector<std::byte> local_result_;
   workspace::Outbox outbox_;
   Partials partials_;

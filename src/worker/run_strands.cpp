@@ -276,11 +276,11 @@ void Run::check_size(const char* what, std::size_t size) {
 
 // A call that seems to have written every array sends all its reads to read_own(), which counts
 // them.
-void Run::begin_call(cost::Site& site) {
+void Run::begin_call(cost::Site& site, bool may_count) {
   ++strand_.depth;
   if (strand_.sample != nullptr) return;
   const std::uint64_t run = site.runs++;
-  const bool counts_reads = run % kCallsPerCount == 0;
+  const bool counts_reads = run % kCallsPerCount == 0 && (may_count || run == 0);
   if (!counts_reads && run % kCallsPerTiming != 1 && run > kCallsPerTiming) return;
   if (counts_reads) context.written = ~std::uint64_t{0};
   strand_.sample = samples_.take();

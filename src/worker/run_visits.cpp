@@ -8,7 +8,15 @@ using detail::context;
 
 constexpr double kTurnNs = 300e3;
 constexpr double kMostVisitGrowth = 2;
+constexpr Index kFewestTimed = 128;
+constexpr double kLongestUntimedNs = 3e6;
 constexpr std::size_t kLargestCallInWindow = 1024;
+
+double thread_cpu_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -51,15 +59,23 @@ void Run::see_off(const Party& ended) {
 
 bool Run::start_guests() {
   const auto most = static_cast<Index>(kTurnNs / visit_ns_.value()) + 1;
+  const double began_ns = launch_->age_ns();
   if (!has_room_to_wait() || !guests_.begin_turn(most)) return false;
-  const double started_ns = launch_->age_ns();
+  const double cpu_ns = thread_cpu_ns();
   while (guests_.has_next() && !launch_->is_over()) {
     start({.kind = Strand::Kind::kVisits});
     resume_ready();
   }
-  if (const Index ran = most - guests_.left_in_turn(); ran > 0)
-    visit_ns_.add_time((launch_->age_ns() - started_ns) / static_cast<double>(ran),
-                       kMostVisitGrowth);
+  const Index ran = most - guests_.left_in_turn();
+  guests_.note_turn(ran, began_ns);
+  relief_.note_work();
+  // Short turns are taken together, as their first visitors find nothing in cache.
+  timed_ns_ += thread_cpu_ns() - cpu_ns;
+  timed_visitors_ += ran;
+  if (timed_visitors_ >= kFewestTimed || (ran > 0 && timed_ns_ > kLongestUntimedNs))
+    visit_ns_.add_time(
+        std::exchange(timed_ns_, 0) / static_cast<double>(std::exchange(timed_visitors_, 0)),
+        kMostVisitGrowth);
   return true;
 }
 
@@ -75,7 +91,7 @@ const std::byte* Run::call_here(const detail::Kernel& kernel, cost::Site& site, 
   const bool is_small = packed.size() <= kLargestCallInWindow;
   if (is_small)
     call = static_cast<std::byte*>(std::memcpy(alloca(packed.size()), call, packed.size()));
-  begin_call(site);
+  begin_call(site, false);
   try {
     if (!is_small || !try_in_window(kernel, guests_.block(), call)) kernel.call(call);
   } catch (...) {

@@ -71,6 +71,17 @@ Service::Service(Host& host) : host_(host) {
   serve_in_launch<RunVisits>([this](const auto& launch, RunVisits visits, auto done) {
     run_visits(launch, std::move(visits), std::move(done));
   });
+  serve_in_launch<OfferHelp>([this](const auto& launch, const OfferHelp& offer, Done<bool> done) {
+    if (launch->pieces() == nullptr || offer.helper == host_.self.node) return done(false);
+    // If the launch is over before the thread gets to it, the offer is refused.
+    const std::shared_ptr<bool> taken(
+        new bool(false),
+        [reply = from_any_thread(host_.loop, std::move(done))](const bool* answer) mutable {
+          reply(*std::unique_ptr<const bool>(answer));
+        });
+    executors_[next_executor_++ % executors_.size()]->post(
+        launch, [taken, helper = offer.helper](Run& run) { *taken = run.relief().accept(helper); });
+  });
   serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, Done<> done) {
     launch->accept(std::move(delivery), std::move(done));
   });

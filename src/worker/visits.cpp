@@ -19,10 +19,10 @@ constexpr double kLeastLateNs = 100e6;
 
 void Visits::begin() {
   const Launch& launch = run_.launch();
-  const cost::Average& visit_ns = run_.visit_ns();
-  if (launch.pieces() == nullptr || launch.kernel().has_long_iterations ||
-      visit_ns.value() > kHeavyNs)
-    return;
+  cost::Average& visit_ns = run_.visit_ns();
+  if (launch.pieces() == nullptr || launch.kernel().has_long_iterations) return;
+  // The estimate fades while none are sent, so that a loop whose work has changed is tried again.
+  if (visit_ns.value() > kHeavyNs) return visit_ns.add(visit_ns.value() * 0.8);
   no_blocks_ = decltype(no_blocks_)(launch.message().most_blocks);
   blind_tables_.assign(launch.message().slots, no_blocks_.data());
   state_ = State::kSampling;
@@ -35,7 +35,8 @@ void Visits::begin() {
   const NodeId self = launch.host().self.node;
   for (const auto& [block, shares] : plan_)
     if (std::ranges::count(shares, self, &cost::Share::node) > 0 &&
-        run_.launch().home_of({errand_.slot, block})->node != self)
+        run_.launch().home_of({errand_.slot, block})->node != self &&
+        !launch.has_kept({errand_.slot, block}))
       run_.guests().expect({errand_.slot, block});
 }
 
@@ -113,44 +114,61 @@ bool Visits::send_round() {
                                 .slot = errand_.slot,
                                 .calls = errand_.calls},
                                [this](BlockNumber block) { return shares_of(block); });
-  const auto sent = sent_.insert(sent_.end(), {std::move(round_), messages.size()});
-  for (auto& [node, visits] : messages) {
-    visits.id = run_.next_id();
-    visits.answered = std::exchange(answered_[node], {});
-    send(sent, node, visits);
+  const auto sent = sent_.insert(sent_.end(), {std::move(round_)});
+  for (const auto& [node, visits] : messages) {
+    sent->awaited.insert(node);
+    send(node, visits,
+         [this, sent, node = node, visits = visits,
+          sent_ns = launch.age_ns()](const RunVisits::Reply& reply) {
+           Launch& launch = run_.launch();
+           if (!launch.has_failed())
+             if (Status status = sent->round->unpack(visits, reply); !status.ok())
+               return launch.give_up(std::move(status));
+           sent->waits_ns.push_back(launch.age_ns() - sent_ns);
+           sent->awaited.erase(sent->awaited.find(node));
+           if (sent->awaited.empty()) end(sent);
+         });
   }
   if (messages.empty()) end(sent);
   return true;
 }
 
-void Visits::send(std::list<Sent>::iterator sent, NodeId node, const RunVisits& visits) {
+void Visits::send(NodeId node, RunVisits visits,
+                  std::function<void(const RunVisits::Reply&)> done) {
   Launch& launch = run_.launch();
-  const auto done = [this, sent, node, visits, executor = &run_.executor(),
-                     launch = launch.shared_from_this(),
-                     sent_ns = launch.age_ns()](RunVisits::Reply reply) {
-    executor->post(launch, [=, this, reply = std::move(reply)](Run& run) mutable {
-      sent->waits_ns.push_back(run.launch().age_ns() - sent_ns);
-      answered_[node].push_back(visits.id);
-      answered(sent, visits, std::move(reply));
-    });
+  visits.id = run_.next_id();
+  visits.answered = std::exchange(answered_[node], {});
+  const auto answered = [this, node, visits, done = std::move(done)](RunVisits::Reply& reply) {
+    Launch& launch = run_.launch();
+    if (!reply.outcome.status.ok()) return launch.report(std::move(reply.outcome));
+    if (!Party::fits(launch, visits, reply))
+      return launch.give_up(
+          fault(Code::kInvalid, "a worker's reply fits no iterations of its loop"));
+    answered_[node].push_back(visits.id);
+    launch.note_failure(reply.lowest_failure);
+    run_.add(std::move(reply.outcome));
+    done(reply);
+  };
+  const auto post = [answered, executor = &run_.executor(),
+                     launch = launch.shared_from_this()](RunVisits::Reply reply) {
+    executor->post(launch, [answered, reply = std::move(reply)](Run&) mutable { answered(reply); });
   };
   if (node == launch.host().self.node)
-    return run_.host(std::make_shared<Party>(launch.shared_from_this(), visits, done));
+    return run_.host(std::make_shared<Party>(launch.shared_from_this(), visits, post));
   run_.traffic().iterations_sent += visits.count();
   launch.call<RunVisits>(node, visits,
-                         [done](RunVisits::Reply reply, Duration) { done(std::move(reply)); });
+                         [post](RunVisits::Reply reply, Duration) { post(std::move(reply)); });
 }
 
-void Visits::answered(std::list<Sent>::iterator sent, const RunVisits& visits,
-                      RunVisits::Reply reply) {
-  Launch& launch = run_.launch();
-  if (!reply.outcome.status.ok()) return launch.report(std::move(reply.outcome));
-  launch.note_failure(reply.lowest_failure);
-  if (!launch.has_failed())
-    if (Status status = sent->round->unpack(visits, reply); !status.ok())
-      return launch.give_up(std::move(status));
-  run_.add(std::move(reply.outcome));
-  if (sent->waits_ns.size() == sent->messages) end(sent);
+std::vector<NodeId> Visits::helpable() const {
+  const Launch& launch = run_.launch();
+  std::vector<NodeId> nodes;
+  if (sent_.empty() ||
+      (errand_.calls && launch.message().policy.kind == cost::Policy::Kind::kFraction))
+    return nodes;
+  std::ranges::remove_copy(sent_.front().awaited, std::back_inserter(nodes),
+                           launch.host().self.node);
+  return nodes;
 }
 
 // Among hundreds of nodes one is nearly always late, as it waits for copies. Leaving the plan makes

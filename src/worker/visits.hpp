@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "worker/round.hpp"
 #include "worker/survey.hpp"
@@ -24,6 +25,10 @@ class Visits {
   bool has_room();
   void take(OpenPiece& piece);
   bool send_round();
+  // `done` runs on this thread with a reply that fits, unless the launch is given up.
+  void send(NodeId node, RunVisits visits, std::function<void(const RunVisits::Reply&)> done);
+  // The workers that still have visitors of this thread's, if the policy lets those be moved.
+  std::vector<NodeId> helpable() const;
 
   // Whether the iterations of the cursor's piece, or of a sample, are to be stopped.
   bool is_scouting() const { return state_ != State::kOff; }
@@ -51,14 +56,13 @@ class Visits {
   enum class State : std::uint8_t { kOff, kSampling, kScouting };
   struct Sent {
     std::unique_ptr<Round> round;
-    std::size_t messages = 0;
+    std::multiset<NodeId> awaited;
     std::vector<double> waits_ns;
   };
 
   Index round_size() const;
   std::span<const cost::Share> shares_of(BlockNumber block);
-  void send(std::list<Sent>::iterator sent, NodeId node, const RunVisits& visits);
-  void answered(std::list<Sent>::iterator sent, const RunVisits& visits, RunVisits::Reply reply);
+
   bool is_held_up(const std::vector<double>& waits_ns) const;
   void end(std::list<Sent>::iterator sent);
 
