@@ -11,9 +11,7 @@ constexpr double kOpenNs = 3e6;  // The work that leaves the lobby at once.
 constexpr Index kLeastOpened = 1024;
 constexpr double kRecentNs = 20e6;
 constexpr std::size_t kLineBytes = 64;
-// With a visitor for this many bytes of a block, reading all of it in order beats missing the
-// cache.
-constexpr std::size_t kBytesPerReader = 512;
+// With a call for this many bytes of a block, reading all of it in order beats missing the cache.
 constexpr std::size_t kBytesPerCaller = 16 << 10;
 
 }  // namespace
@@ -104,7 +102,6 @@ void Guests::open(const workspace::BlockKey& key) {
   const workspace::OpenArray& array = *view.array;
   const std::byte* contents = view.find(key.second);
   const bool is_warm = std::exchange(block_, key) == key;
-  const Index waiting = lobby_.count();
   segments_ = lobby_.take(
       key, std::max(kLeastOpened, static_cast<Index>(kOpenNs / run_.visit_ns().value())));
   run_.reads().note(key, true);
@@ -114,10 +111,10 @@ void Guests::open(const workspace::BlockKey& key) {
   contents_ = calls ? 0 : reinterpret_cast<std::uintptr_t>(contents);
   shift_ = workspace::low_shift(array, key.second);
   element_size_ = array.element_size;
-  if (calls) sort_calls(array);
+  if (!calls) return;
+  sort_calls(array);
   const std::size_t bytes = array.shape.bytes();
-  if (is_warm || (waiting - lobby_.count()) * (calls ? kBytesPerCaller : kBytesPerReader) < bytes)
-    return;
+  if (is_warm || segments_.size() * kBytesPerCaller < bytes) return;
   // These are loads, because a processor drops most of a long run of prefetches.
   for (std::size_t line = 0; line < bytes; line += kLineBytes)
     static_cast<void>(*static_cast<const volatile std::byte*>(contents + line));

@@ -44,7 +44,7 @@ class Guests {
   Index left_in_turn() const { return turn_; }
 
  private:
-  static constexpr Index kAhead = 8;
+  static constexpr Index kAhead = 12;
 
   bool is_ready(const workspace::BlockKey& key);
   bool open_next_block();
