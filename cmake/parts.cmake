@@ -37,11 +37,15 @@ function(tarn_bench name)
   target_link_libraries(bench-${name} PRIVATE ${ARGN})
 endfunction()
 
+add_custom_target(examples)
+add_dependencies(examples product)
+
 # Builds this folder's main.cpp, as a user would, into the program example-NAME.
 function(tarn_example name)
   add_executable(example-${name} main.cpp)
   target_link_libraries(example-${name} PRIVATE tarn::tarn)
   target_compile_options(example-${name} PRIVATE -O3)
+  add_dependencies(examples example-${name})
 endfunction()
 
 # Runs each of this folder's test_*.py with pytest.
