@@ -74,6 +74,9 @@ std::string Process::out() const { return captured(out_); }
 std::string Process::err() const { return captured(err_); }
 
 Outcome Process::wait(std::chrono::seconds limit) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  limit *= 3;  // Programs run several times slower.
+#endif
   const auto has_ended = [this] {
     if (int status = 0; !exit_code_ && ::waitpid(pid_, &status, WNOHANG) == pid_) {
       exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);

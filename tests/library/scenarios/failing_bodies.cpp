@@ -65,7 +65,7 @@ TEST(FailingBodies, CannotCatchTheirWayOutOfBounds) {
       "out of bounds");
 }
 
-[[gnu::no_sanitize("address", "undefined")]] void write_to_nowhere() {
+[[gnu::no_sanitize("address", "undefined", "thread"), gnu::noinline]] void write_to_nowhere() {
   static int* volatile nowhere = nullptr;
   *nowhere = 1;
 }
