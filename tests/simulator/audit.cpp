@@ -80,11 +80,16 @@ Routine<> Audit::create_arrays(Caller& caller) {
     const auto array = co_await until<catalog::ArrayInfo>(
         [&](auto done) { caller.client().create(wanted, done); });
     if (!array.ok()) co_return array.status();
-    std::set<GroupId> groups;
-    while (groups.size() < workload_.plan.blocks_per_array) {
-      groups.insert(static_cast<GroupId>(world_.random().below(cluster_.map().groups.size())));
+    Random& random = world_.random();
+    std::set<Block> chosen;
+    GroupId group{};
+    while (chosen.size() < workload_.plan.blocks_per_array) {
+      if (chosen.empty() || random.chance(0.5)) {
+        group = static_cast<GroupId>(random.below(cluster_.map().groups.size()));
+      }
+      chosen.insert(block_of(*array, group, random.below(kBlocksPerGroup)));
     }
-    for (const GroupId group : groups) workload_.blocks.push_back(block_of(*array, group));
+    workload_.blocks.insert(workload_.blocks.end(), chosen.begin(), chosen.end());
   }
   co_return Status{};
 }

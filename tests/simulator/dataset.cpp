@@ -9,14 +9,14 @@ catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name) 
   catalog::LayoutSpec& layout = array.layout;
   layout.groups_per_share = map.groups_per_share;
   layout.shares = map.groups.size() / map.groups_per_share;
-  layout.extents[3] = map.groups.size() * kBlockElements;
+  layout.extents[3] = map.groups.size() * kBlocksPerGroup * kBlockElements;
   layout.block[3] = kBlockElements;
   layout.grid[3] = layout.shares;
   return array;
 }
 
-Block block_of(const catalog::ArrayInfo& array, GroupId group) {
-  return {array.id, number(group), group};
+Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which) {
+  return {array.id, BlockNumber{number(group)} * kBlocksPerGroup + which, group};
 }
 
 store::Scope scope_of(const std::vector<Block>& blocks) {

@@ -39,9 +39,11 @@ inline constexpr history::Value kNameRuledOut = 2;
 inline constexpr std::uint32_t kScratchNames = 2;
 inline history::Cell array_name_cell(std::uint32_t name) { return 1 + name; }
 
-// An array with one block in each data group.
+inline constexpr std::uint32_t kBlocksPerGroup = 2;
+
+// An array with blocks in each data group, and one of those.
 catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name);
-Block block_of(const catalog::ArrayInfo& array, GroupId group);
+Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which = 0);
 
 store::Scope scope_of(const std::vector<Block>& blocks);
 
