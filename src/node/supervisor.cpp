@@ -166,17 +166,28 @@ std::vector<Supervisor::WorkerHandle> Supervisor::all() const {
   return all;
 }
 
+// A busy file system can hold up even a new folder for long, so the loop doesn't make it.
 void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable executable) {
   const os::Path scratch = folder_ / fmt::format("scratch-{}", ++launches_);
-  const auto clean_up = [this, scratch] {
-    loop_.offload(
-        [scratch] {
-          std::error_code ignored;  // What stays is removed when the node next starts.
-          std::filesystem::remove_all(scratch, ignored);
-        },
-        [] {});
-  };
-  if (const Status made = os::make_folder(scratch); !made.ok()) return end(worker, made);
+  const auto made = std::make_shared<Status>();
+  loop_.offload([scratch, made] { *made = os::make_folder(scratch); },
+                [this, worker, executable = std::move(executable), scratch, made] {
+                  if (!is_current(worker)) return clean_up(scratch);
+                  made->ok() ? spawn(worker, executable, scratch) : end(worker, *made);
+                });
+}
+
+void Supervisor::clean_up(const os::Path& scratch) {
+  loop_.offload(
+      [scratch] {
+        std::error_code ignored;  // What stays is removed when the node next starts.
+        std::filesystem::remove_all(scratch, ignored);
+      },
+      [] {});
+}
+
+void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
+                       const os::Path& scratch) {
   share_memory();
   auto started = launch_worker(loop_, options_,
                                {{self_, worker->program},
@@ -184,12 +195,12 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
                                 *executable,
                                 scratch,
                                 worker->memory.allowance},
-                               [this, worker, clean_up](const Ending& ending) {
+                               [this, worker, scratch](const Ending& ending) {
                                  process_ended(worker, ending);
-                                 clean_up();
+                                 clean_up(scratch);
                                });
   if (!started.ok()) {
-    clean_up();
+    clean_up(scratch);
     return end(worker, started.status());
   }
   worker->pid = started->pid;

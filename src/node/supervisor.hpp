@@ -54,6 +54,9 @@ class Supervisor {
   std::vector<WorkerHandle> all() const;
 
   void launch(const WorkerHandle& worker, ExecutableCache::Executable executable);
+  void spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
+             const os::Path& scratch);
+  void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending);
   void tick();
   void schedule_tick();
