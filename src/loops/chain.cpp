@@ -268,7 +268,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     if (outcome.status.ok()) continue;
     crew_ = nullptr;
     // A new workspace won't hold the earlier steps once they are saved, and may have room.
-    if (outcome.status.code == Code::kLimit &&
+    if ((outcome.status.code == Code::kLimit || outcome.status.code == Code::kCannotSpill) &&
         (unsaved_.front().get() != &step || !basis_->own.empty())) {
       idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
       crew_ = nullptr;
@@ -288,7 +288,7 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     return {};
   }
   const Status& status = outcome.status;
-    fprintf(stderr, "RECOVER %d %s\n", int(status.code), status.message.c_str());
+  fprintf(stderr, "RECOVER %d %s\n", int(status.code), status.message.c_str());
   const Time now = program_.connection->loop().now();
   switch (status.code) {
     case Code::kConflict:

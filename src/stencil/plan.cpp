@@ -105,30 +105,46 @@ double ns_per_sweep(const Region& region, const Point4& extents, const Pass& pas
          static_cast<double>(pass.depth);
 }
 
-// How far a tile may go along its wave's axis. It holds the blocks that it reads and writes.
-Index longest_wave(const Region& region, const Cut& cut, const Point4& block, const Pass& pass,
-                   std::size_t element_size, const Means& means) {
-  const int axis = cut.wave_axis;
-  // In blocks, with `across` as the extents of the other axes.
-  const auto length_in = [&](std::size_t bytes, const Point4& across) {
-    Region layer{.extents = block};
-    for (int a = 0; a < kMaxRank; ++a) {
-      if (a == axis) continue;
-      const Index overhang = across[a] < region.extents[a] ? 2 * pass.depth * pass.radius[a] : 0;
-      layer.extents[a] *= divide_up(across[a] + overhang, block[a]) + (overhang > 0 ? 1 : 0);
-    }
-    const double layers = static_cast<double>(bytes / element_size) / volume(layer);
-    const auto inputs = static_cast<double>(pass.arrays.size());
-    const auto halo =
-        static_cast<double>(2 * divide_up(pass.depth * pass.radius[axis], block[axis]));
-    return static_cast<Index>((layers - inputs * halo) / (inputs + 1));
+// How many blocks long, on the wave's axis, a part of a region may be if the blocks that it reads
+// and writes are to fit in `bytes`. `across` has its other extents.
+Index length_in(std::size_t bytes, const Point4& across, const Region& region, int axis,
+                const Point4& block, const Pass& pass, std::size_t element_size) {
+  Region layer{.extents = block};
+  for (int a = 0; a < kMaxRank; ++a) {
+    if (a == axis) continue;
+    const Index overhang = across[a] < region.extents[a] ? 2 * pass.depth * pass.radius[a] : 0;
+    layer.extents[a] *= divide_up(across[a] + overhang, block[a]) + (overhang > 0 ? 1 : 0);
+  }
+  const double layers =
+      static_cast<double>(bytes) / static_cast<double>(element_size) / volume(layer);
+  const auto inputs = static_cast<double>(pass.arrays.size());
+  const auto halo = static_cast<double>(2 * divide_up(pass.depth * pass.radius[axis], block[axis]));
+  return static_cast<Index>((layers - inputs * halo) / (inputs + 1));
+}
+
+// The extents of a band of whole tiles. If a band stays in memory, the next finds there the blocks
+// that they share, so a region that is too wide for that is swept in strips.
+Point4 band_for(const Region& region, const Cut& cut, const Point4& block, const Pass& pass,
+                std::size_t element_size, const Means& means) {
+  const auto length = [&](std::size_t bytes, const Point4& across) {
+    return length_in(bytes, across, region, cut.wave_axis, block, pass, element_size);
   };
-  // If a whole band stays in memory, the next finds there the blocks that they share.
-  const Index for_band = length_in(2 * means.threads * means.working_bytes, region.extents);
-  const Index for_tile = length_in(means.working_bytes, cut.tile);
-  const bool bands_pay =
-      for_band * block[axis] >= std::max<Index>(1, 4 * pass.depth * pass.radius[axis]);
-  return std::max<Index>(1, bands_pay ? std::min(for_band, for_tile) : for_tile) * block[axis];
+  const std::size_t band_bytes = 3 * means.threads * means.working_bytes;
+  Point4 band = region.extents;
+  for (Point4 strips{1, 1, 1, 1}; length(band_bytes, band) < 1;) {
+    Point4 slack{};
+    for (int a = 0; a < kMaxRank; ++a)
+      if (a != cut.wave_axis && band[a] > std::max(cut.tile[a], block[a]))
+        slack[a] = divide_up(band[a], block[a]);
+    const auto axis = std::ranges::max_element(slack) - slack.begin();
+    if (slack[axis] == 0) break;
+    strips[axis] += 1 + strips[axis] / 8;
+    band[axis] = divide_up(region.extents[axis], strips[axis] * cut.tile[axis]) * cut.tile[axis];
+  }
+  band[cut.wave_axis] =
+      block[cut.wave_axis] *
+      std::max<Index>(1, std::min(length(band_bytes, band), length(means.working_bytes, cut.tile)));
+  return band;
 }
 
 void join_along(int axis, std::vector<Region>& regions) {
@@ -159,9 +175,9 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
   Lattice grid{.first = region.first};
   for (int a = 0; a < kMaxRank; ++a) grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
   const Index waves = divide_up(static_cast<Index>(2 * means.threads - 1), grid.size());
+  const Point4 band = band_for(region, cut, layout.spec().block, pass, element_size, means);
   cut.tile[cut.wave_axis] =
-      std::min(divide_up(region.extents[cut.wave_axis], waves),
-               longest_wave(region, cut, layout.spec().block, pass, element_size, means));
+      std::min(divide_up(region.extents[cut.wave_axis], waves), band[cut.wave_axis]);
   const bool is_large = volume(region) * static_cast<double>(element_size) >
                         static_cast<double>(means.threads) * kSharedCacheBytes;
   grid.count[cut.wave_axis] = divide_up(region.extents[cut.wave_axis], cut.tile[cut.wave_axis]);
@@ -174,8 +190,12 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
       tile.extents[a] = std::min(cut.tile[a], region.first[a] + region.extents[a] - tile.first[a]);
     tiles.push_back({tile, cut.wave_axis, cut.planes, is_large});
   }
-  std::ranges::stable_sort(tiles, {},
-                           [&](const Tile& tile) { return tile.region.first[cut.wave_axis]; });
+  std::ranges::stable_sort(tiles, {}, [&](const Tile& tile) {
+    Point4 strip{};
+    for (int a = 0; a < kMaxRank; ++a)
+      if (a != cut.wave_axis) strip[a] = (tile.region.first[a] - region.first[a]) / band[a];
+    return std::pair(strip, tile.region.first[cut.wave_axis]);
+  });
   return tiles;
 }
 

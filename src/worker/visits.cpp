@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostRounds = 2;  // One is scouted while the other is away.
 constexpr Index kLargestRound = 1 << 20;
+constexpr Index kRoomOnDisk = 2;    // Times what a thread may otherwise keep.
 constexpr Index kTrialRound = 256;  // Of calls that have never been timed.
 constexpr double kRoundNs = 200e6;
 // A heavier iteration hardly notices how it travels, and gains from being placed by itself.
@@ -55,9 +56,9 @@ Index Visits::round_size() const {
   const auto fitting =
       static_cast<Index>(launch.working_bytes() / kMostRounds /
                          (Round::kBytesPerVisitor + 3 * launch.kernel().value_size));
-  // Each round may have to read every block, which outweighs all else.
+  // Each round may have to read every block, so memory is better spent on rounds than on blocks.
   if (launch.is_on_disk(errand_.slot) && (visit_ns.measured() || !errand_.calls))
-    return std::min(fitting, launch.pieces()->left() + kPieceIterations);
+    return std::min(kRoomOnDisk * fitting, launch.pieces()->left() + kPieceIterations);
   const Index most = std::min({fitting, kLargestRound, launch.pieces()->left() + kPieceIterations});
   if (!visit_ns.measured()) return errand_.calls ? kTrialRound : most;
   return std::min(most, static_cast<Index>(kRoundNs / visit_ns.value()));

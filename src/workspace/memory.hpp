@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/buffer.hpp"
+#include "base/buffer_pool.hpp"
 
 namespace tarn::workspace {
 
-inline constexpr std::size_t kPageBytes = 4096;
 inline std::size_t in_whole_pages(std::size_t size) {
   return (size + kPageBytes - 1) / kPageBytes * kPageBytes;
 }

@@ -11,6 +11,7 @@ constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a ship
 constexpr std::size_t kMemoryPerOwnWrite = 512;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 constexpr std::size_t kSavedAhead = 3;
+constexpr std::size_t kMostSavedPerMemory = 8;
 
 void sort_without_repeats(std::vector<BlockKey>& keys) {
   std::ranges::sort(keys);
@@ -48,7 +49,7 @@ Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
 }
 
 Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn) {
-  const Result<Block*> held = ready_for_writes(key, turn.launch);
+  const Result<Block*> held = ready_for_writes(key, turn);
   if (!held.ok()) return held.status();
   if (Status status = pager_.make_room(array(key.first)->shape.bytes()); !status.ok())
     return status;
@@ -58,7 +59,7 @@ Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn) 
 
 Status Workspace::add_writes(BlockWrites writes, Turn turn) {
   const BlockKey key{writes.slot, writes.block};
-  const Result<Block*> held = ready_for_writes(key, turn.launch);
+  const Result<Block*> held = ready_for_writes(key, turn);
   if (!held.ok()) return held.status();
   std::unique_lock lock((*held)->pending_mutex);
   WriteSet& all = write_set(key, **held, turn);
@@ -111,6 +112,8 @@ Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step, s
   Edit edit = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
   recount(held);
+  if (held.unsaved.empty())
+    saved_bytes_ += held.contents.size() - std::exchange(held.saved_bytes, held.contents.size());
   if (edit.whole.empty()) return Change{{}, std::move(edit.overlay), edit.uses_old};
 
   Result<Buffer> whole = edit.whole.hold();
@@ -154,8 +157,9 @@ LogIndex Workspace::index_of(const BlockKey& key) const {
   return home_of(array(key.first)->layout.group_of(key.second))->index;
 }
 
-Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, std::uint32_t launch) {
-  Status status = check_records();
+Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
+  const std::uint32_t launch = turn.launch;
+  Status status = check_limits(turn.step);
   if (status.ok() && has_many_lists()) status = pack_lists();
   if (status.ok() && pager_.is_paging()) status = pager_.make_room(0);
   if (!status.ok()) return status;
@@ -261,10 +265,16 @@ void Workspace::recount(Block& block) {
   std::size_t bytes = kBlockRecordBytes + block.overlay.size() * kOverlayEntryBytes;
   for (const auto& [step, edit] : block.unsaved) bytes += edit.overlay.size() * kOverlayEntryBytes;
   record_bytes_ += bytes - std::exchange(block.counted_bytes, bytes);
+  if (!block.unsaved.empty()) saved_bytes_ -= std::exchange(block.saved_bytes, 0);
 }
 
-Status Workspace::check_records() const {
-  const std::size_t limit = cache_.memory_bytes() / 4 * 3;
+// At a limit, the caller moves a step that follows others to a new workspace.
+Status Workspace::check_limits(std::uint32_t step) {
+  const std::size_t memory = cache_.memory_bytes();
+  if (newest_step_.exchange(step) != step && memory != 0 &&
+      saved_bytes_ > kMostSavedPerMemory * memory)
+    return fault(Code::kLimit, "a worker still holds too much of the steps before it");
+  const std::size_t limit = memory / 4 * 3;
   if (limit == 0 || record_bytes_ <= limit) return {};
   return fault(Code::kLimit,
                "it writes so many blocks that their records would take more than the {} MiB that a "

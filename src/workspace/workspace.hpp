@@ -77,6 +77,7 @@ class Workspace : public Snapshot {
     std::map<std::uint32_t, Edit> unsaved;  // By step.
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
     std::size_t counted_bytes = 0;  // Of the above, in record_bytes_.
+    std::size_t saved_bytes = 0;
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
@@ -87,7 +88,7 @@ class Workspace : public Snapshot {
   Block& block(const BlockKey& key);
   LogIndex index_of(const BlockKey& key) const;
   // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
-  Result<Block*> ready_for_writes(const BlockKey& key, std::uint32_t launch);
+  Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
   WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
 
   // These need the block's contents_mutex. With `at_once`, it stops at writes that need work, and
@@ -100,7 +101,7 @@ class Workspace : public Snapshot {
   void recount(Block& block);
 
   void ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch);
-  Status check_records() const;
+  Status check_limits(std::uint32_t step);
   bool has_many_lists() const;
   Status pack_lists();
 
@@ -108,6 +109,9 @@ class Workspace : public Snapshot {
   Pager& pager_;
   std::atomic<std::size_t> record_bytes_ = 0;  // What can't leave memory.
   std::atomic<std::size_t> listed_bytes_ = 0;  // In write sets, and not yet packed.
+  // Of contents that have been taken to be saved. They are kept, as the snapshot is older.
+  std::atomic<std::size_t> saved_bytes_ = 0;
+  std::atomic<std::uint32_t> newest_step_ = 0;
   std::mutex packing_;
 
   std::mutex mutex_;

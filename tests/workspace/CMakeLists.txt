@@ -1,1 +1,1 @@
-tarn_test(workspace tarn_loops)
+tarn_test(workspace tarn_loops tarn_test_support)

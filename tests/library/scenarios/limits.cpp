@@ -85,6 +85,15 @@ TEST(SmallMemory, TakesMoreThanItHoldsInOverlappedSteps) {
   EXPECT_EQ(reduce(Domain{16}, sum, [=](Index slab) { return a(slab * kSlab); }), 16);
 }
 
+// The values compress to almost nothing, but not until they are saved.
+TEST(SmallMemory, TakesMoreThanItsDisksCouldSpillInOverlappedSteps) {
+  constexpr Index kSlab = 6 * kMebi;
+  const Line a = fresh<std::uint64_t>("a", spread(12 * kSlab, kMebi / 8));
+  for (Index first = 0; first < a.domain().size(); first += kSlab)
+    step_async([&] { forall(Domain{kSlab / 32}, [=](Index i) { a(first + 32 * i) = 1; }); });
+  EXPECT_EQ(reduce(Domain{12}, sum, [=](Index slab) { return a(slab * kSlab); }), 12);
+}
+
 TEST(SmallMemory, RefusesArgumentsThatAreTooLarge) {
   const Line a = fresh<std::uint64_t>("a", Domain{1});
   const std::string huge(513 * kMebi, 'x');

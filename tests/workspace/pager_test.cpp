@@ -1,0 +1,138 @@
+// Pages keep their bytes through the disk, within the allowance, or say why they can't.
+#include "workspace/pager.hpp"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "support/scratch.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+constexpr std::size_t kAllowance = 2 << 20;
+constexpr std::size_t kSize = 64 << 10;
+constexpr std::size_t kPages = 4 * kAllowance / kSize;
+
+class Paging : public ::testing::Test {
+ protected:
+  void start(std::uint64_t most_disk_bytes = 0) {
+    pager.emplace(Pager::Options{kAllowance, scratch.path(), most_disk_bytes});
+  }
+
+  Result<Page> page_of(std::size_t value, std::size_t size = kSize) {
+    if (Status status = pager->make_room(size); !status.ok()) return status;
+    const Pager::Fresh fresh = pager->allocate(size);
+    std::ranges::fill(fresh.memory.bytes(), static_cast<std::byte>(value));
+    return fresh.page;
+  }
+
+  std::vector<Page> many_pages() {
+    std::vector<Page> pages(kPages);
+    for (std::size_t k = 0; k < kPages; ++k) pages[k] = *page_of(k);
+    return pages;
+  }
+
+  static bool has(const Page& page, std::size_t value) {
+    const Result<Buffer> held = page.hold();
+    return held.ok() && std::ranges::count(held->bytes(), static_cast<std::byte>(value)) ==
+                            static_cast<std::ptrdiff_t>(page.size());
+  }
+
+  // The spill file has no name, but this process has it open.
+  std::filesystem::path spill_file() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code closed;
+      if (read_symlink(entry, closed).parent_path() == canonical(scratch.path())) return entry;
+    }
+    return {};
+  }
+
+  testing::Scratch scratch;
+  std::optional<Pager> pager;
+};
+
+TEST_F(Paging, KeepsFourTimesItsAllowanceAndLeavesNothingBehind) {
+  start();
+  std::vector<Page> pages = many_pages();
+  for (std::size_t k = 0; k < kPages; ++k) {
+    EXPECT_TRUE(has(pages[k], k));
+    EXPECT_LE(block_bytes_in_use(), kAllowance);
+  }
+  EXPECT_TRUE(is_empty(scratch.path()));
+  EXPECT_GT(file_size(spill_file()), kAllowance);
+  pages.clear();
+  EXPECT_TRUE(testing::eventually(
+      [&] { return file_size(spill_file()) == 0 && block_bytes_in_use() == 0; }));
+}
+
+TEST_F(Paging, KeepsWhatThreadsWriteToPagesOfAnySize) {
+  start();
+  std::vector<std::jthread> threads;
+  threads.reserve(4);
+  for (int seed = 0; seed < 4; ++seed) {
+    threads.emplace_back([this, seed] {
+      std::mt19937_64 random(seed);
+      std::vector<std::pair<Page, std::size_t>> pages(kPages / 2);
+      for (auto& [page, value] : pages)
+        page = *page_of(value, 1 + random() % (random() % 4 == 0 ? 5000 : 2 * kSize));
+      for (int turn = 0; turn < 150; ++turn) {
+        auto& [page, value] = pages[random() % pages.size()];
+        pages[random() % pages.size()].first.ask_ahead();
+        ASSERT_TRUE(has(page, value));
+        if (random() % 2 == 0)
+          std::ranges::fill(page.hold_to_write()->bytes(), static_cast<std::byte>(++value));
+      }
+    });
+  }
+}
+
+TEST_F(Paging, DropsLoosePagesAndNeverOneThatIsHeld) {
+  start();
+  const Page dropped = page_of(1)->loose();
+  const Page wanted = page_of(2)->loose();
+  const Buffer held = wanted.hold_at_once();
+  std::vector<Page> others(kPages);
+  for (Page& page : others) page = page_of(3)->loose();
+  EXPECT_EQ(dropped.hold().code(), Code::kNotFound);
+  EXPECT_EQ(wanted.hold_at_once().data(), held.data());
+  EXPECT_TRUE(has(wanted, 2));
+}
+
+TEST_F(Paging, TellsOfAShortageWhenTooMuchIsHeld) {
+  start();
+  std::vector<Pager::Fresh> held;
+  held.reserve(kPages);
+  for (std::size_t k = 0; k < kPages; ++k) held.push_back(pager->allocate(kSize));
+  EXPECT_TRUE(testing::eventually([&] { return pager->shortages() > 0; }));
+  EXPECT_TRUE(pager->make_room(kSize).ok());  // It would wait for ever.
+}
+
+TEST_F(Paging, SaysThatTheDiskIsFullAndGoesOnWhenItIsNot) {
+  start(1 << 20);
+  std::vector<Page> pages;
+  Result<Page> page = page_of(0);
+  for (; page.ok() && pages.size() < kPages; page = page_of(pages.size())) pages.push_back(*page);
+  EXPECT_EQ(page.code(), Code::kCannotSpill);
+  EXPECT_THAT(page.status().message, ::testing::HasSubstr("--disk allows 1 MiB"));
+  pages.resize(2);
+  EXPECT_TRUE(has(pages[0], 0) && has(pages[1], 1));
+  EXPECT_TRUE(page_of(0).ok());
+}
+
+TEST_F(Paging, FindsBytesThatTheDiskChanged) {
+  start();
+  const std::vector<Page> pages = many_pages();
+  ASSERT_TRUE(pages.front().hold_at_once().empty());
+  const Result<os::Descriptor> file = os::open(spill_file(), O_WRONLY);
+  for (std::size_t k = 0; k < kPages; ++k)
+    ASSERT_EQ(::pwrite(file->get(), "?!", 2, static_cast<off_t>(k * kSize)), 2);
+  EXPECT_THAT(pages.front().hold().status().message, ::testing::HasSubstr("came back changed"));
+}
+
+}  // namespace
+}  // namespace tarn::workspace
