@@ -288,7 +288,6 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     return {};
   }
   const Status& status = outcome.status;
-  fprintf(stderr, "RECOVER %d %s\n", int(status.code), status.message.c_str());
   const Time now = program_.connection->loop().now();
   switch (status.code) {
     case Code::kConflict:
