@@ -29,11 +29,10 @@ void reduce_with(const Array& array, const Reducer& reducer, const std::vector<i
       kept.push_back(array.extents()[axis]);
     }
   }
-  const Domain<kMaxRank> domain(widened(kept, 1));
-  if (results.size() != domain.size() * sizeof(Result))
+  if (results.size() != count_of(kept) * sizeof(Result))
     throw Error("a reduction was given the wrong amount of space for its results");
   if (results.empty()) return;
-  if (domain.size() == 1) {
+  if (count_of(kept) == 1) {
     const Result result = reduce(source.domain(), reducer, read);
     std::memcpy(results.data(), &result, sizeof result);
     return;
@@ -45,7 +44,7 @@ void reduce_with(const Array& array, const Reducer& reducer, const std::vector<i
   of_results.rank = static_cast<int>(kept.size());
   detail::reduce_along<Result, kMaxRank>(source.domain(), reduced, into.slot(), of_results, reducer,
                                          read);
-  detail::get(into.slot(), {{}, domain.extents()}, results);
+  detail::get(into.slot(), {{}, into.domain().extents()}, results);
 }
 
 }  // namespace
