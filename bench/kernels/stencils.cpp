@@ -172,7 +172,9 @@ Figure rank_four(Size size) {
   });
 }
 
-// The first program's loop. Its limit is the stencil form.
+// The first program's loop, or one that needs no division as its rows don't wrap. Its limit is the
+// stencil form.
+template <bool kWraps>
 Figure general_forall(Size size) {
   const Domain<2> grid = sheet(size);
   const Index rows = grid.extent(0), cols = grid.extent(1);
@@ -180,14 +182,16 @@ Figure general_forall(Size size) {
   const auto as_forall = [&] {
     for (Index turn = 0; turn < kSweeps; ++turn)
       tarn::forall(grid, [=](Index y, Index x) {
-        if (y == 0 || y == rows - 1) return;
+        if (y == 0 || y == rows - 1 || (!kWraps && (x == 0 || x == cols - 1))) return;
         const double north = heat(y - 1, x), south = heat(y + 1, x);
-        const double west = heat(y, (x + cols - 1) % cols), east = heat(y, (x + 1) % cols);
+        const double west = heat(y, kWraps ? (x + cols - 1) % cols : x - 1);
+        const double east = heat(y, kWraps ? (x + 1) % cols : x + 1);
         heat(y, x) = 0.25 * ((north + south) + (west + east));
       });
   };
   const auto as_stencil = [&] {
-    tarn::stencil(twin, tarn::Stencil<2>(1, {Edge::fixed, Edge::wrap}, kSweeps),
+    tarn::stencil(twin,
+                  tarn::Stencil<2>(1, {Edge::fixed, kWraps ? Edge::wrap : Edge::fixed}, kSweeps),
                   [](auto u) { return 0.25 * ((u(-1, 0) + u(1, 0)) + (u(0, -1) + u(0, 1))); });
   };
   Figure figure;
@@ -206,9 +210,13 @@ Figure general_forall(Size size) {
 }  // namespace
 
 std::vector<Case> stencil_cases() {
-  return {{"forall", "M/s", "3x", general_forall}, {"float32", "M/s", "1.5x", floats},
-          {"radius2", "M/s", "1.5x", radius_two},  {"radius4", "M/s", "1.5x", radius_four},
-          {"diagonals", "M/s", "1.5x", diagonals}, {"arrays", "M/s", "1.5x", several_arrays},
+  return {{"forall", "M/s", "3x", general_forall<true>},
+          {"forall-fixed", "M/s", "3x", general_forall<false>},
+          {"float32", "M/s", "1.5x", floats},
+          {"radius2", "M/s", "1.5x", radius_two},
+          {"radius4", "M/s", "1.5x", radius_four},
+          {"diagonals", "M/s", "1.5x", diagonals},
+          {"arrays", "M/s", "1.5x", several_arrays},
           {"rank4", "M/s", "1.5x", rank_four}};
 }
 

@@ -206,7 +206,7 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
   Region region{.extents = spec.block};
   for (int a = 0; a < kMaxRank; ++a) {
     if (spec.distribution == Distribution::block || spec.grid[a] == 1)
-      region.extents[a] = divide_up(spec.extents[a], spec.grid[a]);
+      region.extents[a] *= divide_up(spec.extents[a], spec.grid[a] * spec.block[a]);
     region.extents[a] = std::min(region.extents[a], spec.extents[a]);
     region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
   }

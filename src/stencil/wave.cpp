@@ -41,6 +41,14 @@ void with_size(Index size, Function function) {
   function(size);
 }
 
+// Short runs lie too far apart for the processor to foresee, so the next step's are asked for.
+constexpr auto kCopyIn = [](const std::byte* from, std::byte* to, Index bytes, Index ahead) {
+  constexpr Index kShortRun = 256;
+  std::memcpy(to, from, bytes);
+  for (Index line = 0; line < bytes && bytes <= kShortRun; line += kAlignment)
+    __builtin_prefetch(from + ahead + line, 0, 2);
+};
+
 // Copies past the cache, which saves reading the lines that are overwritten. Returns false, having
 // done nothing, unless they are whole lines. A fence must follow.
 bool stream([[maybe_unused]] std::byte* to, [[maybe_unused]] const std::byte* from,
@@ -185,8 +193,8 @@ class Wave {
           visit(places[0][i] + places[1][j] + places[2][k] + first, i, j, k);
   }
 
-  // Calls `visit(in_block, in_ring, bytes)` for each run of a box that lies in one block. From
-  // `axis` on, the box has still to be cut at the blocks' edges.
+  // Calls `visit(in_block, in_ring, bytes, to_next_step)` for each run of a box that lies in one
+  // block. From `axis` on, the box has still to be cut at the blocks' edges.
   template <class Visit>
   void for_each_run(const Blocks& blocks, const Ring& ring, const Region& box, Visit visit,
                     int axis = 0) const {
@@ -209,18 +217,17 @@ class Wave {
       corner += (inside[a] - held.first[a]) * stride;
     }
     const Index bytes = box.extents[kLastAxis] * ring.element_size;
+    const Index ahead = tile_.planes * strides[axis_];
     for_each_row(box, [=](Index place, Index i, Index j, Index k) {
       visit(corner + i * strides[0] + j * strides[1] + k * strides[2],
-            ring.values + place * ring.element_size, bytes);
+            ring.values + place * ring.element_size, bytes, ahead);
     });
   }
 
   void load(const Region& box) const {
     if (is_empty(box)) return;
     for (std::size_t k = 0; k < inputs_.size(); ++k) {
-      for_each_run(
-          inputs_[k], rings_[k], box,
-          [](const std::byte* from, std::byte* to, Index bytes) { std::memcpy(to, from, bytes); });
+      for_each_run(inputs_[k], rings_[k], box, kCopyIn);
       fill_row_ends(rings_[k], box);
     }
     // What no sweep will write must be in both rings.
@@ -242,11 +249,11 @@ class Wave {
 
   void store(const Region& box) const {
     if (is_empty(box)) return;
-    for_each_run(
-        output_, ring_after(pass_.depth), box,
-        [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from, Index bytes) {
-          if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
-        });
+    for_each_run(output_, ring_after(pass_.depth), box,
+                 [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from,
+                                                   Index bytes, Index) {
+                   if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
+                 });
   }
 
   // Gives the places beyond a clamped or reflected last axis the values that stand in there.
