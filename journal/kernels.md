@@ -16,6 +16,24 @@ The search for extremes was written to vectorise, and was believed to. The profi
 loop: g++ 12 had made a branch of the test for NaN. The test is now a mask. Sums that skip NaN
 used to pack the numbers together, one at a time. They now put -0 in place of each NaN.
 
+Two quicker paths came later, and leave the bits as they were. An extreme whose place is not wanted uses the processor's
+own minimum, and searches again only if the answer is zero, subnormal, infinite or NaN. An exact sum whose exponents lie
+within 46 of each other is split by four floating-point additions, where the integer window takes 22 operations. We had
+avoided floating-point arithmetic because of rounding modes, but within that depth each step is exact in all of them.
+
+## Lanes
+
+We suspected spills, or too few vectors in flight. One call of the nightly's column function, with its gathering, takes
+these microseconds with AVX2:
+
+| vectors in a pack | 3 | **4** | 5 | 6 | 8 |
+|---|---|---|---|---|---|
+| one thread | 1.24 | 1.16 | 1.32 | 0.93 | 0.96 |
+| 16 threads | 1.89 | 1.89 | 2.11 | 1.88 | 1.82 |
+
+With every core busy the width makes no difference, so the pack stays at four, which wastes least on short batches. The
+column phase's other time is in placing calls and in their cache misses.
+
 ## Reductions along axes
 
 The loop had one iteration for each result. So it read across the source's rows, and ran only on the
@@ -30,9 +48,14 @@ owners of the result's blocks: two nodes for a 360 x 720 result.
 A body's writes and failures depend on what an iteration is, so such a loop is run again in the old
 way. What is left is mostly the kernel zeroing pages for fetched blocks, and copying through sockets.
 
-A mean over the last two axes, with 368 results, went from 0.26 to 1.9, and its profile is of waits
-and messages. Starting strips in different blocks should overlap their fetches, but measured 1.2
-under a higher load, so its worth is unproven. The second option above is the likely cure.
+A mean over the last two axes, with 368 results, stayed at 1.7. So the second and third options were built together, for
+few results only: partial results merge up the launch's tree, and the caller writes the answers in the same step. On the
+loaded machine that gave 155.
+
+We had blamed that case on moving the values, but the mean along the last axis then fell from 155 to 5 in the same way,
+with idle processors. Slices take turns on a thread, so their reads of remote blocks looked scattered. They were made
+one element to a round trip, thousands of times, before a block was copied. A kernel now says that its iterations are
+long. Counting their waits truly gave 13, and counting their reads as dense gave 163.
 
 ## Increments
 
@@ -42,13 +65,3 @@ all on one load. With the sums in pooled huge pages, and fetched 32 terms ahead,
 
 Three changes were reasoned about and not measured alone: float terms are sorted by counting, a
 partly written block takes its old values in runs, and its marks are counted a word at a time.
-
-## Still slow
-
-| case | what the profile shows |
-|---|---|
-| a stencil as a `forall` | about 20 times the stencil form. The body itself dominates, with its two `%` and no vectors |
-| elementwise loops in a step | half the samples are the kernel zeroing fresh pages |
-| a stencil of rank 4 | copying short rows in and out of blocks, more than the arithmetic |
-| a float group-by | a cache miss and three calls for each `+=` |
-| a transpose | fresh pages for the fetched blocks, and socket copies |

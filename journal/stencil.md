@@ -40,8 +40,41 @@ sweeps took, in alternated pairs of three runs each:
 
 Fewer passes mean fewer halos and copies, and that outweighs the slower cache. The size is now a constant.
 
+## Two rings instead of one for each sweep
+
+The medium nightly's sweeps still took 1.25 s to MPI's 0.52. The kernel was called for each row, and its inner loop
+still took the maximum of the constant offsets. The planner made two passes, as 20 rings of three planes were too large.
+
+Sweeps now go back and forth between two rings, which needs two planes for each sweep, not three. A kernel call covers a
+box. We timed the waves alone on one node's share of the field, 80 sweeps, with AVX2 and 512 KiB of second-level cache.
+These are milliseconds, the best of three, on one thread:
+
+| depth, tile's width | 1 plane a step | 2 planes | 4 planes | 2 planes, two rows in one loop |
+|---|---|---|---|---|
+| 10, 32 | 628 | 541 | 516 | 563 |
+| 10, 64 | 464 | 416 | 402 | 439 |
+| 10, 128 | 374 | 349 | 347 | 369 |
+| 20, 160 | 346 | 326 | 366 | 339 |
+| 20, 320 | 319 | 308 | 336 | 315 |
+
+On 16 threads the same shape took from 377 to 1,000 ms, as the host moved the virtual processors about. The calmest
+series gave 399, 370 and 376 at depth 10 for widths of 128, 216 and 320, and 361, 349 and 475 at depth 20. So rings
+much above 2 MiB are a risk, and below that the shape matters little. One pass wins, because it needs half the fresh
+blocks and waits for halos once.
+
+| option | outcome |
+|---|---|
+| two rows in one loop, sharing loads | built, no gain (the last column). g++ keeps a pointer for each neighbour, runs out of registers, and loads the shared values again |
+| one vector at a time, with the last overlapping | built, and dropped on reading its code: 20 address instructions in the loop |
+| prefetching the next step's planes between sweeps | built. 407 against 402 without, and 385 against 373. Only runs of up to 256 bytes are now asked for |
+| storing results past the cache | kept: 385 against 401, and 404 against 426 |
+| tiles skewed along the row, so that none overlap | reasoned only. It saves the 12 to 19% of repeated work, but each row must hand its end to the next tile |
+| sweeping straight from and into blocks | reasoned only. A block's rows are 64 long and lack their neighbours, and with 20 sweeps a pass the copies are a sixth of the time |
+
+We expected 4.5 cycles for a vector, from the loads. It takes about 6, which is what three rows from the second-level
+cache and one back to it would cost.
+
 ## What is left
 
-Copying planes in from blocks and out again costs a third to a half as much as the arithmetic, and each row pays
-about 10 ns to be set up. Halos are fetched before any tile starts. The MPI program has none of these, as its field
-is one contiguous box.
+A stencil of rank 4 has rows of 32 in its blocks and halos on four axes, so its passes are shallow, and it spends as long
+in copies as in arithmetic.

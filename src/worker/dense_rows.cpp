@@ -13,7 +13,7 @@ using detail::context;
 constexpr int kLast = kMaxRank - 1;
 constexpr Index kWidestMargin = 64;
 constexpr Index kWorthwhile = 16;  // Iterations that pay for leaving a row.
-constexpr Index kLongestPause = Index{1} << 24;
+constexpr Index kLongestPause = Index{1} << 16;
 
 [[gnu::noipa]] bool call_with_exit(void** exit, const Launch& launch, Index count, void* results) {
   if (__builtin_setjmp(exit) != 0) return false;
@@ -40,11 +40,7 @@ Index DenseRows::run(Cursor& cursor) {
   const detail::Row& row = cursor.row();
   if (!std::exchange(examined_, true)) attempt(0, nullptr);
   if (row.step != 1) give_up();
-  if (pause_ > 0) {
-    const Index count = std::min(pause_, row.count);
-    pause_ -= count;
-    return count;
-  }
+  if (pause_ > 0) return std::min(pause_, row.count);
   const detail::Lattice& lattice = cursor.piece()->piece.iterations.lattice;
   const Index begin = lattice.first[kLast] + before_;
   const Index end = lattice.first[kLast] + lattice.count[kLast] - after_;

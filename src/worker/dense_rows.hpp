@@ -14,12 +14,9 @@ class DenseRows {
   explicit DenseRows(const Launch& launch);
 
   // Whether the next `count` iterations go to the general version without more ado.
-  bool skips(Index count) {
-    if (count < kShortestRow) return true;
-    if (pause_ < count) return false;
-    pause_ -= count;
-    return true;
-  }
+  bool skips(Index count) const { return count < kShortestRow || count <= pause_; }
+  // The general version has run these to the end. So a pause lasts while its reads still miss.
+  void note_general(Index count) { pause_ = std::max<Index>(pause_ - count, 0); }
   // On a fiber. Moves the cursor past what it runs of the cursor's row, and returns how many of the
   // next iterations the general version must run.
   Index run(Cursor& cursor);

@@ -91,6 +91,7 @@ void Run::run_rows() { drive(*this); }
     run.replays_.begin_row();
     if (count > 0) run_row(state, row);
     run.cursor_.skip(count);
+    run.dense_rows_.note_general(count);
   }
   while (run.strand_.kind == Strand::Kind::kReplays && run.replays_.has_ready()) {
     const auto [piece, position] = run.replays_.take();

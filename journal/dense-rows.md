@@ -1,0 +1,42 @@
+# Vectorising a plain loop
+
+## Problem
+
+In a `forall` any read may miss, call the runtime and come back. So the compiler hoists nothing and vectorises nothing.
+The nightly's statistics took 0.36 s to MPI's 0.05, and a stencil as a `forall` was 17 times as slow as the stencil form.
+An index is a plain integer, so the library can't see `x - 1` by overloading.
+
+## Options
+
+| option | verdict |
+|---|---|
+| a window on one block, as `on` has | reasoned only. Each read keeps a test of its index, and g++ 12 vectorises no loop with an early exit |
+| read zeros on a miss, note it, and run the row again | reasoned only. A body that iterates to convergence might never end on false values |
+| a `const` function that finds a row's address, or jumps out | reasoned only. It is hoisted only if it runs in every iteration, and an unused read out of bounds would go unreported |
+| **ask the compiler whether the index less the loop's own is a constant** | chosen. Such a read checks its whole row, which is the same test in every iteration. After one iteration has passed it, the compiler drops it |
+
+## What went wrong
+
+Each of these was found by reading the code that g++ 12 made for ten small loops.
+
+| attempt | what happened |
+|---|---|
+| `const bool known = __builtin_constant_p(x)` | always false: the language evaluates it at once |
+| marking the dense version by a store to a thread-local | lost after any `if`, as the dead general branches still seem to overwrite it. A `const` function that is assumed true survives |
+| running just the first iteration apart | no use to a body that begins `if (y == 0) return`. The first that writes is now the one |
+| leaving the thread-local stores to be moved out of the loop | they never are. Ending the object's lifetime makes them dead |
+| `&&` between the bounds of each axis | one invariant test stayed in a loop of rank 3, and stopped it vectorising |
+| counting a pause in iterations handed over | an abandoned iteration used up a whole row's worth, so one remote row doubled the pause to its limit |
+
+## What is left
+
+| body | instructions for an element |
+|---|---|
+| `b(k) = 2.5 * a(k) + 1` | 1, in vectors |
+| a 7-point stencil of floats without branches | 1.4, in vectors |
+| a 5-point stencil after `if (y == 0 ...) return` | 33, scalar |
+| the same with `%` for its neighbours | 58, with two divisions |
+
+A body with a branch is not vectorised: g++ learns too late which way the first iteration went. And a `forall` passes over
+memory once for each sweep, where the stencil form passes once for ten or twenty, so it would miss the aim of three times even in
+vectors.
