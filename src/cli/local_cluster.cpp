@@ -99,7 +99,8 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   if (Status made = os::make_folder(node_folder(node)); !made.ok()) return made;
   const auto log = os::open(log_file(node), O_WRONLY | O_CREAT | O_APPEND);
   if (!log.ok()) return log.status();
-  std::vector<std::string> arguments = {os::install_prefix() / "bin/tarn-node", "--one-user"};
+  std::vector<std::string> arguments = {os::install_prefix() / "bin/tarn-node", "--one-user",
+                                        "--own-cores"};
   const auto add = [&](const char* option, std::string value) {
     arguments.insert(arguments.end(), {option, std::move(value)});
   };

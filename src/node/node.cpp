@@ -15,6 +15,7 @@
 #include "lookout/lookout.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
+#include "node/cores.hpp"
 #include "node/identity.hpp"
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
@@ -238,6 +239,7 @@ Status run_node(const NodeOptions& options) {
   cluster->threads = options.threads.value_or(cluster->threads);
   cluster->memory_bytes = options.memory_bytes.value_or(cluster->memory_bytes);
   cluster->disk_bytes = options.disk_bytes.value_or(cluster->disk_bytes);
+  if (options.own_cores) keep_to_own_cores(*cluster, options.id);
   os::allow_many_files();
   fit_buffer_pool(cluster->memory_bytes);
   std::signal(SIGPIPE, SIG_IGN);

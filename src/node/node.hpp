@@ -17,7 +17,8 @@ struct NodeOptions {
   std::optional<std::uint32_t> threads;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> disk_bytes;
-  bool one_user = false;           // See WorkerOptions.
+  bool own_cores = false;  // All the cluster's nodes are on this machine, and divide its cores.
+  bool one_user = false;   // See WorkerOptions.
   std::vector<os::Path> readable;  // For workers, beyond the system's own files.
   std::string metrics;             // If set, the HOST:PORT at which to serve them.
   os::Path pid_file;               // If set, it is locked for as long as the node lives.

@@ -38,6 +38,7 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
   app.add_option("--log", log_file, "Log to this file, not to standard error")->type_name("FILE");
   app.add_option("--pid-file", options.pid_file, "Keep the process ID in this file")
       ->type_name("FILE");
+  app.add_flag("--own-cores", options.own_cores, "For `tarn up`")->group("");
   app.add_option("--idle-file", options.idle_file, "For `tarn up --while-used`")->group("");
 }
 
