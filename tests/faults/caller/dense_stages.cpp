@@ -68,6 +68,29 @@ Value expect_flip(Mirror& mirror, Value salt) {
   return 0;
 }
 
+// Reads its neighbours only where there are any, and leaves some elements as they are.
+void blur_one(const auto& old, auto& field, Shape shape, Index level, Index y, Index x) {
+  const double here = old(level, y, x);
+  const double left = x >= 2 ? old(level, y, x - 2) : here;
+  const double right = x + 1 < Shape::kWidth ? old(level, y, x + 1) : here;
+  const double below = old(level, (y + 1) % shape.rows, x);
+  if (left <= below) field(level, y, x) = 0.25 * ((left + right) + (below + here));
+}
+
+Value blur(const Model& model, Value /*salt*/) {
+  forall(model.field.domain(),
+         [field = model.field, shape = model.shape](Index level, Index y, Index x) {
+           blur_one(field, field, shape, level, y, x);
+         });
+  return 0;
+}
+
+Value expect_blur(Mirror& mirror, Value /*salt*/) {
+  const Field old = mirror.field;
+  each_index(old, [&](auto... index) { blur_one(old, mirror.field, mirror.shape, index...); });
+  return 0;
+}
+
 Stencil<3> stencil_for(Value salt) {
   const auto edge = [&](Index axis) { return static_cast<Edge>(pick(hash(salt, axis), 4)); };
   return {1, {edge(1), edge(2), edge(3)}, 1 + pick(salt, 12)};
@@ -218,6 +241,7 @@ Value expect_get_box(Mirror& mirror, Value salt) {
 
 constexpr std::array kStages{Stage{"fill", fill, expect_fill, false},
                              Stage{"flip", flip, expect_flip},
+                             Stage{"blur", blur, expect_blur},
                              Stage{"stencil", sweep, expect_sweep},
                              Stage{"stencil", sweep, expect_sweep},
                              Stage{"along", average_levels, expect_average_levels},
