@@ -1,11 +1,15 @@
-// Frames, and the messages that only nodes send or only clients read.
+// Frames, and every message to a node, whoever may send it.
 #include "replication/messages.hpp"
 #include "blobs/protocol.hpp"
+#include "blocks/protocol.hpp"
 #include "catalog/protocol.hpp"
 #include "fuzz/targets/samples.hpp"
+#include "lookout/lookout.hpp"
 #include "net/framing.hpp"
+#include "net/handover.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/worker_protocol.hpp"
+#include "server/protocol.hpp"
 
 namespace tarn::fuzz {
 namespace {
@@ -36,10 +40,19 @@ Inputs frame_seeds() {
   return {'\0' + stream, '\x7f' + stream};
 }
 
-using Messages = AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing,
-                       blobs::Copy, blobs::Fetch, blobs::ListUnreferenced, node::StartWorker,
-                       node::KeepWorker, node::SetAllowance, node::StopWorker, node::WorkerSetup,
-                       node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
+using Messages =
+    AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing, blobs::Copy,
+          blobs::Fetch, blobs::ListUnreferenced, node::StartWorker, node::KeepWorker,
+          node::SetAllowance, node::StopWorker, lookout::WatchNodes, net::OpenShortcut,
+          net::ShortcutClosed, server::GetStatus, server::ForceRecovery, catalog::GetMap,
+          catalog::ReadMap, catalog::Open, catalog::List, catalog::Change, catalog::Settle,
+          catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants, catalog::Reshape,
+          catalog::CheckReplica, blocks::Element, blocks::Observe, blocks::Poll, blocks::Read,
+          blocks::Validate, blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone,
+          blocks::Resolve, blocks::Forget, blocks::Lock, blocks::Unlock, blocks::Settle,
+          blocks::WasApplied, blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus,
+          node::GetKnownMap, node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply,
+          catalog::ClusterMap, catalog::ArrayInfo, Status>;
 
 }  // namespace
 

@@ -13,7 +13,7 @@ using Messages =
     WithReplies<worker::StartLaunch, worker::CanSpare, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::RunPieces, worker::RunVisits,
                 worker::Deliver, worker::SaveStep, worker::CloseWorkspace, worker::GetProgress,
-                worker::RelayLaunch>;
+                worker::OfferHelp, worker::RelayLaunch>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
