@@ -27,8 +27,10 @@ The limit is four times the slowest recent answer, or four times the median of t
 
 ## What a false alarm costs
 
-No limit is safe: on the shaped test bed, slowing one link tenfold queued its pings behind megabytes of data, and
-the node was taken for silent for one loop. So the answer to an alarm depends on what acting on it costs.
+No limit is safe. When one link was slowed tenfold, its pings queued behind megabytes of data, and the node was
+taken for silent in one to two loops of the 4 s that it lasted. The first guess had been that a direct ping waits behind nothing, but
+it shares the link. So before acting, the caller asks the other workers whether they have heard from the node
+lately. And what it then does depends on what acting costs.
 
 - **A node with no unsaved writes** gets a stand-in at once. The launch is sent again with one more field. That
   needed no second way to gather outcomes, since a worker already answered a repeated launch with its first reply.
@@ -39,7 +41,12 @@ Hedging, with both workers running and the first to finish counted, was only rea
 once, so every delivery would need to say which piece made it, and homes could no longer merge them as they
 arrive. Instead each worker remembers with whom it has exchanged writes, and any of them can refuse a stand-in.
 
-Through a pause of 2 s on the shaped test bed, the longest of a stream of loops in one step took 0.21 s.
+Through a pause of 2 s on the shaped test bed, the longest of a stream of loops in one step took 0.21 s, and
+0.26 s once the others were asked first. The slow link then gave no alarm, in one run.
+
+The first version lost reads. A worker put the blocks that it had read into its next reply to shipped calls, and
+forgot them, so a reply to a node that then got a stand-in took them out of the commit's validation. A review
+found this, not a test. Replies now carry the part of a log that the asker has not received.
 
 ## Other causes of replays
 

@@ -231,32 +231,36 @@ Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
 Outcome Crew::see_through(worker::StartLaunch message) {
   const Time began = program_.connection->loop().now();
   while (true) {
-    std::map<NodeId, bool> spare;
-    const auto is_spare = [&](NodeId node) {
-      return spare.contains(node) ? spare[node] : spare[node] = can_spare(node, message);
+    // A node whose link is full answers pings late, but the others go on hearing from it.
+    const auto grace_for = [&](NodeId node, Duration silence) {
+      const auto [can_spare, heard] = ask_about(node, silence / 2, message);
+      return heard ? silence + silence / 2 : can_spare ? Duration{} : grace(began);
     };
-    Outcome outcome = call_each<Outcome>(
-        worker::launch_requests(roll().program, message), add_up,
-        {message.nodes, [&](NodeId node) { return is_spare(node) ? Duration{} : grace(began); }});
+    Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message), add_up,
+                                         {message.nodes, grace_for});
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
-        !is_spare(*outcome.suspect))
+        !ask_about(*outcome.suspect, {}, message).can_spare)
       return outcome;
     find_stand_in(*outcome.suspect, message);
   }
 }
 
-bool Crew::can_spare(NodeId node, const worker::StartLaunch& message) {
+worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
+                                        const worker::StartLaunch& message) {
+  using Reply = worker::AskAbout::Reply;
   const auto* loop = std::get_if<worker::Loop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
-  if (needed_.contains(node) || (loop != nullptr && loop->stencil) || others.empty() ||
-      others.size() == message.nodes.size())
-    return false;
-  const worker::CanSpare question{{message.workspace, message.turn.launch}, node};
-  bool agreed = true;
-  const Outcome asked =
-      call_each<bool>(requests_for(others, roll().program, question),
-                      [&](std::size_t, bool reply, Outcome&) { agreed &= reply; });
-  return asked.status.ok() && agreed;
+  if (others.empty() || others.size() == message.nodes.size()) return {};
+  Reply all{.can_spare = !needed_.contains(node) && (loop == nullptr || !loop->stencil)};
+  if (!all.can_spare && lately == Duration{}) return all;
+  const worker::AskAbout question{{message.workspace, message.turn.launch}, node, lately.count()};
+  const Outcome asked = call_each<Reply>(requests_for(others, roll().program, question),
+                                         [&](std::size_t, Reply reply, Outcome&) {
+                                           all.can_spare &= reply.can_spare;
+                                           all.heard |= reply.heard;
+                                         });
+  all.can_spare &= asked.status.ok();
+  return all;
 }
 
 // A replica of one of its groups is best, as it has some of the blocks on its own disk.
@@ -369,7 +373,7 @@ Outcome Crew::call_each(std::vector<net::Request> requests,
   Outcome outcome;
   if (terms.nodes.empty()) terms.nodes = nodes;
   if (!terms.grace)
-    terms.grace = [this, began = program_.connection->loop().now()](NodeId) {
+    terms.grace = [this, began = program_.connection->loop().now()](NodeId, Duration) {
       return grace(began);
     };
   terms.patience = patience();

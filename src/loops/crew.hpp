@@ -48,7 +48,8 @@ class Crew {
                          const worker::Job& job, std::uint32_t step);
   worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
   worker::Outcome see_through(worker::StartLaunch message);
-  bool can_spare(NodeId node, const worker::StartLaunch& message);
+  worker::AskAbout::Reply ask_about(NodeId node, Duration lately,
+                                    const worker::StartLaunch& message);
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
   void note_writes(const worker::Outcome& outcome);
   worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);

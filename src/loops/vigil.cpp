@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kLeastPatience = std::chrono::seconds(3);
 constexpr int kLimitsInPatience = 16;
 
+using Silence = std::pair<NodeId, Duration>;
+
 }  // namespace
 
 // Used on the loop. It wakes the thread with a silent node to judge, or with none at the end.
@@ -15,20 +17,17 @@ struct Vigil::Wait {
   std::size_t left = 0;  // It falls to 0 when the thread leaves, and what `take` refers to with it.
   std::map<NodeId, Duration> silences;
   std::map<NodeId, Duration> graces;
-  std::optional<NodeId> overdue;
-  Done<std::optional<NodeId>> wake;  // Empty while the thread is away.
+  Done<std::optional<Silence>> wake;  // Empty while the thread is away.
 
   void review() {
     if (!wake) return;
     while (left > 0 && !silences.empty()) {
-      const auto [node, silence] = *silences.begin();
-      if (!graces.contains(node)) return std::exchange(wake, nullptr)(std::optional(node));
-      silences.erase(node);
-      if (silence < graces[node]) continue;
-      left = 0;
-      overdue = node;
+      const Silence silence = *silences.begin();
+      silences.erase(silence.first);
+      if (silence.second >= graces[silence.first])
+        return std::exchange(wake, nullptr)(std::optional(silence));
     }
-    if (left == 0) std::exchange(wake, nullptr)(std::optional<NodeId>());
+    if (left == 0) std::exchange(wake, nullptr)(std::optional<Silence>());
   }
 };
 
@@ -38,13 +37,13 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
   const auto wait = std::make_shared<Wait>(Wait{requests.size()});
   const std::uint64_t name = ++waits_;
   const auto resume = [&](const Task& first) {
-    return *connection_.ask<std::optional<NodeId>>([&](store::Client&, auto done) {
+    return *connection_.ask<std::optional<Silence>>([&](store::Client&, auto done) {
       wait->wake = std::move(done);
       first();
       wait->review();
     });
   };
-  std::optional<NodeId> silent = resume([&] {
+  std::optional<Silence> silent = resume([&] {
     connection_.transport().call_each(std::move(requests), {.patience = terms.patience},
                                       [wait, &take](std::size_t position, Result<Buffer> reply) {
                                         if (wait->left == 0) return;
@@ -57,15 +56,23 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
       wait->review();
     });
   });
+  std::optional<NodeId> overdue;
   while (silent) {
-    const Duration grace = terms.grace(*silent);
-    silent = resume([&] { wait->graces[*silent] = grace; });
+    const Silence silence = *silent;
+    const Duration grace = terms.grace(silence.first, silence.second);
+    silent = resume([&] {
+      wait->graces[silence.first] = grace;
+      wait->silences.erase(silence.first);
+      if (grace > silence.second || wait->left == 0) return;
+      wait->left = 0;
+      overdue = silence.first;
+    });
   }
   connection_.loop().post([this, name] {
     lookout_.end(name);
     limit_ = lookout_.limit();
   });
-  return wait->overdue;
+  return overdue;
 }
 
 Duration Vigil::patience() const {

@@ -16,8 +16,9 @@ class Vigil {
  public:
   struct Terms {
     std::vector<NodeId> nodes;  // Any of which can hold the calls up.
-    // How long a silent node is worth waiting for. The waiting thread asks this once for each.
-    std::function<Duration(NodeId)> grace;
+    // How long a silent node is worth waiting for, given its silence so far. The waiting thread
+    // asks this again when that time is up, until the answer is no more than the silence.
+    std::function<Duration(NodeId, Duration)> grace;
     Duration patience{};  // For each call, as patience() gives it.
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;

@@ -79,7 +79,7 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
     std::vector<NodeId> lacking;
     const std::optional<NodeId> silent = vigil_.call_each(
         requests_for(asked, {}, message),
-        {asked, [](NodeId) { return kGraceToStart; }, vigil_.patience()},
+        {asked, [](NodeId, Duration) { return kGraceToStart; }, vigil_.patience()},
         [&](std::size_t position, const Result<Buffer>& reply) {
           const NodeId node = asked[position];
           if (reply.ok()) {

@@ -33,6 +33,7 @@ void Peers::answered(std::uint64_t ticket, Result<Buffer> reply, Duration taken)
   const auto found = calls_.extract(ticket);
   if (!found) return;
   const Call& call = found.mapped();
+  heard_at_[call.request.to.node] = launch_.host().loop.now();
   if (!call.is_pure) entangled_.insert(call.request.to.node);
   if (Status status = call.done(std::move(*reply), taken); !status.ok())
     launch_.give_up(std::move(status), call.request.to.node);
@@ -45,6 +46,7 @@ void Peers::fail(std::uint64_t ticket, const Status& cause) {
 
 bool Peers::admit(NodeId sender, bool is_pure) {
   if (is_replaced(sender)) return false;
+  heard_at_[sender] = launch_.host().loop.now();
   if (!is_pure) entangled_.insert(sender);
   return true;
 }

@@ -39,6 +39,10 @@ class Peers {
   bool admit(NodeId sender, bool is_pure);
 
   bool can_spare(NodeId node) const { return !entangled_.contains(node); }
+  Time heard_at(NodeId node) const {
+    const auto found = heard_at_.find(node);
+    return found == heard_at_.end() ? Time::min() : found->second;
+  }
   bool is_replaced(NodeId node) const { return stand_ins_.contains(node); }
   bool has_stand_ins() const { return !stand_ins_.empty(); }
   void replace(const StandIn& stand_in);
@@ -51,6 +55,7 @@ class Peers {
   absl::flat_hash_map<std::uint64_t, Call> calls_;
   std::uint64_t tickets_ = 0;
   absl::flat_hash_set<NodeId> entangled_;
+  absl::flat_hash_map<NodeId, Time> heard_at_;
   absl::flat_hash_map<NodeId, NodeId> stand_ins_;
 };
 

@@ -162,14 +162,19 @@ struct StartLaunch {
   using Reply = Outcome;
 };
 
-// Whether, as far as this worker knows, the launch could go on with a stand-in for a node.
-struct CanSpare {
+// What this worker knows of a node that the caller finds silent.
+struct AskAbout {
   static constexpr net::Method kMethod = 622;
   static constexpr net::Lane kLane = net::Lane::kControl;
   LaunchRef launch;
   NodeId node{};
-  TARN_FIELDS(launch, node)
-  using Reply = bool;
+  std::int64_t lately_ns = 0;
+  TARN_FIELDS(launch, node, lately_ns)
+  struct Reply {
+    bool can_spare = false;  // The launch could go on with a stand-in for it.
+    bool heard = false;      // A request or a reply has come from it lately.
+    TARN_FIELDS(can_spare, heard)
+  };
 };
 
 // Replies between workers carry what the cost model needs.

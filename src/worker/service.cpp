@@ -49,8 +49,8 @@ Service::Service(Host& host) : host_(host) {
         close(request.workspace);
         done(Nothing{});
       });
-  net::serve<CanSpare>(transport, [this](const net::Caller&, const CanSpare& request, auto done) {
-    done(can_spare(request));
+  net::serve<AskAbout>(transport, [this](const net::Caller&, const AskAbout& request, auto done) {
+    done(tell_about(request));
   });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
     const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;
@@ -145,11 +145,12 @@ void Service::accept_stand_ins(const std::shared_ptr<Launch>& launch,
 }
 
 // The launch may not have come yet, if the silent node was to relay it.
-bool Service::can_spare(const CanSpare& request) const {
+AskAbout::Reply Service::tell_about(const AskAbout& request) const {
   const auto open = open_.find(request.launch.workspace);
   Launch* launch = open == open_.end() ? nullptr : open->second.launch.get();
-  return launch == nullptr || launch->ref() != request.launch ||
-         (!launch->is_over() && launch->peers().can_spare(request.node));
+  if (launch == nullptr || launch->ref() != request.launch) return {.can_spare = true};
+  return {!launch->is_over() && launch->peers().can_spare(request.node),
+          launch->peers().heard_at(request.node) > host_.loop.now() - Duration(request.lately_ns)};
 }
 
 // The caller never runs launches with different globals at once.

@@ -31,7 +31,7 @@ class Service {
   void start(StartLaunch message, Done<Outcome> done);
   void accept_stand_ins(const std::shared_ptr<Launch>& launch,
                         const std::vector<StandIn>& stand_ins);
-  bool can_spare(const CanSpare& request) const;
+  AskAbout::Reply tell_about(const AskAbout& request) const;
   Result<const detail::Kernel*> prepare(const StartLaunch& message);
   // Another worker's request may arrive before the launch itself does.
   void find(LaunchRef ref, WithLaunch then);
