@@ -196,6 +196,9 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
       if (a != cut.wave_axis) strip[a] = (tile.region.first[a] - region.first[a]) / band[a];
     return std::pair(strip, tile.region.first[cut.wave_axis]);
   });
+  // The second tile of a row needs less halo than the first, so it can start sooner.
+  if (grid.count[kLastAxis] > 2)
+    std::rotate(tiles.begin(), tiles.begin() + 1, tiles.begin() + grid.count[kLastAxis]);
   return tiles;
 }
 

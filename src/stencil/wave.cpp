@@ -27,12 +27,6 @@ Index stand_in(Index index, Index extent, Edge edge) {
   return folded < extent ? folded : 2 * extent - 2 - folded;
 }
 
-std::byte* scratch(std::size_t size) {
-  thread_local MutableBuffer space(0);
-  if (space.size() < size) space = MutableBuffer(size, kAlignment);
-  return space.data();
-}
-
 // A constant size turns a copy into one instruction.
 template <class Function>
 void with_size(Index size, Function function) {
@@ -87,7 +81,8 @@ Region slice(Region region, int axis, Index begin, Index end) {
 // sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
 class Wave {
  public:
-  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, const Blocks& output)
+  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, const Blocks& output,
+       const Allocate& allocate)
       : tile_(tile),
         pass_(pass),
         inputs_(inputs),
@@ -95,7 +90,7 @@ class Wave {
         extents_(output.layout->spec().extents),
         axis_(tile.wave_axis),
         loaded_(grown(tile.region, extents_, pass, pass.depth)) {
-    make_rings(lay_out_rings());
+    make_rings(lay_out_rings(), allocate);
   }
 
   bool run(const detail::Kernel& kernel, const void* state) {
@@ -158,14 +153,14 @@ class Wave {
     return round_up(size * planes, kAlignment);
   }
 
-  void make_rings(Index places) {
+  void make_rings(Index places, const Allocate& allocate) {
     constexpr Index kMargin = kSlack * sizeof(double);
     for (const Blocks& input : inputs_)
       rings_.push_back({nullptr, static_cast<Index>(input.element_size)});
     rings_.push_back(rings_.front());
     Index size = 2 * kMargin;
     for (const Ring& ring : rings_) size += places * ring.element_size;
-    std::byte* next = scratch(size) + kMargin;
+    std::byte* next = allocate(size) + kMargin;
     for (Ring& ring : rings_) ring.values = std::exchange(next, next + places * ring.element_size);
     rows_.resize(inputs_.size());
   }
@@ -316,8 +311,8 @@ class Wave {
 }  // namespace
 
 bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, const Blocks& output) {
-  return Wave(tile, pass, inputs, output).run(kernel, state);
+                std::span<const Blocks> inputs, const Blocks& output, const Allocate& allocate) {
+  return Wave(tile, pass, inputs, output, allocate).run(kernel, state);
 }
 
 }  // namespace tarn::stencil_form

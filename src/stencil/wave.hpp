@@ -22,9 +22,12 @@ struct Blocks {
   std::function<const Held&(BlockNumber)> find;
 };
 
+// Gives space for the rings, aligned to a cache line, which lasts until the tile is swept.
+using Allocate = std::function<std::byte*(std::size_t bytes)>;
+
 // Returns false if the body reached beyond the radius. It keeps detail::context.index near the
 // element being computed. `inputs` are in the order of the pass's arrays.
 bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, const Blocks& output);
+                std::span<const Blocks> inputs, const Blocks& output, const Allocate& allocate);
 
 }  // namespace tarn::stencil_form

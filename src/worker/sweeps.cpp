@@ -170,7 +170,11 @@ Sweeps::Result Sweeps::sweep(const Tile& tile) {
   }
   std::vector<stencil_form::Blocks> inputs;
   std::ranges::transform(held, std::back_inserter(inputs), &HeldBlocks::blocks);
-  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs, output.blocks())
+  // In huge pages, the rings spread evenly over the cache's sets.
+  std::optional<workspace::BlockMemory> rings;
+  const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
+  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs, output.blocks(),
+                    allocate)
              ? Result::kSwept
              : Result::kBeyondRadius;
 }
