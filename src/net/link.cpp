@@ -110,7 +110,7 @@ void Link::read() {
       [](Pipe& pipe) { return pipe.read(); },
       [this](Pipe::Received received) {
         const bool more = received.more;
-        last_read_bytes_ = more ? received.bytes : 0;
+        last_read_bytes_ = received.bytes;  // The next turn is likely to be as large.
         take(std::move(received));
         if (!pipe_->stream) return;
         auto again = weakly(weak_from_this(), [this] { read(); });
