@@ -26,9 +26,23 @@ medium nightly run under a profiler.
 | that, and network threads at niceness 0 | 4.0 | 52 | 26 | 6.0 |
 | the same without the one session | 7.6 | 64 | 13 | 6.2 |
 
-## The choice
+## The choice of priorities
 
 The guess was wrong: nothing moved the p99, which belongs to writes. Runs that followed each other agree
 better than runs of the same candidate, so the last column shows the machine's moods. The idle class also
 has a price that was only reasoned about: beside any other busy process, a body would get 0.3% of a core
 where it now gets 10%. All five were removed.
+
+## Which core
+
+Priorities say who runs first on a core, and the loss was in which core a thread is on. With compiles of the lowest
+priority on the machine, the medium nightly run left them over half of its 16 cores. The kernel tends to wake a thread
+near its waker, and workers wake each other all the time.
+
+| 16 nodes on 16 cores, seconds | any core | a core for each node and its worker (chosen) |
+|---|---|---|
+| beside those compiles | 6.9, 6.2, 6.3 | 3.4, 3.2, 3.4 |
+| beside them and one busy process of ordinary priority | 5.2 | 4.6 |
+
+The price is that a node can't leave a core that something else wants, or use one that is idle. So `tarn up` divides
+all of its cores, however few the threads, and divides none if the threads outnumber them.

@@ -17,7 +17,8 @@ is halos. In the nodes' 12.8 core-seconds, sending on TCP took 3.3, on local soc
 
 With shortcuts the nodes fell from 12.8 to 6.8 core-seconds, and the workers' network threads rose from 10.0 to 12.5,
 in single profiles on a busy machine. Over half of the latter was serving reads, which has since left that thread.
-A lone 64-byte call between workers fell from 56 to 20 µs of CPU, and one of 512 KiB from 685 to 259.
+A lone 64-byte call between workers fell from 56 to 20 µs of CPU, and one of 512 KiB from 685 to 259, though
+the later run was also 3 to 20% quicker between nodes, where nothing had changed.
 
 Afterwards the hop from a worker to its node cost 0.8 core-seconds, of which the node's copy would stay. So shared
 memory could gain about 0.6 more, or 1% of the run, and it was not built.
@@ -61,4 +62,6 @@ One thread copied and encrypted all of a node's traffic. Two ways to spread that
 | several event loops, each with some of the links | only reasoned about. Every small message would cross threads twice, and queues between the loops would need their own flow control |
 | **one loop, which lends a link's large turns to a pool** | chosen. Small messages cost what they did, and a link has one turn under way, so nothing queues. One link is still held to one core |
 
-[The network](../docs/internals/network.md#speed) has the rates.
+[The network](../docs/internals/network.md#speed) has the rates. The first version reached only 1.15 GB/s with eight
+movers. A profile showed that they hardly read at all: a turn was thought large only if the one before had been cut
+short, and most end with their frame.
