@@ -56,6 +56,15 @@ alone. The aim of 10 is missed, but reads, which touch no disk, have a p99 of 11
 protocol landed in the same hour, and their share is not known. A node whose log was at rest still meets a queue of
 up to 2 MiB from each neighbour: 20 ms in `bench-blobs`.
 
+## A small loop whose every sweep is saved
+
+With one block of random bits on each node, such a loop saved 1.09 GB/s where the disk gave 2.02, in one run: 54%,
+against an aim of 70%. The large input reached 2.88. The disk idles while the loop commits and computes.
+
+Commit 39e4d7b sent the third copy of a last blob only after the other two were durable, to fill that time. It
+passed 2,000 simulator seeds, but we got no usable timing of it. It might as well have put the commit's syncs behind
+those copies, and it cost 30 ms when the chosen peer paused, so it was removed. It is the next thing to measure.
+
 ## What the documented behaviour of the system calls showed
 
 - `allocate` fell back on measuring the file and then truncating it to a larger size. Beside a concurrent write,

@@ -17,8 +17,6 @@ struct ServiceOptions {
   std::optional<std::uint64_t> max_bytes;
   // How far the slowest replica may fall behind the uploads that this node has acknowledged.
   std::uint64_t lag_bytes = std::uint64_t{64} << 20;
-  // The third copy of an uploader's last blob follows the other two, if it is at least this large.
-  std::uint64_t least_deferred_bytes = std::uint64_t{128} << 10;
   // A replica that finishes no copy for this long is no longer waited for.
   Duration stall_after = std::chrono::seconds(1);
   // How long a missing blob is given to arrive by itself, and the time between attempts to copy it.

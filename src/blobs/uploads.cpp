@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::uint64_t kMaxUnansweredBytes = std::uint64_t{256} << 20;
 
-constexpr Duration kLongestDeferral = std::chrono::milliseconds(30);
-
 // Counting whole pages bounds the number of small blobs too.
 std::uint64_t weight_of(const Blob& blob) { return storage::round_up_to_page(blob.bytes.size()); }
 
@@ -70,32 +68,8 @@ void Uploads::start(Upload upload, Done<> done) {
   unanswered_bytes_ += weight_of(blob);
   const auto spread =
       std::make_shared<Spread>(Spread{key, std::move(blob), sequel, std::move(done)});
-  const replication::Membership members = replica_.members_of(key.group);
-  if (sequel == Sequel::kNone && spread->blob.bytes.size() >= replica_.options.least_deferred_bytes)
-    defer_third_copy(spread, members);
-  take_view(spread, members);
+  take_view(spread, replica_.members_of(key.group));
   decide(spread);
-}
-
-// The uploader waits for its last blob, and then leaves the disks and links idle while it commits
-// and computes. The third copy can use that time, instead of slowing the first two.
-void Uploads::defer_third_copy(const SharedSpread& spread, const replication::Membership& members) {
-  const auto self = std::ranges::find(members.voters, replica_.self);
-  if (members.voters.size() != 3 || is_changing(members) || self == members.voters.end()) return;
-  if (std::ranges::any_of(members.voters,
-                          [&](NodeId node) { return is_stalled(destinations_[node]); }))
-    return;
-  spread->targets[members.voters[(self - members.voters.begin() + 2) % 3]].state =
-      Target::State::kDeferred;
-  replica_.scheduler().after(kLongestDeferral, [this, weak = std::weak_ptr(spread)] {
-    if (const SharedSpread waiting = weak.lock()) send_deferred(waiting);
-  });
-}
-
-void Uploads::send_deferred(const SharedSpread& spread) {
-  for (const auto& [node, target] : spread->targets) {
-    if (target.state == Target::State::kDeferred) send(spread, node);
-  }
 }
 
 std::uint64_t Uploads::copies_pending() const {
@@ -154,9 +128,6 @@ void Uploads::on_copied(const SharedSpread& spread, NodeId node,
 }
 
 void Uploads::decide(const SharedSpread& spread) {
-  if (spread->is_durable() || spread->has(Target::State::kFailed) ||
-      !spread->has(Target::State::kPending))
-    send_deferred(spread);
   if (spread->is_durable()) {
     if (!must_wait(*spread)) return answer(*spread, Nothing{});
     if (std::ranges::count(held_, spread) == 0) held_.push_back(spread);

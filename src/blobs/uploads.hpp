@@ -21,7 +21,7 @@ class Uploads {
  private:
   // One replica's copy of one blob.
   struct Target {
-    enum class State : std::uint8_t { kSkipped, kDeferred, kPending, kDurable, kFailed };
+    enum class State : std::uint8_t { kSkipped, kPending, kDurable, kFailed };
     State state = State::kSkipped;
     Status fault;
   };
@@ -52,8 +52,6 @@ class Uploads {
   };
 
   void take_view(const SharedSpread& spread, const replication::Membership& members);
-  void defer_third_copy(const SharedSpread& spread, const replication::Membership& members);
-  void send_deferred(const SharedSpread& spread);
   void send(const SharedSpread& spread, NodeId node);
   void on_copied(const SharedSpread& spread, NodeId node,
                  const Result<replication::Membership>& reply);

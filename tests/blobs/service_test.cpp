@@ -99,25 +99,6 @@ TEST(Upload, ReachesAllThreeReplicasOnce) {
   }
 }
 
-TEST(Upload, SendsADeferredCopyOnceTwoAreDurable) {
-  Cluster cluster({.least_deferred_bytes = 1});
-  cluster.make_slow(kC);
-  cluster.begin_upload(kA, sample_key(1), [](const auto&) {});
-  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.slow_copies.empty(); }, 1s));
-  EXPECT_TRUE(cluster.holds(kA, 1) && cluster.holds(kB, 1));
-}
-
-TEST(Upload, FallsBackOnADeferredCopy) {
-  for (const bool slow : {false, true}) {
-    Cluster cluster({.least_deferred_bytes = 1});
-    slow ? cluster.make_slow(kB) : cluster.cut_power(kB);
-    bool saved = false;
-    cluster.begin_upload(kA, sample_key(1), [&](const auto& result) { saved = result.ok(); });
-    cluster.world.run_for(200ms);
-    EXPECT_TRUE(saved && cluster.holds(kA, 1) && cluster.holds(kC, 1));
-  }
-}
-
 TEST(Upload, IsRefusedByAStrangerToTheGroupOrWhenDamaged) {
   Cluster cluster;
   EXPECT_EQ(cluster.upload(kD, 1).code, Code::kNotLeader);

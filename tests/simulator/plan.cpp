@@ -46,7 +46,6 @@ server::ServerOptions shrunken_options(Random& random) {
   options.replication.linger = random.between(100us, 20ms);
   options.replication.segment_bytes = power_of_two(random, 14, 18);
   options.blobs.lag_bytes = power_of_two(random, 6, 20);
-  if (options.blobs.lag_bytes % 3 == 1) options.blobs.least_deferred_bytes = 1;  // Half of them.
   options.blobs.repair_delay = random.between(100ms, 2s);
   options.blobs.scrub_rest = random.between(2s, 6s);
   options.blocks.grace = random.between(2, 4);
