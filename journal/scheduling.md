@@ -36,7 +36,7 @@ where it now gets 10%. All five were removed.
 ## Which core
 
 Priorities say who runs first on a core, and the loss was in which core a thread is on. With compiles of the lowest
-priority on the machine, the medium nightly run left them over half of its 16 cores. The kernel tends to wake a thread
+priority on the machine, the medium nightly run left them about half of its 16 cores. The kernel tends to wake a thread
 near its waker, and workers wake each other all the time.
 
 | 16 nodes on 16 cores, seconds | any core | a core for each node and its worker (chosen) |

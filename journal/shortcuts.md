@@ -18,7 +18,7 @@ is halos. In the nodes' 12.8 core-seconds, sending on TCP took 3.3, on local soc
 With shortcuts the nodes fell from 12.8 to 6.8 core-seconds, and the workers' network threads rose from 10.0 to 12.5,
 in single profiles on a busy machine. Over half of the latter was serving reads, which has since left that thread.
 A lone 64-byte call between workers fell from 56 to 20 µs of CPU, and one of 512 KiB from 685 to 259, though
-the later run was also 3 to 20% quicker between nodes, where nothing had changed.
+the later run was also up to a third quicker between nodes, where nothing had changed.
 
 Afterwards the hop from a worker to its node cost 0.8 core-seconds, of which the node's copy would stay. So shared
 memory could gain about 0.6 more, or 1% of the run, and it was not built.
