@@ -27,7 +27,8 @@ nodes a square. That is 1.9 steps for 2.6, and 76 connections for 40, and it lea
 
 Load there also made relays seem silent, and each time every request under way was sent again. A node now doubles
 its patience when a relay turns out to have been busy. Counting any bytes from a relay as a sign of life was
-rejected, as a relay that can send but not hear would then hold its calls for ever.
+rejected, as a relay that can send but not hear would then hold its calls for ever. With this and
+[direct pings](silence.md), a paused relay among 400 nodes on 16 busy cores cost one reduction 0.79 s, and the next took 34 ms.
 
 Sharing a connection needs a rule for two nodes that dial each other at once (the lower's is kept) and a
 goodbye frame, so that closing the other loses no call.
