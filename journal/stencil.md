@@ -74,7 +74,14 @@ blocks and waits for halos once.
 We expected 4.5 cycles for a vector, from the loads. It takes about 6, which is what three rows from the second-level
 cache and one back to it would cost.
 
+Alternated with the version before, on a machine with AVX2, the nightly's sweeps took 0.70, 0.86 and 0.95 s against 1.00,
+1.18 and 1.63. Other parts had changed too.
+
 ## What is left
+
+The waves alone account for 0.4 s of that. In each pass the slowest worker takes nearly twice as long as the quickest. We
+think that some virtual processors share a core, since arithmetic that uses no memory slows by 1.6 times on 16 threads too.
+Tiles are not moved between nodes.
 
 A stencil of rank 4 has rows of 32 in its blocks and halos on four axes, so its passes are shallow, and it spends as long
 in copies as in arithmetic.

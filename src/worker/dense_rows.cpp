@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "tarn/detail/vectors.hpp"
 #include "worker/frames.hpp"
 
@@ -38,7 +39,7 @@ DenseRows::DenseRows(const Launch& launch) : launch_(launch) {
 
 Index DenseRows::run(Cursor& cursor) {
   const detail::Row& row = cursor.row();
-  if (!std::exchange(examined_, true)) attempt(0, nullptr);
+  if (!examined_) attempt(0, nullptr);
   if (row.step != 1) give_up();
   if (pause_ > 0) return std::min(pause_, row.count);
   const detail::Lattice& lattice = cursor.piece()->piece.iterations.lattice;
@@ -94,6 +95,7 @@ void DenseRows::leave_row(Index at, Slot slot, Index distance) {
 }
 
 void DenseRows::examine(const void* return_address) {
+  TARN_CHECK(!std::exchange(examined_, true));  // Or a version that ruled itself out has been run.
   if (!is_bare_frame(return_address, reinterpret_cast<const void*>(&call_with_exit))) give_up();
 }
 

@@ -48,6 +48,23 @@ void expect_right(Moves moves, Value value) {
 
 constexpr auto kEverywhere = [](Index, Index) { return true; };
 
+#ifdef __OPTIMIZE__
+thread_local volatile Index repeats = 0;
+thread_local volatile Index latest = -1;
+
+// The dense version rules itself out silently. It shows by running a row's first iteration twice.
+TEST(DenseRows, AreUsedForAPlainBody) {
+  const Twin<double, 2> twin("a", grid());
+  forall(grid(), [a = twin.array](Index y, Index x) {
+    if (x > 0) a(y, x) = a(y, x) - a(y, x - 1);
+    repeats = repeats + (latest == x ? 1 : 0);
+    latest = x;
+  });
+  const Index most = reduce(spread(4096), max, [](Index) -> Index { return repeats; });
+  EXPECT_GT(most, 0);
+}
+#endif
+
 TEST(DenseRows, ReadTheirOwnElements) {
   const auto scaled = [](const auto& a, Index y, Index x) { return a(y, x) / 2 + 1; };
   expect_right<float>(kEverywhere, scaled);
