@@ -5,13 +5,13 @@
 On 16 nodes a tiny read-only loop took 3.4 ms and a saved one 18.5 ms, against aims of 0.3 and 2. One write took
 twice its round trips and sync. On the virtual machines used, waking a thread costs about 50 µs, half a round trip,
 so the time is counted in wake-ups and syncs. Profiles were flat. In the medium nightly run, the symbols of the
-whole store came to under 0.1 of 48 core-seconds, so nothing was changed for its sake.
+whole store came to about 0.2 of 48 core-seconds, so nothing was changed for its sake.
 
 ## What was built
 
 | change | what it saves |
 |---|---|
-| The caller polls nodes and counts majorities itself (87bd8aa) | One round trip of two, and the messages between leaders and followers. Nodes' threads slept 9,800 times in the `tiny-read` case, against 35,700 |
+| The caller polls nodes and counts majorities itself (87bd8aa) | One round trip of two, and the messages between leaders and followers. In the `tiny-read` case, nodes' threads now sleep 9,800 times, against 35,700 in the first release |
 | A round is judged against what was known before it, own commits included (87bd8aa) | The second round, after the caller's own commit or when it opens another array |
 | A save of up to 512 elements is logged as patches (b733790) | An upload, and two syncs on each replica |
 | A waiting thread runs the event loop (81a9305) | Two wake-ups for each operation, and a saved loop has six |
@@ -19,7 +19,7 @@ whole store came to under 0.1 of 48 core-seconds, so nothing was changed for its
 
 Each figure is the median of three runs' medians, in ms, on an idle 32-core machine. The first release ran on
 another machine of the same kind, where a round trip and a sync were about a fifth slower. The other three columns
-were run in turn, at a4a87ed.
+were run in turn, at a4a87ed, which also has changes to the network and the workers.
 
 | case | first release | now | without lingering | without running the loop |
 |---|---|---|---|---|
@@ -53,8 +53,8 @@ The runs of each vary by about as much as that. It was kept because many clients
 - **The snapshot on 1,000 nodes was slow because it asked 2,000 groups.** With one message a node and none between
   nodes, an empty loop with an array open still takes 72 ms, against 41 without and 70 before. The cost is a second
   pass through 1,000 sleeping processes on 32 cores, whatever the message says.
-- **A tiny saved loop was slow because of its three phases.** On one node, over half of it was the blob. On 16 it is
-  now the syncs: two phases reach every node two or three times, and all the nodes share one disk.
+- **A tiny saved loop was slow because of its three phases.** On one node it had one phase, and waited for a
+  blob. On 16 it now seems to be the syncs (not measured apart): two phases reach every node two or three times, and all the nodes share one disk.
 - **The simulator covered snapshots after own commits.** A planted bug there was missed. Callers paused after each
   commit, and no array had two blocks in one group. Both are mended. One subtle variant, which needs a single
   delayed message, was still missed in 4,000 seeds, and has a scripted test.
