@@ -79,7 +79,7 @@ void Nemesis::await_repair() {
 
 void Nemesis::restart_in_turn() {
   std::vector<int> nodes = rig_.members();
-  std::ranges::rotate(nodes, std::ranges::find(nodes, draw_node()));
+  std::rotate(nodes.begin(), std::ranges::find(nodes, draw_node()), nodes.end());
   nodes.resize(std::min(rig_.size(), kMostRestarts));
   count("restart nodes in turn", fmt::format("{} from {}", nodes.size(), nodes.front()));
   for (const int node : nodes) {

@@ -46,7 +46,7 @@ class Script {
   }
 
   StepOptions locks() const {
-    const StepOptions written = exclusive(first_.table.grid, second_.table.grid);
+    StepOptions written = exclusive(first_.table.grid, second_.table.grid);
     if (reads_ < 8) return written;
     return written | exclusive(source_.grid, notebook_.copy, notebook_.sums, notebook_.lookups);
   }
