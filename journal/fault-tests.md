@@ -93,3 +93,86 @@ faults and 46,305 operations, with no violation. The slowest operation took 22.5
 
 Under the address sanitizer, `ManyNodes` failed once: sixteen workers killed together were found dead one at a time,
 and used up the loop's six tries. Only a repeated death on one node counts now (970bc99).
+
+## A third check, while the runtime was rebuilt
+
+A model that wrote none of the product listed the promises again and compared them with the test. The test used no
+stencil, `put`, axis reduction, float, large scattered loop, nested call that writes, or lanes. It changed no member,
+disturbed only callers' messages, and took at most 16 nodes.
+
+### Checking numerical work
+
+The history's cells hold integers that are assigned or added to, and a stencil is neither. These options were reasoned about.
+
+| option | verdict |
+|---|---|
+| run the nightly beside the faults, and compare its lines | used on separate machines too. It sees only the end, and nothing of a caller that was killed |
+| replay every loop in the checker's search | each step of the search would cost a loop |
+| one writer, who repeats each call serially and records the digests before and after | chosen. A whole set of arrays is one cell, so the search is unchanged, and a dead caller's loop must show whole or not at all |
+
+One writer never conflicts, so the shared tables are now also read by stencils, along axes and by scattered lookups. On
+those tables 79 of 98 overlapped steps conflicted, which left few to meet a foreign write in mid-chain. With a fourth,
+quiet table, 404 of 790 are saved. The older faults and operations are all still drawn, but share the run with the new.
+
+### Whether the new checks can fail
+
+Each bug was planted in the runtime as of d20a67a, and met one run of `faults --seed 1 --count 50`.
+
+| planted bug | result |
+|---|---|
+| a stencil's reads are not validated | caught: no serial order |
+| merged float increments drop their low part | caught: 84 elements differ |
+| a replay after a fault skips a stencil | caught, also by the inspector |
+| a replay skips the later steps of a chain | caught |
+| a replay skips a `put` | caught |
+| of two assignments, the last to arrive wins | caught |
+| a batch of 33 lanes computes 32 | caught: one element differs |
+| a scattered loop's reads are not validated | **missed** |
+| the same, for one block in four, once the rival below had been added and on later code | caught: 6 steps were saved |
+| a program never asks for a newer map, with `--change-every 1` (likewise) | caught: a caller's last call never ended |
+
+The miss mattered. A block that is missing from a read set shows in the history only if a rival writes just that block
+at just that time, and the two also depend on each other the other way round. So the model's caller now plays the rival:
+it changes one element that its open step has read, and requires `Conflict`. Likewise one lost reply in a few seconds seldom
+hits the message that matters, so one fault now repeats every request and loses every first reply. Together they found the
+lost update below in 24 s, which runs of 150 faults had not.
+
+`faults.Faults.RollingBackEveryDiskIsFoundOut` keeps a case in the suite in which the whole test must fail.
+
+### Large clusters
+
+The proxy has two threads for each connection. On 1,000 nodes that would be some 60,000 threads, and as many descriptors
+where 20,000 are allowed. Rewriting it as several event loops would still have doubled the cost of every message on a machine
+that is already full. It carries the first 16 nodes instead, which are neighbours on the ring and so hold whole groups.
+
+### What it found
+
+| finding | cause | how |
+|---|---|---|
+| **Lost updates.** A step was saved although a block that its shipped calls had read had changed | A worker told of its reads in one reply only. That reply was lost if the request was repeated, or its sender was given a stand-in. Relays could already do that beyond 64 nodes in the first release, and shortcuts brought it to every cluster. Fixed in 1eef8ac | by reading, then confirmed: 8 steps in a 24 s run |
+| A chain of steps conflicted with itself: write, blind patch, read | A group in which a step read nothing was not told which commits were the chain's own. It came with 10ed5ad, and was fixed in 24bc585 | with no fault at all |
+| One full disk failed a loop that was beyond memory | The spill file's fault went to the user, and a limit on file sizes killed the worker. Fixed in ad97df6 | the test had filled only the node's disk, not its workers' |
+| A scattered loop hung for good under a small `--memory` | A worker spun on a copy that it had kept but the pager had dropped. Fixed in d944ebe | two runs of two. The first was wrongly put down to thrashing |
+
+### The runs
+
+These are all the runs of `fault-test faults` on code with no planted bug, apart from the suite's. They shared 16 cores
+with other work, at a load of 30 to 190. Most kept their data in memory. A `+` marks a build with the one line of 24bc585 added.
+
+| runtime | seed and options | faults | operations | result |
+|---|---|---|---|---|
+| 9c78e1f | 1; 2 with changes only; 3 on 200 nodes | 100 | 41,463 | no violation |
+| d20a67a | 4 | about 150 | 33,641 | **failed**: two false conflicts |
+| 51d4482+ | 5 | 150 | 22,718 | no violation, though the lost update was there |
+| 76e70af | 6, `--memory 16M` | 60 | | **failed**: the hang, to judge by its symptoms |
+| e00cfd3+ | 7, `--memory 8M` | 100 | | **failed**: the hang, and workers killed by full disks |
+| e00cfd3+ | 8 | 200 | 54,127 | no violation |
+| 24bc585 | 9, on 1,000 nodes and all cores | 4 | 8,437 | no violation. The load reached 650 |
+| 7deaef9 | 10, `--memory 8M`; 11 on 7 nodes | 257 | 35,966 | no violation |
+| 95f7853 | 12 | 5 | | **failed**, unchecked: a paused node got SIGHUP when the shell that had started the run ended, as in the second check. Runs now start under `setsid` |
+| 95f7853 | 14, on a disk, with a change in every second round | 131 | 18,395 | no violation |
+| 95f7853 | 13, `--threads 2` | 264 | 45,108 | no violation |
+
+The first release was also run on five machines: each was cut off for 5 to 35 s and powered down, all lost power four
+times, and one's disk was filled, with no violation in 208,000 operations. Under a loop that rewrote 1 GiB a second, the longest
+wait of a write there was 0.77 to 0.92 s. The third check's run on five machines is in [the manual](../docs/guarantees.md#results).
