@@ -11,6 +11,9 @@ extern "C" {
 // Tests start hundreds of processes, so each keeps little freed memory.
 const char* __asan_default_options() { return COMMON_OPTIONS ":quarantine_size_mb=32"; }
 
+// Without this, starting that runtime would send all reports back to standard error.
+const char* __ubsan_default_options() { return COMMON_OPTIONS; }
+
 const char* __tsan_default_options() {
   return COMMON_OPTIONS ":atexit_sleep_ms=0:report_signal_unsafe=0";
 }

@@ -1,5 +1,8 @@
 #include "exact/window.hpp"
 
+#include <array>
+#include <numeric>
+
 #include "exact/terms.hpp"
 #include "simd/dispatch.hpp"
 
@@ -53,6 +56,13 @@ FieldRange range_of(const Float* values, std::size_t count) {
           std::max(static_cast<int>(high >> F::kFractionBits), 1)};
 }
 
+// With AVX-512, SumOfLanes adds them as signed numbers, which must not overflow.
+HWY_INLINE std::uint64_t wrapping_sum(hn::Vec<Words> words) {
+  std::array<std::uint64_t, kRunStep> lanes{};
+  hn::StoreU(words, Words(), lanes.data());
+  return std::accumulate(lanes.begin(), lanes.end(), std::uint64_t{0});
+}
+
 // Adding 1.5 * 2^e to a small enough value leaves that value, rounded, in the sum's low bits. What
 // the rounding dropped is exact, and is taken in the same way.
 template <class Float>
@@ -82,10 +92,8 @@ SplitSum split_of(const Float* values, std::size_t count, int exponent) {
     high = hn::Add(high, hn::BitCast(words, shifted));
     low = hn::Add(low, hn::BitCast(words, hn::Add(dropped, low_shifter)));
   }
-  return {static_cast<std::int64_t>(hn::GetLane(hn::SumOfLanes(words, high)) -
-                                    count * shifter(high_exponent)),
-          static_cast<std::int64_t>(hn::GetLane(hn::SumOfLanes(words, low)) -
-                                    count * shifter(low_exponent)),
+  return {static_cast<std::int64_t>(wrapping_sum(high) - count * shifter(high_exponent)),
+          static_cast<std::int64_t>(wrapping_sum(low) - count * shifter(low_exponent)),
           high_exponent - kBits, low_exponent - kBits};
 }
 
