@@ -25,6 +25,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi -ff
                     -fno-semantic-interposition)
 # g++ 12 sees uninitialised values in correct uses of std::optional and std::variant.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+# clang, which builds the fuzzer, misses the uses of `this` in generic lambdas.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-unused-lambda-capture>)
 
 include(cmake/dependencies.cmake)
 include(cmake/sanitizers.cmake)

@@ -7,6 +7,9 @@ passes. Every process therefore writes its reports to one folder, and `./run san
 stays empty. A worker has no environment and can write only its own folder, so the options are linked in, and
 a build with sanitizers lets workers write that one folder too.
 
+g++ has a separate runtime for undefined behaviour, which reset that path when it started. We had taken an empty
+folder for a clean run until a unit test failed with its report on standard error.
+
 ## Fibers under ThreadSanitizer
 
 It keeps its own call stack, which a copied or abandoned fiber leaves unbalanced.
@@ -28,6 +31,7 @@ Its `sigaction` also blocks all signals in a handler, and ours never returns, so
   backward loop in `Lattice::at`, g++ 12 dropped stores to a variable that reused the stack slot. `-fno-dse`,
   `-fno-ivopts` and `-fstack-reuse=none` each hid it. We saw it only with the sanitizer's options, but nothing
   in it is particular to them, so that loop is now unrolled.
+- **Signed overflow** inside the AVX-512 intrinsic that added an exact sum's lanes, which wrap by design.
 
 ## Fuzzing
 
