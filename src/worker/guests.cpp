@@ -80,6 +80,13 @@ bool Guests::is_ready(const workspace::BlockKey& key) {
 bool Guests::open_next_block() {
   Launch& launch = run_.launch();
   std::optional<workspace::BlockKey> next;
+  const bool is_on_disk = lobby_.count() > 0 && launch.is_on_disk(slot_);
+  if (is_on_disk) {
+    next = launch.carousel().find_recent(
+        [&](const auto& key) { return lobby_.contains(key) || run_.reads().waits_for(key); });
+    if (next) return launch.load(*next).ok() && catch_up(*next);
+    lobby_.move_to(launch.carousel().position());
+  }
   std::size_t passed = 0;
   lobby_.look_ahead([&](const workspace::BlockKey& key) {
     if (is_ready(key)) next = key;
@@ -87,13 +94,25 @@ bool Guests::open_next_block() {
   });
   if (!next) return false;
   std::size_t asked = 0;
-  if (launch.is_on_disk(next->first))
+  if (is_on_disk) {
+    if (launch.home_of(*next)->node == launch.host().self.node) launch.carousel().move_to(*next);
     lobby_.look_ahead([&](const workspace::BlockKey& key) {
       if (key != *next) launch.ask_ahead(key);
       return ++asked <= kBlocksAhead;
     });
+  }
   if (!launch.bring(*next) && !launch.load(*next).ok()) return false;
   open(*next);
+  return next_segment();
+}
+
+// With a block at hand that another thread has read.
+bool Guests::catch_up(const workspace::BlockKey& key) {
+  if (!lobby_.contains(key)) {
+    run_.reads().answer_from(key);
+    return open_next_block();
+  }
+  open(key);
   return next_segment();
 }
 

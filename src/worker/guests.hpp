@@ -48,6 +48,7 @@ class Guests {
 
   bool is_ready(const workspace::BlockKey& key);
   bool open_next_block();
+  bool catch_up(const workspace::BlockKey& key);
   void open(const workspace::BlockKey& key);
   void sort_calls(const workspace::OpenArray& array);
   bool next_segment();

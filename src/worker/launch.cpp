@@ -123,6 +123,7 @@ const std::uintptr_t* const* Launch::tables() {
 
 Result<Buffer> Launch::hold(const BlockKey& key) {
   TARN_CHECK(is_home_of(key));
+  take_asked(key);
   return or_give_up(workspace_->read(key, message_.turn.launch));
 }
 
@@ -184,7 +185,14 @@ void Launch::read_ahead_of(const BlockKey& key) {
 
 void Launch::ask_ahead(const BlockKey& key) {
   if (!is_home_of(key) || !hold_at_once(key).empty()) return;
-  host_.loop.post([self = shared_from_this(), key] { self->loader_.read_ahead(key); });
+  const std::lock_guard lock(mutex_);
+  if (asked_.insert(key).second)
+    host_.loop.post([self = shared_from_this(), key] { self->loader_.read_ahead(key); });
+}
+
+bool Launch::take_asked(const BlockKey& key) {
+  const std::lock_guard lock(mutex_);
+  return asked_.erase(key) > 0;
 }
 
 Result<std::shared_ptr<workspace::Draft>> Launch::draft(const BlockKey& key) {

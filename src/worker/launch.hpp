@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 
+#include "worker/carousel.hpp"
 #include "worker/hand.hpp"
 #include "worker/host.hpp"
 #include "worker/loader.hpp"
@@ -61,12 +62,16 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::size_t working_bytes() const;
   // Whether a home's share of the array is too large to stay in its memory.
   bool is_on_disk(Slot slot) const;
+  bool is_paging() const { return pager_.is_paging(); }
+  Carousel& carousel() { return carousel_; }
   // Brings contents that obtain() gave to this thread's hand.
   void take(const workspace::BlockKey& key, Buffer contents);
   // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`
   // if that is for one of its own threads.
   void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
-  // For the loader. `received` is empty for zeros.
+  // For the loader: whether a block was asked for ahead, and nobody has begun to read it since.
+  bool take_asked(const workspace::BlockKey& key);
+  // `received` is empty for zeros.
   Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
   // Whether an earlier launch left a copy of another home's block, though it may have left memory
   // since. It is brought to hand only when it is wanted, so that the read is noted.
@@ -158,6 +163,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<Hand> hands_;  // By seat.
   std::shared_ptr<Task> on_shortage_;
+  Carousel carousel_{host_.threads};
   // Copies are loose pages, as they can be fetched again.
   using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;
   Copies kept_;
@@ -170,6 +176,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Copies copies_;
   std::vector<workspace::BlockKey> copied_;          // In order, for every thread to bring to hand.
   absl::flat_hash_set<workspace::BlockKey> loaded_;  // Or asked for, while reading ahead is of use.
+  absl::flat_hash_set<workspace::BlockKey> asked_;
   absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
   Outcome outcome_;
   std::uint32_t reports_due_;

@@ -30,6 +30,11 @@ class Lobby {
 
   // Calls `visit` with the blocks in the order in which they come up, until it returns false.
   void look_ahead(absl::FunctionRef<bool(const workspace::BlockKey&)> visit) const;
+  bool contains(const workspace::BlockKey& key) const {
+    return tiers_[0].contains(key) || tiers_[1].contains(key);
+  }
+  // Makes this, or the next after it, the first to come up.
+  void move_to(const workspace::BlockKey& key) { reached_.fill(key); }
   // Takes about `most` of a block's visitors, and moves on to that block.
   std::vector<Segment> take(const workspace::BlockKey& key, Index most);
   // Takes up to `most` from the far end, but no fewer than `least` of any block.

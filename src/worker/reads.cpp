@@ -151,12 +151,12 @@ bool Reads::send_all() {
 }
 
 // The first read of a block waits for it, which suits a loop that goes through its blocks in turn.
-// One that comes back to a block after it has left memory does not.
+// One that comes back to a block after it has left memory does not, and nor do visitors.
 Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
   last_route_ = &known;
-  if (!std::exchange(known.loaded, true)) return nullptr;
+  if (!std::exchange(known.loaded, true) && run_.guests().empty()) return nullptr;
   if (const auto waiting = on_disk_.find(key); waiting != on_disk_.end()) return &waiting->second;
-  if (run_.launch().bring(key)) return nullptr;
+  if (run_.launch().bring(key) || !run_.launch().is_paging()) return nullptr;
   return &on_disk_.emplace(key, Batch{.is_for_disk = true}).first->second;
 }
 
@@ -167,10 +167,17 @@ bool Reads::read_next_block() {
     const auto next = on_disk_.upper_bound(key);
     return (next == on_disk_.end() ? on_disk_.begin() : next)->first;
   };
-  workspace::BlockKey ahead = last_read_ = after(last_read_);
-  for (int k = 0; k < kBlocksAhead && (ahead = after(ahead)) != last_read_; ++k)
-    run_.launch().ask_ahead(ahead);
-  if (run_.launch().load(last_read_).ok()) answer_from(last_read_);
+  Launch& launch = run_.launch();
+  Carousel& carousel = launch.carousel();
+  auto next = carousel.find_recent([this](const auto& key) { return on_disk_.contains(key); });
+  if (!next) {
+    next = after(carousel.position());
+    carousel.move_to(*next);
+    workspace::BlockKey ahead = *next;
+    for (int k = 0; k < kBlocksAhead && (ahead = after(ahead)) != *next; ++k)
+      launch.ask_ahead(ahead);
+  }
+  if (launch.load(*next).ok()) answer_from(*next);
   return true;
 }
 

@@ -94,6 +94,7 @@ class Reads {
   }
   bool send_all();
   // Answers those who wait for a block of this home that has come to hand.
+  bool waits_for(const workspace::BlockKey& key) const { return on_disk_.contains(key); }
   void answer_from(const workspace::BlockKey& key);
   std::size_t awaited() const { return awaited_; }
   // Whether so many reads are on their way that no more iterations should start.
@@ -125,7 +126,6 @@ class Reads {
   absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
   Batch* full_ = nullptr;
   std::map<workspace::BlockKey, Batch> on_disk_;
-  workspace::BlockKey last_read_;
   Route* last_route_ = nullptr;
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;

@@ -42,7 +42,8 @@ bool Relief::accept(NodeId helper) {
   const double visit_ns = guests.pace_ns();
   const double spare_ns = static_cast<double>(waiting) * visit_ns - copy_ns;
   const bool at_random = launch.message().policy.kind == cost::Policy::Kind::kRandom;
-  if (spare_ns < kLeastLeftNs && !at_random) return false;
+  // A block on disk must be read here whoever runs its visitors.
+  if ((spare_ns < kLeastLeftNs || launch.is_on_disk(guests.slot())) && !at_random) return false;
   auto shed = at_random
                   ? guests.lobby().shed(1, waiting / 2)
                   : guests.lobby().shed(static_cast<Index>(kWorkPerCopy * copy_ns / visit_ns) + 1,

@@ -63,6 +63,12 @@ class Replays {
       if (known_[k] == key) return &known_[k + 1];
     return nullptr;
   }
+  // Spares the replay of an iteration that has not waited before a read that it has already made.
+  void remember(std::uint64_t key, Bits value) {
+    known_[0] = key;
+    known_[1] = value;
+    known_words_ = key == kNoKey ? 0 : 2;
+  }
   void forget() { known_words_ = 0; }
 
   // Whether the iteration that has called the runtime, from `return_address`, has nothing to clean

@@ -90,7 +90,8 @@ bool Run::advance() {
 }
 
 std::size_t Run::concurrency() const {
-  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr || launch_->kernel().has_long_iterations
+  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr ||
+                 launch_->kernel().has_long_iterations
              ? suspended_ + reads_.awaited()
              : Reads::kMostAwaited;
 }
@@ -153,7 +154,7 @@ bool Run::start_calls() {
 // The first test lets one iteration run however much other launches on this thread have parked.
 bool Run::has_room_to_wait() {
   const std::size_t room = launch_->working_bytes();
-  if (outbox_.is_full(room)) deliver_writes();
+  if (outbox_.is_full(launch_->is_paging() ? room / 4 : room)) deliver_writes();
   return (suspended_ == 0 || Fibers::parked_bytes() + thread_locals_.bytes_held() <
                                  std::min(kMostParkedBytes, room / 2)) &&
          !reads_.is_crowded() && bytes_awaited_ <= std::min(kMostBytesAwaited, room / 2) &&

@@ -279,6 +279,7 @@ class Run {
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
   [[noreturn]] void refuse_writes();
   const std::byte* read_from_part(const View& view, const Point4& index);
+  void remember_first_read();
   Bits read_own(const View& view, layout::Place place);
   workspace::OwnWrites& own_writes(Slot slot);
   OwnElement own_element(const View& view, layout::Place place, bool create);

@@ -59,12 +59,27 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   if (strand_.kind >= Strand::Kind::kIteration || !replays_.may_abandon(key, return_address))
     return reads_.await(*batch, place);
   Abandoned& waiting = reads_.await_replay(*batch, place);
+  if (strand_.kind == Strand::Kind::kVisits && launch_->is_paging()) [[unlikely]]
+    remember_first_read();
   if (strand_.kind != Strand::Kind::kRows)
     replays_.abandon(waiting, *std::exchange(strand_.piece, nullptr), strand_.position, key);
   const Index position = cursor_.running_position();
   cursor_.finish_iteration();
   ++strand_.piece->holders;
   replays_.abandon(waiting, *strand_.piece, position, key);
+}
+
+// The block that a visitor came for may have left memory by the time that it is replayed.
+[[gnu::noinline]] void Run::remember_first_read() {
+  const RunVisits& visits = strand_.piece->party->visits();
+  const auto [slot, block] = guests_.block();
+  if (visits.calls || strand_.piece->party->is_sample()) return;
+  const View& view = *launch_->view(slot);
+  const Place place{
+      block, visits.visitor(strand_.position).place - workspace::low_shift(*view.array, block)};
+  if (view.find(block) != nullptr && place.offset < view.array->shape.elements())
+    replays_.remember(Replays::key_of(slot, place),
+                      view.array->load(view.find(block), place.offset));
 }
 
 [[gnu::noinline]] Bits Run::read_own(const View& view, Place place) {

@@ -12,24 +12,38 @@ constexpr Index kTrialRound = 256;  // Of calls that have never been timed.
 constexpr double kRoundNs = 200e6;
 // A heavier iteration hardly notices how it travels, and gains from being placed by itself.
 constexpr double kHeavyNs = 40e3;
+constexpr double kHeavyOnDiskNs = 2e6;
 // Likewise all do, once a node or a link has fallen this far behind the usual one.
 constexpr double kLateness = 3;
 constexpr double kLeastLateNs = 100e6;
 
 }  // namespace
 
+// Beside a read from the disk for each, few iterations are heavy.
+bool Visits::is_heavy() const {
+  const Launch& launch = run_.launch();
+  const bool any_on_disk =
+      launch.is_paging() &&
+      std::ranges::any_of(launch.workspace().spec().arrays,
+                          [&](const auto& array) { return launch.is_on_disk(array.slot); });
+  return run_.visit_ns().value() > (any_on_disk ? kHeavyOnDiskNs : kHeavyNs);
+}
+
 void Visits::begin() {
   const Launch& launch = run_.launch();
   cost::Average& visit_ns = run_.visit_ns();
   if (launch.pieces() == nullptr || launch.kernel().has_long_iterations) return;
   // The estimate fades while none are sent, so that a loop whose work has changed is tried again.
-  if (visit_ns.value() > kHeavyNs) return visit_ns.add(visit_ns.value() * 0.8);
+  if (is_heavy()) return visit_ns.add(visit_ns.value() * 0.8);
   no_blocks_ = decltype(no_blocks_)(launch.message().most_blocks);
   blind_tables_.assign(launch.message().slots, no_blocks_.data());
   state_ = State::kSampling;
   if (!survey_.find_errand()) return stop_scouting();
   errand_ = survey_.errand();
-  plan_ = survey_.plan();
+  // Copies of hot blocks that are on disk would not outlast a round.
+  if (launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
+      !launch.is_on_disk(errand_.slot))
+    plan_ = survey_.plan();
   state_ = State::kScouting;
   stops_ = decltype(stops_)(launch.view(errand_.slot)->array->layout.block_count());
   if (errand_.calls && !visit_ns.measured()) return;
@@ -53,9 +67,10 @@ void Visits::stop_scouting() {
 Index Visits::round_size() const {
   const Launch& launch = run_.launch();
   const cost::Average& visit_ns = run_.visit_ns();
-  const auto fitting =
-      static_cast<Index>(launch.working_bytes() / kMostRounds /
-                         (Round::kBytesPerVisitor + 3 * launch.kernel().value_size));
+  // A loop that reduces nothing mostly assigns an element instead.
+  const std::size_t value_size = std::max(launch.kernel().value_size, sizeof(Bits));
+  const auto fitting = static_cast<Index>(launch.working_bytes() / kMostRounds /
+                                          (Round::kBytesPerVisitor + 3 * value_size));
   // Each round may have to read every block, so memory is better spent on rounds than on blocks.
   if (launch.is_on_disk(errand_.slot) && (visit_ns.measured() || !errand_.calls))
     return std::min(kRoomOnDisk * fitting, launch.pieces()->left() + kPieceIterations);
@@ -66,7 +81,7 @@ Index Visits::round_size() const {
 
 bool Visits::has_room() {
   // The first few calls on a block find it cold, so they are judged only once a round has ended.
-  if (sent_.empty() && !round_ && run_.visit_ns().value() > kHeavyNs) state_ = State::kOff;
+  if (sent_.empty() && !round_ && is_heavy()) state_ = State::kOff;
   if (round_ && (round_->is_full() || !is_scouting())) send_round();
   const bool is_on_trial = errand_.calls && !run_.visit_ns().measured();
   return !is_scouting() || round_ || sent_.size() < (is_on_trial ? 1 : kMostRounds);

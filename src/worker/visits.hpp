@@ -60,6 +60,7 @@ class Visits {
     std::vector<double> waits_ns;
   };
 
+  bool is_heavy() const;
   Index round_size() const;
   std::span<const cost::Share> shares_of(BlockNumber block);
 

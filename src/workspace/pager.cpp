@@ -123,8 +123,10 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
   if (fits()) return {};
   fault_ = {};
   wanted_bytes_ += bytes;
-  while (!fits() &&
-         (leaving_bytes_ > 0 || !droppable_.empty() || (!unwritten_.empty() && fault_.ok()))) {
+  const auto can_evict = [&] {
+    return has_idle_to_spare() && (!droppable_.empty() || (!unwritten_.empty() && fault_.ok()));
+  };
+  while (!fits() && (leaving_bytes_ > 0 || can_evict())) {
     stir();
     progressed_.wait_for(lock, kUpkeepInterval);  // Memory is also freed without the pager's help.
   }
@@ -137,6 +139,11 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
 bool Pager::is_above_mark() const {
   const std::size_t slack = std::min(room_ / 8, kMostSlackBytes);
   return block_bytes_in_use() + wanted_bytes_ + slack > room_ + leaving_bytes_;
+}
+
+// Without a few, blocks that were read ahead would leave again before they were used.
+bool Pager::has_idle_to_spare() const {
+  return idle_bytes_ > std::min(allowance_ / 12, kMostSlackBytes);
 }
 
 void Pager::stir() {
@@ -169,7 +176,7 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
 }
 
 bool Pager::evict_one(Lock& lock) {
-  if (!is_above_mark()) return false;
+  if (!is_above_mark() || !has_idle_to_spare()) return false;
   const bool writes =
       !unwritten_.empty() && fault_.ok() &&
       (droppable_.empty() || unwritten_.front().used_at < droppable_.front().used_at);

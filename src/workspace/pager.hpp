@@ -81,6 +81,7 @@ class Pager {
   void settle(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
   bool is_above_mark() const;
+  bool has_idle_to_spare() const;
   void stir();
   bool evict_one(Lock& lock);
   bool read_one_ahead(Lock& lock);

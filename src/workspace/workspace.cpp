@@ -283,7 +283,7 @@ Status Workspace::check_limits(std::uint32_t step) {
                limit >> 20);
 }
 
-bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.allowance() / 8; }
+bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.allowance() / 16; }
 
 // Neighbouring blocks' lists share a page. Applying the blocks in order then reads each page once,
 // as in merging the runs of a sort.
