@@ -57,6 +57,9 @@ with idle processors. Slices take turns on a thread, so their reads of remote bl
 one element to a round trip, thousands of times, before a block was copied. A kernel now says that its iterations are
 long. Counting their waits truly gave 13, and counting their reads as dense gave 163.
 
+Strips of 64 results instead of 32 read twice as much at each cache miss. In one pair of runs the mean over the first axis
+went from 94 to 124, and that over the second from 158 to 180.
+
 ## Increments
 
 In 2^30 scattered `+=`, adding received terms to their sums took 15,004 of 51,000 samples, nearly

@@ -28,7 +28,7 @@ inline constexpr Index kAxisChunk = 32;
 
 // A strip is up to this many results, next to each other along the domain's last axis. A bundle has
 // as many: one strip, or if that axis is reduced, strips of one.
-inline constexpr Index kStripResults = 32;
+inline constexpr Index kStripResults = 64;
 
 struct AxisPlan {
   Point4 extents{};
