@@ -72,7 +72,7 @@ void Model::observe(double progress, double backlog_ns) {
   const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
   if (at_random && chance < 0.2)
     return settled({Kind::kShipToCopy, holder(call.block_key, below(3, draw() >> 32))}, call);
-  if (chance < (at_random ? 0.6 : loop_.policy.shipped))
+  if (chance < (at_random ? 0.6 : loop_.policy.shipped) && !call.is_left_over)
     return settled({Kind::kShip, call.owner}, call);
   return settled(best_fetch(site, use, call, 1, 1), call);
 }

@@ -55,7 +55,8 @@ struct Call {
   std::size_t block_bytes = 0;
   std::size_t bytes = 0;  // Of the body and its arguments.
   bool block_is_here = false;
-  std::uint64_t blocks = 0;  // In the array, if known.
+  std::uint64_t blocks = 0;   // In the array, if known.
+  bool is_left_over = false;  // A fixed fraction of the calls has been shipped in some other way.
 };
 
 struct Choice {

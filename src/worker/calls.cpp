@@ -44,7 +44,8 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                            .block_bytes = view.array->shape.bytes(),
                            .bytes = size,
                            .block_is_here = route.kept || view.find(block) != nullptr,
-                           .blocks = view.array->layout.block_count()});
+                           .blocks = view.array->layout.block_count(),
+                           .is_left_over = run_.visits().leaves_piece()});
   count(site, choice, size);
   const bool stays = choice.node == run_.launch().host().self.node;
   const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;

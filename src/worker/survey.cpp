@@ -74,7 +74,7 @@ bool Survey::find_errand() {
   if (policy.kind == Policy::kRandom)
     return launch.host().loop.now().time_since_epoch().count() / 1000 % 4 != 0;
   if (array.layout.block_count() < kFewestBlocks) return false;
-  if (errand_.calls) return policy.kind == Policy::kAdaptive || policy.shipped == 1;
+  if (errand_.calls) return policy.kind == Policy::kAdaptive || policy.shipped > 0;
   return array.layout.size() * static_cast<Index>(array.element_size) >
          pieces->size() * kBytesPerRead;
 }

@@ -89,6 +89,7 @@ Index Visits::round_size() const {
 }
 
 bool Visits::has_room() {
+  leaves_piece_ = false;
   // The first few calls on a block find it cold, so they are judged only once a round has ended.
   if (sent_.empty() && !round_ && is_heavy()) state_ = State::kOff;
   if (round_ && (round_->is_full() || !is_scouting())) send_round();
@@ -98,6 +99,13 @@ bool Visits::has_room() {
 
 void Visits::take(OpenPiece& piece) {
   if (!is_scouting()) return;
+  const cost::Policy& policy = run_.launch().message().policy;
+  if (errand_.calls && policy.kind == cost::Policy::Kind::kFraction) {
+    pieces_owed_ += policy.shipped;
+    leaves_piece_ = pieces_owed_ < 0.5;
+    if (leaves_piece_) return;
+    --pieces_owed_;
+  }
   if (!round_) round_ = std::make_unique<Round>(run_.launch(), round_size());
   round_->take(piece);
 }

@@ -31,7 +31,9 @@ class Visits {
   std::vector<NodeId> helpable() const;
 
   // Whether the iterations of the cursor's piece, or of a sample, are to be stopped.
-  bool is_scouting() const { return state_ != State::kOff; }
+  bool is_scouting() const { return state_ != State::kOff && !leaves_piece_; }
+  // Under a fixed fraction, that many pieces are scouted, and the calls of the rest fetch.
+  bool leaves_piece() const { return leaves_piece_; }
   bool is_sampling() const { return state_ == State::kSampling; }
   // Tables of blocks that have none at hand, so that every read is seen.
   const std::uintptr_t* const* blind_tables() const { return blind_tables_.data(); }
@@ -72,6 +74,8 @@ class Visits {
   Run& run_;
   Survey survey_;
   State state_ = State::kOff;
+  bool leaves_piece_ = false;
+  double pieces_owed_ = 0;
   Errand errand_;
   cost::Plan plan_;
   cost::Share only_share_;
