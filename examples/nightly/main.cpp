@@ -1,4 +1,4 @@
-// The nightly run. Each cycle is three steps, whose saves overlap the work that follows them.
+// The nightly run. Each cycle is two steps, whose saves overlap the work that follows them.
 #include <charconv>
 #include <chrono>
 #include <cstdio>
@@ -90,10 +90,9 @@ class Run {
         if (cycle == 0) timed("fill", [&] { fill(size_, arrays_); });
         timed("sweep", [&] { sweep(size_, arrays_); });
       });
-      tarn::step_async(tarn::named(name + " lookups"),
-                       [&] { timed("lookup", [&] { look_up(size_, arrays_, cycle); }); });
       std::string line;
       const tarn::Saving saving = tarn::step_async(tarn::named(name + " calls"), [&] {
+        timed("lookup", [&] { look_up(size_, arrays_, cycle); });
         timed("column", [&] { call_columns(size_, arrays_, cycle); });
         timed("patch", [&] { call_patches(size_, arrays_, cycle); });
         timed("reduce", [&] { line = summarise(size_, arrays_, cycle); });

@@ -82,7 +82,6 @@ class Element {
   [[gnu::always_inline]] T read() const {
     if (detail::dense::is_on()) return detail::dense::read<T>(row_, last_axis_, index_[3]);
     const detail::Context& context = detail::context;
-    if (detail::version() == detail::Version::kSighting) return sight();
     if (detail::version() != detail::Version::kGeneral) return read_in_window();
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
       const std::uintptr_t base = context.tables[slot_][block_];
@@ -91,15 +90,6 @@ class Element {
       return detail::from_bits<T>(detail::read_absent(slot_, block_, place_));
     }
     return detail::from_bits<T>(detail::read(slot_, index_[0], index_[1], index_[2], index_[3]));
-  }
-
-  [[gnu::always_inline]] T sight() const {
-    using Seen = detail::Sighting::Seen;
-    detail::Sighting& first = detail::context.sighting;
-    if (first.seen == Seen::kNo)
-      first = {inside_ ? slot_ : detail::kNoSlot, static_cast<std::uint32_t>(block_),
-               static_cast<std::uint32_t>(place_), Seen::kYes};
-    return detail::from_bits<T>(detail::traced_value(place_));
   }
 
   [[gnu::always_inline]] T read_in_window() const {
@@ -135,7 +125,6 @@ class Element {
       detail::dense::assign(row_, index_, value);
       return value;
     }
-    if (detail::version() == detail::Version::kSighting) return value;
     detail::Context& context = detail::context;
     bool own = (context.written & bit()) == 0;
 #pragma GCC unroll 4
@@ -153,7 +142,6 @@ class Element {
   // NOLINTEND(performance-no-int-to-ptr)
 
   [[gnu::always_inline]] void add(T increment) const {
-    if (detail::version() == detail::Version::kSighting) return;
     detail::IncrementLog& log = detail::context.increments;
     const detail::Bits bits = detail::to_bits(increment);
     if (inside_ && log.next != log.end && log.allowed[slot_] == detail::Mark::kWritten) [[likely]] {

@@ -56,7 +56,6 @@ struct Reduction {
                                   .unload = unload<Reduction>,
                                   .run_row = run_row<Rank, Reduction, Value>,
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
-                                  .sight_row = sight_row<Rank, Reduction>,
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,
                                   .fold = fold,

@@ -10,7 +10,7 @@ constexpr std::size_t kMostCopying = 8;
 constexpr double kOpenNs = 3e6;  // The work that leaves the lobby at once.
 constexpr Index kLeastOpened = 1024;
 constexpr double kRecentNs = 20e6;
-
+constexpr std::size_t kLineBytes = 64;
 // With a call for this many bytes of a block, reading all of it in order beats missing the cache.
 constexpr std::size_t kBytesPerCaller = 16 << 10;
 
@@ -130,31 +130,13 @@ void Guests::open(const workspace::BlockKey& key) {
   contents_ = calls ? 0 : reinterpret_cast<std::uintptr_t>(contents);
   shift_ = workspace::low_shift(array, key.second);
   element_size_ = array.element_size;
-  if (!calls) return warm_next();
+  if (!calls) return;
   sort_calls(array);
   const std::size_t bytes = array.shape.bytes();
   if (is_warm || segments_.size() * kBytesPerCaller < bytes) return;
   // These are loads, because a processor drops most of a long run of prefetches.
   for (std::size_t line = 0; line < bytes; line += kLineBytes)
     static_cast<void>(*static_cast<const volatile std::byte*>(contents + line));
-}
-
-// Visitors that are dense in a block read most of it between them, and only their first reads can
-// be foreseen. So each fetches a little of the next block, which is probably much like this one.
-void Guests::warm_next() {
-  Launch& launch = run_.launch();
-  const View& view = *launch.view(block_.first);
-  const std::size_t bytes = view.array->shape.bytes();
-  std::size_t count = 0;
-  for (const Segment& segment : segments_) count += segment.count();
-  if (count * kLinesPerVisitor * kLineBytes < bytes || launch.is_on_disk(block_.first)) return;
-  lobby_.look_ahead([&](const workspace::BlockKey& key) {
-    if (key == block_ || key.first != block_.first || !launch.bring(key)) return false;
-    run_.reads().note(key, true);
-    ahead_ = view.find(key.second);
-    ahead_end_ = ahead_ + bytes;
-    return false;
-  });
 }
 
 // A call reads around its element, and mostly further along the slow axes, of which a block has

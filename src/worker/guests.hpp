@@ -38,8 +38,6 @@ class Guests {
   std::pair<Party*, Index> take() {
     --turn_;
     if (current_.next + kAhead < prefetch_end_) prefetch(current_.next + kAhead);
-    for (std::size_t k = 0; k < kLinesPerVisitor && ahead_ < ahead_end_; ++k, ahead_ += kLineBytes)
-      __builtin_prefetch(ahead_, 0, 2);
     return {current_.party, current_.next++};
   }
   const workspace::BlockKey& block() const { return block_; }
@@ -47,14 +45,11 @@ class Guests {
 
  private:
   static constexpr Index kAhead = 12;
-  static constexpr std::size_t kLineBytes = 64;
-  static constexpr std::size_t kLinesPerVisitor = 3;
 
   bool is_ready(const workspace::BlockKey& key);
   bool open_next_block();
   bool catch_up(const workspace::BlockKey& key);
   void open(const workspace::BlockKey& key);
-  void warm_next();
   void sort_calls(const workspace::OpenArray& array);
   bool next_segment();
   // NOLINTBEGIN(performance-no-int-to-ptr): the address is only a hint.
@@ -80,8 +75,6 @@ class Guests {
   std::uintptr_t contents_ = 0;
   std::uint32_t shift_ = 0;
   std::size_t element_size_ = 0;
-  const std::byte* ahead_ = nullptr;  // What is left to prefetch of the next block.
-  const std::byte* ahead_end_ = nullptr;
 };
 
 }  // namespace tarn::worker

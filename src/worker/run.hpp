@@ -200,7 +200,7 @@ class Run {
       kCall,
       kFold,
       kTile,
-      kDense,  // Is kRows, but in a version that leaves any trouble to the general one.
+      kDense,  // Is kRows, but in the kernel's dense version.
     };
     Kind kind = Kind::kRows;
     std::uint16_t depth = 0;     // Of calls.
@@ -272,7 +272,6 @@ class Run {
                      const std::byte* packed);
 
   // run_visits.cpp
-  bool sight_row();
   bool start_guests();
   void see_off(const Party& ended);
 
@@ -330,7 +329,6 @@ class Run {
   Visits visits_{*this};
   Guests guests_{*this};
   Relief relief_{*this};
-  bool may_sight_ = launch_->kernel().sight_row != nullptr;
   cost::Average& visit_ns_ = executor_.site(launch_->kernel(), 0).body_ns;
   double timed_ns_ = 0;  // Not yet in it.
   Index timed_visitors_ = 0;

@@ -84,7 +84,6 @@ void Run::run_rows() { drive(*this); }
   const auto run_row = run.launch_->kernel().run_row;
   const void* state = run.launch_->state();
   while (run.strand_.kind == Strand::Kind::kRows && run.cursor_.find_row()) {
-    if (run.may_sight_ && run.is_scouting() && run.sight_row()) continue;
     const Index whole = run.cursor_.row().count;
     const Index count = run.dense_rows_.skips(whole) ? whole : run.run_dense();
     detail::Row row = run.cursor_.row();

@@ -12,14 +12,6 @@ constexpr Index kFewestTimed = 128;
 constexpr double kLongestUntimedNs = 3e6;
 constexpr std::size_t kLargestCallInWindow = 1024;
 
-constexpr Index kSightedAtOnce = 256;
-
-[[gnu::noipa]] bool sight_with_exit(void** exit, const Launch& launch, const detail::Row& row) {
-  if (__builtin_setjmp(exit) != 0) return false;
-  launch.kernel().sight_row(launch.state(), row);
-  return true;
-}
-
 double thread_cpu_ns() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -32,28 +24,6 @@ void Run::run_sample(const std::shared_ptr<Party>& sample) {
   guests_.begin_sample(sample);
   start({.kind = Strand::Kind::kVisits});
   if (guests_.left_in_turn() > 0 || suspended_ > 0) visits_.stop_scouting();
-}
-
-// Scouts some of the cursor's row without a jump for each iteration, if its body allows.
-bool Run::sight_row() {
-  std::array<void*, 5> exit{};
-  std::array<detail::Sighting, kSightedAtOnce> sightings;
-  detail::Row row = cursor_.row();
-  row.count = std::min(row.count, kSightedAtOnce);
-  row.results = reinterpret_cast<std::byte*>(sightings.data());
-  may_sight_ = false;  // In case it crashes.
-  strand_.kind = Strand::Kind::kDense;
-  strand_.window_exit = exit.data();
-  entering = detail::Version::kSighting;
-  const bool ended = sight_with_exit(exit.data(), *launch_, row);
-  entering = detail::Version::kGeneral;
-  strand_.kind = Strand::Kind::kRows;
-  if (!ended) return false;
-  const Index noted =
-      visits_.note(std::span(sightings).first(row.count), cursor_.running_position());
-  cursor_.skip(noted);
-  may_sight_ = noted == row.count;
-  return noted > 0;
 }
 
 void Run::scout(Errand errand, BlockNumber block, std::uint64_t place, const void* return_address) {

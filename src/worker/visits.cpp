@@ -55,15 +55,6 @@ void Visits::begin() {
       run_.guests().expect({errand_.slot, block});
 }
 
-Index Visits::note(std::span<const detail::Sighting> sightings, Index position) {
-  Index noted = 0;
-  for (const detail::Sighting& first : sightings) {
-    if (!note({first.slot, false}, first.block, first.place, position + noted)) break;
-    ++noted;
-  }
-  return noted;
-}
-
 void Visits::stop_scouting() {
   if (state_ == State::kSampling) {
     survey_.spoil();

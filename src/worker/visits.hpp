@@ -48,8 +48,6 @@ class Visits {
     round_->add(stop - 1, place, position);
     return true;
   }
-  // Notes consecutive iterations for as long as it can, and returns how many.
-  Index note(std::span<const detail::Sighting> sightings, Index position);
   void stop_scouting();
   // A worker that the plan gives a copy of this block, if there is one.
   std::optional<NodeId> holder_of(const workspace::BlockKey& key) const;

@@ -73,21 +73,12 @@ struct Window {
   std::array<Excess, kMaxRank + 1> excess{};
 };
 
-// The versions in which a body is compiled. The last is for a loop, and the others for `on`.
+// The versions in which the body of `on` is compiled.
 enum class Version : std::uint8_t {
   kGeneral,
-  kWindowed,   // It leaves at a read outside the window.
-  kTraced,     // It notes whether its reads lie in the window, and leaves if it needs their values.
-  kUnchecked,  // It takes that for granted, so its loops can be vectorised.
-  kSighting    // It notes its first read, and does nothing else.
-};
-
-// An iteration's first read.
-struct Sighting {
-  Slot slot = kNoSlot;  // None if it made no read, or one out of bounds.
-  std::uint32_t block = 0;
-  std::uint32_t place = 0;  // The low bits, from the block's shifted address.
-  enum class Seen : std::uint32_t { kNo, kYes } seen = Seen::kNo;
+  kWindowed,  // It leaves at a read outside the window.
+  kTraced,    // It notes whether its reads lie in the window, and leaves if it needs their values.
+  kUnchecked  // It takes that for granted, so its loops can be vectorised.
 };
 
 // A `+=`, as a body notes it.
@@ -117,7 +108,6 @@ struct Context {
   bool attention = false;  // end_iteration() must be called.
   bool in_body = false;
   IncrementLog increments;
-  Sighting sighting;
   Window window;
 };
 

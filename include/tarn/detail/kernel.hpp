@@ -75,7 +75,6 @@ struct Kernel {
   void (*run_row)(const void* state, const Row& row) = nullptr;
   // As dense::run_row. May be null.
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
-  void (*sight_row)(const void* state, const Row& row) = nullptr;  // May be null.
   // Each iteration reads on and on, so few share the wait for a read.
   bool has_long_iterations = false;
 
@@ -217,26 +216,6 @@ template <int Rank, class State, class Result>
     }
     if (current.attention) [[unlikely]]
       end_iteration();
-  }
-}
-
-// Stores each iteration's Sighting, or leaves the window. With its writes gone and its reads'
-// values unused, the compiler drops all the rest of a body, unless that has other effects.
-template <int Rank, class State>
-[[gnu::flatten]] void sight_row(const void* state, const Row& row) {
-  if (version() != Version::kSighting) return;
-  const std::conditional_t<State::kIsPlain, State, const State&> bound =
-      *static_cast<const State*>(state);
-  Point<Rank> index = narrow<Rank>(context.index);
-  context.sighting.seen = Sighting::Seen::kYes;
-  if (effects_remain()) bound(index);
-  const Row copy = row;
-  for (Index k = 0; k < copy.count; ++k) {
-    index[Rank - 1] = copy.first + k * copy.step;
-    context.sighting = {};
-    bound(index);
-    const Sighting& first = context.sighting;
-    reinterpret_cast<Sighting*>(copy.results)[k] = {first.slot, first.block, first.place};
   }
 }
 
