@@ -164,9 +164,11 @@ Status Round::unpack(const RunVisits& sent, const RunVisits::Reply& reply) {
     const Source& source = sources_[visitor.source()];
     const auto position = static_cast<std::uint32_t>(visitor.position()) - source.begin;
     OpenPiece& piece = *source.pieces[position / source.piece_size];
-    std::memcpy(
-        reinterpret_cast<std::byte*>(piece.results.data()) + position % source.piece_size * size,
-        reply.results.data() + k * size, size);
+    std::byte* to =
+        reinterpret_cast<std::byte*>(piece.results.data()) + position % source.piece_size * size;
+    const std::byte* from = reply.results.data() + k * size;
+    // With a constant size it is one instruction, and many can wait for memory at once.
+    size == sizeof(Bits) ? std::memcpy(to, from, sizeof(Bits)) : std::memcpy(to, from, size);
   }
   for (const RunVisits::Column& column : reply.columns)
     if (Status status = unpack(sent, column); !status.ok()) return status;
