@@ -63,8 +63,7 @@ Three alternated runs each, in seconds over four cycles:
 | sort a block's calls by where in it they point | patch | 1.34 to 1.48 | 1.33 to 1.42 |
 | twice as many reads in flight, and four times as many writes in a flush | lookup | 2.83 to 3.12 | 2.80 to 3.00 |
 
-## What we would try next
+## What came next
 
-An abandoned iteration is only an index, so it could be sent to the owner of the block that it missed, and
-finish there. That is what the MPI program does by hand. It would save one of the three runs of the body and one
-of two round trips, and cost a scattered write.
+An abandoned iteration is only an index, so it can be [sent to the block that it missed](visits.md). That is now the
+first choice, and the two ways above serve its later reads, and loops that it doesn't suit.
