@@ -55,6 +55,5 @@ whole test suite.
 
 ## Not done
 
-- A paused node costs a replay after 0.6 s. A shorter patience would replay whole steps on a busy machine's
-  hiccups, and hedging needs a second home for unsaved blocks. Neither was tried.
-- Messages have no price. At 200 nodes batches hold ten calls, and always fetching beat the model by 1.7x.
+- Routes take no account of speed, so beyond 64 nodes a slow link holds up all that it relays.
+- Messages have no price. At 200 nodes batches hold ten calls, and the model's times vary threefold from run to run.

@@ -25,8 +25,7 @@ A program suspected a silent node for two seconds, and then gave it work again. 
 paused, reductions that took 7 ms therefore took 2.6 s every few seconds. A node now stays suspect until
 it answers a probe that no loop waits for, and the slowest of 21 later reductions took 26 ms.
 
-The first loop still waits out its patience, which is 0.5 s and 5 ms for each node. A shorter one was
-not tried: with 1,000 nodes on 32 cores a wrong suspicion replays a whole step.
+How long the first loop waits is in [silence.md](silence.md).
 
 ## Who merges the outcomes
 
@@ -36,10 +35,9 @@ waited for 30 others. Nodes can't merge partial results, since they never load a
 inner nodes of a launch's tree are workers (`src/worker/relay.hpp`). This was chosen for the bound on
 the caller's work. Its effect on the time of an empty loop was within the noise.
 
-Each launch still carries the table of all groups' homes, so a loop's work grows with the square of the
-nodes. In a profile of tiny loops on 500 nodes, the workers' largest costs outside the kernel were
-allocating and freeing that table's entries, and it is now a B-tree. Sending it only once for each
-workspace was not built, because a loop outside a step has a workspace of its own.
+Each launch carried the table of all groups' homes, so a loop's work grew with the square of the nodes. On 400
+nodes, decoding and freeing it and the table of runners, as B-trees, were the workers' largest costs outside the
+kernel. Both are now flat, and the homes go only with a workspace's first launch. The gain was not timed.
 
 ## Scattered reads
 
@@ -50,12 +48,36 @@ to 67 s. A profile showed no single cause: sending on sockets, waking up, and fa
 buffers each took a part. The change was dropped, since abandoning iterations keeps 131,072
 reads under way anyway.
 
-## Separate machines
+## Hot blocks among hundreds of nodes
 
-The expectation was that local runs had shown the costs. On 32 machines and more, busy workers were also
-taken for silent, and steps were replayed. A worker's pings take the same relays and connections as its
-reads, and its patience is fixed by the number of nodes. Pings that go direct, or a patience that follows
-the measured round trip, have not been tried.
+The patch phase took 129 s on 1,000 nodes and 17 s on 400 machines. On 200 local nodes its report showed 88% of the
+calls going to their owners, 9 blocks copied, and a round trip of 93 ms. A copy's price included that round trip,
+which was mostly queueing at the hot owners. So the worse the hot spot, the dearer the cure seemed.
+
+The model touches no clock, so 400 of them were fed the nightly's calls of 3 µs, with no replies. This is the busiest
+node's time over an even share:
+
+| | round trip of 0.3 ms | of 30 ms |
+|---|---|---|
+| as it was | 3.4 | 13.7 |
+| no round trip in a copy's price, and only the least one elsewhere | | 3.0 |
+| and an owner's demand speaks for its blocks (chosen) | | 2.1 |
+
+The last step, applied on 8 nodes too, doubled the copies there and balanced worse. It now applies only when
+waiting for every caller to see a block again would cost more than the copy. With this and
+[no false silences](silence.md), that patch phase on 200 local nodes fell from 18.5 to 3.2 s.
+
+Light iterations have since gone by a plan from a shared sample. On 128 machines their patches still took 3.3 s.
+The trial round found its blocks cold, so its calls seemed heavy, and 44% of the calls left the plan. Judging only
+after a round, and having holders pass copies on, gave 1.3 to 1.6 s, though other changes came in between.
+
+Two guesses were wrong:
+
+- **That slow machines set the pace**, and a plan should weigh them. A timed loop showed that most machines are the
+  slow kind, so weights would gain little. It was not built.
+- **That chance differences between two loops' samples caused the second loop's copies.** Keeping a block with its
+  holders unless one was clearly overloaded left 6.5 GB copied in the columns on 400 machines, against 5.4 to 6.3,
+  and the run at 16.6 to 17.0 s against 17.6 to 17.8. It was dropped, and the cause is not known.
 
 ## Latency beside a nightly run
 
