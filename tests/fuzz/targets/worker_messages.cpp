@@ -10,7 +10,7 @@ namespace {
 template <class... Message>
 using WithReplies = AnyOf<globals::Changes, Message..., typename Message::Reply...>;
 using Messages =
-    WithReplies<worker::StartLaunch, worker::CanSpare, worker::Gather, worker::FetchParts,
+    WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::RunPieces, worker::RunVisits,
                 worker::Deliver, worker::SaveStep, worker::CloseWorkspace, worker::GetProgress,
                 worker::OfferHelp, worker::RelayLaunch>;
