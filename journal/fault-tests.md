@@ -154,6 +154,17 @@ that is already full. It carries the first 16 nodes instead, which are neighbour
 | One full disk failed a loop that was beyond memory | The spill file's fault went to the user, and a limit on file sizes killed the worker. Fixed in ad97df6 | the test had filled only the node's disk, not its workers' |
 | A scattered loop hung for good under a small `--memory` | A worker spun on a copy that it had kept but the pager had dropped. Fixed in d944ebe | two runs of two. The first was wrongly put down to thrashing |
 
+### One change to the test after a failure
+
+Seed 15 reported an answer while no group had a majority: a `get` that began 48 ms after all nodes were cut off from each
+other, and took 19 ms. The history had a serial order, so the answer was not stale. Since 87bd8aa a caller polls the replicas
+and counts each majority itself, and callers could still reach every node. So the likely explanation is that a majority did
+answer, and that the fault no longer made the outage that it recorded.
+
+Excusing snapshots, or the first second, would have weakened the check. The fault is harsher instead: it now also stops
+polls, so that nobody can find a majority, and the check is unchanged. Polls of a deposed leader are still tried when one node
+is cut off from its peers alone. The checker itself made this change, and nobody else had reviewed it when this was written.
+
 ### The runs
 
 These are all the runs of `fault-test faults` on code with no planted bug, apart from the suite's. They shared 16 cores
@@ -172,6 +183,7 @@ with other work, at a load of 30 to 190. Most kept their data in memory. A `+` m
 | 95f7853 | 12 | 5 | | **failed**, unchecked: a paused node got SIGHUP when the shell that had started the run ended, as in the second check. Runs now start under `setsid` |
 | 95f7853 | 14, on a disk, with a change in every second round | 131 | 18,395 | no violation |
 | 95f7853 | 13, `--threads 2` | 264 | 45,108 | no violation |
+| 60253c9 | 15, `--memory 8M` | 132 | 24,615 | **failed**: the answer described above |
 
 The first release was also run on five machines: each was cut off for 5 to 35 s and powered down, all lost power four
 times, and one's disk was filled, with no violation in 208,000 operations. Under a loop that rewrote 1 GiB a second, the longest

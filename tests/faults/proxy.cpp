@@ -124,6 +124,7 @@ class Proxy::Connection {
   // May add requests to `bytes`.
   bool pass_request(Party from, const net::Header& header, std::string& bytes, LateRequests& late) {
     Lock lock(proxy_.mutex_);
+    if (header.method == proxy_.refused_) return false;
     const std::shared_ptr<Trapped> armed = proxy_.armed_;
     if (armed && from.kind == armed->trap.sender && from != Party::caller(kOperator) &&
         header.call != net::kOneWay && armed->trap.matches(header)) {
@@ -226,6 +227,11 @@ void Proxy::break_connections(Party party) {
 void Proxy::set_echo(std::function<bool(const net::Header&)> matches) {
   const Lock lock(mutex_);
   echo_ = std::move(matches);
+}
+
+void Proxy::set_refused(std::optional<net::Method> method) {
+  const Lock lock(mutex_);
+  refused_ = method;
 }
 
 bool Proxy::trap(const Trap& trap, std::chrono::milliseconds limit) {
