@@ -29,6 +29,7 @@ Load there also made relays seem silent, and each time every request under way w
 its patience when a relay turns out to have been busy. Counting any bytes from a relay as a sign of life was
 rejected, as a relay that can send but not hear would then hold its calls for ever. With this and
 [direct pings](silence.md), a paused relay among 400 nodes on 16 busy cores cost one reduction 0.79 s, and the next took 34 ms.
+Among 1,000 nodes on 32 idle cores it cost 1.6 s, where it had cost 5.6.
 
 Sharing a connection needs a rule for two nodes that dial each other at once (the lower's is kept) and a
 goodbye frame, so that closing the other loses no call.

@@ -41,8 +41,21 @@ near its waker, and workers wake each other all the time.
 
 | 16 nodes on 16 cores, seconds | any core | a core for each node and its worker (chosen) |
 |---|---|---|
+| on an idle machine, alternately, under a profiler | 3.53, 3.77, 3.78, 3.87, 4.05, 4.17 | 3.43, 3.50, 3.54, 3.54, 3.59, 3.89 |
 | beside those compiles | 6.9, 6.2, 6.3 | 3.4, 3.2, 3.4 |
 | beside them and one busy process of ordinary priority | 5.2 | 4.6 |
 
 The price is that a node can't leave a core that something else wants, or use one that is idle. So `tarn up` divides
 all of its cores, however few the threads, and divides none if the threads outnumber them.
+
+Clients pay some of that price. These are three runs each of the `bench-users` command above at commit 1e7c262, by when
+the log had been given the right of way on the disk:
+
+| 200 clients, ms | any core | cores of their own |
+|---|---|---|
+| p99 alone | 11.9, 4.7, 10.1 | 3.6, 4.1, 3.7 |
+| p50 beside a nightly run | 2.2, 2.3, 2.0 | 4.7, 4.2, 4.0 |
+| p99 beside a nightly run | 17, 14, 16 | 24, 20, 21 |
+
+Both miss the aim of 10 ms beside a nightly run. The disk no longer hides the wait for a core, so the five candidates
+above deserve another trial, as does holding only the workers to their cores. Neither has been tried since.

@@ -23,6 +23,10 @@ the later run was also up to a third quicker between nodes, where nothing had ch
 Afterwards the hop from a worker to its node cost 0.8 core-seconds, of which the node's copy would stay. So shared
 memory could gain about 0.6 more, or 1% of the run, and it was not built.
 
+At commit 1e7c262, in six runs on an idle machine, nodes took 4.2 to 4.8 core-seconds and workers' network threads 4.2
+to 5.3. The aim for both together was 5, and it is missed. No one symbol stands out: what is left is TCP itself, and code
+that runs with cold caches after each wake-up.
+
 ## Decisions within it
 
 - **A shortcut is earned, and nothing waits for one.** Connecting every pair at the start would cost a short program
