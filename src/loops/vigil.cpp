@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLeastPatience = std::chrono::seconds(3);
 constexpr int kLimitsInPatience = 16;
+// Among more, the pings measured before a loop say too little of the queues that it will make.
+constexpr std::ptrdiff_t kFewNodes = 100;
 
 using Silence = std::pair<NodeId, Duration>;
 
@@ -76,7 +78,8 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
 }
 
 Duration Vigil::patience() const {
-  return std::max(kLeastPatience, kLimitsInPatience * limit_.load());
+  const auto nodes = std::max(kFewNodes, std::ssize(connection_.map()->members));
+  return std::max(kLeastPatience, kLimitsInPatience * limit_.load()) * nodes / kFewNodes;
 }
 
 }  // namespace tarn::loops
