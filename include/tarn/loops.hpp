@@ -11,8 +11,10 @@ namespace tarn {
 namespace detail {
 
 template <int Rank, class State>
-inline constexpr Kernel kLoopKernel{
-    .load = load<State>, .unload = unload<State>, .run_row = run_row<Rank, State, void>, .run_dense_row = dense::run_row<Rank, State, void>};
+inline constexpr Kernel kLoopKernel{.load = load<State>,
+                                    .unload = unload<State>,
+                                    .run_row = run_row<Rank, State, void>,
+                                    .run_dense_row = dense::run_row<Rank, State, void>};
 
 template <int Rank, class Body, class... Arguments>
 void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... arguments) {

@@ -165,8 +165,9 @@ class Sweeper {
   template <std::size_t... I>
   T value_at(const Point4& at, std::index_sequence<I...> /*inputs*/) {
     Point4 used{};
-    const auto value = static_cast<T>(body_(Neighbourhood<T, Rank>(inputs_[0], at, used),
-                                            Neighbourhood<Inputs, Rank>(inputs_[I + 1], at, used)...));
+    const auto value =
+        static_cast<T>(body_(Neighbourhood<T, Rank>(inputs_[0], at, used),
+                             Neighbourhood<Inputs, Rank>(inputs_[I + 1], at, used)...));
     note<0>(used[0]);
     note<1>(used[1]);
     note<2>(used[2]);

@@ -133,7 +133,8 @@ Transaction Client::begin(GroupId home, std::string name) {
   return parts_->committer.begin(home, std::move(name));
 }
 
-void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel, Done<> done) {
+void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel,
+                    Done<> done) {
   parts_->replicas.upload({group, blob}, std::move(encoded), sequel, std::move(done));
 }
 

@@ -244,7 +244,7 @@ struct AxisReduction {
     return {.load = load<AxisReduction>,
             .unload = unload<AxisReduction>,
             .run_row = run_row<kMaxRank, Iterating<AxisReduction, kMember>, Result>,
-.has_long_iterations = true};
+            .has_long_iterations = true};
   }
 
   static constexpr AxisKernels kernels() {

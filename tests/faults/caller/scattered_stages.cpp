@@ -103,7 +103,8 @@ Value scribble(const Model& model, Value salt) {
 
 Value expect_scribble(Mirror& mirror, Value salt) {
   for (Index k = 0; k < mirror.shape.points(); ++k) {
-    Scribble(mirror.shape, salt, mirror.field, k).assign(mirror.marks, k / Shape::kWidth, k % Shape::kWidth);
+    Scribble(mirror.shape, salt, mirror.field, k)
+        .assign(mirror.marks, k / Shape::kWidth, k % Shape::kWidth);
   }
   for (Index k = 0; k < mirror.shape.points(); ++k) {
     const Scribble scribble(mirror.shape, salt, mirror.field, k);
@@ -129,9 +130,11 @@ Affine affine_at(const auto& field, Shape shape, Value salt, Index k) {
 }
 
 Value compose(const Model& model, Value salt) {
-  return reduce(model.found.domain(), kCompose, [salt, shape = model.shape, field = model.field](Index k) {
-    return affine_at(field, shape, salt, k);
-  }).plus;
+  return reduce(model.found.domain(), kCompose,
+                [salt, shape = model.shape, field = model.field](Index k) {
+                  return affine_at(field, shape, salt, k);
+                })
+      .plus;
 }
 
 Value expect_compose(Mirror& mirror, Value salt) {
@@ -317,7 +320,9 @@ Value expect_fail_lookups(Mirror& mirror, Value salt) { return first_failure(mir
 constexpr std::array kStages{Stage{"lookups", look_up, expect_look_up},
                              Stage{"lookups", look_up, expect_look_up},
                              Stage{"chase", chase, expect_chase},
-                             Stage{"scribble", scribble, expect_scribble}, Stage{"ordered reduce", compose, expect_compose}, Stage{"float +=", deposit, expect_deposit},
+                             Stage{"scribble", scribble, expect_scribble},
+                             Stage{"ordered reduce", compose, expect_compose},
+                             Stage{"float +=", deposit, expect_deposit},
                              Stage{"lanes", relax_columns, expect_relax_columns},
                              Stage{"patches", call_patches, expect_call_patches},
                              Stage{"nested on", nest, expect_nest},

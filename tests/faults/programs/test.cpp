@@ -112,7 +112,8 @@ int run(int argc, char** argv) {
   every_kind->add_option("--count", course.faults);
   every_kind->add_option("--seconds", course.seconds, "Begin no round after so long");
   every_kind
-      ->add_option("--change-every", course.rounds_per_change, "One round in so many changes members")
+      ->add_option("--change-every", course.rounds_per_change,
+                   "One round in so many changes members")
       ->check(CLI::PositiveNumber);
   app.add_subcommand("failover", "Time the loss of a leader at peak load")
       ->add_option("--rounds", rounds);
