@@ -41,6 +41,9 @@ Hedging, with both workers running and the first to finish counted, was only rea
 once, so every delivery would need to say which piece made it, and homes could no longer merge them as they
 arrive. Instead each worker remembers with whom it has exchanged writes, and any of them can refuse a stand-in.
 
+On 16 machines, a kill during the medium nightly run made it take 5.4 s, and a loss of power 6.5 s. Runs with no
+fault took 4.3 to 5.3 s.
+
 Through a pause of 2 s on the shaped test bed, the longest of a stream of loops in one step took 0.21 s, and
 0.26 s once the others were asked first. The slow link then gave no alarm, in one run.
 
@@ -59,4 +62,7 @@ found this, not a test. Replies now carry the part of a log that the asker has n
 ## Not done
 
 A stopped worker on a live node, or a cut between two nodes that both answer the caller, is found only by a call's
-own patience, now at least 3 s. A stencil's pass and a single `on` get no stand-in.
+own patience. That was first 3 s or 16 limits, as measured before the launch. With 1,000 nodes on 16 cores, the
+lookups' own traffic held pings for over 6 s, and the step was replayed twice. It now also grows with the nodes beyond
+100, which is a guess again and not a measurement. A patience that follows the limit during a launch was not built.
+A stencil's pass and a single `on` get no stand-in.
