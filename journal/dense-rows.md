@@ -30,6 +30,9 @@ Each of these was found by reading the code that g++ 12 made for ten small loops
 
 ## What is left
 
+Alternated with the version before, the nightly's statistics took 0.20, 0.21 and 0.23 s against 0.37, 0.37 and 0.38, with
+quicker folds too. Compiling the first program went from 2.4 to 3.9 s, with other changes to the headers in between.
+
 | body | instructions for an element |
 |---|---|
 | `b(k) = 2.5 * a(k) + 1` | 1, in vectors |

@@ -58,7 +58,8 @@ one element to a round trip, thousands of times, before a block was copied. A ke
 long. Counting their waits truly gave 13, and counting their reads as dense gave 163.
 
 Strips of 64 results instead of 32 read twice as much at each cache miss. In one pair of runs the mean over the first axis
-went from 94 to 124, and that over the second from 158 to 180.
+went from 94 to 124, and that over the second from 158 to 180. An idle machine with AVX2 then gave 108 and 125, which is
+no better than before any of this, and 110 for the last axis, which is worse.
 
 ## Increments
 

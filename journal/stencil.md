@@ -75,7 +75,8 @@ We expected 4.5 cycles for a vector, from the loads. It takes about 6, which is 
 cache and one back to it would cost.
 
 Alternated with the version before, on a machine with AVX2, the nightly's sweeps took 0.70, 0.86 and 0.95 s against 1.00,
-1.18 and 1.63. Other parts had changed too.
+1.18 and 1.63. Other parts had changed too. We then put the rings in huge pages, and started with a tile that needs little
+halo. Three later runs on another such machine took 0.91 to 0.95 s, so neither is shown to help.
 
 ## What is left
 
