@@ -79,3 +79,9 @@ came first, and every call spans all of it.
 The first version gave up visits for good if one measurement of their cost was high, and the first calls on a block
 always are. A fifth of the workers fell back to single calls in every later loop. The estimate now counts only the
 thread's own processor time, over at least 128 visitors, and fades while it is unused.
+
+## Not built
+
+A loop that reads its positions from arrays, as `field(row(k), column(k))` does, begins with a local read, and is not
+sent. Its iterations could carry those values along. By our estimate that would cost what it saved, since such a body
+is cheap to replay, and no sample of it could be common to all workers.
