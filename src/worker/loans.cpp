@@ -49,7 +49,7 @@ cost::Pace Lender::pace() const {
 
 Index Lender::loan_size() const {
   const bool adapts = launch_.message().policy.kind == cost::Policy::Kind::kAdaptive;
-  return adapts ? cost::iterations_to_lend(pace()) : 0;
+  return adapts && !launch_.pieces()->are_sent() ? cost::iterations_to_lend(pace()) : 0;
 }
 
 // A loan of nothing asks whether a worker is idle.

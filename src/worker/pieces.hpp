@@ -40,6 +40,9 @@ class Pieces {
   std::optional<Piece> whole(std::uint64_t source) const;  // Unless it is empty.
   std::optional<std::uint64_t> first_source() const { return first_source_; }  // This worker's.
 
+  // While iterations are being sent to their data, a worker that waits for them is not behind.
+  bool are_sent() const { return are_sent_; }
+  void set_sent(bool are_sent) { are_sent_ = are_sent; }
   // These count the padding of blocks that are still to come.
   Index size() const { return total_; }
   Index handed_out() const { return handed_out_; }
@@ -59,6 +62,7 @@ class Pieces {
   Index piece_iterations_ = 1;
   std::optional<std::uint64_t> first_source_;
   std::atomic<Index> handed_out_ = 0;
+  std::atomic<bool> are_sent_ = false;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<Pieces>> adopted_;

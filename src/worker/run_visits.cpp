@@ -4,8 +4,6 @@
 namespace tarn::worker {
 namespace {
 
-using detail::context;
-
 constexpr double kTurnNs = 300e3;
 constexpr double kMostVisitGrowth = 2;
 constexpr Index kFewestTimed = 128;

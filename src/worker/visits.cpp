@@ -83,6 +83,7 @@ bool Visits::has_room() {
   leaves_piece_ = false;
   // The first few calls on a block find it cold, so they are judged only once a round has ended.
   if (sent_.empty() && !round_ && is_heavy()) state_ = State::kOff;
+  if (Pieces* pieces = run_.launch().pieces()) pieces->set_sent(is_scouting());
   if (round_ && (round_->is_full() || !is_scouting())) send_round();
   const bool is_on_trial = errand_.calls && !run_.visit_ns().measured();
   return !is_scouting() || round_ || sent_.size() < (is_on_trial ? 1 : kMostRounds);
