@@ -47,3 +47,13 @@ builds with clang: g++ 12 freed a vector twice when a nested initialiser threw, 
 Requests go to whole simulated nodes. Messages between nodes, and between one program's workers, are only decoded,
 apart from lists of writes. Their senders hold the node key or run the same executable, and a well-formed lie from
 one can break an invariant by design.
+
+## What has been run
+
+On an overloaded machine, so in parts. Neither sanitizer has run the whole suite on one commit.
+
+| | commit | tests |
+|---|---|---|
+| thread | 0a3a385 | about 570, with no report: the unit, command, file, network and node tests, and most library and stencil scenarios |
+| address and undefined | 68b885e | 208, with no report: the network, storage and workspace tests, the tiny nightly run, and some library scenarios |
+| libFuzzer | 11853cf | each of 13 targets for 90 s, after up to 120 s on earlier code |
