@@ -168,7 +168,7 @@ is cut off from its peers alone. The checker itself made this change, and nobody
 ### The runs
 
 These are all the runs of `fault-test faults` on code with no planted bug, apart from the suite's. They shared 16 cores
-with other work, at a load of 30 to 190. Most kept their data in memory. A `+` marks a build with the one line of 24bc585 added.
+with other work, mostly at a load of 30 to 190. Most kept their data in memory. A `+` marks a build with the one line of 24bc585 added.
 
 | runtime | seed and options | faults | operations | result |
 |---|---|---|---|---|
@@ -184,6 +184,9 @@ with other work, at a load of 30 to 190. Most kept their data in memory. A `+` m
 | 95f7853 | 14, on a disk, with a change in every second round | 131 | 18,395 | no violation |
 | 95f7853 | 13, `--threads 2` | 264 | 45,108 | no violation |
 | 60253c9 | 15, `--memory 8M` | 132 | 24,615 | **failed**: the answer described above |
+| f0a6b55 | 16, on 12 nodes | 130 | 17,332 | no violation |
+| 31fc826 | 17, `--memory 8M`; 18, `--threads 2` | 266 | 21,287 | no violation, though other work took the load to 1,300 |
+| 1fdb874 | 19, `--memory 8M`; 20, `--threads 2` | 208 | 35,941 | no violation |
 
 The first release was also run on five machines: each was cut off for 5 to 35 s and powered down, all lost power four
 times, and one's disk was filled, with no violation in 208,000 operations. Under a loop that rewrote 1 GiB a second, the longest
