@@ -274,7 +274,8 @@ bool Launch::reopen() {
 }
 
 void Launch::accept(Deliver delivery, Done<> done) {
-  if (!is_first_copy(delivery.id)) return done(Nothing{});
+  done = deliveries_.admit(delivery.id, std::move(done));
+  if (!done) return;
   const auto slow = std::make_shared<std::vector<workspace::BlockWrites>>();
   for (workspace::BlockWrites& writes : delivery.writes) {
     const View* target = view(writes.slot);
@@ -328,7 +329,7 @@ void Launch::report(Outcome outcome) {
     if (--reports_due_ > 0) return;
     note_dense_writes();
     if (sweeps_) add_to(outcome_.read, sweeps_->read());
-    outcome = std::move(outcome_);
+    outcome = std::exchange(outcome_, {});
   } else {
     if (outcome.status.code == Code::kCannotSpill && !outcome.suspect)
       outcome.suspect = host_.self.node;

@@ -14,6 +14,7 @@
 #include "worker/host.hpp"
 #include "worker/loader.hpp"
 #include "worker/loans.hpp"
+#include "worker/once.hpp"
 #include "worker/peers.hpp"
 #include "worker/pieces.hpp"
 #include "worker/protocol.hpp"
@@ -100,7 +101,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void keep_copies_of(Launch& previous);  // Before it begins.
   void begin();
   bool has_finished() const { return final_.has_value(); }
-  bool is_first_copy(std::uint64_t message_id) { return message_ids_.insert(message_id).second; }
   Peers& peers() { return peers_; }
   // Returns whether this worker has taken on more pieces. Each thread must then report once more.
   bool accept(const StandIn& stand_in);
@@ -183,7 +183,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   // The loop's thread owns the rest.
   Loader loader_{*this};
-  absl::flat_hash_set<std::uint64_t> message_ids_;
+  Once<Nothing> deliveries_;
   absl::flat_hash_set<NodeId> callers_;
   Peers peers_{*this};
   Outcome gathered_;

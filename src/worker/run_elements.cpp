@@ -22,13 +22,16 @@ constexpr std::size_t kLoggedIncrements = 256;
                      most_own_writes_));
 }
 
-// Null unless the call fetches, and its part has the element as the iteration sees it. A part is
-// never of a block of this home, so no dense write can hide it.
+// Null unless the call fetches, and its part has the element as the iteration sees it.
 const std::byte* Run::read_from_part(const View& view, const Point4& index) {
   Sample* call = strand_.sample;
   const Slot slot = view.array->spec.slot;
   if (call == nullptr || !call->part || call->part->slot != slot) return nullptr;
   keep_increments();
+  // A visitor keeps its own element here, though the block is another home's.
+  if (index == context.index &&
+      own_element(view, view.array->layout.place_of(index), false).is_assigned())
+    return nullptr;
   if (strand_.writes != nullptr &&
       strand_.writes->find(slot, view.array->layout.place_of(index)) != nullptr)
     return nullptr;

@@ -36,6 +36,8 @@ void Run::scout(Errand errand, BlockNumber block, std::uint64_t place, const voi
       replays_.leave();
     }
   }
+  // Were a sample's iteration replayed, it would be among others whose increments count.
+  if (is_sample()) replays_.keep_iteration();
   visits_.stop_scouting();
 }
 

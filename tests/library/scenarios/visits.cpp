@@ -191,6 +191,30 @@ TEST_F(Visits, IterationsThatCannotBeSentRunWhereTheyAre) {
   EXPECT_EQ(+hits(0), kIterations / 3001);
 }
 
+// The sample meets an iteration that reads another array first, which then runs to its end.
+TEST_F(Visits, IterationsOfTheSampleAddNothing) {
+  const auto other = fresh<double>("other", table_.domain());
+  const auto hits = fresh<Index>("hits", Domain{1});
+  constexpr Index kLoops = 8;
+  for (Index loop = 0; loop < kLoops; ++loop) {
+    forall(out_.domain(), [=, table = table_](Index k) {
+      const Spot at = spot(k + loop);
+      const double value = k % 2 == 0 ? +table(at.y, at.x) : +other(at.y, at.x);
+      hits(0) += value >= 0 ? 1 : 0;
+    });
+  }
+  EXPECT_EQ(+hits(0), kLoops * kIterations);
+}
+
+TEST_F(Visits, ACallThatFetchesSeesItsIterationsOwnElement) {
+  const auto seen = fresh<double>("seen", out_.domain());
+  forall(out_.domain(), [=, table = table_, out = out_](Index k) {
+    out(k) = look_up(table, k);
+    seen(k) = on(out(k), [=] { return +out(k); });
+  });
+  EXPECT_EQ(seen.get(), tabulated<double>(kIterations, looked_up));
+}
+
 TEST_F(Visits, TheLowestFailureIsReportedAndNothingIsWritten) {
   const auto body = [table = table_, out = out_](Index k) {
     const double value = look_up(table, k);
