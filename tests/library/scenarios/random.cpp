@@ -36,6 +36,31 @@ auto body_for(const Handles& handles, const Script& script, Function result) {
   };
 }
 
+constexpr Index kZeros = 1 << 20;
+
+[[gnu::noinline]] std::uint64_t run_script(const Handles& handles, const Script& script,
+                                           Point4 index) {
+  ClusterMemory memory(handles);
+  return script.run_at(memory, index);
+}
+
+// Likewise, but it begins with a scattered read or call, so that a long loop's iterations are sent
+// to their data and run the script there.
+template <int Rank>
+auto visitor_for(const Handles& handles, const Script& script, const Array<Index, 1>& zeros,
+                 bool calls) {
+  return [=](std::same_as<Index> auto... indices) {
+    const Point4 index = detail::widen<Rank>({indices...}, 0);
+    const auto spot =
+        static_cast<Index>(mix(index[3], index[0] + 31 * index[1] + 997 * index[2]) % kZeros);
+    const auto run = [=] {
+      const Index zero = zeros(spot);
+      return affine_from(zero + run_script(handles, script, index));
+    };
+    return calls ? on(zeros(spot), run) : run();
+  };
+}
+
 struct Abandoned {};
 
 class RandomProgram {
@@ -138,7 +163,12 @@ class RandomProgram {
     with_rank(domain.rank, [&](auto rank) {
       const Domain<rank> over = typed<rank>(domain);
       const std::string error = error_from([&] {
-        if (choice == 5) return reduce_in_order(over, script, ran.hashes);
+        const auto affine = [](std::uint64_t hash) { return affine_from(hash); };
+        const auto visitor = visitor_for<rank>(handles_, script, zeros_, one_in(2));
+        if (choice == 5 && one_in(2)) return reduce_in_order(over, visitor, ran.hashes);
+        if (choice == 5)
+          return reduce_in_order(over, body_for<rank>(handles_, script, affine), ran.hashes);
+        if (choice >= 10) return forall(over, visitor);
         if (choice == 6 && over.size() > 0) return reduce_several(over, script, ran.hashes);
         forall(over, body_for<rank>(handles_, script, [](std::uint64_t) {}));
       });
@@ -154,13 +184,11 @@ class RandomProgram {
     return text + "the body threw: as planned";
   }
 
-  template <int Rank>
-  void reduce_in_order(const Domain<Rank>& domain, const Script& script,
+  template <int Rank, class Body>
+  void reduce_in_order(const Domain<Rank>& domain, const Body& body,
                        const std::vector<std::uint64_t>& hashes) {
     if (domain.size() == 0) return;
-    const Affine got =
-        reduce(domain, kCompose,
-               body_for<Rank>(handles_, script, [](auto hash) { return affine_from(hash); }));
+    const Affine got = reduce(domain, kCompose, body);
     Affine expected;
     for (const std::uint64_t hash : hashes) expected = kCompose(expected, affine_from(hash));
     EXPECT_TRUE(got == expected);
@@ -256,6 +284,8 @@ class RandomProgram {
   std::mt19937_64 random_;
   const bool wild_;
   bool in_step_ = false;
+  const Array<Index, 1> zeros_ =
+      fresh<Index>("random/zeros", Domain{kZeros}.distributed(Distribution::block, {4096}));
   Handles handles_;
   std::array<Shape, kArrays> shapes_;
   Model model_;
