@@ -18,6 +18,7 @@ Reads::Reads(Run& run)
 
 void Reads::begin_slice() {
   const Launch& launch = run_.launch();
+  most_copying_ = launch.working_bytes() / 2;
   miss_ns_ = static_cast<float>(run_.model().miss_ns(run_.concurrency()));
   const double progress = launch.pieces() != nullptr ? launch.pieces()->progress() : 1;
   // Long iterations take turns, which makes their dense reads look scattered.
@@ -71,13 +72,16 @@ void Reads::copy(const View& view, BlockNumber block) {
     const NodeId source = run_.model().copy_source(known.home, key_of(view, block));
     const std::size_t bytes = view.array->shape.bytes();
     run_.traffic().bytes_copied += bytes;
+    bytes_copying_ += bytes;
     const auto copy = std::make_shared<Buffer>();
-    const auto wake = run_.later([this, key, copy, exchange = run_.model().sent(source, 0, bytes),
-                                  sent = launch.host().loop.now()](Run& run) {
-      const Duration taken = run.launch().host().loop.now() - sent;
-      run.model().answered(exchange, {exchange.bytes, static_cast<double>(taken.count())});
-      run.wake(std::move(copying_.extract(key).mapped()), {std::move(*copy)});
-    });
+    const auto wake =
+        run_.later([this, key, copy, bytes, exchange = run_.model().sent(source, 0, bytes),
+                    sent = launch.host().loop.now()](Run& run) {
+          const Duration taken = run.launch().host().loop.now() - sent;
+          run.model().answered(exchange, {exchange.bytes, static_cast<double>(taken.count())});
+          bytes_copying_ -= bytes;
+          run.wake(std::move(copying_.extract(key).mapped()), {std::move(*copy)});
+        });
     launch.host().loop.post([launch = launch.shared_from_this(), key, source, copy, wake] {
       launch->obtain(key, source, [copy, wake](const Result<Buffer>& contents) {
         if (contents.ok()) *copy = *contents;

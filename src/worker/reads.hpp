@@ -98,7 +98,7 @@ class Reads {
   void answer_from(const workspace::BlockKey& key);
   std::size_t awaited() const { return awaited_; }
   // Whether so many reads are on their way that no more iterations should start.
-  bool is_crowded() const { return awaited_ >= kMostAwaited; }
+  bool is_crowded() const { return awaited_ >= kMostAwaited || bytes_copying_ > most_copying_; }
   static constexpr std::size_t kMostAwaited = 1 << 17;
 
   // A block is logged if a shipped call has read it, or could do so unseen as it is at hand.
@@ -130,6 +130,8 @@ class Reads {
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;
   std::size_t awaited_ = 0;
+  std::size_t bytes_copying_ = 0;
+  std::size_t most_copying_ = 0;
   std::size_t sent_ = 0;  // The part of those that are on their way.
   bool is_serving_ = false;
   float miss_ns_ = 0;

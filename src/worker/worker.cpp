@@ -16,8 +16,12 @@ namespace {
 
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
   // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+  const auto part_of_memory = [&](std::uint64_t share, std::uint64_t most) {
+    return static_cast<int>(setup.memory_bytes == 0 ? most
+                                                    : std::min(setup.memory_bytes / share, most));
+  };
+  mallopt(M_MMAP_THRESHOLD, std::max(part_of_memory(64, 32 << 20), 1 << 20));
+  mallopt(M_TRIM_THRESHOLD, std::max(part_of_memory(16, 128 << 20), 2 << 20));
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   fit_buffer_pool(setup.memory_bytes);
 

@@ -19,7 +19,7 @@ constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
 constexpr Duration kShortageInterval = 2ms;
-constexpr Duration kTrimInterval = 1s;
+constexpr Duration kTrimInterval = 250ms;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -142,9 +142,7 @@ bool Pager::is_above_mark() const {
 }
 
 // Without a few, blocks that were read ahead would leave again before they were used.
-bool Pager::has_idle_to_spare() const {
-  return idle_bytes_ > std::min(allowance_ / 12, kMostSlackBytes);
-}
+std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, kMostSlackBytes); }
 
 void Pager::stir() {
   const bool above_mark = is_above_mark();
@@ -166,7 +164,8 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
       upkeep(lock);
       next_upkeep = now() + kUpkeepInterval;
     }
-    if (is_above_mark() && idle_bytes_ < room_ / 4) note_shortage(lock);
+    if (is_above_mark() && idle_bytes_ < std::max(room_ / 4, 2 * least_idle_bytes()))
+      note_shortage(lock);
     if (evict_one(lock) || read_one_ahead(lock)) continue;
     // It goes back to look after any wake-up, whatever the reason.
     auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };

@@ -81,7 +81,8 @@ class Pager {
   void settle(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
   bool is_above_mark() const;
-  bool has_idle_to_spare() const;
+  std::size_t least_idle_bytes() const;
+  bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
   void stir();
   bool evict_one(Lock& lock);
   bool read_one_ahead(Lock& lock);

@@ -105,10 +105,12 @@ TEST_F(Paging, DropsLoosePagesAndNeverOneThatIsHeld) {
 
 TEST_F(Paging, TellsOfAShortageWhenTooMuchIsHeld) {
   start();
+  const std::vector<Page> idle = many_pages();  // The few that stay in memory must not hide it.
+  const std::uint64_t before = pager->shortages();
   std::vector<Pager::Fresh> held;
   held.reserve(kPages);
   for (std::size_t k = 0; k < kPages; ++k) held.push_back(pager->allocate(kSize));
-  EXPECT_TRUE(testing::eventually([&] { return pager->shortages() > 0; }));
+  EXPECT_TRUE(testing::eventually([&] { return pager->shortages() > before; }));
   EXPECT_TRUE(pager->make_room(kSize).ok());  // It would wait for ever.
 }
 
