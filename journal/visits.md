@@ -85,3 +85,11 @@ thread's own processor time, over at least 128 visitors, and fades while it is u
 A loop that reads its positions from arrays, as `field(row(k), column(k))` does, begins with a local read, and is not
 sent. Its iterations could carry those values along. By our estimate that would cost what it saved, since such a body
 is cheap to replay, and no sample of it could be common to all workers.
+
+## What a review of the code found
+
+| fault | why the tests had missed it | now |
+|---|---|---|
+| A visitor assigned its own element and then read it in an `on` that fetched a part of the block. It got the old value, under the default policy too | Parts relied on own elements being written only at their home, which visitors ended. Random scripts are not inlined, so they had never been visitors | A part is not used for an element that the visitor has assigned. Random programs also run their scripts behind a scattered read or call |
+| A repeated `Deliver` was acknowledged while its first copy was still being applied off the loop's thread, so the next launch could miss its writes | Requests are repeated only when a relay or a shortcut fails | Every copy is answered with the first |
+| A sample's iteration could have been abandoned, and replayed with the log of increments open | It could not be made to happen: the first route to a block allocates, which rules out abandoning | It is ruled out on purpose |
