@@ -1,5 +1,6 @@
 // The life of a fiber: how it starts, is suspended, ends and fails.
 #include <cxxabi.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,7 +18,7 @@ using detail::context;
 constexpr std::uint64_t kCallsPerTiming = 16;
 constexpr std::uint64_t kCallsPerCount = 512;
 constexpr double kMostBodyGrowth = 4;
-constexpr unsigned kRecoverySeconds = 5;
+constexpr unsigned kRecoverySeconds = 2;
 
 // The Itanium C++ ABI's __cxa_eh_globals.
 struct ExceptionState {
@@ -226,6 +227,7 @@ void Run::stopped(Fibers::Ending ending) {
   if (ending == Fibers::Ending::kCrashed) {
     // If the body died holding the allocator's lock, this ends the worker rather than hang it.
     alarm(kRecoverySeconds);
+    mallinfo2();  // It takes every such lock.
     *static_cast<ExceptionState*>(exceptions_) = {};
     fail(cause_of(fibers_.last_crash()), true);
     alarm(0);

@@ -71,6 +71,9 @@ std::vector<Setting> settings() {
       {"Random", 7, "random", 2},
       {"Random", 16, "random", 1},
   };
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  all.push_back({"CorruptHeaps"});
+#endif
   for (const char* suite : {"Loops", "Calls", "FailingBodies"})
     for (const char* policy : {"adaptive", "ship", "fetch", "random"})
       all.push_back({suite, 4, policy});

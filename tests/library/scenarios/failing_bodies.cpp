@@ -75,6 +75,22 @@ TEST(FailingBodies, Crash) {
   expect_failure([](Line) { std::abort(); }, "signal 6");
 }
 
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They have other allocators.
+// glibc notices the second free() while it holds its lock.
+TEST(CorruptHeaps, FailTheirLoopAndDoNotHangIt) {
+  const Line a = fresh<Index>("bystander", spread(64));
+  const auto free_twice = [=](Index i) {
+    a(i) = 1;
+    if (i != 5) return;
+    std::array<void* volatile, 16> blocks{};
+    for (void* volatile& block : blocks) block = std::malloc(50'000);
+    for (int time = 0; time < 2; ++time) std::free(blocks[8]);
+  };
+  EXPECT_THAT(error_from([&] { forall(a.domain(), free_twice); }), HasSubstr("failing_bodies.cpp"));
+  EXPECT_THAT(a.get(), Each(0));
+}
+#endif
+
 [[gnu::noinline]] Index recurse(Index depth) {
   const volatile Index kept = depth;
   return depth < 0 ? 0 : recurse(depth + 1) ^ kept;
