@@ -19,6 +19,7 @@ constexpr int kMostWidenings = 4;  // After which a snapshot takes in every grou
 // Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
 constexpr Duration kLongestUnlockedStruggle = 30s;
 constexpr Duration kLongestPause = 200ms;
+constexpr Duration kLongestClosing = 2s;
 
 Status conflict() {
   return fault(Code::kConflict,
@@ -272,6 +273,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
         (unsaved_.front().get() != &step || !basis_->own.empty())) {
       idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
       crew_ = nullptr;
+      closed_by_ = program_.connection->loop().now() + kLongestClosing;
       continue;
     }
     if (Status status = recover(outcome, step, setbacks); !status.ok()) return status;
@@ -326,6 +328,10 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       std::this_thread::sleep_for(program_.garbage_gone_at.load() - now);
       return {};
     case Code::kCannotSpill:
+      if (now < closed_by_) {
+        std::this_thread::sleep_for(kLongestPause);
+        return {};
+      }
       // If more than a few disks are too small, it is the step that is too large.
       if (outcome.suspect &&
           ++setbacks.bad_disks <=

@@ -87,6 +87,8 @@ class Chain {
   bool locks_are_stale_ = false;
   std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
+  // Workers free a workspace in their own time. Until then, a full one may be in the next's way.
+  Time closed_by_{};
   bool running_ = false;
   bool saving_ = false;
   std::deque<std::shared_ptr<Step>> unsaved_;
