@@ -93,3 +93,5 @@ is cheap to replay, and no sample of it could be common to all workers.
 | A visitor assigned its own element and then read it in an `on` that fetched a part of the block. It got the old value, under the default policy too | Parts relied on own elements being written only at their home, which visitors ended. Random scripts are not inlined, so they had never been visitors | A part is not used for an element that the visitor has assigned. Random programs also run their scripts behind a scattered read or call |
 | A repeated `Deliver` was acknowledged while its first copy was still being applied off the loop's thread, so the next launch could miss its writes | Requests are repeated only when a relay or a shortcut fails | Every copy is answered with the first |
 | A sample's iteration could have been abandoned, and replayed with the log of increments open | It could not be made to happen: the first route to a block allocates, which rules out abandoning | It is ruled out on purpose |
+| A body's `errno` now and then became `EAGAIN` (3 runs in about 1,400) | A suspension kept it, but the thread's own wait for a block did not | That wait keeps it too |
+| Overlapped steps failed for want of disk, though each would fit (37 runs in 74) | The new workspace was tried while workers were still freeing the full one | For 2 s after leaving a full workspace, the step pauses and tries again (0 in 84) |

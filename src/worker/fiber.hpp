@@ -3,6 +3,7 @@
 // memory order.
 #pragma once
 
+#include <cerrno>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -10,6 +11,17 @@
 #include <utility>
 
 namespace tarn::worker {
+
+// Hides from a body what the runtime's own waits do to errno.
+class KeptErrno {
+ public:
+  KeptErrno() = default;
+  KeptErrno(const KeptErrno&) = delete;
+  ~KeptErrno() { errno = value_; }
+
+ private:
+  const int value_ = errno;
+};
 
 inline constexpr std::size_t kBodyStackBytes = std::size_t{8} << 20;
 
