@@ -95,3 +95,8 @@ is cheap to replay, and no sample of it could be common to all workers.
 | A sample's iteration could have been abandoned, and replayed with the log of increments open | It could not be made to happen: the first route to a block allocates, which rules out abandoning | It is ruled out on purpose |
 | A body's `errno` now and then became `EAGAIN` (3 runs in about 1,400) | A suspension kept it, but the thread's own wait for a block did not | That wait keeps it too |
 | Overlapped steps failed for want of disk, though each would fit (37 runs in 74) | The new workspace was tried while workers were still freeing the full one | For 2 s after leaving a full workspace, the step pauses and tries again (0 in 84) |
+
+A second showed only on separate machines, where the small run's patches took 2.8 to 8.5 s, and 0.9 s when always
+shipped. A worker with any visitors counted as having 130,000 iterations to share a round trip, so a call that
+strayed into the next block read it element by element. On 40 local nodes that was 216,000 to 296,000 single reads.
+With the visitors really counted it is under 500.

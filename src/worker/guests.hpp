@@ -27,6 +27,7 @@ class Guests {
   // Gives up a party whose visitors have all ended.
   std::shared_ptr<Party> part_with(const Party& party);
   bool empty() const { return parties_.empty(); }
+  Index waiting() const { return lobby_.count(); }
   Lobby& lobby() { return lobby_; }
   Slot slot() const { return slot_; }  // Of the latest party.
   // What a visitor has lately taken by the clock, with all else that the processor had to do.

@@ -22,7 +22,7 @@ void Reads::begin_slice() {
   miss_ns_ = static_cast<float>(run_.model().miss_ns(run_.concurrency()));
   const double progress = launch.pieces() != nullptr ? launch.pieces()->progress() : 1;
   // Long iterations take turns, which makes their dense reads look scattered.
-  const double share = launch.kernel().has_long_iterations ? kScatteredShare : 1;
+  const double share = run_.has_long_iterations() ? kScatteredShare : 1;
   for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
     const double copy_ns = run_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
     copy_after_ns_[spec.slot] =

@@ -13,8 +13,7 @@ constexpr double kWorkPerCopy = 1;  // What a block's visitors must be worth, in
 
 bool Relief::offer() {
   Launch& launch = run_.launch();
-  if (is_offering_ || refused_.size() >= kMostRefusals || run_.guests().lobby().count() > 0)
-    return false;
+  if (is_offering_ || refused_.size() >= kMostRefusals || run_.guests().waiting() > 0) return false;
   std::vector<NodeId> busy = run_.visits().helpable();
   std::erase_if(busy, [&](NodeId node) { return refused_.contains(node); });
   if (busy.empty()) return false;
@@ -34,7 +33,7 @@ bool Relief::offer() {
 bool Relief::accept(NodeId helper) {
   Guests& guests = run_.guests();
   const Launch& launch = run_.launch();
-  const Index waiting = guests.lobby().count();
+  const Index waiting = guests.waiting();
   if (waiting == 0 || launch.has_failed()) return false;
   // The helper ends with this thread if it takes half of what is left once it can begin.
   const std::size_t bytes = launch.view(guests.slot())->array->shape.bytes();

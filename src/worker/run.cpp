@@ -90,10 +90,11 @@ bool Run::advance() {
 }
 
 std::size_t Run::concurrency() const {
-  return (cursor_.is_exhausted() && guests_.empty()) || launch_->pieces() == nullptr ||
-                 launch_->kernel().has_long_iterations
-             ? suspended_ + reads_.awaited()
-             : Reads::kMostAwaited;
+  const bool starts_more = !cursor_.is_exhausted() && !visits_.is_scouting() &&
+                           launch_->pieces() != nullptr && !launch_->kernel().has_long_iterations;
+  if (starts_more) return Reads::kMostAwaited;
+  return std::min<std::size_t>(Reads::kMostAwaited,
+                               suspended_ + reads_.awaited() + guests_.waiting());
 }
 
 void Run::serve(std::shared_ptr<Incoming> batch) {

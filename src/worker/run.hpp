@@ -79,6 +79,10 @@ class Run {
   DenseRows& dense_rows() { return dense_rows_; }
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
+  // Whether each reads so much that the reads of one block, though mixed with others', are dense.
+  bool has_long_iterations() const {
+    return launch_->kernel().has_long_iterations || has_long_visits_;
+  }
 
   bool has_iterations_to_start() const { return !cursor_.is_exhausted(); }
   bool is_in_shipped_call() const { return strand_.kind == Strand::Kind::kCall; }
@@ -352,6 +356,7 @@ class Run {
 
   bool making_single_call_ = false;
   bool has_begun_ = false;
+  bool has_long_visits_ = false;
   bool reported_ = false;
   bool reports_to_guest_ = false;
   std::shared_ptr<Party> last_guest_;

@@ -6,6 +6,7 @@ namespace {
 
 constexpr double kTurnNs = 300e3;
 constexpr double kMostVisitGrowth = 2;
+constexpr double kReadsOfALongVisit = 256;
 constexpr Index kFewestTimed = 128;
 constexpr double kLongestUntimedNs = 3e6;
 constexpr std::size_t kLargestCallInWindow = 1024;
@@ -91,6 +92,7 @@ const std::byte* Run::call_here(const detail::Kernel& kernel, cost::Site& site, 
   const bool is_small = packed.size() <= kLargestCallInWindow;
   if (is_small)
     call = static_cast<std::byte*>(std::memcpy(alloca(packed.size()), call, packed.size()));
+  has_long_visits_ = site.reads.value() >= kReadsOfALongVisit;
   begin_call(site, false);
   try {
     if (!is_small || !try_in_window(kernel, guests_.block(), call)) kernel.call(call);
