@@ -99,6 +99,11 @@ TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
   call_all(false);
   const auto before = open_files();
   for (int round = 0; round < 2; ++round) {
+    // On a slow machine, the counts that earn a shortcut can lapse in the middle of one round.
+    for (int calls = 0; open_files() < before + 2 * kShortcuts; ++calls) {
+      ASSERT_LT(calls, 100);
+      call_all(true);
+    }
     call_all(true);
     cluster.run_until([&] { return open_files() == before + 2 * kShortcuts; });
     if (round == 0) cluster.run_until([&] { return open_files() == before; });

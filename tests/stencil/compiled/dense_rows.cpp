@@ -48,7 +48,8 @@ void expect_right(Moves moves, Value value) {
 
 constexpr auto kEverywhere = [](Index, Index) { return true; };
 
-#ifdef __OPTIMIZE__
+// A sanitizer's checks are calls that the compiler can't see into.
+#if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 thread_local volatile Index repeats = 0;
 thread_local volatile Index latest = -1;
 
