@@ -191,3 +191,74 @@ with other work, mostly at a load of 30 to 190. Most kept their data in memory. 
 The first release was also run on five machines: each was cut off for 5 to 35 s and powered down, all lost power four
 times, and one's disk was filled, with no violation in 208,000 operations. Under a loop that rewrote 1 GiB a second, the longest
 wait of a write there was 0.77 to 0.92 s. The third check's run on five machines is in [the manual](../docs/guarantees.md#results).
+
+## A fourth check, on the finished runtime
+
+Another model, which wrote none of the product or its tests, repeated the runs with no change to any test. Three fixes
+landed meanwhile, so the commits differ. The simulator's stripped program is the same, byte for byte, at all of them.
+
+| runtime | run | faults | operations | result |
+|---|---|---|---|---|
+| 3c01037 | the simulator, seeds 0 to 199,999, in 80 processes that all ended cleanly | 4.6 million | | no violation |
+| 3c01037 | five machines of 8 nodes | 9 | 193,410 | no violation |
+| 3c01037 | the suite | | | **failed**: `SmallMemory.TakesMoreThanItsDisksCouldSpillInOverlappedSteps`, below |
+| 6cf1faa | seed 101 | 130 | 43,661 | no violation |
+| 6cf1faa | 102, `--threads 2 --nodes 7` | 131 | 42,713 | no violation |
+| 6cf1faa | 103, `--change-every 2 --nodes 4` | 139 | 61,692 | no violation |
+| 6cf1faa | 104, `--memory 8M --scale 2 --nodes 4` | 134 | 48,596 | no violation |
+| 577afc4 | the same four seeds and options | 527 | 84,921 | no violation |
+| 577afc4 | five machines of 8 nodes | 9 | 195,696 | no violation. `tarn status` reported an outage around the first two cuts, which was not looked into; no caller got an error |
+| 577afc4 | `failover` and `nightly-kill`, four rounds each, on idle machines of 8 cores | 12 | 99,728 in the first | no violation, and within their targets |
+
+Each set of four fault runs went together, beside other work, at loads of about 30 to over 110. The 1,000 nodes were not repeated.
+
+**A needless error.** Overlapped steps that would each fit were refused for want of disk, in 5 of 15 repeats of that test.
+A trace showed the new workspace refused twice within 40 ms of the full one being closed. With b01a6f8, 30 of 30 repeats pass.
+That fix waits 2 s for workers to free the old workspace and gets no word from them, so a slower one could still bring the error back.
+
+**Slow calls between machines.** The small nightly was right on the five machines, but took 20 to 55 s beside the callers,
+where it took 4.6 to 8.2 s in the third check, on other virtual machines. The patch phase was 15.6 s of the last run's 20 s, and is slow on the idle cluster too:
+
+| `TARN_POLICY` | seconds in the patch phase, in each run |
+|---|---|
+| `ship` | 0.96, 0.94, 0.91 |
+| `adaptive` | 3.1, 8.5, 2.8, 3.3, 6.5, 4.2 |
+| `fetch` | 7.9, 12.7, 6.7 |
+
+In one status, 64,227 calls had been shipped to a copy and 55,842 to the owner. So the first guess was that calls are spread to
+nodes that must fetch their blocks over slow links. The cause that 577afc4 fixed was another: a call that strayed into the next
+block [read it element by element](visits.md). After it the phase took 0.33 s in both of two idle runs, and 27 runs
+beside the callers took 4.7 to 7.5 s.
+
+**Longer waits.** With one machine lost, the longest wait of an element operation was 2.6 and 2.7 s in the two runs, against
+1.5 s in the third check, and an `on` waited up to 10.1 s. The cause is not known.
+
+### Whether the checks cover the promises
+
+| promise | what in the record shows a breach |
+|---|---|
+| 1, saved writes | the audit's reads after lost disks and power cuts have no serial order |
+| 2, linearizable elements; serializable loops and steps | no serial order respects real time; a step is saved despite its rival |
+| 3, exactly once | a counter, receipt or settlement disagrees with the history |
+| 4, the same output, whole or not at all | a model differs from its serial copy under some policy; a failed call leaves a trace |
+| 5, no majority | a stale read has no serial order; any answer inside a total outage |
+| no needless error; `settle` | an error outside an outage; a call that is never settled, or settled falsely |
+
+The record doesn't see what doesn't compile, globals, crashing bodies or limits, which have tests of their own. On separate
+machines no outage is marked as total, so there promise 5 is checked only by the serial order.
+
+### Tests that their authors changed
+
+These verdicts come from reading, except where a run is named.
+
+| change | as strict as before? |
+|---|---|
+| 899404b: polls are stopped while every node is cut off | **The check is, but the fault covers less.** The change is sound: a majority that gives the leader's term after the call began rules out a later leader, so seed 15's answer was allowed. But no poll is now answered in a total outage, so that fault can't catch a caller that counts a majority wrongly. A refused poll also breaks its connection, which may lose a wrong answer to another request. The simulator covers the count: `poll-without-majority`, planted again on 6cf1faa, is caught at seed 301. Cutting callers off from all nodes but one would keep polls in the test |
+| dc86692, 174fcff: `StandIns` waits for the status, and strikes the node that really runs the first piece | Yes. Every assertion stands, and `ran[0] > struck` still shows that the victim's piece ran again. The test no longer implies that the owner runs that piece, which was not its aim |
+| 5cb25ee: `SmallMemory` | Yes, for the new limit. Writes now spill, so the refusal names the disk, and one loop grew from 256 MiB to 1 GiB to pass it. Each refusal must still write nothing, and the 48 MiB limit has a new test. `BeyondMemory` checks loops that used to be refused |
+| dd6aa5f: waits for a process are tripled under sanitizers | Yes. It is a guard against hangs, 240 s and now 720 s. Ordinary builds are unchanged, and so is the fault test, which CI runs only in those |
+| the buffer pool's reuse test asks for 500,001 bytes where it asked for 510,000 | **Slightly weaker there.** Both sizes now take the same number of pages, so nothing asserts that memory is reused for another size, or that neighbouring gaps merge. That is about speed. The check that a held buffer keeps its bytes through a trim is much stronger |
+| b490548: the grid may have 38 neighbours, not 32 | **Weaker, by design.** 400 nodes now take two steps and not three, for 76 connections. The bound is the code's own constant. Fewer than 100 sockets on a node is asserted only on 200 nodes, which have 28 neighbours, so nothing checks it where the margin is least |
+| the log's unknown version is 3, not 2 | Yes. Version 2 now exists, and 3 is the first unknown one |
+| 8236d0b: the Raft harness calls `hurry()` before each flush | Yes. The scripted cases get the messages that they got before. They never see a record or message held back; two `Host` tests and the simulator, which draws the delay, do |
+| ac44597, after three tests failed under the address sanitizer | **Weaker.** The grid's shortcut test now allows up to 100 more rounds of calls to earn its shortcuts, in every build, so it would miss a price that is far too high. It still requires their exact number, and CI no longer runs it under sanitizers. Sanitizer builds no longer require that a plain body runs in dense rows. It didn't there, so the sanitizers may not see that path at all |
