@@ -37,16 +37,23 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
+  const worker::KeptErrno kept;
   return worker::Run::current().calls().place(kernel, anchor, packed_size,
                                               __builtin_return_address(0));
 }
-const std::byte* ship_call() { return worker::Run::current().calls().ship(); }
+const std::byte* ship_call() {
+  const worker::KeptErrno kept;
+  return worker::Run::current().calls().ship();
+}
 Version version() noexcept { return worker::Run::version(); }
 Bits traced_value(std::uint64_t /*place*/) noexcept { leave_window(); }
 bool effects_remain() noexcept { leave_window(); }
 void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
 void leave_window() { worker::Run::current().leave_window(); }
-void end_call() { worker::Run::current().end_call(); }
+void end_call() {
+  const worker::KeptErrno kept;
+  worker::Run::current().end_call();
+}
 void fail_call() { worker::Run::current().fail_with_current_exception(); }
 std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }
 

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "worker/fiber.hpp"
-
 namespace tarn::worker {
 
 Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   const Slot slot = array.spec.slot;
   if (dense[slot]) return {};
-  const KeptErrno kept;
   Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
   if (!space.ok()) return space.status();
   dense[slot] = std::move(*space);

@@ -12,7 +12,7 @@
 
 namespace tarn::worker {
 
-// Hides from a body what the runtime's own waits do to errno.
+// Hides from a body what the runtime does to errno. Any lock may change it, so each way in has one.
 class KeptErrno {
  public:
   KeptErrno() = default;

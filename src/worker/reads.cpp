@@ -56,7 +56,6 @@ void Reads::note(Route& known, const workspace::BlockKey& key, bool comes_to_han
 
 void Reads::copy(const View& view, BlockNumber block) {
   if (view.find(block) != nullptr) return;
-  const KeptErrno kept;
   const workspace::BlockKey key{view.array->spec.slot, block};
   Route& known = route(view, block);
   note(known, key, true);
