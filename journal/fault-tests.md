@@ -262,3 +262,15 @@ These verdicts come from reading, except where a run is named.
 | the log's unknown version is 3, not 2 | Yes. Version 2 now exists, and 3 is the first unknown one |
 | 8236d0b: the Raft harness calls `hurry()` before each flush | Yes. The scripted cases get the messages that they got before. They never see a record or message held back; two `Host` tests and the simulator, which draws the delay, do |
 | ac44597, after three tests failed under the address sanitizer | **Weaker.** The grid's shortcut test now allows up to 100 more rounds of calls to earn its shortcuts, in every build, so it would miss a price that is far too high. It still requires their exact number, and CI no longer runs it under sanitizers. Sanitizer builds no longer require that a plain body runs in dense rows. It didn't there, so the sanitizers may not see that path at all |
+
+## A read-only step that conflicted
+
+After the fourth check, the suite showed that a contended lock could still change a body's `errno`. With that fixed
+(e291fb1), the four kinds of run were repeated with seeds 201 to 204 and `--count 65`. Three were clean. In
+`--seed 203 --change-every 2 --nodes 4`, one step that only read a model threw `Conflict` after 2.99 s, and the checker
+rightly counted it as a needless error. No answer was wrong.
+
+A caller was cut off 37 ms after that step began, and 3 s is how long a lease lasts. So the likely cause is that the step
+lost its snapshot, took a new one, and found that what it had read had changed. We did not confirm that it was the same
+caller. The manual promises that a step which writes nothing is untouched by other programs. The closure can't be run
+again, so a fix must keep the snapshot for longer, or fail with an error that names the lost lease. The test is unchanged.
