@@ -1,19 +1,12 @@
 #include "worker/loans.hpp"
 
-#include <ctime>
-
+#include "worker/cpu_time.hpp"
 #include "worker/launch.hpp"
 
 namespace tarn::worker {
 namespace {
 
 constexpr int kAskedAtOnce = 2;  // Each that accepts leads to as many more.
-
-double process_cpu_ns() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
-}
 
 }  // namespace
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::size_t kMostRefusals = 8;
 constexpr double kLeastLeftNs = 3e6;
-constexpr double kWorkPerCopy = 1;  // What a block's visitors must be worth, in copies of it.
 
 }  // namespace
 
@@ -17,7 +16,7 @@ bool Relief::offer() {
   std::vector<NodeId> busy = run_.visits().helpable();
   std::erase_if(busy, [&](NodeId node) { return refused_.contains(node); });
   if (busy.empty()) return false;
-  const NodeId node = busy[std::hash<std::uint64_t>{}(run_.next_id()) % busy.size()];
+  const NodeId node = busy[run_.next_id() % busy.size()];
   is_offering_ = true;
   launch.call<OfferHelp>(node, {launch.ref(), launch.host().self.node},
                          [this, node, executor = &run_.executor(),
@@ -43,10 +42,10 @@ bool Relief::accept(NodeId helper) {
   const bool at_random = launch.message().policy.kind == cost::Policy::Kind::kRandom;
   // A block on disk must be read here whoever runs its visitors.
   if ((spare_ns < kLeastLeftNs || launch.is_on_disk(guests.slot())) && !at_random) return false;
-  auto shed = at_random
-                  ? guests.lobby().shed(1, waiting / 2)
-                  : guests.lobby().shed(static_cast<Index>(kWorkPerCopy * copy_ns / visit_ns) + 1,
-                                        static_cast<Index>(spare_ns / 2 / visit_ns));
+  // A block's visitors must be worth its copy.
+  auto shed = at_random ? guests.lobby().shed(1, waiting / 2)
+                        : guests.lobby().shed(static_cast<Index>(copy_ns / visit_ns) + 1,
+                                              static_cast<Index>(spare_ns / 2 / visit_ns));
   std::map<Party*, std::vector<std::pair<BlockNumber, Segment>>> by_party;
   for (const auto& [key, segment] : shed) by_party[segment.party].emplace_back(key.second, segment);
   for (auto& [party, segments] : by_party) forward(helper, *party, std::move(segments));

@@ -1,4 +1,5 @@
 // Iterations that go to their data: how they are stopped where they start, and run where it is.
+#include "worker/cpu_time.hpp"
 #include "worker/run.hpp"
 
 namespace tarn::worker {
@@ -10,12 +11,6 @@ constexpr double kReadsOfALongVisit = 256;
 constexpr Index kFewestTimed = 128;
 constexpr double kLongestUntimedNs = 3e6;
 constexpr std::size_t kLargestCallInWindow = 1024;
-
-double thread_cpu_ns() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
-}
 
 }  // namespace
 
