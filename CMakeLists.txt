@@ -34,6 +34,7 @@ include(cmake/parts.cmake)
 include(cmake/program.cmake)
 
 tarn_add_folders(src)
+tarn_add_folders(src/*)
 tarn_add_folders(examples)
 if(NOT TARN_SANITIZE)
   tarn_add_folders(bench)

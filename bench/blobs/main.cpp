@@ -12,8 +12,8 @@
 #include <thread>
 
 #include "net/event_loop.hpp"
-#include "storage/blob_store.hpp"
-#include "storage/posix_disk.hpp"
+#include "store/storage/blob_store.hpp"
+#include "store/storage/posix_disk.hpp"
 
 namespace tarn::storage {
 namespace {

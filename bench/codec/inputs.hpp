@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "codec/codec.hpp"
+#include "base/codec/codec.hpp"
 
 namespace tarn::bench {
 

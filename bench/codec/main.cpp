@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/simd/dispatch.hpp"
 #include "inputs.hpp"
-#include "simd/dispatch.hpp"
 
 namespace tarn::bench {
 namespace {

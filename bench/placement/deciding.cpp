@@ -3,12 +3,12 @@
 
 #include <ctime>
 
-#include "cost/model.hpp"
 #include "nightly/model.hpp"
+#include "placement/model.hpp"
 
 namespace {
 
-namespace cost = tarn::cost;
+namespace placement = tarn::placement;
 using tarn::NodeId;
 
 double seconds_per_decision(std::uint32_t node_count) {
@@ -19,20 +19,20 @@ double seconds_per_decision(std::uint32_t node_count) {
   const std::uint64_t blocks = columns * size.lat / nightly::kTile;
   std::vector<NodeId> nodes;
   while (nodes.size() < node_count) nodes.push_back(static_cast<NodeId>(nodes.size()));
-  std::vector<cost::Call> calls;
+  std::vector<placement::Call> calls;
   while (calls.size() < kCalls) {
     const nightly::Point p = position(size, nightly::kColumn, 0, std::ssize(calls));
     const std::uint64_t block = p.y / nightly::kTile * columns + p.x / nightly::kTile;
     calls.push_back({nodes[block * node_count / blocks], block, 1 << 20, 150});
   }
 
-  cost::Links links;
-  cost::Site site{.body_ns = cost::Average(50'000), .reads = cost::Average(8192)};
+  placement::Links links;
+  placement::Site site{.body_ns = placement::Average(50'000), .reads = placement::Average(8192)};
   const std::clock_t start = std::clock();
   for (int loop = 0; loop < kLoops; ++loop) {
-    cost::Model model({.nodes = nodes}, links, loop);
-    std::vector<cost::BlockUse> uses(blocks);
-    for (const cost::Call& call : calls)
+    placement::Model model({.nodes = nodes}, links, loop);
+    std::vector<placement::BlockUse> uses(blocks);
+    for (const placement::Call& call : calls)
       model.assign(model.choose(site, uses[call.block_key], call).node, site.body_ns.value());
   }
   return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC / (kLoops * kCalls);

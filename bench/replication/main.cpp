@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "net/sockets.hpp"
-#include "replication/host.hpp"
-#include "storage/posix_disk.hpp"
+#include "store/replication/host.hpp"
+#include "store/storage/posix_disk.hpp"
 
 namespace tarn::replication {
 namespace {

@@ -1,7 +1,7 @@
 // Reads and writes of any size, in parts between which they can be interrupted.
 #pragma once
 
-#include "dynamic/array.hpp"
+#include "caller/dynamic/array.hpp"
 
 namespace tarn::python {
 

@@ -6,8 +6,8 @@
 
 #include <cstring>
 
-#include "dynamic/loops.hpp"
-#include "labels/stored.hpp"
+#include "caller/dynamic/loops.hpp"
+#include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
 

@@ -1,8 +1,8 @@
 // tarn import, export, stats, ls and rm. Another program does their work, so that the other
 // commands do not load the libraries for files.
 
+#include "base/os/process.hpp"
 #include "cli/commands.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 

@@ -5,8 +5,8 @@
 #include <cstdlib>
 #include <map>
 
+#include "base/os/process.hpp"
 #include "cli/local_cluster.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
+#include "base/os/file.hpp"
 #include "base/status.hpp"
-#include "os/file.hpp"
 
 namespace tarn::cli {
 

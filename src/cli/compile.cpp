@@ -8,8 +8,8 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/os/process.hpp"
 #include "cli/commands.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/os/file.hpp"
 #include "net/sockets.hpp"
-#include "os/file.hpp"
 
 namespace tarn::cli {
 

@@ -15,7 +15,7 @@
 #include <set>
 #include <thread>
 
-#include "os/process.hpp"
+#include "base/os/process.hpp"
 
 namespace tarn::cli {
 namespace {

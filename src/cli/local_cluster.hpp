@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tarn::cli {
 

@@ -1,7 +1,7 @@
 // tarn node
 
+#include "base/os/process.hpp"
 #include "cli/commands.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 

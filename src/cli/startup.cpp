@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "base/os/process.hpp"
 #include "cli/survey.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "catalog/placement.hpp"
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
 namespace {

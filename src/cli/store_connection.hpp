@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/connection.hpp"
-#include "store/client.hpp"
+#include "store/client/client.hpp"
 
 namespace tarn::cli {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/range_set.hpp"
-#include "catalog/placement.hpp"
 #include "node/members.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "base/os/process.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/startup.hpp"
 #include "cli/survey.hpp"
 #include "node/size_option.hpp"
-#include "os/process.hpp"
 
 namespace tarn::cli {
 namespace {

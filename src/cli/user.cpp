@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "catalog/limits.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
+#include "store/catalog/limits.hpp"
 
 namespace tarn::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "labels/stored.hpp"
+#include "files/labels/stored.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {

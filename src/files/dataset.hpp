@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "labels/variable.hpp"
+#include "files/labels/variable.hpp"
 
 namespace tarn::files {
 

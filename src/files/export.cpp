@@ -7,8 +7,8 @@
 #include <future>
 
 #include "files/decoder.hpp"
+#include "files/labels/stored.hpp"
 #include "files/tiles.hpp"
-#include "labels/stored.hpp"
 #include "tarn/files.hpp"
 #include "tarn/step.hpp"
 

@@ -1,9 +1,9 @@
 #include <future>
 #include <mutex>
 
+#include "files/labels/stored.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
-#include "labels/stored.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {

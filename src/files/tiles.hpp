@@ -1,7 +1,7 @@
 // The pieces in which an array is copied to or from a file.
 #pragma once
 
-#include "dynamic/array.hpp"
+#include "caller/dynamic/array.hpp"
 #include "files/dataset.hpp"
 
 namespace tarn::files {

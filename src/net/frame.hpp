@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "config/keys.hpp"
+#include "net/config/keys.hpp"
 #include "net/transport.hpp"
 
 namespace tarn::net {

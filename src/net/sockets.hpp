@@ -10,11 +10,11 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster.hpp"
-#include "config/keys.hpp"
+#include "base/os/file.hpp"
+#include "net/config/cluster.hpp"
+#include "net/config/keys.hpp"
 #include "net/event_loop.hpp"
 #include "net/transport.hpp"
-#include "os/file.hpp"
 
 namespace tarn::net {
 

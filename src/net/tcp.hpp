@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "config/cluster.hpp"
+#include "net/config/cluster.hpp"
 #include "net/stream.hpp"
 
 namespace tarn::net {

@@ -8,7 +8,7 @@
 #include <span>
 #include <string>
 
-#include "config/keys.hpp"
+#include "net/config/keys.hpp"
 
 namespace tarn::net {
 

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "catalog/records.hpp"
 #include "net/transport.hpp"
 #include "node/worker_protocol.hpp"
-#include "server/protocol.hpp"
+#include "store/catalog/records.hpp"
+#include "store/server/protocol.hpp"
 
 namespace tarn::node {
 

@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "base/os/process.hpp"
 #include "net/event_loop.hpp"
-#include "os/process.hpp"
 
 namespace tarn::node {
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tarn::node {
 

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <span>
 
-#include "config/cluster.hpp"
+#include "net/config/cluster.hpp"
 
 namespace tarn::node {
 

@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/os/file.hpp"
 #include "base/scheduler.hpp"
 #include "node/worker_protocol.hpp"
-#include "os/file.hpp"
 
 namespace tarn::node {
 

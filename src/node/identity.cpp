@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "storage/checksum.hpp"
+#include "store/storage/checksum.hpp"
 
 namespace tarn::node {
 

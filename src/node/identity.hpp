@@ -1,8 +1,8 @@
 // Ties a folder to one node of one cluster, since a node that ran on another's would lose data.
 #pragma once
 
-#include "catalog/records.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
+#include "store/catalog/records.hpp"
 
 namespace tarn::node {
 

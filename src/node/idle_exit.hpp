@@ -3,8 +3,8 @@
 
 #include <functional>
 
+#include "base/os/file.hpp"
 #include "base/scheduler.hpp"
-#include "os/file.hpp"
 
 namespace tarn::node {
 

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "catalog/placement.hpp"
-#include "config/cluster.hpp"
+#include "net/config/cluster.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::node {
 

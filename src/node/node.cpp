@@ -12,7 +12,7 @@
 
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
-#include "lookout/lookout.hpp"
+#include "net/lookout/lookout.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
@@ -21,8 +21,8 @@
 #include "node/members.hpp"
 #include "node/metrics.hpp"
 #include "node/supervisor.hpp"
-#include "server/server.hpp"
-#include "storage/posix_disk.hpp"
+#include "store/server/server.hpp"
+#include "store/storage/posix_disk.hpp"
 
 namespace tarn::node {
 namespace {

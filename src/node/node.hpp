@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tarn::node {
 

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "config/cluster.hpp"
+#include "net/config/cluster.hpp"
 
 namespace tarn::node {
 

@@ -5,8 +5,8 @@
 #include <cstring>
 #include <memory>
 
-#include "workspace/own_writes.hpp"
-#include "workspace/snapshot.hpp"
+#include "worker/workspace/own_writes.hpp"
+#include "worker/workspace/snapshot.hpp"
 
 namespace tarn::worker {
 

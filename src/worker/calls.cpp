@@ -5,7 +5,7 @@
 namespace tarn::worker {
 namespace {
 
-using Kind = cost::Choice::Kind;
+using Kind = placement::Choice::Kind;
 
 constexpr std::size_t kBatchCalls = 256;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
@@ -37,7 +37,7 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
     visitors_call_.resize(size);
     return visitors_call_.data();
   }
-  const cost::Choice choice =
+  const placement::Choice choice =
       run_.model().choose(*site.estimates, route.use,
                           {.owner = route.home,
                            .block_key = key_of(view, block),
@@ -88,7 +88,7 @@ const std::byte* Calls::ship() {
 
 Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
                             std::size_t size) {
-  const int size_class = cost::size_class(size);
+  const int size_class = placement::size_class(size);
   if (last_site_ != nullptr && last_site_->kernel == &kernel &&
       last_site_->size_class == size_class)
     return *last_site_;
@@ -99,7 +99,7 @@ Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLi
   return site;
 }
 
-void Calls::count(Site& site, const cost::Choice& choice, std::size_t size) {
+void Calls::count(Site& site, const placement::Choice& choice, std::size_t size) {
   SiteReport& report = site.report;
   if (choice.kind == Kind::kShip || choice.kind == Kind::kShipToCopy) {
     ++(choice.kind == Kind::kShip ? report.shipped : report.shipped_to_copy);
@@ -180,7 +180,7 @@ void Calls::report(Outcome& outcome) {
     report.reads = site.estimates->reads.value() * static_cast<double>(report.calls());
     std::string name = fmt::format("{}:{}", site.source.file, site.source.line);
     if (site.size_class > 0)
-      name += fmt::format(", from {} bytes of arguments", cost::least_size(site.size_class));
+      name += fmt::format(", from {} bytes of arguments", placement::least_size(site.size_class));
     outcome.sites[name].add(report);
   }
 }

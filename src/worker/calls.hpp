@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "cost/model.hpp"
+#include "placement/model.hpp"
 #include "worker/call_records.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
@@ -49,13 +49,13 @@ class Calls {
     int size_class = 0;
     CodeAddress address;
     detail::SourceLine source;
-    cost::Site* estimates = nullptr;
+    placement::Site* estimates = nullptr;
     SiteReport report;
     absl::node_hash_map<NodeId, Batch> batches;
   };
 
   Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
-  static void count(Site& site, const cost::Choice& choice, std::size_t size);
+  static void count(Site& site, const placement::Choice& choice, std::size_t size);
   static std::size_t result_bytes(const Batch& batch);
   void send(Batch& batch);
 

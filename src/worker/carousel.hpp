@@ -9,7 +9,7 @@
 #include <mutex>
 #include <optional>
 
-#include "workspace/workspace.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 

@@ -1,6 +1,6 @@
 #include "worker/code_address.hpp"
 
-#include "globals/objects.hpp"
+#include "worker/globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {

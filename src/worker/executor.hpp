@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "cost/model.hpp"
+#include "placement/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
 #include "worker/survey.hpp"
@@ -33,10 +33,10 @@ class Executor {
 
   // For its own thread.
   Fibers& fibers() const { return *fibers_; }
-  cost::Links& links() { return links_; }
+  placement::Links& links() { return links_; }
   LastPlan& last_plan() { return last_plan_; }
-  cost::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
-    return sites_[{&kernel, cost::size_class(call_bytes)}];
+  placement::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
+    return sites_[{&kernel, placement::size_class(call_bytes)}];
   }
 
  private:
@@ -50,9 +50,9 @@ class Executor {
   std::atomic<bool> has_tasks_ = false;
 
   Fibers* fibers_ = nullptr;
-  cost::Links links_;
+  placement::Links links_;
   LastPlan last_plan_;
-  absl::node_hash_map<std::pair<const detail::Kernel*, int>, cost::Site> sites_;
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;
   std::vector<std::shared_ptr<Run>> runs_;
 };
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "workspace/workspace.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 

@@ -4,8 +4,8 @@
 #include <atomic>
 
 #include "net/transport.hpp"
-#include "store/client.hpp"
-#include "workspace/block_cache.hpp"
+#include "store/client/client.hpp"
+#include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {
 

@@ -43,8 +43,8 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const cost::Site& site) {
-  const auto known = [](const cost::Average& average) {
+void Incoming::reply(const placement::Site& site) {
+  const auto known = [](const placement::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);

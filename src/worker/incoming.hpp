@@ -6,7 +6,7 @@
 #include <deque>
 #include <memory>
 
-#include "cost/model.hpp"
+#include "placement/model.hpp"
 #include "worker/call_records.hpp"
 #include "worker/launch.hpp"
 
@@ -36,7 +36,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(const cost::Site& site);
+  void reply(const placement::Site& site);
 
  private:
   const std::shared_ptr<Launch> launch_;

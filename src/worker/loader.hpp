@@ -8,7 +8,7 @@
 #include <deque>
 #include <optional>
 
-#include "workspace/workspace.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 

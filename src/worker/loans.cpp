@@ -13,14 +13,14 @@ constexpr int kAskedAtOnce = 2;  // Each that accepts leads to as many more.
 Lender::Lender(Launch& launch) : launch_(launch), cpu_ns_at_first_(process_cpu_ns()) {}
 
 void Lender::begin() {
-  const cost::Policy::Kind policy = launch_.message().policy.kind;
-  if (policy == cost::Policy::Kind::kAdaptive) review_later();
-  if (policy == cost::Policy::Kind::kRandom) lend(any_node(), launch_.pieces()->left() / 4);
+  const placement::Policy::Kind policy = launch_.message().policy.kind;
+  if (policy == placement::Policy::Kind::kAdaptive) review_later();
+  if (policy == placement::Policy::Kind::kRandom) lend(any_node(), launch_.pieces()->left() / 4);
 }
 
 void Lender::review_later() {
   if (launch_.pieces()->left() == 0 || launch_.is_over()) return;
-  const double wait_ns = cost::ns_until_review(pace(), launch_.host().threads);
+  const double wait_ns = placement::ns_until_review(pace(), launch_.host().threads);
   launch_.host().loop.after(Duration(static_cast<std::int64_t>(wait_ns)),
                             [this, launch = launch_.weak_from_this()] {
                               const std::shared_ptr<Launch> held = launch.lock();
@@ -30,7 +30,7 @@ void Lender::review_later() {
                             });
 }
 
-cost::Pace Lender::pace() const {
+placement::Pace Lender::pace() const {
   const Pieces& pieces = *launch_.pieces();
   return {.started = pieces.handed_out() - lent_,
           .left = pieces.left(),
@@ -41,8 +41,8 @@ cost::Pace Lender::pace() const {
 }
 
 Index Lender::loan_size() const {
-  const bool adapts = launch_.message().policy.kind == cost::Policy::Kind::kAdaptive;
-  return adapts && !launch_.pieces()->are_sent() ? cost::iterations_to_lend(pace()) : 0;
+  const bool adapts = launch_.message().policy.kind == placement::Policy::Kind::kAdaptive;
+  return adapts && !launch_.pieces()->are_sent() ? placement::iterations_to_lend(pace()) : 0;
 }
 
 // A loan of nothing asks whether a worker is idle.

@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
-#include "cost/average.hpp"
-#include "cost/lending.hpp"
+#include "placement/average.hpp"
+#include "placement/lending.hpp"
 #include "worker/pieces.hpp"
 
 namespace tarn::worker {
@@ -26,7 +26,7 @@ class Lender {
 
  private:
   void review_later();
-  cost::Pace pace() const;
+  placement::Pace pace() const;
   Index loan_size() const;
   void canvass();
   void lend(NodeId node, Index iterations);
@@ -36,7 +36,7 @@ class Lender {
 
   const double cpu_ns_at_first_;
   Index lent_ = 0;
-  cost::Average round_trip_ns_{0};
+  placement::Average round_trip_ns_{0};
   std::set<NodeId> asked_;
 };
 

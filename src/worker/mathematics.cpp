@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "globals/objects.hpp"
+#include "worker/globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {

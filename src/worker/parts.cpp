@@ -13,7 +13,7 @@ constexpr Index kReadAhead = 4;       // Times the distance of a read that was n
 constexpr double kMostElementsPerRead = 32;
 
 // In the block's own coordinates, in which the call's element is at `anchor`.
-FetchParts::Part box_for(const Part& part, const cost::Site& site, const Point4& anchor,
+FetchParts::Part box_for(const Part& part, const placement::Site& site, const Point4& anchor,
                          const Point4& block_extents) {
   FetchParts::Part box{};
   for (int a = 0; a < kMaxRank; ++a) {
@@ -29,7 +29,7 @@ FetchParts::Part box_for(const Part& part, const cost::Site& site, const Point4&
 
 }  // namespace
 
-const std::byte* Parts::fetch(Part& part, const cost::Site& site, const View& view,
+const std::byte* Parts::fetch(Part& part, const placement::Site& site, const View& view,
                               const Point4& index) {
   const workspace::OpenArray& array = *view.array;
   if (part.fetches == kMostFetches || array.layout.is_cyclic()) return nullptr;

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "cost/model.hpp"
+#include "placement/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
 
@@ -20,7 +20,7 @@ struct Part {
   Point4 anchor{};
   layout::Region box{};
   std::vector<std::byte> values;
-  cost::Reach touched;
+  placement::Reach touched;
   std::uint64_t reads = 0;
   std::uint64_t bytes_fetched = 0;
   int fetches = 0;
@@ -43,7 +43,8 @@ class Parts {
 
   // From a fiber, which it may suspend. Gives the element as the snapshot has it, or null if it is
   // better read alone.
-  const std::byte* read(Part& part, const cost::Site& site, const View& view, const Point4& index) {
+  const std::byte* read(Part& part, const placement::Site& site, const View& view,
+                        const Point4& index) {
     ++part.reads;
     for (int a = 0; a < kMaxRank; ++a) part.touched.include(a, index[a] - part.anchor[a]);
     const std::byte* value = part.find(index, view.array->element_size);
@@ -68,7 +69,8 @@ class Parts {
     std::uint32_t requests = 0;  // On their way.
   };
 
-  const std::byte* fetch(Part& part, const cost::Site& site, const View& view, const Point4& index);
+  const std::byte* fetch(Part& part, const placement::Site& site, const View& view,
+                         const Point4& index);
   void send(Batch& batch);
 
   Run& run_;

@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "cost/policy.hpp"
 #include "net/transport.hpp"
-#include "stencil/plan.hpp"
+#include "placement/policy.hpp"
 #include "worker/code_address.hpp"
-#include "workspace/workspace.hpp"
+#include "worker/stencil/plan.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 
@@ -152,7 +152,7 @@ struct StartLaunch {
   std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
   std::vector<NodeId> nodes;      // All that get this launch.
   std::set<ArrayId> written;      // By the launch before.
-  cost::Policy policy;
+  placement::Policy policy;
   std::int64_t patience_ms = 0;  // For calls between workers.
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;

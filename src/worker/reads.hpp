@@ -7,7 +7,7 @@
 #include <map>
 #include <vector>
 
-#include "cost/model.hpp"
+#include "placement/model.hpp"
 #include "worker/fiber.hpp"
 #include "worker/launch.hpp"
 #include "worker/replays.hpp"
@@ -33,7 +33,7 @@ class Reads {
   struct Route {
     Batch* batch;    // Null if this worker is its home.
     float spent_ns;  // On reading single elements of it.
-    cost::BlockUse use;
+    placement::BlockUse use;
     std::uint32_t misses;
     std::uint32_t shift;  // The low bits of Layout::shift_of().
     NodeId home;

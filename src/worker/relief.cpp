@@ -39,7 +39,7 @@ bool Relief::accept(NodeId helper) {
   const double copy_ns = run_.model().copy_ns(bytes);
   const double visit_ns = guests.pace_ns();
   const double spare_ns = static_cast<double>(waiting) * visit_ns - copy_ns;
-  const bool at_random = launch.message().policy.kind == cost::Policy::Kind::kRandom;
+  const bool at_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
   // A block on disk must be read here whoever runs its visitors.
   if ((spare_ns < kLeastLeftNs || launch.is_on_disk(guests.slot())) && !at_random) return false;
   // A block's visitors must be worth its copy.

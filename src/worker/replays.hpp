@@ -12,8 +12,8 @@
 #include <deque>
 #include <vector>
 
-#include "globals/allocate.hpp"
 #include "worker/cursor.hpp"
+#include "worker/globals/allocate.hpp"
 
 namespace tarn::worker {
 

@@ -28,11 +28,11 @@ struct Part {
 
 // Cuts each block's visitors into parts, and fills messages with those.
 struct Dealer {
-  void deal(Stop stop, std::span<const cost::Share> shares) {
+  void deal(Stop stop, std::span<const placement::Share> shares) {
     first_part.push_back(parts.size());
     double total = 0;
-    for (const cost::Share& share : shares) total += share.count;
-    for (const cost::Share& share : shares) {
+    for (const placement::Share& share : shares) total += share.count;
+    for (const placement::Share& share : shares) {
       const auto count = static_cast<std::uint32_t>(
           &share == &shares.back() ? stop.count : std::round(stop.count * share.count / total));
       add(share.node, {stop.block, count});
@@ -131,7 +131,7 @@ void Round::take(OpenPiece& piece) {
 }
 
 std::vector<std::pair<NodeId, RunVisits>> Round::deal(
-    RunVisits form, absl::FunctionRef<std::span<const cost::Share>(BlockNumber)> shares) {
+    RunVisits form, absl::FunctionRef<std::span<const placement::Share>(BlockNumber)> shares) {
   Dealer dealer;
   for (const Stop& stop : stops_) dealer.deal(stop, shares(stop.block));
   dealer.lay_out();

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "cost/spread.hpp"
+#include "placement/spread.hpp"
 #include "worker/cursor.hpp"
 
 namespace tarn::worker {
@@ -36,7 +36,7 @@ class Round {
 
   // Sorts the iterations into messages like `form`, by where `shares` says that each block goes.
   std::vector<std::pair<NodeId, RunVisits>> deal(
-      RunVisits form, absl::FunctionRef<std::span<const cost::Share>(BlockNumber)> shares);
+      RunVisits form, absl::FunctionRef<std::span<const placement::Share>(BlockNumber)> shares);
   // Puts the elements and results of a reply that fits where the iterations would have.
   Status unpack(const RunVisits& sent, const RunVisits::Reply& reply);
 

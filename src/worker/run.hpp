@@ -24,7 +24,7 @@
 #include "worker/relief.hpp"
 #include "worker/thread_locals.hpp"
 #include "worker/visits.hpp"
-#include "workspace/outbox.hpp"
+#include "worker/workspace/outbox.hpp"
 
 namespace tarn::worker {
 
@@ -64,7 +64,7 @@ class Run {
 
   Executor& executor() const { return executor_; }
   Launch& launch() const { return *launch_; }
-  cost::Model& model() { return model_; }
+  placement::Model& model() { return model_; }
   Traffic& traffic() { return outcome_.traffic; }
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
@@ -74,7 +74,7 @@ class Run {
   Visits& visits() { return visits_; }
   Guests& guests() { return guests_; }
   Relief& relief() { return relief_; }
-  cost::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
+  placement::Average& visit_ns() const { return visit_ns_; }  // For one of this loop's visitors.
   std::uint64_t next_id() { return ++message_id_; }
   DenseRows& dense_rows() { return dense_rows_; }
   // How many iterations can share the wait for a reply.
@@ -111,7 +111,7 @@ class Run {
     double load_ns = 0;  // As the model has counted it.
     std::size_t bytes = 0;
     std::size_t reply_bytes = 0;  // As expected.
-    cost::Model::Exchange exchange;
+    placement::Model::Exchange exchange;
   };
   // Calls another worker, and wakes the fibers with what `answers` makes of the reply, on this
   // thread.
@@ -142,7 +142,7 @@ class Run {
   // The running iteration's party, if it came here in order to make a call about this block.
   const Party* visitor_to(const workspace::BlockKey& key) const;
   // Makes that call, and returns its packed result.
-  const std::byte* call_here(const detail::Kernel& kernel, cost::Site& site, Bytes packed);
+  const std::byte* call_here(const detail::Kernel& kernel, placement::Site& site, Bytes packed);
 
   const View& checked_view(Slot slot, const Point4& index) {
     const View* view = launch_->view(slot);
@@ -167,8 +167,8 @@ class Run {
   Bits await_bits(Parked& into);
 
   // Around a call that runs here, to measure some of them.
-  void begin_call(cost::Site& site, bool may_count = true);
-  void begin_fetching_call(cost::Site& site, const detail::Anchor& anchor, std::size_t size);
+  void begin_call(placement::Site& site, bool may_count = true);
+  void begin_fetching_call(placement::Site& site, const detail::Anchor& anchor, std::size_t size);
   void end_call();
   void note_wait();
   void note_shared_work(double ns);
@@ -184,7 +184,7 @@ class Run {
  private:
   // The measurement of one call.
   struct Sample {
-    cost::Site* site = nullptr;
+    placement::Site* site = nullptr;
     std::uint16_t depth = 0;
     bool counts_reads = false;  // Or else it is timed.
     std::int32_t waits = 0;
@@ -248,7 +248,7 @@ class Run {
   bool deliver_writes();
   bool report_if_done();
   bool start_loan();
-  cost::Site& site_of(const Incoming& batch) const {
+  placement::Site& site_of(const Incoming& batch) const {
     return executor_.site(batch.kernel(), batch.call(0).header.size);
   }
 
@@ -313,7 +313,7 @@ class Run {
   Fibers& fibers_;
   ThreadLocals thread_locals_;
   const std::shared_ptr<Launch> launch_;
-  cost::Model model_;
+  placement::Model model_;
   const BlockTargets no_targets_;
   const std::size_t most_own_writes_ = launch_->workspace().most_own_writes();
   int* const errno_;
@@ -333,7 +333,7 @@ class Run {
   Visits visits_{*this};
   Guests guests_{*this};
   Relief relief_{*this};
-  cost::Average& visit_ns_ = executor_.site(launch_->kernel(), 0).body_ns;
+  placement::Average& visit_ns_ = executor_.site(launch_->kernel(), 0).body_ns;
   double timed_ns_ = 0;  // Not yet in it.
   Index timed_visitors_ = 0;
   std::vector<std::byte> local_result_;

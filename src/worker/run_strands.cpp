@@ -6,8 +6,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "globals/globals.hpp"
 #include "tarn/error.hpp"
+#include "worker/globals/globals.hpp"
 #include "worker/run.hpp"
 
 namespace tarn::worker {
@@ -279,7 +279,7 @@ void Run::check_size(const char* what, std::size_t size) {
 
 // A call that seems to have written every array sends all its reads to read_own(), which counts
 // them.
-void Run::begin_call(cost::Site& site, bool may_count) {
+void Run::begin_call(placement::Site& site, bool may_count) {
   ++strand_.depth;
   if (strand_.sample != nullptr) return;
   const std::uint64_t run = site.runs++;
@@ -295,7 +295,8 @@ void Run::begin_call(cost::Site& site, bool may_count) {
 
 // Its arguments and its part count as awaited, or thousands of calls would start before the first
 // had shown how much they fetch.
-void Run::begin_fetching_call(cost::Site& site, const detail::Anchor& anchor, std::size_t size) {
+void Run::begin_fetching_call(placement::Site& site, const detail::Anchor& anchor,
+                              std::size_t size) {
   constexpr double kUnknownPartBytes = 64 << 10;
   ++strand_.depth;
   if (strand_.sample != nullptr) return;
@@ -316,7 +317,7 @@ void Run::drop_sample() {
 void Run::end_call() {
   Sample* sample = strand_.sample;
   if (sample != nullptr && sample->depth == strand_.depth) {
-    cost::Site& site = *sample->site;
+    placement::Site& site = *sample->site;
     if (const std::optional<Part> part = std::exchange(sample->part, {})) {
       site.note_fetch(part->touched, part->reads, part->bytes_fetched,
                       std::max(0, sample->waits - part->fetches));

@@ -82,7 +82,7 @@ const Party* Run::visitor_to(const workspace::BlockKey& key) const {
 }
 
 // The call is copied to the stack, because it may be suspended and then have to start again.
-const std::byte* Run::call_here(const detail::Kernel& kernel, cost::Site& site, Bytes packed) {
+const std::byte* Run::call_here(const detail::Kernel& kernel, placement::Site& site, Bytes packed) {
   const auto* call = packed.data();
   const bool is_small = packed.size() <= kLargestCallInWindow;
   if (is_small)

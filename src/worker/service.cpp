@@ -1,6 +1,6 @@
 #include "worker/service.hpp"
 
-#include "globals/globals.hpp"
+#include "worker/globals/globals.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/relay.hpp"
 #include "worker/run.hpp"

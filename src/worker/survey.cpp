@@ -5,7 +5,7 @@
 namespace tarn::worker {
 namespace {
 
-using Policy = cost::Policy::Kind;
+using Policy = placement::Policy::Kind;
 
 constexpr Index kFewestIterations = 1024;  // For each thread.
 constexpr Index kProbe = 16;
@@ -70,7 +70,7 @@ bool Survey::find_errand() {
   if (least_ns > kMostNsToFirstRead * kProbe) return false;
 
   const workspace::OpenArray& array = *launch.view(errand_.slot)->array;
-  const cost::Policy& policy = launch.message().policy;
+  const placement::Policy& policy = launch.message().policy;
   if (policy.kind == Policy::kRandom)
     return launch.host().loop.now().time_since_epoch().count() / 1000 % 4 != 0;
   if (array.layout.block_count() < kFewestBlocks) return false;
@@ -79,7 +79,7 @@ bool Survey::find_errand() {
          pieces->size() * kBytesPerRead;
 }
 
-cost::Plan Survey::plan() {
+placement::Plan Survey::plan() {
   Launch& launch = run_.launch();
   if (errand_.calls && launch.message().policy.kind != Policy::kAdaptive) return {};
   const Pieces& pieces = *launch.pieces();
@@ -96,11 +96,11 @@ cost::Plan Survey::plan() {
   run(std::move(sources), static_cast<Index>(wanted) / static_cast<Index>(count) + 1, false);
   if (is_spoilt_) return {};
 
-  std::vector<cost::Demand> demands;
+  std::vector<placement::Demand> demands;
   for (const auto& [block, samples] : counts_)
     if (const workspace::Home* home = launch.home_of({errand_.slot, block}))
       demands.push_back({block, home->node, static_cast<double>(samples)});
-  std::ranges::sort(demands, {}, &cost::Demand::block);
+  std::ranges::sort(demands, {}, &placement::Demand::block);
   const auto block_bytes = static_cast<double>(launch.view(errand_.slot)->array->shape.bytes());
   const double copy =
       block_bytes * kCopyNsPerByte / visit_ns * static_cast<double>(noted_) / iterations;
@@ -108,7 +108,7 @@ cost::Plan Survey::plan() {
   LastPlan& last = run_.executor().last_plan();
   const LaunchRef previous{launch.ref().workspace, launch.ref().number - 1};
   if (last.launch != previous || last.slot != errand_.slot) last.plan.clear();
-  last = {launch.ref(), errand_.slot, cost::spread(demands, nodes, copy, last.plan)};
+  last = {launch.ref(), errand_.slot, placement::spread(demands, nodes, copy, last.plan)};
   return last.plan;
 }
 

@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "cost/spread.hpp"
+#include "placement/spread.hpp"
 #include "worker/launch.hpp"
 
 namespace tarn::worker {
@@ -25,7 +25,7 @@ struct Errand {
 struct LastPlan {
   LaunchRef launch;
   Slot slot = detail::kNoSlot;
-  cost::Plan plan;
+  placement::Plan plan;
 };
 
 class Survey {
@@ -35,7 +35,7 @@ class Survey {
   // From the scheduler, before any other fiber. True if the iterations are scattered over many
   // blocks, and can be stopped at the first.
   bool find_errand();
-  cost::Plan plan();
+  placement::Plan plan();
   const Errand& errand() const { return errand_; }
 
   // From a fiber of the sample. The first returns whether the sample goes on.

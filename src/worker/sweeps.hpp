@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "stencil/wave.hpp"
 #include "worker/protocol.hpp"
+#include "worker/stencil/wave.hpp"
 
 namespace tarn::worker {
 

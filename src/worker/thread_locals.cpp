@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "globals/objects.hpp"
+#include "worker/globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {

@@ -31,7 +31,7 @@ bool Visits::is_heavy() const {
 
 void Visits::begin() {
   const Launch& launch = run_.launch();
-  cost::Average& visit_ns = run_.visit_ns();
+  placement::Average& visit_ns = run_.visit_ns();
   if (launch.pieces() == nullptr || launch.kernel().has_long_iterations) return;
   // The estimate fades while none are sent, so that a loop whose work has changed is tried again.
   if (is_heavy()) return visit_ns.add(visit_ns.value() * 0.8);
@@ -41,7 +41,7 @@ void Visits::begin() {
   if (!survey_.find_errand()) return stop_scouting();
   errand_ = survey_.errand();
   // Copies of hot blocks that are on disk would not outlast a round.
-  if (launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
+  if (launch.message().policy.kind != placement::Policy::Kind::kAdaptive ||
       !launch.is_on_disk(errand_.slot))
     plan_ = survey_.plan();
   state_ = State::kScouting;
@@ -49,7 +49,7 @@ void Visits::begin() {
   if (errand_.calls && !visit_ns.measured()) return;
   const NodeId self = launch.host().self.node;
   for (const auto& [block, shares] : plan_)
-    if (std::ranges::count(shares, self, &cost::Share::node) > 0 &&
+    if (std::ranges::count(shares, self, &placement::Share::node) > 0 &&
         run_.launch().home_of({errand_.slot, block})->node != self &&
         !launch.has_kept({errand_.slot, block}))
       run_.guests().expect({errand_.slot, block});
@@ -66,7 +66,7 @@ void Visits::stop_scouting() {
 
 Index Visits::round_size() const {
   const Launch& launch = run_.launch();
-  const cost::Average& visit_ns = run_.visit_ns();
+  const placement::Average& visit_ns = run_.visit_ns();
   // A loop that reduces nothing mostly assigns an element instead.
   const std::size_t value_size = std::max(launch.kernel().value_size, sizeof(Bits));
   const auto fitting = static_cast<Index>(launch.working_bytes() / kMostRounds /
@@ -91,8 +91,8 @@ bool Visits::has_room() {
 
 void Visits::take(OpenPiece& piece) {
   if (!is_scouting()) return;
-  const cost::Policy& policy = run_.launch().message().policy;
-  if (errand_.calls && policy.kind == cost::Policy::Kind::kFraction) {
+  const placement::Policy& policy = run_.launch().message().policy;
+  if (errand_.calls && policy.kind == placement::Policy::Kind::kFraction) {
     pieces_owed_ += policy.shipped;
     leaves_piece_ = pieces_owed_ < 0.5;
     if (leaves_piece_) return;
@@ -102,13 +102,13 @@ void Visits::take(OpenPiece& piece) {
   round_->take(piece);
 }
 
-std::span<const cost::Share> Visits::shares_of(BlockNumber block) {
+std::span<const placement::Share> Visits::shares_of(BlockNumber block) {
   if (const auto planned = plan_.find(block); planned != plan_.end()) return planned->second;
   Launch& launch = run_.launch();
   const workspace::Home* home = launch.home_of({errand_.slot, block});
   only_share_ = {home != nullptr ? home->node : launch.host().self.node, 1};
   const std::vector<NodeId>& nodes = launch.message().nodes;
-  if (launch.message().policy.kind == cost::Policy::Kind::kRandom && run_.next_id() % 3 == 0)
+  if (launch.message().policy.kind == placement::Policy::Kind::kRandom && run_.next_id() % 3 == 0)
     only_share_.node = nodes[run_.next_id() % nodes.size()];
   return {&only_share_, 1};
 }
@@ -116,7 +116,7 @@ std::span<const cost::Share> Visits::shares_of(BlockNumber block) {
 std::optional<NodeId> Visits::holder_of(const workspace::BlockKey& key) const {
   const auto planned = key.first == errand_.slot ? plan_.find(key.second) : plan_.end();
   if (planned == plan_.end()) return std::nullopt;
-  const std::vector<cost::Share>& shares = planned->second;
+  const std::vector<placement::Share>& shares = planned->second;
   return shares[number(run_.launch().host().self.node) % shares.size()].node;
 }
 
@@ -189,7 +189,7 @@ std::vector<NodeId> Visits::helpable() const {
   const Launch& launch = run_.launch();
   std::vector<NodeId> nodes;
   if (sent_.empty() ||
-      (errand_.calls && launch.message().policy.kind == cost::Policy::Kind::kFraction))
+      (errand_.calls && launch.message().policy.kind == placement::Policy::Kind::kFraction))
     return nodes;
   std::ranges::remove_copy(sent_.front().awaited, std::back_inserter(nodes),
                            launch.host().self.node);
@@ -200,7 +200,7 @@ std::vector<NodeId> Visits::helpable() const {
 // other copies, so it pays only if the rest of the loop would take much longer than that wait.
 bool Visits::is_held_up(const std::vector<double>& waits_ns) const {
   const Launch& launch = run_.launch();
-  if (!errand_.calls || launch.message().policy.kind != cost::Policy::Kind::kAdaptive ||
+  if (!errand_.calls || launch.message().policy.kind != placement::Policy::Kind::kAdaptive ||
       waits_ns.empty() || launch.is_on_disk(errand_.slot))
     return false;
   const double left_ns = static_cast<double>(launch.pieces()->left()) * run_.visit_ns().value() /

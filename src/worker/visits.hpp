@@ -64,7 +64,7 @@ class Visits {
 
   bool is_heavy() const;
   Index round_size() const;
-  std::span<const cost::Share> shares_of(BlockNumber block);
+  std::span<const placement::Share> shares_of(BlockNumber block);
 
   bool is_held_up(const std::vector<double>& waits_ns) const;
   void end(std::list<Sent>::iterator sent);
@@ -75,8 +75,8 @@ class Visits {
   bool leaves_piece_ = false;
   double pieces_owed_ = 0;
   Errand errand_;
-  cost::Plan plan_;
-  cost::Share only_share_;
+  placement::Plan plan_;
+  placement::Share only_share_;
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<const std::uintptr_t*> blind_tables_;
   workspace::BlockTable<std::uint32_t> stops_;  // Each block's number in the round, plus 1.

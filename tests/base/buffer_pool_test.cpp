@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "os/process.hpp"
+#include "base/os/process.hpp"
 
 namespace tarn {
 namespace {

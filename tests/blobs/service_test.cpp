@@ -1,4 +1,4 @@
-#include "blobs/service.hpp"
+#include "store/blobs/service.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "blocks/elements.hpp"
+#include "store/blocks/elements.hpp"
 
 #include <bit>
 #include <limits>

@@ -1,4 +1,4 @@
-#include "blocks/expired_births.hpp"
+#include "store/blocks/expired_births.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "blocks/request_checks.hpp"
+#include "store/blocks/request_checks.hpp"
 
 #include <gtest/gtest.h>
 
 #include "blocks/samples.hpp"
-#include "blocks/transactions.hpp"
+#include "store/blocks/transactions.hpp"
 
 namespace tarn::blocks {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "blocks/protocol.hpp"
+#include "store/blocks/protocol.hpp"
 
 namespace tarn::blocks {
 

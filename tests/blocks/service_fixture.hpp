@@ -6,12 +6,12 @@
 #include <array>
 #include <numeric>
 
-#include "blobs/service.hpp"
-#include "blocks/elements.hpp"
 #include "blocks/samples.hpp"
-#include "blocks/service.hpp"
-#include "replication/host.hpp"
 #include "simworld/world.hpp"
+#include "store/blobs/service.hpp"
+#include "store/blocks/elements.hpp"
+#include "store/blocks/service.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::blocks {
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "blocks/group_state.hpp"
 #include "blocks/samples.hpp"
+#include "store/blocks/group_state.hpp"
 
 namespace tarn::blocks {
 

@@ -1,8 +1,8 @@
 #include <array>
 #include <random>
 
-#include "blocks/elements.hpp"
 #include "blocks/state_fixture.hpp"
+#include "store/blocks/elements.hpp"
 
 namespace tarn::blocks {
 namespace {

@@ -1,9 +1,9 @@
-#include "catalog/planner.hpp"
+#include "store/catalog/planner.hpp"
 
 #include <gmock/gmock.h>
 
-#include "catalog/reshaper.hpp"
 #include "catalog/sample_maps.hpp"
+#include "store/catalog/reshaper.hpp"
 
 namespace tarn::catalog {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/placement.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::catalog {
 

@@ -1,9 +1,9 @@
-#include "catalog/state.hpp"
+#include "store/catalog/state.hpp"
 
 #include <gmock/gmock.h>
 
-#include "catalog/limits.hpp"
 #include "catalog/sample_maps.hpp"
+#include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/checks.hpp"
 #include "cli/connection.hpp"
-#include "store/client.hpp"
+#include "store/client/client.hpp"
 
 namespace tarn::testing {
 namespace {

@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "codec/elements.hpp"
+#include "base/codec/elements.hpp"
 
 namespace tarn::codec {
 

@@ -1,12 +1,12 @@
-#include "codec/codec.hpp"
+#include "base/codec/codec.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cfenv>
 
+#include "base/simd/dispatch.hpp"
 #include "codec/blocks.hpp"
-#include "simd/dispatch.hpp"
 
 #ifdef __x86_64__
 #include <xmmintrin.h>

@@ -3,8 +3,8 @@
 
 #include <fstream>
 
+#include "base/simd/dispatch.hpp"
 #include "codec/blocks.hpp"
-#include "simd/dispatch.hpp"
 
 namespace tarn::codec {
 namespace {

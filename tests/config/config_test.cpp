@@ -5,8 +5,8 @@
 #include <fstream>
 #include <regex>
 
-#include "config/cluster.hpp"
-#include "config/keys.hpp"
+#include "net/config/cluster.hpp"
+#include "net/config/keys.hpp"
 
 namespace tarn::config {
 namespace {

@@ -10,7 +10,7 @@
 #include <random>
 #include <vector>
 
-#include "simd/dispatch.hpp"
+#include "base/simd/dispatch.hpp"
 
 #ifdef __x86_64__
 #include <xmmintrin.h>

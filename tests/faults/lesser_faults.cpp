@@ -5,8 +5,8 @@
 
 #include <csignal>
 
-#include "blocks/protocol.hpp"
 #include "faults/nemesis.hpp"
+#include "store/blocks/protocol.hpp"
 
 namespace tarn::faults {
 namespace {

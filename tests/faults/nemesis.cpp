@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "blocks/protocol.hpp"
+#include "store/blocks/protocol.hpp"
 
 namespace tarn::faults {
 namespace {

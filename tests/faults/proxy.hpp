@@ -15,8 +15,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/os/file.hpp"
 #include "net/frame.hpp"
-#include "os/file.hpp"
 
 namespace tarn::faults {
 

@@ -8,9 +8,9 @@
 #include <iterator>
 #include <stdexcept>
 
-#include "config/keys.hpp"
+#include "base/os/process.hpp"
 #include "faults/record/require.hpp"
-#include "os/process.hpp"
+#include "net/config/keys.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::faults {

@@ -5,9 +5,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "config/cluster.hpp"
 #include "faults/proxy.hpp"
 #include "faults/record/record.hpp"
+#include "net/config/cluster.hpp"
 #include "support/process.hpp"
 
 namespace tarn::faults {

@@ -1,7 +1,8 @@
 # The file parsers are compiled in, so that the fuzzer needs neither libtarn.so nor netcdf-c.
 pkg_check_modules(compression REQUIRED IMPORTED_TARGET blosc libzstd liblz4 zlib)
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp ${PROJECT_SOURCE_DIR}/src/files/zarr_*.cpp)
-foreach(name files/calendar files/classic_length files/decoder dynamic/shape labels/variable
+foreach(name files/calendar files/classic_length files/decoder caller/dynamic/shape
+             files/labels/variable
              worker/protocol)
   list(APPEND sources ${PROJECT_SOURCE_DIR}/src/${name}.cpp)
 endforeach()

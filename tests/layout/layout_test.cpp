@@ -1,11 +1,11 @@
-#include "layout/layout.hpp"
+#include "base/layout/layout.hpp"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <random>
 
-#include "layout/overlap.hpp"
+#include "base/layout/overlap.hpp"
 
 namespace tarn::layout {
 namespace {

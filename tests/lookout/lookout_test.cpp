@@ -1,4 +1,4 @@
-#include "lookout/lookout.hpp"
+#include "net/lookout/lookout.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "loops/driver.hpp"
+#include "caller/loops/driver.hpp"
 
 #include <gtest/gtest.h>
 

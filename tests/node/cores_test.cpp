@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 
+#include "base/os/process.hpp"
 #include "node/program.hpp"
-#include "os/process.hpp"
 
 namespace tarn::node {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/checksum.hpp"
+#include "store/storage/checksum.hpp"
 
 namespace tarn::replication {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "replication/host.hpp"
 #include "simworld/world.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::replication {
 

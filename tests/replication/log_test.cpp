@@ -1,11 +1,11 @@
-#include "storage/log.hpp"
+#include "store/storage/log.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "replication/stored.hpp"
 #include "simworld/world.hpp"
-#include "storage/checksum.hpp"
+#include "store/replication/stored.hpp"
+#include "store/storage/checksum.hpp"
 
 namespace tarn::storage {
 namespace {

@@ -1,5 +1,5 @@
 // Interleavings that need each message placed by hand: promises that outlive their maker.
-#include "replication/raft.hpp"
+#include "store/replication/raft.hpp"
 
 #include <gtest/gtest.h>
 

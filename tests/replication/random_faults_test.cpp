@@ -6,7 +6,7 @@
 #include <set>
 
 #include "replication/cluster.hpp"
-#include "replication/membership.hpp"
+#include "store/replication/membership.hpp"
 
 namespace tarn::replication {
 namespace {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/cluster.hpp"
-#include "replication/survey.hpp"
+#include "store/replication/survey.hpp"
 
 namespace tarn::replication {
 namespace {

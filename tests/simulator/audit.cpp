@@ -4,8 +4,8 @@
 #include <array>
 #include <set>
 
-#include "blocks/protocol.hpp"
-#include "catalog/placement.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::sim {
 

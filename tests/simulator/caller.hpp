@@ -11,7 +11,7 @@
 #include "simulator/ledger.hpp"
 #include "simulator/plan.hpp"
 #include "simulator/routine.hpp"
-#include "store/client.hpp"
+#include "store/client/client.hpp"
 
 namespace tarn::sim {
 

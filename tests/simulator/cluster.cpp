@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "catalog/placement.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::sim {
 

@@ -3,10 +3,10 @@
 
 #include <vector>
 
-#include "server/server.hpp"
 #include "simulator/ledger.hpp"
 #include "simulator/plan.hpp"
 #include "simworld/world.hpp"
+#include "store/server/server.hpp"
 
 namespace tarn::sim {
 

@@ -6,10 +6,10 @@
 #include <cstdint>
 #include <vector>
 
-#include "blocks/records.hpp"
-#include "catalog/records.hpp"
 #include "history/history.hpp"
-#include "store/client.hpp"
+#include "store/blocks/records.hpp"
+#include "store/catalog/records.hpp"
+#include "store/client/client.hpp"
 
 namespace tarn::sim {
 

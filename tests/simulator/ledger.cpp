@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/call_text.hpp"
-#include "store/client.hpp"
+#include "store/client/call_text.hpp"
+#include "store/client/client.hpp"
 
 namespace tarn::sim {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "blocks/protocol.hpp"
-#include "catalog/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/protocol.hpp"
 
 namespace tarn::sim {
 

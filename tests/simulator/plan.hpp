@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "server/server.hpp"
 #include "simworld/random.hpp"
-#include "store/client.hpp"
+#include "store/client/client.hpp"
+#include "store/server/server.hpp"
 
 namespace tarn::sim {
 

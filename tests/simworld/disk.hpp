@@ -11,7 +11,7 @@
 #include "base/scheduler.hpp"
 #include "simworld/file_contents.hpp"
 #include "simworld/random.hpp"
-#include "storage/disk.hpp"
+#include "store/storage/disk.hpp"
 
 namespace tarn::sim {
 

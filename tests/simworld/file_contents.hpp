@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "simworld/random.hpp"
-#include "storage/disk.hpp"
+#include "store/storage/disk.hpp"
 
 namespace tarn::sim {
 

@@ -1,4 +1,4 @@
-#include "storage/blob_store.hpp"
+#include "store/storage/blob_store.hpp"
 
 #include <gmock/gmock.h>
 

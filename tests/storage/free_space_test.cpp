@@ -1,4 +1,4 @@
-#include "storage/free_space.hpp"
+#include "store/storage/free_space.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,12 +1,12 @@
-#include "storage/posix_disk.hpp"
+#include "store/storage/posix_disk.hpp"
 
 #include <gmock/gmock.h>
 
 #include <filesystem>
 
 #include "simworld/world.hpp"
-#include "storage/blob_store.hpp"
 #include "storage/sample_blobs.hpp"
+#include "store/storage/blob_store.hpp"
 
 namespace tarn::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/right_of_way.hpp"
+#include "store/storage/right_of_way.hpp"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <random>
 #include <vector>
 
-#include "storage/blob.hpp"
+#include "store/storage/blob.hpp"
 
 namespace tarn::storage {
 

@@ -1,6 +1,6 @@
 // Connecting, named arrays and element operations.
-#include "catalog/protocol.hpp"
-#include "store/call_text.hpp"
+#include "store/catalog/protocol.hpp"
+#include "store/client/call_text.hpp"
 #include "store/fixture.hpp"
 
 namespace tarn::store {

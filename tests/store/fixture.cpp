@@ -1,6 +1,6 @@
 #include "store/fixture.hpp"
 
-#include "catalog/placement.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::store {
 namespace {

@@ -7,10 +7,10 @@
 #include <map>
 #include <set>
 
-#include "blocks/protocol.hpp"
-#include "server/server.hpp"
 #include "simworld/world.hpp"
-#include "store/client.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/client/client.hpp"
+#include "store/server/server.hpp"
 
 namespace tarn::store {
 

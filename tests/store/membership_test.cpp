@@ -1,6 +1,6 @@
 // Repair, and adding, draining and replacing nodes, while a client writes.
-#include "catalog/placement.hpp"
-#include "catalog/topology.hpp"
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
 #include "store/fixture.hpp"
 
 namespace tarn::store {

@@ -5,7 +5,7 @@
 #include <limits>
 #include <sstream>
 
-#include "layout/layout.hpp"
+#include "base/layout/layout.hpp"
 #include "store/fixture.hpp"
 
 namespace tarn::store {

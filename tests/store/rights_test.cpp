@@ -1,7 +1,7 @@
 // What one user can do to another's arrays and calls, with the catalog's `open` left out.
-#include "blobs/protocol.hpp"
-#include "replication/messages.hpp"
+#include "store/blobs/protocol.hpp"
 #include "store/fixture.hpp"
+#include "store/replication/messages.hpp"
 
 namespace tarn::store {
 namespace {

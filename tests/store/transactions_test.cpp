@@ -2,8 +2,8 @@
 #include <numeric>
 #include <thread>
 
+#include "store/client/staging.hpp"
 #include "store/fixture.hpp"
-#include "store/staging.hpp"
 
 namespace tarn::store {
 namespace {

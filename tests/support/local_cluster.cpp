@@ -7,7 +7,7 @@
 #include <iostream>
 #include <stdexcept>
 
-#include "os/file.hpp"
+#include "base/os/file.hpp"
 
 namespace tarn::testing {
 namespace {

@@ -9,7 +9,7 @@
 #include <ostream>
 #include <stdexcept>
 
-#include "os/process.hpp"
+#include "base/os/process.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::testing {

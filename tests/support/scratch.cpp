@@ -10,7 +10,7 @@
 #include <stdexcept>
 #include <thread>
 
-#include "os/process.hpp"
+#include "base/os/process.hpp"
 #include "support/process.hpp"
 
 namespace tarn::testing {

@@ -1,5 +1,5 @@
 // Pages keep their bytes through the disk, within the allowance, or say why they can't.
-#include "workspace/pager.hpp"
+#include "worker/workspace/pager.hpp"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

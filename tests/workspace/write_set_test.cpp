@@ -1,5 +1,5 @@
 // However a launch's writes are batched and ordered on their way to a block, they change it alike.
-#include "workspace/write_set.hpp"
+#include "worker/workspace/write_set.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,8 +7,8 @@
 #include <limits>
 #include <random>
 
-#include "loops/sums.hpp"
-#include "workspace/outbox.hpp"
+#include "caller/loops/sums.hpp"
+#include "worker/workspace/outbox.hpp"
 
 namespace tarn::workspace {
 namespace {

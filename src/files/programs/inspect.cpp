@@ -3,8 +3,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
-#include "labels/stored.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn::files {

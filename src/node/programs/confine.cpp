@@ -8,8 +8,8 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "base/os/process.hpp"
 #include "node/confinement.hpp"
-#include "os/process.hpp"
 
 namespace tarn::node {
 namespace {

@@ -7,8 +7,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/os/file.hpp"
 #include "history/history.hpp"
-#include "os/file.hpp"
 
 namespace tarn::faults {
 

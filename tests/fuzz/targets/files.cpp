@@ -1,11 +1,11 @@
 // Files that people write or bring.
-#include "config/cluster.hpp"
-#include "config/keys.hpp"
 #include "files/calendar.hpp"
 #include "files/classic_length.hpp"
 #include "files/decoder.hpp"
 #include "files/zarr_codecs.hpp"
 #include "fuzz/target.hpp"
+#include "net/config/cluster.hpp"
+#include "net/config/keys.hpp"
 
 namespace tarn::fuzz {
 namespace {

@@ -1,15 +1,15 @@
 // Frames, and every message to a node, whoever may send it.
-#include "replication/messages.hpp"
-#include "blobs/protocol.hpp"
-#include "blocks/protocol.hpp"
-#include "catalog/protocol.hpp"
+#include "store/replication/messages.hpp"
 #include "fuzz/targets/samples.hpp"
-#include "lookout/lookout.hpp"
 #include "net/framing.hpp"
 #include "net/handover.hpp"
+#include "net/lookout/lookout.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/worker_protocol.hpp"
-#include "server/protocol.hpp"
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/protocol.hpp"
+#include "store/server/protocol.hpp"
 
 namespace tarn::fuzz {
 namespace {

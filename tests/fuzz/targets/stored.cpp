@@ -1,14 +1,14 @@
 // What a node reads from its disk. Checksums are made to fit, so that the parsers behind them run.
-#include "replication/stored.hpp"
-#include "blocks/entries.hpp"
-#include "blocks/group_state.hpp"
-#include "catalog/state.hpp"
-#include "codec/codec.hpp"
+#include "store/replication/stored.hpp"
+#include "base/codec/codec.hpp"
 #include "fuzz/targets/samples.hpp"
 #include "simworld/disk.hpp"
-#include "storage/blob_index.hpp"
-#include "storage/checksum.hpp"
-#include "storage/log_frame.hpp"
+#include "store/blocks/entries.hpp"
+#include "store/blocks/group_state.hpp"
+#include "store/catalog/state.hpp"
+#include "store/storage/blob_index.hpp"
+#include "store/storage/checksum.hpp"
+#include "store/storage/log_frame.hpp"
 
 namespace tarn::fuzz {
 namespace {

@@ -7,7 +7,7 @@
 #include <iostream>
 #include <optional>
 
-#include "globals/globals.hpp"
+#include "worker/globals/globals.hpp"
 
 namespace runtime {
 namespace {

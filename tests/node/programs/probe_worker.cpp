@@ -12,10 +12,10 @@
 #include <map>
 #include <thread>
 
+#include "base/os/file.hpp"
 #include "net/sockets.hpp"
 #include "node/probe.hpp"
 #include "node/worker_protocol.hpp"
-#include "os/file.hpp"
 
 namespace tarn::node {
 namespace {

@@ -1,0 +1,162 @@
+#include "base/layout/layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tarn::layout {
+
+Layout::Layout(const catalog::LayoutSpec& spec) : spec_(spec) {
+  Index block_stride = 1;
+  Index element_stride = 1;
+  for (int a = kMaxRank - 1; a >= 0; --a) {
+    const Index lanes = is_cyclic() ? spec.grid[a] : 1;
+    blocks_[a] = lanes * divide_up(divide_up(spec.extents[a], lanes), spec.block[a]);
+    axes_[a] = {.limit = is_cyclic() ? 0 : static_cast<std::uint64_t>(spec.extents[a]),
+                .block_extent = detail::Divisor::of(spec.block[a]),
+                .block_stride = static_cast<std::uint32_t>(block_stride),
+                .element_stride = static_cast<std::uint32_t>(element_stride)};
+    block_stride *= blocks_[a];
+    element_stride *= spec.block[a];
+  }
+}
+
+codec::BlockShape Layout::block_shape(ElementType type) const {
+  codec::BlockShape shape{.type = type};
+  std::copy(spec_.block.begin(), spec_.block.end(), shape.extents.begin());
+  return shape;
+}
+
+bool Layout::contains(const Region& region) const {
+  for (int a = 0; a < kMaxRank; ++a)
+    if (region.first[a] < 0 || region.extents[a] < 0 ||
+        region.extents[a] > spec_.extents[a] - region.first[a])
+      return false;
+  return true;
+}
+
+// Along each axis, index i goes to lane i % grid, and each lane's indices are cut into blocks.
+Place Layout::cyclic_place_of(const Point4& index) const {
+  Place place;
+  for (int a = 0; a < kMaxRank; ++a) {
+    const Index in_lane = index[a] / spec_.grid[a];
+    place.block += (in_lane / spec_.block[a] * spec_.grid[a] + index[a] % spec_.grid[a]) *
+                   axes_[a].block_stride;
+    place.offset += in_lane % spec_.block[a] * axes_[a].element_stride;
+  }
+  return place;
+}
+
+Point4 Layout::index_of(Place place) const {
+  Lattice padded = indices_of(place.block);
+  padded.count = spec_.block;
+  return padded.at(place.offset);
+}
+
+Lattice Layout::indices_of(BlockNumber block) const {
+  const Point4 at = coordinates_of(block);
+  Lattice indices;
+  for (int a = 0; a < kMaxRank; ++a) {
+    const Index lanes = is_cyclic() ? spec_.grid[a] : 1;
+    indices.first[a] = at[a] / lanes * lanes * spec_.block[a] + at[a] % lanes;
+    indices.step[a] = lanes;
+    indices.count[a] =
+        std::clamp<Index>(divide_up(spec_.extents[a] - indices.first[a], lanes), 0, spec_.block[a]);
+  }
+  return indices;
+}
+
+std::uint64_t Layout::shift_of(BlockNumber block) const {
+  const Point4 first = indices_of(block).first;
+  std::uint64_t shift = 0;
+  for (int a = 0; a < kMaxRank; ++a)
+    shift += static_cast<std::uint64_t>(first[a]) * axes_[a].element_stride;
+  return shift;
+}
+
+Lattice Layout::blocks_of_share(const Point4& share) const {
+  Lattice blocks;
+  for (int a = 0; a < kMaxRank; ++a) {
+    if (spec_.distribution == Distribution::block) {
+      blocks.first[a] = divide_up(share[a] * blocks_[a], spec_.grid[a]);
+      blocks.count[a] = divide_up((share[a] + 1) * blocks_[a], spec_.grid[a]) - blocks.first[a];
+    } else {
+      blocks.first[a] = share[a];
+      blocks.step[a] = spec_.grid[a];
+      blocks.count[a] = divide_up(blocks_[a] - share[a], spec_.grid[a]);
+    }
+  }
+  return blocks;
+}
+
+// A share's blocks are dealt to its groups in equal row-major runs.
+GroupId Layout::group_of(BlockNumber block) const {
+  const Point4 at = coordinates_of(block);
+  Point4 share{};
+  for (int a = 0; a < kMaxRank; ++a)
+    share[a] = spec_.distribution == Distribution::block ? at[a] * spec_.grid[a] / blocks_[a]
+                                                         : at[a] % spec_.grid[a];
+  const Lattice blocks = blocks_of_share(share);
+  Index share_number = 0;
+  Index position = 0;
+  for (int a = 0; a < kMaxRank; ++a) {
+    share_number = share_number * spec_.grid[a] + share[a];
+    position = position * blocks.count[a] + (at[a] - blocks.first[a]) / blocks.step[a];
+  }
+  return static_cast<GroupId>((spec_.first_share + share_number) % spec_.shares *
+                                  spec_.groups_per_share +
+                              position * spec_.groups_per_share / blocks.size());
+}
+
+detail::Stretch Layout::blocks_of(GroupId group) const {
+  const Lattice grid{.count = spec_.grid};
+  const Index share = number(group) / spec_.groups_per_share;
+  const Index share_number = (share + spec_.shares - spec_.first_share) % spec_.shares;
+  if (share >= spec_.shares || share_number >= grid.size()) return {};
+  const Lattice blocks = blocks_of_share(grid.at(share_number));
+  const Index part = number(group) % spec_.groups_per_share;
+  const Index begin = divide_up(part * blocks.size(), spec_.groups_per_share);
+  return {blocks, begin, divide_up((part + 1) * blocks.size(), spec_.groups_per_share) - begin};
+}
+
+std::vector<GroupId> Layout::groups() const {
+  std::vector<GroupId> groups;
+  for (std::uint32_t group = 0; group < spec_.shares * spec_.groups_per_share; ++group)
+    if (blocks_of(GroupId{group}).count > 0) groups.push_back(GroupId{group});
+  return groups;
+}
+
+BlockNumber Layout::block_at(const Point4& coordinates) const {
+  BlockNumber block = 0;
+  for (int a = 0; a < kMaxRank; ++a) block += coordinates[a] * axes_[a].block_stride;
+  return block;
+}
+
+std::vector<BlockNumber> Layout::blocks_in(const Region& region) const {
+  std::array<std::vector<Index>, kMaxRank> along;
+  Lattice choices;
+  for (int a = 0; a < kMaxRank; ++a) {
+    const Index lanes = is_cyclic() ? spec_.grid[a] : 1;
+    const Index end = region.first[a] + region.extents[a];
+    for (Index start = region.first[a]; start < std::min(end, region.first[a] + lanes); ++start) {
+      const Index last = start + (end - 1 - start) / lanes * lanes;
+      for (Index run = start / lanes / spec_.block[a]; run <= last / lanes / spec_.block[a]; ++run)
+        along[a].push_back(run * lanes + start % lanes);
+    }
+    std::sort(along[a].begin(), along[a].end());
+    choices.count[a] = std::ssize(along[a]);
+  }
+  std::vector<BlockNumber> blocks;
+  for (Index position = 0; position < choices.size(); ++position) {
+    const Point4 at = choices.at(position);
+    blocks.push_back(
+        block_at({along[0][at[0]], along[1][at[1]], along[2][at[2]], along[3][at[3]]}));
+  }
+  return blocks;
+}
+
+std::string Layout::text_of(const Point4& index) const {
+  return fmt::format("({})", fmt::join(index.end() - spec_.rank, index.end(), ", "));
+}
+
+}  // namespace tarn::layout

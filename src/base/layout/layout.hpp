@@ -1,0 +1,111 @@
+// The arithmetic that maps an index to a block, and a block to a group.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/codec/codec.hpp"
+#include "base/status.hpp"
+#include "store/catalog/records.hpp"
+#include "tarn/detail/kernel.hpp"
+
+namespace tarn::layout {
+
+using detail::Lattice;
+using detail::Point4;
+using Region = Box<kMaxRank>;
+
+// Where an element is kept. Every block has the full shape; those at the edges are padded with
+// zeros.
+struct Place {
+  BlockNumber block = 0;
+  std::uint32_t offset = 0;
+};
+
+// Chooses the block shape, unless the domain does, and the grid of shares. kInvalid for a domain
+// that is negative or too large.
+Result<catalog::LayoutSpec> plan(const detail::AnyDomain& domain, std::uint32_t shares,
+                                 std::uint32_t groups_per_share);
+
+class Layout {
+ public:
+  explicit Layout(const catalog::LayoutSpec& spec);
+
+  const catalog::LayoutSpec& spec() const { return spec_; }
+  bool is_cyclic() const { return spec_.distribution == Distribution::cyclic; }
+  Index size() const { return Lattice{.count = spec_.extents}.size(); }
+  std::uint64_t block_count() const { return Lattice{.count = blocks_}.size(); }
+  std::uint32_t block_elements() const { return Lattice{.count = spec_.block}.size(); }
+  codec::BlockShape block_shape(ElementType type) const;
+  // What inlined accesses use. A cyclic layout sends them all down the slow path.
+  const std::array<detail::Axis, kMaxRank>& axes() const { return axes_; }
+
+  bool contains(const Point4& index) const {
+    bool inside = true;
+    for (int a = 0; a < kMaxRank; ++a)
+      inside &= static_cast<std::uint64_t>(index[a]) < static_cast<std::uint64_t>(spec_.extents[a]);
+    return inside;
+  }
+  bool contains(const Region& region) const;
+
+  // The index's row-major position in the whole domain.
+  Index position_of(const Point4& index) const {
+    return ((index[0] * spec_.extents[1] + index[1]) * spec_.extents[2] + index[2]) *
+               spec_.extents[3] +
+           index[3];
+  }
+
+  Place place_of(const Point4& index) const {
+    if (is_cyclic()) [[unlikely]]
+      return cyclic_place_of(index);
+    Place place;
+    for (int a = 0; a < kMaxRank; ++a) {
+      const std::uint64_t block = axes_[a].block_extent.divide(index[a]);
+      place.block += block * axes_[a].block_stride;
+      place.offset += (index[a] - block * spec_.block[a]) * axes_[a].element_stride;
+    }
+    return place;
+  }
+  // Its offset plus shift_of() its block, unless the layout is cyclic.
+  std::uint64_t shifted_place_of(const Point4& index) const {
+    std::uint64_t place = 0;
+    for (int a = 0; a < kMaxRank; ++a) place += index[a] * axes_[a].element_stride;
+    return place;
+  }
+  Point4 index_of(Place place) const;
+
+  // The indices that a block holds, without its padding. In a cyclic layout there may be none.
+  Lattice indices_of(BlockNumber block) const;
+  // What to subtract from a block's address, in elements, so that an array's indices apply to it.
+  std::uint64_t shift_of(BlockNumber block) const;
+
+  GroupId group_of(BlockNumber block) const;
+  // The groups that hold any block, in order.
+  std::vector<GroupId> groups() const;
+
+  // A group's blocks, as a stretch of the grid of blocks.
+  detail::Stretch blocks_of(GroupId group) const;
+  BlockNumber block_at(const Point4& coordinates) const;
+
+  // The blocks that hold any part of a region, in order.
+  std::vector<BlockNumber> blocks_in(const Region& region) const;
+
+  // Such as "(3, 4)".
+  std::string text_of(const Point4& index) const;
+
+ private:
+  Place cyclic_place_of(const Point4& index) const;
+  Point4 coordinates_of(BlockNumber block) const {
+    return Lattice{.count = blocks_}.at(static_cast<Index>(block));
+  }
+  Lattice blocks_of_share(const Point4& share) const;
+
+  catalog::LayoutSpec spec_;
+  Point4 blocks_{};  // How many lie along each axis.
+  std::array<detail::Axis, kMaxRank> axes_{};
+};
+
+inline Index divide_up(Index count, Index parts) { return (count + parts - 1) / parts; }
+
+}  // namespace tarn::layout

@@ -1,0 +1,153 @@
+#include "base/os/process.hpp"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <fstream>
+
+namespace tarn::os {
+namespace {
+
+std::vector<char*> c_strings(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& string : strings) pointers.push_back(const_cast<char*>(string.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// Each source is first copied above all the targets, so that placing one can't overwrite another.
+Result<std::vector<Descriptor>> copies_above_targets(const std::vector<int>& sources) {
+  const auto null_device = open("/dev/null", O_RDWR);
+  if (!null_device.ok()) return null_device.status();
+  std::vector<Descriptor> copies;
+  for (const int source : sources) {
+    copies.emplace_back(::fcntl(source == kNullDevice ? null_device->get() : source,
+                                F_DUPFD_CLOEXEC, static_cast<int>(sources.size())));
+    if (!copies.back()) return system_fault(errno, "copy a file descriptor");
+  }
+  return copies;
+}
+
+// A limit on any of them applies, as under Slurm or systemd. Each is of cgroup version 2.
+std::vector<Path> own_control_groups() {
+  std::vector<Path> folders{"/sys/fs/cgroup"};
+  std::ifstream lines("/proc/self/cgroup");
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (const Path& name : Path(line.substr(4))) folders.push_back(folders.back() / name);
+  }
+  return folders;
+}
+
+}  // namespace
+
+Result<pid_t> spawn(const Launch& launch) {
+  const auto sources = copies_above_targets(launch.descriptors);
+  if (!sources.ok()) return sources.status();
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  int target = 0;
+  for (const Descriptor& source : *sources) {
+    posix_spawn_file_actions_adddup2(&actions, source.get(), target++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, target);
+  if (!launch.folder.empty()) posix_spawn_file_actions_addchdir_np(&actions, launch.folder.c_str());
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
+                                            (launch.own_session ? POSIX_SPAWN_SETSID : 0));
+
+  const auto arguments = c_strings(launch.arguments);
+  const auto variables = launch.environment ? c_strings(*launch.environment) : std::vector<char*>{};
+  pid_t child = 0;
+  const int error = posix_spawnp(&child, arguments[0], &actions, &attributes, arguments.data(),
+                                 launch.environment ? variables.data() : environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return system_fault(error, "run " + launch.arguments[0]);
+  return child;
+}
+
+Status become(const std::vector<std::string>& arguments) {
+  const auto pointers = c_strings(arguments);
+  ::execvp(pointers[0], pointers.data());
+  const int error = errno;
+  return system_fault(error, "run " + arguments[0]);
+}
+
+bool die_with(pid_t parent) {
+  return ::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent;
+}
+
+std::string describe_end(int wait_status) {
+  if (WIFEXITED(wait_status)) return fmt::format("exited with code {}", WEXITSTATUS(wait_status));
+  const int number = WTERMSIG(wait_status);
+  return fmt::format("was killed by signal {} ({})", number, ::strsignal(number));
+}
+
+Path install_prefix() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+}
+
+std::uint32_t available_cores() {
+  cpu_set_t allowed;
+  const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  std::uint64_t cores = known ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN);
+  for (const Path& group : own_control_groups()) {
+    std::uint64_t quota = 0;
+    std::uint64_t period = 0;
+    if (std::ifstream(group / "cpu.max") >> quota >> period && period > 0)
+      cores = std::min(cores, (quota + period - 1) / period);
+  }
+  return std::max<std::uint64_t>(cores, 1);
+}
+
+std::uint64_t available_memory() {
+  std::uint64_t bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  for (const Path& group : own_control_groups()) {
+    if (std::uint64_t limit = 0; std::ifstream(group / "memory.max") >> limit)
+      bytes = std::min(bytes, limit);
+  }
+  return bytes;
+}
+
+std::uint64_t private_memory(pid_t process) {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
+  return (resident - std::min(resident, shared)) * ::sysconf(_SC_PAGESIZE);
+}
+
+double processor_seconds(pid_t process) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &used) != 0) return 0;
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
+}
+
+void allow_many_files() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace tarn::os

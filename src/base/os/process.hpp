@@ -1,0 +1,57 @@
+// Starting other programs, and facts about this one.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/os/file.hpp"
+
+namespace tarn::os {
+
+inline constexpr int kNullDevice = -1;
+
+struct Launch {
+  std::vector<std::string> arguments;  // The first is the program, looked up in PATH.
+  // Entries are NAME=VALUE. Without a list, the program gets this process's environment.
+  std::optional<std::vector<std::string>> environment;
+  // What become the program's descriptors 0, 1, 2 and so on. It inherits no others.
+  std::vector<int> descriptors = {kNullDevice, kNullDevice, kNullDevice};
+  Path folder;  // Where to run, or empty for the current folder.
+  bool own_session = false;
+};
+
+// Starts a child with no signal blocked or ignored. It doesn't copy this process's memory map, so
+// it is as quick from a large process as from a small one.
+Result<pid_t> spawn(const Launch& launch);
+
+// Replaces this process with a program, looked up in PATH. Returns only if that fails.
+Status become(const std::vector<std::string>& arguments);
+
+// Has the kernel kill this process when the thread of `parent` that started it ends. False if that
+// has happened already.
+bool die_with(pid_t parent);
+
+// A status from waitpid() in words, such as "exited with code 127".
+std::string describe_end(int wait_status);
+
+// The folder that has this program's bin/, lib/ and include/.
+Path install_prefix();
+
+// The cores and the bytes of memory that this process may use.
+std::uint32_t available_cores();
+std::uint64_t available_memory();
+
+// The bytes of memory that a process holds and no file backs, or 0 if it is gone.
+std::uint64_t private_memory(pid_t process);
+
+// The processor time that all its threads have used, or 0 if it is gone.
+double processor_seconds(pid_t process);
+
+// Raises the limit on open files as far as it goes.
+void allow_many_files();
+
+}  // namespace tarn::os

@@ -1,0 +1,63 @@
+#include "caller/dynamic/array.hpp"
+
+#include <random>
+
+#include "tarn/error.hpp"
+
+namespace tarn::dynamic {
+namespace {
+
+Box<kMaxRank> box_of(const Region& region) {
+  return {widened(region.first, 0), widened(region.extents, 1)};
+}
+
+}  // namespace
+
+Array Array::create(const std::string& name, ElementType type, const Shape& extents,
+                    const Attributes& attributes, Distribution distribution, const Shape& block) {
+  if (!block.empty() && block.size() != extents.size())
+    throw Error("a block shape needs one extent for each axis of the array");
+  const detail::AnyDomain domain{static_cast<int>(extents.size()), distribution,
+                                 widened(extents, 1),
+                                 block.empty() ? Point<kMaxRank>{} : widened(block, 1)};
+  return {detail::create(name, type, domain, attributes), type};
+}
+
+Array Array::open(const Description& description) {
+  const auto rank = static_cast<int>(description.extents.size());
+  return {detail::open(description.name, description.type, rank), description.type};
+}
+
+void Array::get(const Region& region, std::span<std::byte> values) const {
+  detail::get(array_.slot, box_of(region), values);
+}
+
+void Array::put(const Region& region, std::span<const std::byte> values) const {
+  detail::put(array_.slot, box_of(region), values);
+}
+
+Point<kMaxRank> widened(const Shape& shape, Index fill) {
+  if (shape.empty() || shape.size() > kMaxRank)
+    throw Error("an array has from 1 to 4 axes, not " + std::to_string(shape.size()));
+  Point<kMaxRank> wide{fill, fill, fill, fill};
+  std::ranges::copy_backward(shape, wide.end());
+  return wide;
+}
+
+std::string unique_token() {
+  std::random_device random;
+  std::string token(24, '0');
+  for (char& digit : token) digit = "0123456789abcdef"[random() % 16];
+  return token;
+}
+
+PendingName::PendingName() : text_(".pending/" + unique_token()) {}
+
+PendingName::~PendingName() {
+  try {
+    remove(text_);
+  } catch (const Error&) {  // The cluster removes it later.
+  }
+}
+
+}  // namespace tarn::dynamic

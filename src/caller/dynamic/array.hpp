@@ -1,0 +1,69 @@
+// An array whose element type and rank are known only at run time.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "caller/dynamic/shape.hpp"
+#include "tarn/array.hpp"
+
+namespace tarn::dynamic {
+
+// Behaves as tarn::Array does.
+class Array {
+ public:
+  // An empty `block` gives the default shape.
+  static Array create(const std::string& name, ElementType type, const Shape& extents,
+                      const Attributes& attributes = {},
+                      Distribution distribution = Distribution::block, const Shape& block = {});
+  static Array open(const Description& description);
+
+  ElementType type() const { return type_; }
+  int rank() const { return array_.domain.rank; }
+  Shape extents() const { return narrowed(array_.domain.extents); }
+  Shape block() const { return narrowed(array_.domain.block); }
+
+  void get(const Region& region, std::span<std::byte> values) const;
+  void put(const Region& region, std::span<const std::byte> values) const;
+
+  // Returns `function(typed)`, where `typed` is this array with leading axes of extent 1 added up
+  // to rank 4. So code is compiled once for each type, not for each rank as well.
+  template <class Function>
+  decltype(auto) visit(Function&& function) const {
+    return with_element_type(type_, [&]<class T>(T) { return function(as<T>()); });
+  }
+  template <class T>
+  tarn::Array<T, kMaxRank> as() const {
+    return tarn::Array<T, kMaxRank>(array_);
+  }
+
+ private:
+  Array(const detail::AnyArray& array, ElementType type) : array_(array), type_(type) {}
+  Shape narrowed(const Point<kMaxRank>& wide) const { return {wide.end() - rank(), wide.end()}; }
+
+  detail::AnyArray array_;
+  ElementType type_;
+};
+
+// `shape`, with `fill` for the leading axes that it lacks.
+Point<kMaxRank> widened(const Shape& shape, Index fill);
+
+// Text that no other call, in any process, returns.
+std::string unique_token();
+
+// Owns a name that listings hide. An array that still has this name is removed on destruction, or
+// else by the cluster, a day later.
+class PendingName {
+ public:
+  PendingName();
+  PendingName(const PendingName&) = delete;
+  PendingName& operator=(const PendingName&) = delete;
+  ~PendingName();
+
+  const std::string& text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+}  // namespace tarn::dynamic

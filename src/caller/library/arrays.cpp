@@ -1,0 +1,188 @@
+// Creating, opening and listing arrays, and copying boxes in and out.
+#include <algorithm>
+
+#include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
+#include "tarn/array.hpp"
+#include "tarn/error.hpp"
+
+namespace tarn {
+namespace {
+
+using library::checked;
+
+detail::AnyArray handle_for(loops::Program& program, const catalog::ArrayInfo& info) {
+  const loops::Arrays::Pointer array = program.arrays.add(info);
+  const catalog::LayoutSpec& spec = info.layout;
+  return {array->spec.slot,
+          {spec.rank, spec.distribution, spec.extents, spec.block},
+          array->layout.axes()};
+}
+
+Result<catalog::ArrayInfo> look_up(loops::Program& program, const std::string& name) {
+  return program.connection->ask<catalog::ArrayInfo>(
+      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+}
+
+Description description_of(const catalog::ArrayInfo& info) {
+  const detail::Point4& extents = info.layout.extents;
+  return {info.name,       info.type,  {extents.end() - info.layout.rank, extents.end()},
+          info.attributes, info.owner, info.shares};
+}
+
+// The array, and the groups that hold the box.
+std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detail::Slot slot,
+                                                         const layout::Region& box,
+                                                         std::size_t bytes) {
+  const loops::Arrays::Pointer array = library::array_in(library::program(what), slot);
+  const std::size_t count = detail::count_in(slot, box);
+  if (bytes != count * array->element_size)
+    throw Error(fmt::format("{} on \"{}\" was given {} values for a box of {}", what,
+                            array->spec.name, bytes / array->element_size, count));
+  std::set<GroupId> groups;
+  for (const BlockNumber block : array->layout.blocks_in(box))
+    groups.insert(array->layout.group_of(block));
+  return {array, {slot, std::move(groups)}};
+}
+
+}  // namespace
+
+namespace detail {
+
+AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
+                const Attributes& attributes) {
+  loops::Program& program = library::program("tarn::create");
+  const std::string what = fmt::format("creating \"{}\"", name);
+  const catalog::ArrayInfo info{.name = name,
+                                .type = type,
+                                .layout = checked(what, loops::layout_for(program, domain)),
+                                .attributes = attributes};
+  return handle_for(program, checked(what, program.connection->ask<catalog::ArrayInfo>(
+                                               [&](store::Client& store, auto done) {
+                                                 store.create(info, std::move(done));
+                                               })));
+}
+
+AnyArray open(const std::string& name, ElementType type, int rank) {
+  loops::Program& program = library::program("tarn::open");
+  const std::string what = fmt::format("opening \"{}\"", name);
+  const catalog::ArrayInfo info = checked(what, look_up(program, name));
+  if (info.type != type || info.layout.rank != rank) {
+    library::raise(what, fault(Code::kInvalid,
+                               "it holds {} and has rank {}, but was opened as {} of rank {}. "
+                               "Change the arguments of tarn::open<T, Rank>",
+                               name_of(info.type), info.layout.rank, name_of(type), rank));
+  }
+  return handle_for(program, info);
+}
+
+int owner_of(const AnyDomain& domain, const Point4& index) {
+  loops::Program& program = library::program("Domain::owner");
+  const layout::Layout layout(checked("Domain::owner", loops::layout_for(program, domain)));
+  if (!layout.contains(index))
+    throw Error(fmt::format("index {} is outside a domain of extents {}", layout.text_of(index),
+                            layout.text_of(domain.extents)));
+  const GroupId group = layout.group_of(layout.place_of(index).block);
+  return static_cast<int>(*program.connection->ask<NodeId>(
+      [&](store::Client& store, const auto& done) { done(store.leader_of(group)); }));
+}
+
+std::size_t count_in(Slot slot, const Box<kMaxRank>& box) {
+  const loops::Arrays::Pointer array = library::array_in(library::program("Array::get"), slot);
+  const layout::Layout& layout = array->layout;
+  if (!layout.contains(box)) {
+    throw Error(
+        fmt::format("the box at {} of extents {} is out of bounds for \"{}\", whose extents are {}",
+                    layout.text_of(box.first), layout.text_of(box.extents), array->spec.name,
+                    layout.text_of(layout.spec().extents)));
+  }
+  return Lattice{.count = box.extents}.size();
+}
+
+std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box) {
+  const std::size_t count = count_in(slot, box);
+  const loops::Arrays::Pointer array = library::array_in(library::program("Array::get"), slot);
+  if (count * array->element_size > loops::machine_memory_bytes())
+    throw Error(
+        fmt::format("cannot get {} GiB of \"{}\" at once, which is more than this machine's "
+                    "memory. Get smaller "
+                    "boxes, or use a loop",
+                    count * array->element_size >> 30, array->spec.name));
+  return count;
+}
+
+void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
+  const auto reach = reach_of("Array::get", slot, box, values.size());
+  if (values.empty()) return;
+  library::in_step(fmt::format("reading from \"{}\"", reach.first->spec.name), reach.second,
+                   [&](loops::OpenStep& step) { return step.get(*reach.first, box, values); });
+}
+
+void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values) {
+  const auto reach = reach_of("Array::put", slot, box, values.size());
+  if (values.empty()) return;
+  library::in_step(fmt::format("writing to \"{}\"", reach.first->spec.name), reach.second,
+                   [&](loops::OpenStep& step) { return step.put(*reach.first, box, values); });
+}
+
+}  // namespace detail
+
+bool remove(const std::string& name) {
+  loops::Program& program = library::program("tarn::remove");
+  if (library::open_step() != nullptr)
+    throw Error(
+        "tarn::remove can't be used inside a step, which may still need the array. Remove it after "
+        "the step");
+  library::finish_saves();
+  const Result<catalog::ArrayInfo> info = look_up(program, name);
+  const bool removed = checked(fmt::format("removing \"{}\"", name),
+                               program.connection->ask<bool>([&](store::Client& store, auto done) {
+                                 store.remove(name, std::move(done));
+                               }));
+  if (info.ok()) program.arrays.forget(info->id);
+  if (removed) program.note_garbage();
+  return removed;
+}
+
+void rename(const std::string& from, const std::string& to) {
+  loops::Program& program = library::program("tarn::rename");
+  library::finish_saves();
+  checked(fmt::format(R"(renaming "{}" to "{}")", from, to),
+          program.connection->ask(
+              [&](store::Client& store, auto done) { store.rename(from, to, std::move(done)); }));
+}
+
+void share(const std::string& name, const std::string& user, Right right) {
+  loops::Program& program = library::program("tarn::share");
+  library::finish_saves();
+  checked(fmt::format("sharing \"{}\"", name),
+          program.connection->ask([&](store::Client& store, auto done) {
+            store.share(name, user, right, std::move(done));
+          }));
+}
+
+Description describe(const std::string& name) {
+  return description_of(checked(fmt::format("opening \"{}\"", name),
+                                look_up(library::program("tarn::describe"), name)));
+}
+
+std::vector<Description> list(const std::string& prefix) {
+  const auto infos = checked(
+      "listing arrays",
+      library::program("tarn::list")
+          .connection->ask<std::vector<catalog::ArrayInfo>>(
+              [&](store::Client& store, auto done) { store.list(prefix, std::move(done)); }));
+  std::vector<Description> descriptions;
+  std::ranges::transform(infos, std::back_inserter(descriptions), description_of);
+  return descriptions;
+}
+
+bool settle(const CallName& id) {
+  return checked(
+      fmt::format("settling {}", id),
+      library::program("tarn::settle").connection->ask<bool>([&](store::Client& store, auto done) {
+        store.settle(id, std::move(done));
+      }));
+}
+
+}  // namespace tarn

@@ -1,0 +1,120 @@
+// Chooses how a reduction along axes runs, and runs it.
+#include "caller/library/axis_plans.hpp"
+#include "caller/library/launches.hpp"
+#include "caller/library/runtime.hpp"
+#include "caller/loops/open_step.hpp"
+
+namespace tarn::detail {
+namespace {
+
+using layout::divide_up;
+using library::blocks_along;
+
+constexpr Index kSlicesPerNode = 64;  // Enough for its threads, and to hide their waits.
+
+// Of all merged bundles, which pass through the caller.
+constexpr double kFewBundleBytes = 1 << 20;
+constexpr double kMostBundleBytes = 16 << 20;
+
+AxisPlan plan_axes(const AnyDomain& domain, std::span<const int> reduced, Slot into,
+                   const AnyDomain& results) {
+  AxisPlan plan{.extents = domain.extents, .into = into};
+  for (int axis = 0; axis < domain.rank; ++axis)
+    plan.is_kept.at(kMaxRank - domain.rank + axis) = std::ranges::count(reduced, axis) == 0;
+  const auto kept = std::ranges::count(plan.is_kept, true);
+  const Point4 extents = plan.result_of(domain.extents);
+  if (kept != results.rank ||
+      !std::equal(extents.end() - kept, extents.end(), results.extents.end() - kept))
+    throw Error(
+        "reduce along axes needs different axes from 0 up to the domain's rank, and a result whose "
+        "extents are those of the other axes");
+  return plan;
+}
+
+std::vector<std::byte> state_of(const AxisPlan& plan, const std::vector<std::byte>& rest) {
+  std::vector<std::byte> state = packed(plan);
+  state.insert(state.end(), rest.begin(), rest.end());
+  return state;
+}
+
+// Bundles pay if each stands for more than its own size in values, and all are a small part of a
+// node's data. That is counted in doubles, as the body may read anything.
+bool choose_bundles(AxisPlan& plan, std::size_t bundle_size, Index shares) {
+  plan.parts = divide_up(library::strips_under(plan, {}).size(), library::strips_in_bundle(plan));
+  const auto bytes = static_cast<double>(plan.parts * bundle_size);
+  const double merged = bytes * static_cast<double>(blocks_along(plan, true).size());
+  const auto doubles = [](const Point4& extents) {
+    return static_cast<double>(Lattice{.count = extents}.size()) * sizeof(double);
+  };
+  return bundle_size > 0 && blocks_along(plan, false).size() > 1 && bytes <= doubles(plan.block) &&
+         merged <= std::clamp(doubles(plan.extents) / static_cast<double>(4 * shares),
+                              kFewBundleBytes, kMostBundleBytes);
+}
+
+void choose_slices(AxisPlan& plan, Index shares) {
+  const Index columns = blocks_along(plan, true).size();
+  plan.parts =
+      std::min(divide_up(kSlicesPerNode * shares, columns), library::strips_under(plan, {}).size());
+  plan.homes = std::min(divide_up(shares, columns), plan.parts);
+}
+
+Status write_bundles(loops::OpenStep& step, const loops::KnownArray& into, const AxisPlan& plan,
+                     const AxisKernels& kernels, const std::vector<std::byte>& bundles) {
+  std::vector<std::byte> values(into.layout.size() * into.element_size);
+  const std::size_t size = kernels.bundles.value_size;
+  for (std::size_t at = 0; at + size <= bundles.size(); at += size) {
+    std::array<Bits, kStripResults> answers{};
+    const Bits* next = answers.data();
+    for (const Lattice& strip : plan.bundle(kernels.finish(&bundles[at], answers))) {
+      const Index first = into.layout.position_of(plan.result_of(strip.first));
+      for (Index w = 0; w < plan.width_of(strip); ++w)
+        into.store(values.data(), first + w, *next++);
+    }
+  }
+  return step.put(into, {.extents = into.spec.layout.extents}, values);
+}
+
+// Runs a loop with a block for each of the domain's, on the same node.
+void run_by_blocks(const std::string& what, loops::Program& program, catalog::LayoutSpec spec,
+                   const AxisKernels& kernels, AxisPlan plan, const std::vector<std::byte>& rest) {
+  plan.block = spec.block;
+  const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
+  if (!bundles) choose_slices(plan, spec.shares);
+  spec.block = {1, 1, 1, plan.parts};
+  for (int a = 0; a < kMaxRank; ++a)
+    spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
+  const layout::Layout iterations(spec);
+  const loops::Arrays::Pointer into = library::array_in(program, plan.into);
+  library::run(
+      what, program, {},
+      library::loop_over(spec, bundles ? kernels.bundles : kernels.slices, state_of(plan, rest)),
+      &iterations, [&](loops::OpenStep& step, const worker::Outcome& outcome) {
+        return bundles ? write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes)
+                       : Status{};
+      });
+}
+
+}  // namespace
+
+void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
+               std::span<const int> reduced, Slot into, const AnyDomain& results,
+               const std::vector<std::byte>& packed) {
+  const AxisPlan plan = plan_axes(domain, reduced, into, results);
+  const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
+  loops::Program& program = library::program(what);
+  const auto spec = loops::layout_for(program, domain);
+  if (spec.ok() && spec->distribution != Distribution::cyclic &&
+      Lattice{.count = domain.extents}.size() > 0) {
+    try {
+      return run_by_blocks(what, program, *spec, kernels, plan, packed);
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Conflict&) {
+      throw;
+    } catch (const Error&) {  // It has written nothing. The loop below says what is wrong.
+    }
+  }
+  run_loop("reduce", source, kernels.results, results, state_of(plan, packed));
+}
+
+}  // namespace tarn::detail

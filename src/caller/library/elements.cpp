@@ -1,0 +1,90 @@
+// Element operations that were not finished inline: in a body, in a step, or straight to the store.
+#include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
+#include "tarn/error.hpp"
+#include "worker/run.hpp"
+
+namespace tarn::detail {
+
+constinit thread_local Context context;
+
+namespace {
+
+using Kind = blocks::ElementOp::Kind;
+
+Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
+                     layout::Place place, const blocks::ElementOp& op, bool needs_value) {
+  Result<Bits> before = needs_value ? step.read(*array, place) : Bits{0};
+  if (!before.ok() || op.kind == Kind::kRead ||
+      (op.kind == Kind::kCompareExchange && *before != op.expected))
+    return before;
+  const Status status = op.kind == Kind::kFetchAdd ? step.add(array, place, op.operand)
+                                                   : step.assign(array, place, op.operand);
+  return status.ok() ? before : status;
+}
+
+// Returns the value before the operation, if `needs_value`.
+[[gnu::noinline]] Bits in_caller(const char* what, Slot slot, Point4 index, blocks::ElementOp op,
+                                 bool needs_value) {
+  loops::Program& program = library::program(what);
+  const loops::Arrays::Pointer array = library::array_in(program, slot);
+  if (!array->layout.contains(index)) throw Error(array->out_of_bounds(index));
+  const layout::Place place = array->layout.place_of(index);
+  op = {op.kind, array->spec.id, array->shape, place.block, place.offset, op.operand, op.expected};
+  library::finish_saves();
+  loops::OpenStep* step = library::open_step();
+  const Result<Bits> before =
+      step != nullptr ? in_step(*step, array, place, op, needs_value)
+                      : program.connection->ask<Bits>([&](store::Client& store, auto done) {
+                          store.element(array->layout.group_of(place.block), op, std::move(done));
+                        });
+  if (!before.ok())
+    library::raise(
+        fmt::format("{} of \"{}\"{}", what, array->spec.name, array->layout.text_of(index)),
+        before.status());
+  return *before;
+}
+
+[[gnu::noinline]] Bits read_in_caller(Slot slot, Index i, Index j, Index k, Index l) {
+  return in_caller("a read", slot, {i, j, k, l}, {.kind = Kind::kRead}, true);
+}
+
+}  // namespace
+
+Bits read(Slot slot, Index i, Index j, Index k, Index l) {
+  const worker::KeptErrno kept;
+  return context.in_body ? worker::Run::current().read(slot, i, j, k, l)
+                         : read_in_caller(slot, i, j, k, l);
+}
+
+Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
+  const worker::KeptErrno kept;
+  return worker::Run::current().read_absent(slot, block, place, __builtin_return_address(0));
+}
+
+void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
+  const worker::KeptErrno kept;
+  if (context.in_body) return worker::Run::current().assign(slot, {i, j, k, l}, value);
+  in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
+}
+
+void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
+  const worker::KeptErrno kept;
+  if (context.in_body) return worker::Run::current().add(slot, {i, j, k, l}, increment);
+  in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
+            false);
+}
+
+Bits fetch_add(Slot slot, const Point4& index, Bits increment) {
+  return in_caller("fetch_add", slot, index, {.kind = Kind::kFetchAdd, .operand = increment}, true);
+}
+
+Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desired) {
+  return in_caller("compare_exchange", slot, index,
+                   {.kind = Kind::kCompareExchange, .operand = desired, .expected = expected},
+                   true);
+}
+
+void end_iteration() { worker::Run::current().end_iteration(); }
+
+}  // namespace tarn::detail

@@ -1,0 +1,76 @@
+#include "caller/library/launches.hpp"
+
+#include "caller/library/progress_line.hpp"
+#include "caller/library/report.hpp"
+#include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
+#include "worker/globals/globals.hpp"
+#include "worker/mathematics.hpp"
+#include "worker/partials.hpp"
+
+namespace tarn::library {
+namespace {
+
+// Workers are first trusted to have made the program's large constant tables themselves.
+Result<worker::Outcome> run_with_tables(loops::OpenStep& step, loops::Operation operation) {
+  while (true) {
+    Result<worker::Outcome> result = step.run(operation);
+    if (result.code() != Code::kOtherTables) return result;
+    std::optional<Buffer> more = globals::capture_more_than(operation.job.globals);
+    if (!more) return result;
+    operation.job.globals = std::move(*more);
+  }
+}
+
+}  // namespace
+
+std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
+                                 const loops::Reach& reach, const loops::Operation& operation,
+                                 const layout::Layout* iterations, const Sequel& sequel) {
+  if (operation.job.packed.size() > worker::kMaxPackedBytes) {
+    raise(what,
+          fault(Code::kLimit,
+                "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
+                operation.job.packed.size(), worker::kMaxPackedBytes >> 20));
+  }
+  const Time start = program.connection->loop().now();
+  program.workers.set_activity(describe_activity(what));
+  const std::shared_ptr<void> at_end(
+      nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
+  const ProgressLine progress(program, what);
+  worker::Outcome outcome;
+  in_step(what, reach, [&](loops::OpenStep& step) {
+    Result<worker::Outcome> result = run_with_tables(step, operation);
+    if (!result.ok()) return result.status();
+    outcome = std::move(*result);
+    if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
+    const std::string where =
+        iterations == nullptr
+            ? ""
+            : fmt::format(
+                  "at index {}, ",
+                  iterations->text_of(detail::Lattice{.count = iterations->spec().extents}.at(
+                      outcome.failure->iteration)));
+    return fault(Code::kBodyFailed, "{}{}. It has written nothing", where, outcome.failure->cause);
+  });
+  note_loop(what, program.connection->loop().now() - start, outcome);
+  return std::move(outcome.partials);
+}
+
+loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,
+                           std::vector<std::byte> packed) {
+  loops::Operation operation{loops::Operation::Loop{layout}, job_for(kernel, std::move(packed))};
+  // This comes before the save, because the user's operator may throw.
+  if (kernel.merge != nullptr)
+    operation.conclude = [&kernel, state = operation.job.packed](worker::Outcome& outcome) {
+      worker::merge_partials(kernel, state, worker::Merge::kToOne, outcome);
+    };
+  return operation;
+}
+
+worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {
+  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), capture_globals(),
+          worker::mathematics_fingerprint()};
+}
+
+}  // namespace tarn::library

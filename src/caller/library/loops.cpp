@@ -1,0 +1,60 @@
+// The entry points of forall, reduce and on.
+#include "caller/library/launches.hpp"
+#include "caller/library/runtime.hpp"
+#include "worker/run.hpp"
+
+namespace tarn::detail {
+namespace {
+
+using library::checked;
+using library::job_for;
+using library::run;
+
+}  // namespace
+
+std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
+                                const AnyDomain& domain, std::vector<std::byte> packed) {
+  const std::string what = fmt::format("{} at {}:{}", verb, source.file, source.line);
+  loops::Program& program = library::program(what);
+  const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
+  if (layout.size() == 0) return {};
+  const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
+  std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
+  return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
+}
+
+std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
+                                std::vector<std::byte> packed) {
+  const std::string what = fmt::format("on at {}:{}", anchor.source.file, anchor.source.line);
+  loops::Program& program = library::program(what);
+  const loops::Arrays::Pointer array = library::array_in(program, anchor.slot);
+  if (!array->layout.contains(anchor.index))
+    library::raise(what, {Code::kInvalid, array->out_of_bounds(anchor.index)});
+  const GroupId group = array->layout.group_of(array->layout.place_of(anchor.index).block);
+  const loops::Operation operation{loops::Operation::Call{group, array->shape.bytes()},
+                                   job_for(kernel, std::move(packed))};
+  return std::move(run(what, program, {.groups = std::set{group}}, operation, nullptr).at(0).bytes);
+}
+
+std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
+  const worker::KeptErrno kept;
+  return worker::Run::current().calls().place(kernel, anchor, packed_size,
+                                              __builtin_return_address(0));
+}
+const std::byte* ship_call() {
+  const worker::KeptErrno kept;
+  return worker::Run::current().calls().ship();
+}
+Version version() noexcept { return worker::Run::version(); }
+Bits traced_value(std::uint64_t /*place*/) noexcept { leave_window(); }
+bool effects_remain() noexcept { leave_window(); }
+void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
+void leave_window() { worker::Run::current().leave_window(); }
+void end_call() {
+  const worker::KeptErrno kept;
+  worker::Run::current().end_call();
+}
+void fail_call() { worker::Run::current().fail_with_current_exception(); }
+std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }
+
+}  // namespace tarn::detail

@@ -1,0 +1,115 @@
+#include "caller/library/report.hpp"
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+
+namespace tarn::library {
+namespace {
+
+struct LoopTotals {
+  std::uint64_t runs = 0;
+  Duration taken{};
+  worker::Traffic traffic;
+  std::map<std::string, worker::SiteReport> sites;
+};
+
+struct Totals {
+  std::mutex mutex;
+  std::map<std::string, LoopTotals> loops;
+  worker::SiteReport all_sites;
+};
+
+Totals& totals() {
+  static auto* const kTotals = new Totals;  // Still needed at exit.
+  return *kTotals;
+}
+
+std::string decisions(const worker::SiteReport& site) {
+  return fmt::format("{} local, {} fetched, {} shipped to the owner, {} shipped to a copy",
+                     site.here, site.fetched, site.shipped, site.shipped_to_copy);
+}
+
+double mean(double sum, std::uint64_t count) {
+  return sum / static_cast<double>(std::max<std::uint64_t>(count, 1));
+}
+
+void print_site(const std::string& source, const worker::SiteReport& site) {
+  fmt::print(stderr, "tarn:   on at {}: {}; {} bytes shipped; {:.3f} s in bodies\n", source,
+             decisions(site), site.bytes_shipped, site.body_ns * 1e-9);
+  fmt::print(stderr, "tarn:     estimates for a call: body {:.0f} ns, {:.0f} elements read",
+             mean(site.body_ns, site.calls()), mean(site.reads, site.calls()));
+  if (site.priced > 0)
+    fmt::print(stderr, "; {:.0f} ns to ship, {:.0f} ns to fetch", mean(site.ship_ns, site.priced),
+               mean(site.fetch_ns, site.priced));
+  fmt::print(stderr, "\n");
+}
+
+void print_traffic(const worker::Traffic& traffic) {
+  if (traffic.iterations_sent > 0)
+    fmt::print(stderr, "tarn:   {} iterations sent to their data\n", traffic.iterations_sent);
+  if (traffic.elements_fetched + traffic.bytes_copied + traffic.iterations_moved > 0)
+    fmt::print(stderr,
+               "tarn:   {} elements fetched, {} bytes of blocks copied, {} iterations moved\n",
+               traffic.elements_fetched, traffic.bytes_copied, traffic.iterations_moved);
+}
+
+// Its keys are for scripts.
+void print_trace(const std::string& loop, Duration taken, const worker::Outcome& outcome) {
+  worker::SiteReport calls;
+  for (const auto& [source, site] : outcome.sites) calls.add(site);
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  fmt::print(stderr,
+             "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
+             "to_copy={} {}\n",
+             now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
+             outcome.traffic.iterations_moved, calls.here, calls.fetched, calls.shipped,
+             calls.shipped_to_copy, loop);
+}
+
+}  // namespace
+
+int report_level() {
+  static const int kLevel = [] {
+    const char* value = std::getenv("TARN_REPORT");
+    const std::string_view text = value == nullptr ? "" : value;
+    return text == "1" ? 1 : text == "2" ? 2 : 0;
+  }();
+  return kLevel;
+}
+
+void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome) {
+  const std::lock_guard lock(totals().mutex);
+  LoopTotals& sums = totals().loops[loop];
+  ++sums.runs;
+  sums.taken += taken;
+  sums.traffic.add(outcome.traffic);
+  if (report_level() == 2) print_trace(loop, taken, outcome);
+  for (const auto& [source, site] : outcome.sites) {
+    sums.sites[source].add(site);
+    totals().all_sites.add(site);
+  }
+}
+
+node::Activity describe_activity(const std::string& loop) {
+  const std::lock_guard lock(totals().mutex);
+  const worker::SiteReport& all = totals().all_sites;
+  return {loop.empty() ? loop : fmt::format("{}; calls so far: {}", loop, decisions(all)), all.here,
+          all.fetched, all.shipped + all.shipped_to_copy};
+}
+
+void print_report() {
+  const std::lock_guard lock(totals().mutex);
+  for (const auto& [loop, sums] : totals().loops) {
+    fmt::print(stderr, "tarn: {}: {} runs, {:.3f} s\n", loop, sums.runs,
+               std::chrono::duration<double>(sums.taken).count());
+    print_traffic(sums.traffic);
+    for (const auto& [source, site] : sums.sites) print_site(source, site);
+    if (!sums.sites.empty())
+      fmt::print(stderr, "tarn:   estimates for the network: round trip {:.0f} us, {:.0f} MB/s\n",
+                 mean(sums.traffic.round_trip_ns, sums.traffic.threads) / 1e3,
+                 1e3 / mean(sums.traffic.ns_per_byte, sums.traffic.threads));
+  }
+}
+
+}  // namespace tarn::library

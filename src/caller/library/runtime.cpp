@@ -1,0 +1,140 @@
+#include "caller/library/runtime.hpp"
+
+#include <dlfcn.h>
+#include <openssl/crypto.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <cstdlib>
+
+#include "caller/library/report.hpp"
+#include "tarn/error.hpp"
+#include "worker/globals/globals.hpp"
+#include "worker/run.hpp"
+#include "worker/worker.hpp"
+
+namespace tarn::library {
+namespace {
+
+bool has_own_executable = false;
+bool is_forked = false;  // From a connected process, whose threads it lacks.
+std::atomic<bool> lost_a_save = false;
+
+std::string_view variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+Result<std::filesystem::path> start_own_cluster() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<void*>(&start_own_cluster), &library);
+  const std::string command =
+      std::filesystem::path(library.dli_fname).parent_path() / "../bin/tarn";
+  const std::array arguments{
+      command.c_str(), "up", "--dir",        "tarn-data",
+      "--nodes",       "3",  "--while-used", static_cast<const char*>(nullptr)};
+  pid_t child = 0;
+  int status = 0;
+  if (posix_spawn(&child, command.c_str(), nullptr, nullptr, const_cast<char**>(arguments.data()),
+                  environ) == 0) {
+    while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+    }
+    if (status == 0) return std::filesystem::absolute("tarn-data/cluster.toml");
+  }
+  return fault(Code::kIo,
+               "TARN_CLUSTER is not set, and {} could not start a cluster in ./tarn-data. Run from "
+               "a folder that you can write, or set TARN_CLUSTER",
+               command);
+}
+
+// It is never destroyed, because other threads may use it until the process ends.
+loops::Program* connect() {
+  constexpr std::string_view kWhat = "connecting to the cluster";
+  if (!variable(node::kWorkerVariable).empty())
+    throw Error(
+        "Tarn can't be used before main, because workers run a program's static initialisers too");
+  // The loop's thread may be opening a connection while the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
+  std::filesystem::path file = variable("TARN_CLUSTER");
+  if (file.empty()) file = checked(kWhat, start_own_cluster());
+  auto* connected =
+      new loops::Program(checked(kWhat, loops::Connection::open(file)), policy, has_own_executable);
+  pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
+  std::atexit([] {
+    if (is_forked) return;
+    if (report_level() > 0) print_report();
+    loops::Program& ending = program("exit");
+    ending.workers.stop();
+    static_cast<void>(ending.connection->ask(
+        [](store::Client& store, auto done) { store.drain(std::move(done)); }));
+    if (lost_a_save) std::exit(EXIT_FAILURE);  // glibc goes on with the other handlers.
+  });
+  return connected;
+}
+
+}  // namespace
+
+void before_main(const char* built_with) {
+  if (std::string_view(built_with) != TARN_VERSION) {
+    fmt::print(stderr,
+               "{} was built with Tarn {}, but the library that it has loaded is Tarn {}. Nothing "
+               "was run; build it again\n",
+               program_invocation_short_name, built_with, TARN_VERSION);
+    std::_Exit(EXIT_FAILURE);
+  }
+  globals::mark_start();
+  worker::serve_if_worker();
+  has_own_executable = true;
+}
+
+loops::Program& program(std::string_view what) {
+  if (detail::context.in_body)
+    worker::Run::current().refuse(
+        fmt::format("{} can't be used inside a body. A body may read, assign and += elements, and "
+                    "call tarn::on",
+                    what));
+  if (is_forked)
+    throw Error(
+        fmt::format("{} can't be used in a process that was forked after its parent had "
+                    "connected. Use threads, or fork before the first use of Tarn",
+                    what));
+  static loops::Program* const kProgram = connect();
+  return *kProgram;
+}
+
+bool is_forked_child() { return is_forked; }
+
+void fail_at_exit(const std::string& message) {
+  fmt::print(stderr, "tarn: {}\n", message);
+  lost_a_save = true;
+}
+
+Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
+
+void raise(std::string_view what, const Status& status) {
+  const std::string message = fmt::format("{} failed: {}", what, status.message);
+  if (status.code == Code::kOutcomeUnknown) throw OutcomeUnknown(message, store::call_in(status));
+  if (status.code == Code::kConflict) throw Conflict(message);
+  throw Error(message);
+}
+
+loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot) {
+  loops::Arrays::Pointer array = program.arrays.find(slot);
+  if (!array) throw Error(workspace::kDeadHandle);
+  return array;
+}
+
+}  // namespace tarn::library
+
+// The linker's --wrap=exit sends the program's calls here. In a body, one fails only its loop.
+extern "C" [[noreturn]] void __wrap_exit(int code) {
+  if (!tarn::detail::context.in_body) std::exit(code);
+  tarn::worker::Run& run = tarn::worker::Run::current();
+  try {
+    run.refuse(fmt::format("the body called exit({})", code), true);
+  } catch (const tarn::Error&) {
+    // The body's frames can't be unwound, as exit() is declared not to throw.
+  }
+  run.abandon();
+}

@@ -1,0 +1,42 @@
+// The process's one link to its cluster, and the edge at which faults become exceptions.
+#pragma once
+
+#include <string_view>
+
+#include "caller/loops/program.hpp"
+
+namespace tarn::library {
+
+// In a worker, serves and never returns.
+// It ends the process unless `built_with`, from the program, is this library's version.
+void before_main(const char* built_with);
+
+// Connects on first use. `what` names the operation, which is refused inside a body.
+loops::Program& program(std::string_view what);
+
+// Such a process can't use the connection, or wait for its parent's saves.
+bool is_forked_child();
+
+// Prints a fault that the program can no longer be told of, and makes its exit code 1.
+void fail_at_exit(const std::string& message);
+
+// The program's globals, for its workers.
+Buffer capture_globals();
+
+// Throws the Error, Conflict or OutcomeUnknown that suits the fault, as "`what` failed: ...".
+[[noreturn]] void raise(std::string_view what, const Status& status);
+
+inline void check(std::string_view what, const Status& status) {
+  if (!status.ok()) raise(what, status);
+}
+
+template <class T>
+T checked(std::string_view what, Result<T> result) {
+  check(what, result.status());
+  return std::move(*result);
+}
+
+// Throws for a stale handle.
+loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot);
+
+}  // namespace tarn::library

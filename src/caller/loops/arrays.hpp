@@ -1,0 +1,70 @@
+// The arrays that this program has opened. A body can touch no others, so they are a snapshot's
+// scope.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "worker/workspace/array.hpp"
+
+namespace tarn::loops {
+
+using detail::Slot;
+
+struct KnownArray : workspace::OpenArray {
+  explicit KnownArray(workspace::ArraySpec spec)
+      : OpenArray(std::move(spec)), groups(layout.groups()) {}
+  std::vector<GroupId> groups;
+};
+
+// Any thread may call it. Slots are never reused, so a stale handle can't reach another array.
+class Arrays {
+ public:
+  using Pointer = std::shared_ptr<const KnownArray>;
+
+  Pointer add(const catalog::ArrayInfo& info) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [slot, array] : live_)
+      if (array->spec.id == info.id) return array;
+    auto array = std::make_shared<KnownArray>(
+        workspace::ArraySpec{slots_, info.id, info.name, info.type, info.layout});
+    most_blocks_ = std::max(most_blocks_, array->layout.block_count());
+    return live_[slots_++] = array;
+  }
+
+  void forget(ArrayId id) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(live_, [&](const auto& entry) { return entry.second->spec.id == id; });
+  }
+
+  // Null for the handle of an array that is gone.
+  Pointer find(Slot slot) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = live_.find(slot);
+    return found == live_.end() ? nullptr : found->second;
+  }
+
+  struct Census {
+    std::map<Slot, Pointer> live;
+    Slot slots = 0;                 // More than any handle's.
+    std::uint64_t most_blocks = 0;  // In any array, live or not.
+  };
+  Census census() const {
+    const std::lock_guard lock(mutex_);
+    return {live_, slots_, most_blocks_};
+  }
+  Slot slots() const {
+    const std::lock_guard lock(mutex_);
+    return slots_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<Slot, Pointer> live_;
+  Slot slots_ = detail::kNoSlot + 1;
+  std::uint64_t most_blocks_ = 0;
+};
+
+}  // namespace tarn::loops

@@ -1,0 +1,88 @@
+#include "caller/loops/basis.hpp"
+
+#include <algorithm>
+
+namespace tarn::loops {
+namespace {
+
+store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach) {
+  store::Scope scope;
+  for (const auto& [slot, array] : arrays.live) {
+    std::vector<GroupId> groups;
+    std::ranges::copy_if(array->groups, std::back_inserter(groups), [&](GroupId group) {
+      return !reach.groups || reach.groups->contains(group);
+    });
+    if (!groups.empty()) scope[array->spec.id] = std::move(groups);
+  }
+  return scope;
+}
+
+Result<store::Snapshot> snapshot_of(Program& program, const store::Scope& scope,
+                                    std::optional<CallId> locks) {
+  if (scope.empty()) return store::Snapshot{};
+  return program.connection->ask<store::Snapshot>(
+      [&](store::Client& store, auto done) { store.snapshot(scope, locks, std::move(done)); });
+}
+
+// Returns whether there were any.
+bool forget_removed(Program& program, const store::Scope& scope, std::optional<CallId> locks) {
+  bool found = false;
+  for (const auto& [array, groups] : scope) {
+    if (snapshot_of(program, {{array, groups}}, locks).code() != Code::kNotFound) continue;
+    program.arrays.forget(array);
+    found = true;
+  }
+  return found;
+}
+
+Result<Basis> try_basis(Program& program, const store::Scope& scope,
+                        const std::set<ArrayId>& locked, Basis basis) {
+  store::Scope to_lock = scope;
+  std::erase_if(to_lock, [&](const auto& entry) { return !locked.contains(entry.first); });
+  if (!basis.locks && !to_lock.empty()) {
+    auto locks = program.connection->ask<store::Locks>(
+        [&](store::Client& store, auto done) { store.lock(to_lock, std::move(done)); });
+    if (!locks.ok()) return locks.status();
+    basis.locks = std::move(*locks);
+  }
+  Result<store::Snapshot> snapshot = snapshot_of(program, scope, basis.lock_id());
+  if (!snapshot.ok()) return snapshot.status();
+  basis.snapshot = std::move(*snapshot);
+  return basis;
+}
+
+}  // namespace
+
+Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
+                         std::optional<store::Locks> locks) {
+  while (true) {
+    Basis basis{.arrays = program.arrays.census(), .locks = locks};
+    std::erase_if(basis.arrays.live,
+                  [&](const auto& entry) { return reach.array && entry.first != *reach.array; });
+    const store::Scope scope = scope_of(basis.arrays, reach);
+    Result<Basis> taken = try_basis(program, scope, locked, basis);
+    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis.lock_id()))
+      return taken;
+  }
+}
+
+store::Unchanged Basis::claim(blocks::BlockSets blocks) const {
+  store::Unchanged claim{.blocks = std::move(blocks), .own = own};
+  const auto ask = [&](GroupId group) {
+    if (const auto found = snapshot.index.find(group); found != snapshot.index.end())
+      claim.since.insert(*found);
+  };
+  for (const auto& [slot, array] : arrays.live) {
+    const auto found = claim.blocks.find(array->spec.id);
+    if (found == claim.blocks.end()) continue;
+    // Beyond a few blocks for each group, it is quicker to ask them all than to work out which.
+    std::size_t left = 4 * array->groups.size();
+    for (const auto& [begin, end] : found->second.runs())
+      for (BlockNumber block = begin; block < end && left > 0; ++block, --left)
+        ask(array->layout.group_of(block));
+    if (left == 0) std::ranges::for_each(array->groups, ask);
+  }
+  return claim;
+}
+
+}  // namespace tarn::loops

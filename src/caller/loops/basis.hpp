@@ -1,0 +1,35 @@
+// What a chain of steps stands on: a snapshot, the locks taken before it, and its own commits
+// since.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "caller/loops/program.hpp"
+
+namespace tarn::loops {
+
+// How much of the program's data a snapshot covers. Empty means all.
+struct Reach {
+  std::optional<Slot> array;
+  std::optional<std::set<GroupId>> groups;
+};
+
+struct Basis {
+  Arrays::Census arrays;
+  store::Snapshot snapshot;
+  std::vector<CallId> own;
+  std::optional<store::Locks> locks;
+
+  std::optional<CallId> lock_id() const { return locks ? std::optional(locks->id) : std::nullopt; }
+  // The claim that these blocks are still as the chain sees them.
+  store::Unchanged claim(blocks::BlockSets blocks) const;
+};
+
+// Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
+// gone.
+Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
+                         std::optional<store::Locks> locks);
+
+}  // namespace tarn::loops

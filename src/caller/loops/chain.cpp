@@ -1,0 +1,446 @@
+#include "caller/loops/chain.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tarn::loops {
+namespace {
+
+using namespace std::chrono_literals;
+using worker::Outcome;
+
+constexpr Duration kLongestPatience = 16s;
+constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbacks.
+constexpr int kFewestTries = 8;
+constexpr int kMostWorkerDeaths = 6;
+constexpr std::size_t kMostBadDisks = 3;
+constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
+// Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
+constexpr Duration kLongestUnlockedStruggle = 30s;
+constexpr Duration kLongestPause = 200ms;
+constexpr Duration kLongestClosing = 2s;
+
+Status conflict() {
+  return fault(Code::kConflict,
+               "another program changed data that the step had read. Nothing was written. Run the "
+               "step again, or lock the arrays first with tarn::exclusive");
+}
+
+Status unlisted(const std::vector<std::string>& names) {
+  return fault(Code::kInvalid,
+               "it uses \"{}\", which another program writes too, and which its tarn::exclusive "
+               "does not list. Nothing was written. List every array that the step shares with "
+               "other writers",
+               fmt::join(names, "\" and \""));
+}
+
+Status lost_locks() {
+  return fault(Code::kExpired,
+               "it lost its locks, because the cluster heard nothing from this program for several "
+               "seconds, and another program then changed data that it had read. Nothing was "
+               "written. Run the step again once this program is no longer paused or cut off");
+}
+
+}  // namespace
+
+struct Chain::Setbacks {
+  std::optional<Time> first;
+  int faults = 0;
+  int worker_deaths = 0;
+  std::set<NodeId> bereaved;
+  int widenings = 0;
+  std::set<NodeId> suspects;
+  std::size_t bad_disks = 0;
+  bool waited_for_space = false;
+  std::optional<Time> first_conflict;
+
+  // Pauses before another try under the same locks, unless those have gone on for too long.
+  bool pause_after_conflict(Time now) {
+    if (!first_conflict) first_conflict = now;
+    const Duration waited = now - *first_conflict;
+    if (waited >= kLongestUnlockedStruggle) return false;
+    std::this_thread::sleep_for(std::min(waited / 2, kLongestPause));
+    return true;
+  }
+};
+
+Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
+    : program_(program),
+      exclusive_(!exclusive.empty()),
+      reach_(std::move(reach)),
+      locked_(std::move(exclusive)),
+      listed_(locked_),
+      guarded_(locked_) {}
+
+Result<std::shared_ptr<Step>> Chain::begin(Step step) {
+  Lock lock(mutex_);
+  welcome_back(lock);
+  if (!broken_.ok()) return broken_;
+  step.number = steps_++;
+  step.follows = !basis_is_stale_ || !unsaved_.empty();
+  if (!step.follows) {
+    if (Status status = renew_basis(); !status.ok()) return status;
+  }
+  return unsaved_.emplace_back(std::make_shared<Step>(std::move(step)));
+}
+
+// A node that was passed over can have its groups again only in a new workspace, which needs no
+// replay once the earlier steps are saved.
+void Chain::welcome_back(Lock& lock) {
+  if (!crew_ || unsaved_.empty() || !crew_->is_short_of(leaders())) return;
+  idle_.wait(lock, [&] { return unsaved_.empty(); });
+  crew_ = nullptr;
+}
+
+std::vector<NodeId> Chain::leaders() const {
+  return *program_.connection->ask<std::vector<NodeId>>([](store::Client& store, const auto& done) {
+    std::vector<NodeId> nodes(store.map().groups.size());
+    for (std::uint32_t group = 0; group < nodes.size(); ++group)
+      nodes[group] = store.leader_of(GroupId{group});
+    done(std::move(nodes));
+  });
+}
+
+Duration Chain::stake() const {
+  Duration spent{};
+  for (const std::shared_ptr<Step>& step : unsaved_) spent += step->spent;
+  return spent;
+}
+
+Status Chain::check_room(const Step& step, std::size_t bytes) const {
+  const std::size_t limit = program_.most_kept_bytes();
+  if (step.kept_bytes + bytes <= limit) return {};
+  return fault(
+      Code::kLimit,
+      "a step keeps its puts, element writes and arguments until it is saved, and may keep "
+      "{} MiB of them here. This has written nothing. Use several smaller puts or steps",
+      limit >> 20);
+}
+
+Result<Outcome> Chain::run(Step& step, Operation operation) {
+  const std::size_t bytes = operation.bytes();
+  if (Status status = check_room(step, bytes); !status.ok()) return status;
+  Lock lock(mutex_);
+  cover_new_arrays();
+  Duration spent{};
+  Result<Outcome> outcome = persist(lock, step, running_, [&](Crew& crew) {
+    const Time began = program_.connection->loop().now();
+    Outcome ran = crew.run(operation, step.number);
+    spent = program_.connection->loop().now() - began;
+    if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
+    return ran;
+  });
+  if (!outcome.ok()) return outcome;
+  if (outcome->failure) {
+    record(step, {.read = outcome->read});
+    crew_ = nullptr;
+    if (outcome->failure->crashed) program_.workers.stop();
+    return outcome;
+  }
+  record(step, *outcome);
+  if (!outcome->groups_written.empty()) {
+    step.operations.push_back(std::move(operation));
+    step.kept_bytes += bytes;
+    step.spent += spent;
+  }
+  if (crew_) step.after = crew_->next_launch();
+  return outcome;
+}
+
+Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
+                   const Crew::TakeBlock& take) {
+  Lock lock(mutex_);
+  cover_new_arrays();
+  const Result<Outcome> outcome = persist(
+      lock, step, running_, [&](Crew& crew) { return crew.read(slot, blocks, step.number, take); });
+  if (outcome.ok()) record(step, *outcome);
+  return outcome.status();
+}
+
+// An operation may use any array that was open when it began. Those that other threads open later
+// don't matter, and must not make it start again.
+void Chain::cover_new_arrays() {
+  if (reach_.array || program_.arrays.slots() == basis_->arrays.slots) return;
+  basis_is_stale_ = true;
+  crew_ = nullptr;
+}
+
+// What the step has overwritten in full owes nothing to the snapshot.
+void Chain::record(Step& step, const Outcome& outcome) {
+  Outcome& effects = step.effects;
+  for (const auto& [array, blocks] : outcome.read) {
+    const auto own = effects.overwritten.find(array);
+    effects.read[array].add(own == effects.overwritten.end() ? blocks
+                                                             : blocks.without(own->second));
+  }
+  effects.add({.overwritten = outcome.overwritten,
+               .groups_written = outcome.groups_written,
+               .arrays_written = outcome.arrays_written});
+}
+
+Status Chain::save(Step& step) {
+  Lock lock(mutex_);
+  CallId committed;
+  Status status = step.fate;
+  if (!step.operations.empty() || !step.name.empty() || step.follows)
+    status = persist(lock, step, saving_, [&](Crew& crew) {
+               return commit(crew, step, committed);
+             }).status();
+  if (!status.ok()) doom_from(step, status);
+  if (committed != CallId{}) basis_->own.push_back(committed);
+  unsaved_.pop_front();
+  idle_.notify_all();
+  if (status.ok() && !exclusive_ && basis_) {
+    basis_->locks.reset();
+    locked_.clear();
+  }
+  return status;
+}
+
+void Chain::abandon(Step& step) {
+  const Lock lock(mutex_);
+  if (!step.operations.empty()) crew_ = nullptr;
+  basis_is_stale_ |= step.rerunnable;
+  unsaved_.pop_back();
+}
+
+Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
+  Lock lock(mutex_);
+  const Basis basis = *basis_;
+  const std::uint32_t after = step.after;
+  lock.unlock();
+
+  Connection& connection = *program_.connection;
+  const std::set<GroupId>& groups = step.effects.groups_written;
+  if (groups.empty() && step.name.empty()) return {.status = validate(basis, step.effects.read)};
+
+  const GroupId home =
+      groups.empty() ? GroupId{}
+                     : *std::next(groups.begin(),
+                                  static_cast<std::ptrdiff_t>(step.number + basis.arrays.slots) %
+                                      std::ssize(groups));
+  const store::Transaction transaction = *connection.ask<store::Transaction>(
+      [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
+  worker::SaveStep::Reply saved{.depends_on = step.effects.read};
+  Outcome outcome =
+      crew.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
+  if (!outcome.status.ok()) {
+    static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
+      store.abandon(transaction, groups);
+      done(Nothing{});
+    }));
+    return outcome;
+  }
+
+  store::Commit commit{transaction, std::move(saved.staged),
+                       basis.claim(std::move(saved.depends_on)), basis.lock_id()};
+  outcome.status = connection
+                       .ask([&](store::Client& store, auto done) {
+                         store.commit(std::move(commit), std::move(done));
+                       })
+                       .status();
+  if (outcome.status.code == Code::kBusy) outcome.status.code = Code::kConflict;
+  if (!outcome.status.ok()) return outcome;
+  committed = transaction.id;
+  program_.note_garbage();
+  return outcome;
+}
+
+Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
+                               const std::function<Outcome(Crew&)>& attempt) {
+  Setbacks setbacks;
+  while (step.fate.ok()) {
+    Outcome outcome;
+    if (const std::shared_ptr<Crew> crew = crew_) {
+      busy = true;
+      crew->set_stake(stake());
+      lock.unlock();
+      outcome = attempt(*crew);
+      lock.lock();
+      busy = false;
+      idle_.notify_all();
+      if (outcome.status.ok()) return outcome;
+    } else if (running_ || saving_) {
+      idle_.wait(lock);
+    } else {
+      outcome = rebuild();
+    }
+    if (outcome.status.ok()) continue;
+    crew_ = nullptr;
+    // A new workspace won't hold the earlier steps once they are saved, and may have room.
+    if ((outcome.status.code == Code::kLimit || outcome.status.code == Code::kCannotSpill) &&
+        (unsaved_.front().get() != &step || !basis_->own.empty())) {
+      idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
+      crew_ = nullptr;
+      closed_by_ = program_.connection->loop().now() + kLongestClosing;
+      continue;
+    }
+    if (Status status = recover(outcome, step, setbacks); !status.ok()) return status;
+  }
+  return step.fate;
+}
+
+// Prepares for another try, or gives the reason not to make one.
+Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
+  if (outcome.needed && reach_.groups) {
+    reach_.groups->insert(*outcome.needed);
+    if (++setbacks.widenings > kMostWidenings) reach_.groups.reset();
+    basis_is_stale_ = locks_are_stale_ = true;
+    return {};
+  }
+  const Status& status = outcome.status;
+  const Time now = program_.connection->loop().now();
+  switch (status.code) {
+    case Code::kConflict:
+      basis_is_stale_ = true;
+      // Letting go of exclusive locks in order to take more may let other writers in, so it is the
+      // last resort.
+      if (exclusive_ && setbacks.pause_after_conflict(now)) return {};
+      if (has_lost_locks(step)) {
+        doom_from(step, lost_locks());
+        return step.fate;
+      }
+      guarded_.clear();
+      locks_are_stale_ = true;
+      locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
+      for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
+      return step.rerunnable ? conflict() : Status{};
+    case Code::kNoWorker:
+      // Many that ended together are found one by one. Only a worker that ends again points to the
+      // body.
+      if (outcome.suspect && setbacks.bereaved.insert(*outcome.suspect).second) return {};
+      if (++setbacks.worker_deaths + 1 < kMostWorkerDeaths) return {};
+      return fault(Code::kBodyFailed, "its workers keep ending: {}", status.message);
+    case Code::kUnreachable:
+      // A new suspect is passed over. One that comes up again may be merely slow.
+      if (outcome.suspect && setbacks.suspects.insert(*outcome.suspect).second) break;
+      least_patience_ =
+          std::min(2 * std::max(least_patience_, program_.vigil.patience()), kLongestPatience);
+      break;
+    case Code::kSnapshotLost:
+    case Code::kExpired:
+      basis_is_stale_ = true;
+      break;
+    case Code::kNoSpace:
+      if (std::exchange(setbacks.waited_for_space, true) || now >= program_.garbage_gone_at.load())
+        return status;
+      std::this_thread::sleep_for(program_.garbage_gone_at.load() - now);
+      return {};
+    case Code::kCannotSpill:
+      if (now < closed_by_) {
+        std::this_thread::sleep_for(kLongestPause);
+        return {};
+      }
+      // If more than a few disks are too small, it is the step that is too large.
+      if (outcome.suspect &&
+          ++setbacks.bad_disks <=
+              std::min(kMostBadDisks, (program_.connection->map()->members.size() - 1) / 2)) {
+        program_.workers.note_bad_disk(*outcome.suspect);
+        return {};
+      }
+      program_.workers.forgive_disks();
+      return status;
+    case Code::kBusy:
+      break;
+    default:
+      return status;
+  }
+  if (!setbacks.first) setbacks.first = now;
+  if (++setbacks.faults > kFewestTries) std::this_thread::sleep_for(100ms);
+  if (setbacks.faults <= kFewestTries || now < *setbacks.first + kLongestStruggle) return {};
+  return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults, status.message);
+}
+
+Outcome Chain::rebuild() {
+  // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
+  if (basis_is_stale_ || !basis_->own.empty()) {
+    if (Status status = renew_basis(); !status.ok()) return {.status = status};
+  }
+  const auto crew = std::make_shared<Crew>(program_, basis_->arrays, basis_->snapshot, leaders(),
+                                           least_patience_);
+  for (const std::shared_ptr<Step>& step : unsaved_) {
+    if (!step->fate.ok()) break;
+    for (const Operation& operation : step->operations) {
+      Outcome outcome = crew->run(operation, step->number);
+      if (outcome.failure)
+        outcome.status =
+            fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
+                  outcome.failure->cause);
+      if (!outcome.status.ok()) return outcome;
+      // Only a body that reads a clock, or the like, can touch anything new.
+      step->effects.add({.groups_written = std::move(outcome.groups_written)});
+    }
+    step->after = crew->next_launch();
+  }
+  crew_ = crew;
+  return {};
+}
+
+Status Chain::renew_basis() {
+  if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
+  Result<Basis> fresh =
+      take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt);
+  if (!fresh.ok()) return fresh.status();
+  for (const std::shared_ptr<Step>& step : unsaved_) {
+    if (!step->fate.ok() || step->effects.read.empty()) continue;
+    Status status = validate(*basis_, step->effects.read);
+    if (status.code == Code::kConflict) {
+      doom_from(*step, explain_conflict(*step));
+    } else if (!status.ok()) {
+      return status;
+    }
+  }
+  basis_ = std::move(*fresh);
+  basis_is_stale_ = false;
+  crew_ = nullptr;
+  return {};
+}
+
+Status Chain::validate(const Basis& basis, const blocks::BlockSets& read) const {
+  return program_.connection
+      ->ask([&](store::Client& store, auto done) {
+        store.validate(basis.claim(read), std::move(done));
+      })
+      .status();
+}
+
+// Nobody can change a locked array, so a change to one shows that the lock has lapsed.
+bool Chain::has_lost_locks(const Step& step) const {
+  blocks::BlockSets read = step.effects.read;
+  std::erase_if(read, [&](const auto& entry) { return !guarded_.contains(entry.first); });
+  return !read.empty() && validate(*basis_, read).code == Code::kConflict;
+}
+
+// An exclusive step never conflicts, so any other program's change to what it read has a cause that
+// the user must remove.
+Status Chain::explain_conflict(const Step& step) const {
+  if (!exclusive_) return conflict();
+  if (has_lost_locks(step)) return lost_locks();
+  std::vector<std::string> names;
+  for (const auto& [slot, array] : basis_->arrays.live) {
+    const ArrayId id = array->spec.id;
+    if (listed_.contains(id)) continue;
+    const auto read = step.effects.read.find(id);
+    const bool changed =
+        read != step.effects.read.end() && validate(*basis_, {*read}).code == Code::kConflict;
+    if (changed || (guarded_.empty() && step.effects.arrays_written.contains(id)))
+      names.push_back(array->spec.name);
+  }
+  return names.empty() ? lost_locks() : unlisted(names);
+}
+
+void Chain::doom_from(const Step& first, const Status& cause) {
+  const bool retry_helps = cause.code == Code::kConflict || cause.code == Code::kExists;
+  const Status inherited =
+      fault(retry_helps ? Code::kConflict : Code::kInvalid,
+            "this step wrote nothing, because it follows one that failed: {}", cause.message);
+  for (const std::shared_ptr<Step>& step : unsaved_)
+    if (step->number >= first.number && step->fate.ok())
+      step->fate = step.get() == &first ? cause : inherited;
+  if (first.overlapped) broken_ = inherited;
+  if (first.rerunnable) basis_is_stale_ = true;
+  crew_ = nullptr;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,99 @@
+// Steps that share a snapshot and a workspace, and are saved in order. A lone loop is a chain of
+// one step.
+//
+// A chain rides out faults and conflicts in one way: it makes a new workspace, on a new snapshot if
+// need be, checks that what its unsaved steps have read is unchanged, and replays what they wrote.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "caller/loops/basis.hpp"
+#include "caller/loops/crew.hpp"
+
+namespace tarn::loops {
+
+struct Step {
+  std::string name;
+  bool overlapped = false;  // Another step may begin before it is saved.
+  bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
+
+  // The chain keeps the rest.
+  std::uint32_t number = 0;
+  bool follows = false;               // The snapshot is older than it.
+  std::vector<Operation> operations;  // Those that wrote.
+  std::size_t kept_bytes = 0;         // In `operations`.
+  Duration spent{};                   // On them.
+  worker::Outcome effects;
+  std::uint32_t after = 0;  // Above its launches, in the present workspace.
+  Status fate;              // Why it can't be saved.
+};
+
+// One thread runs the steps, while others may save earlier ones.
+class Chain {
+ public:
+  // `exclusive` arrays stay locked for as long as the chain lasts.
+  Chain(Program& program, Reach reach, std::set<ArrayId> exclusive = {});
+
+  // Takes the snapshot, if there is none yet.
+  Result<std::shared_ptr<Step>> begin(Step step);
+
+  // kLimit if the step can't keep this many more bytes for a replay.
+  Status check_room(const Step& step, std::size_t bytes) const;
+
+  // The outcome may have a failure, and then the operation has written nothing.
+  Result<worker::Outcome> run(Step& step, Operation operation);
+  Status read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
+              const Crew::TakeBlock& take);
+
+  // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
+  Status save(Step& step);
+  void abandon(Step& step);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Setbacks;
+
+  // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
+  Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
+                                  const std::function<worker::Outcome(Crew&)>& attempt);
+  void welcome_back(Lock& lock);
+  std::vector<NodeId> leaders() const;
+  Duration stake() const;
+  void cover_new_arrays();
+  Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
+  worker::Outcome rebuild();
+  Status renew_basis();
+  Status validate(const Basis& basis, const blocks::BlockSets& read) const;
+  bool has_lost_locks(const Step& step) const;
+  Status explain_conflict(const Step& step) const;
+  worker::Outcome commit(Crew& crew, const Step& step, CallId& committed);
+  void doom_from(const Step& first, const Status& cause);
+  static void record(Step& step, const worker::Outcome& outcome);
+
+  Program& program_;
+  const bool exclusive_;
+
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  Reach reach_;
+  std::set<ArrayId> locked_;
+  const std::set<ArrayId> listed_;
+  std::set<ArrayId> guarded_;  // The exclusive arrays, unless the chain has ever let go of them.
+  std::optional<Basis> basis_;
+  bool basis_is_stale_ = true;
+  bool locks_are_stale_ = false;
+  std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
+  Duration least_patience_{};
+  // Workers free a workspace in their own time. Until then, a full one may be in the next's way.
+  Time closed_by_{};
+  bool running_ = false;
+  bool saving_ = false;
+  std::deque<std::shared_ptr<Step>> unsaved_;
+  std::uint32_t steps_ = 0;
+  Status broken_;  // Why an overlapped step was not saved.
+};
+
+}  // namespace tarn::loops

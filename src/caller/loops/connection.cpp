@@ -1,0 +1,52 @@
+#include "caller/loops/connection.hpp"
+
+namespace tarn::loops {
+
+Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file) {
+  const Result<config::Cluster> cluster = config::read_cluster(cluster_file);
+  if (!cluster.ok()) return cluster.status();
+  const Result<config::ClientKey> key = config::read_client_key(cluster->client_key);
+  if (!key.ok()) return key.status();
+  std::unique_ptr<Connection> connection(new Connection(*cluster, *key));
+  const Result<Nothing> connected = connection->ask([&](store::Client& store, const Done<>& done) {
+    store.connect([&, done](const Result<Nothing>& result) {
+      if (result.ok()) connection->learn(store.map());
+      done(result);
+    });
+  });
+  if (!connected.ok()) return connected.status();
+  return connection;
+}
+
+Connection::Connection(const config::Cluster& cluster, const config::ClientKey& key)
+    : worker_memory_bytes_(cluster.memory_bytes),
+      transport_(net::make_client_transport(loop_, cluster, key)) {
+  std::vector<NodeId> seeds;
+  for (const config::Node& node : cluster.nodes) seeds.push_back(node.id);
+  store_ = std::make_unique<store::Client>(
+      *transport_, std::move(seeds),
+      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); }, .user = key.user});
+}
+
+void Connection::learn(const catalog::ClusterMap& map) {
+  std::vector<config::Node> nodes;
+  for (const catalog::Member& member : map.members)
+    nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
+  transport_->set_nodes(std::move(nodes));
+  const std::lock_guard lock(mutex_);
+  map_ = std::make_shared<catalog::ClusterMap>(map);
+}
+
+std::shared_ptr<const catalog::ClusterMap> Connection::map() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void Connection::tell_each(std::vector<net::Request> requests) {
+  if (requests.empty()) return;
+  loop_.post([this, requests = std::move(requests)]() mutable {
+    transport_->call_each(std::move(requests), {}, [](std::size_t, const Result<Buffer>&) {});
+  });
+}
+
+}  // namespace tarn::loops

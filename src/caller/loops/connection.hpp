@@ -1,0 +1,59 @@
+// A program's link to its cluster: an event loop, and the store's client on it.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/os/process.hpp"
+#include "caller/loops/driver.hpp"
+#include "net/sockets.hpp"
+#include "store/client/client.hpp"
+
+namespace tarn::loops {
+
+// Any thread but the loop's may call it. Members that return a Result wait for it.
+class Connection {
+ public:
+  static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
+
+  Scheduler& loop() { return loop_; }
+  net::Transport& transport() { return *transport_; }  // For use on the loop.
+  std::shared_ptr<const catalog::ClusterMap> map() const;
+  std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
+
+  // Runs `start(store, done)` on the loop.
+  template <class T = Nothing, class Start>
+  Result<T> ask(Start start) {
+    return driver_.await<T>([&](Done<T> done) { start(*store_, std::move(done)); });
+  }
+
+  // Makes the calls, and doesn't wait.
+  void tell_each(std::vector<net::Request> requests);
+
+ private:
+  Connection(const config::Cluster& cluster, const config::ClientKey& key);
+  void learn(const catalog::ClusterMap& map);
+
+  const std::size_t worker_memory_bytes_;
+  net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
+  std::unique_ptr<net::ClientTransport> transport_;
+  std::unique_ptr<store::Client> store_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const catalog::ClusterMap> map_;
+  Driver driver_{loop_};
+};
+
+// One request for each node's worker, or for each node if `program` is 0. They share their bytes.
+template <class Message, class Nodes>
+std::vector<net::Request> requests_for(const Nodes& nodes, ProgramId program,
+                                       const Message& message) {
+  const net::Request common = net::request({}, message);
+  std::vector<net::Request> requests;
+  for (const NodeId node : nodes) requests.emplace_back(common).to = {node, program};
+  return requests;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,402 @@
+#include "caller/loops/crew.hpp"
+
+#include <absl/strings/match.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "caller/loops/sums.hpp"
+#include "worker/relay.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using worker::Outcome;
+
+constexpr std::size_t kBytesPerRound = std::size_t{64}
+                                       << 20;  // Of blocks read or written by the caller.
+
+constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
+constexpr Duration kLongestGrace = std::chrono::seconds(10);
+
+std::atomic<std::uint64_t> workspaces = 0;
+
+// The leader, which has the group's blobs and usually a warm worker; or else the nearest thing to
+// it.
+std::vector<NodeId> avoiding_suspects(std::vector<NodeId> leaders, const catalog::ClusterMap& map,
+                                      const Workers& workers) {
+  const auto is_sound = [&](NodeId node) { return !workers.is_suspect(node); };
+  for (std::size_t group = 0; group < leaders.size(); ++group) {
+    if (is_sound(leaders[group])) continue;
+    std::vector<NodeId> others = map.groups[group];
+    for (std::size_t k = 0; k < map.members.size(); ++k)
+      others.push_back(map.members[(group + k) % map.members.size()].id);
+    if (const auto found = std::ranges::find_if(others, is_sound); found != others.end())
+      leaders[group] = *found;
+  }
+  return leaders;
+}
+
+double now_ns(const Program& program) {
+  return static_cast<double>(program.connection->loop().now().time_since_epoch().count());
+}
+
+// A workspace of one group, as a single call has, can be at home anywhere.
+std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::ClusterMap& map,
+                                    const Program& program, const store::Snapshot& snapshot) {
+  if (program.policy.kind != placement::Policy::Kind::kAdaptive || snapshot.index.size() != 1)
+    return homes;
+  const std::size_t group = number(snapshot.index.begin()->first);
+  std::vector<NodeId> replicas = map.groups.at(group);
+  std::vector<NodeId> others;
+  for (std::size_t k = 1; k <= std::min(kOtherHomes, map.members.size()); ++k)
+    others.push_back(map.members[(group * kOtherHomes + k) % map.members.size()].id);
+  for (std::vector<NodeId>* nodes : {&replicas, &others})
+    std::erase_if(*nodes, [&](NodeId node) { return program.workers.is_suspect(node); });
+  homes.at(group) = program.queues.choose(homes.at(group), replicas, others, now_ns(program));
+  return homes;
+}
+
+workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
+                                  const std::vector<NodeId>& nodes_by_group) {
+  workspace::WorkspaceSpec spec{.id = ++workspaces};
+  for (const auto& [slot, array] : arrays.live) spec.arrays.push_back(array->spec);
+  for (const auto& [group, index] : snapshot.index)
+    spec.homes.emplace_back(group, workspace::Home{nodes_by_group.at(number(group)), index});
+  return spec;
+}
+
+std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
+  std::erase(nodes, node);
+  return nodes;
+}
+
+void add_up(std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); }
+
+bool is_on_this_machine(const catalog::Member& member) {
+  static const std::string kName = [] {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    return std::string(name.data());
+  }();
+  return member.host == kName || member.machine == kName || member.host == "localhost" ||
+         absl::StartsWith(member.host, "127.");
+}
+
+}  // namespace
+
+Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+           std::vector<NodeId> leaders, Duration least_patience)
+    : program_(program),
+      map_(program.connection->map()),
+      nodes_by_group_(avoiding_queues(avoiding_suspects(std::move(leaders), *map_, program.workers),
+                                      *map_, program, snapshot)),
+      snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
+      slots_(arrays.slots),
+      most_blocks_(arrays.most_blocks),
+      least_patience_(least_patience) {}
+
+Crew::~Crew() {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, start] : roll_.starts) nodes.push_back(node);
+  for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
+  program_.connection->tell_each(
+      requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
+}
+
+bool Crew::is_short_of(std::vector<NodeId> leaders) const {
+  const auto count = [](const std::vector<NodeId>& nodes) {
+    return std::set(nodes.begin(), nodes.end()).size();
+  };
+  if (!stand_ins_.empty()) return true;
+  return leaders.size() == nodes_by_group_.size() &&
+         count(avoiding_suspects(std::move(leaders), *map_, program_.workers)) >
+             count(nodes_by_group_);
+}
+
+Duration Crew::patience() const {
+  return std::max(
+      {least_patience_, program_.vigil.patience(), std::min(stake_.load(), kLongestGrace)});
+}
+
+// Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
+// costs little more than the replay if the node is gone, and saves it if not.
+Duration Crew::grace(Time began) const {
+  return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
+}
+
+Outcome Crew::run(const Operation& operation, std::uint32_t step) {
+  if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
+    return write(*writes, step);
+  if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);
+  const std::shared_ptr<void> turn = program_.workers.wait_for_globals(operation.job.globals);
+  if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
+    const NodeId runner = runner_for(*call, operation.job.packed.size());
+    program_.queues.begin(runner);
+    Outcome outcome = launch(worker::SingleCall{runner}, {runner}, operation.job, step);
+    program_.queues.end(runner, outcome.traffic.queued_ns, outcome.traffic.ran_ns,
+                        now_ns(program_));
+    return outcome;
+  }
+  const auto& given = std::get<Operation::Loop>(operation.kind);
+  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
+  std::set<NodeId> runners;
+  for (const GroupId group : layout::Layout(loop.layout).groups())
+    runners.insert(loop.runners.emplace_back(group, node_for(group)).second);
+  std::ranges::sort(loop.runners);
+  if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step);
+  Outcome outcome;
+  for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
+       left -= loop.stencil->depth) {
+    loop.stencil->depth = std::min(loop.stencil->depth, left);
+    outcome.add(launch(loop, runners, operation.job, step));
+  }
+  return outcome;
+}
+
+NodeId Crew::node_for(GroupId group) const {
+  const std::lock_guard lock(mutex_);
+  return nodes_by_group_[number(group) % nodes_by_group_.size()];
+}
+
+// A call that fetches runs on the caller's machine, where there is a node on it.
+NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) const {
+  const NodeId owner = node_for(call.group);
+  std::vector<NodeId> near;
+  std::vector<NodeId> far;
+  for (const catalog::Member& member : map_->members)
+    if (!program_.workers.is_suspect(member.id))
+      (is_on_this_machine(member) ? near : far).push_back(member.id);
+
+  thread_local std::minstd_rand random(std::random_device{}());
+  const placement::Policy& policy = program_.policy;
+  const bool adaptive = policy.kind == placement::Policy::Kind::kAdaptive;
+  const bool ship =
+      adaptive
+          ? packed_size <= call.block_bytes || near.empty() || std::ranges::count(near, owner) > 0
+          : std::bernoulli_distribution(
+                policy.kind == placement::Policy::Kind::kRandom ? 0.5 : policy.shipped)(random);
+  const std::vector<NodeId>& choices = near.empty() ? far : near;
+  return ship || choices.empty() ? owner
+                                 : choices[static_cast<std::size_t>(getpid()) % choices.size()];
+}
+
+Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+                     const worker::Job& job, std::uint32_t step) {
+  std::set<NodeId> nodes = runners;
+  for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
+  Roll enrolled = roll();
+  const std::size_t briefed = enrolled.starts.size();
+  Outcome started = program_.workers.enrol(nodes, enrolled);
+  {
+    const std::lock_guard lock(mutex_);
+    roll_ = enrolled;
+  }
+  if (!started.status.ok()) return started;
+
+  reading_ = std::holds_alternative<worker::Idle>(kind);
+  const bool single = std::holds_alternative<worker::SingleCall>(kind);
+  worker::StartLaunch message{
+      snapshot_.spec().id,
+      enrolled.starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
+      {launches_++, step},
+      slots_,
+      most_blocks_,
+      {nodes.begin(), nodes.end()},
+      written_,
+      program_.policy,
+      std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
+      std::move(kind),
+      job,
+      stand_ins_};
+  Outcome outcome =
+      single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
+  note_writes(outcome);
+  return outcome;
+}
+
+// Only its runner needs the arguments.
+Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
+  const ProgramId program = roll().program;
+  std::vector<net::Request> requests{net::request({runner, program}, message)};
+  message.job.packed = {};
+  std::ranges::move(requests_for(without(message.nodes, runner), program, message),
+                    std::back_inserter(requests));
+  return call_each<Outcome>(std::move(requests), add_up);
+}
+
+// When a node that can be spared is lost, the launch is sent again with a stand-in. The others go
+// on from where they are, or repeat their replies.
+Outcome Crew::see_through(worker::StartLaunch message) {
+  const Time began = program_.connection->loop().now();
+  while (true) {
+    // A node whose link is full answers pings late, but the others go on hearing from it.
+    const auto grace_for = [&](NodeId node, Duration silence) {
+      const auto [can_spare, heard] = ask_about(node, silence / 2, message);
+      return heard ? silence + silence / 2 : can_spare ? Duration{} : grace(began);
+    };
+    Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message), add_up,
+                                         {message.nodes, grace_for});
+    if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
+        !ask_about(*outcome.suspect, {}, message).can_spare)
+      return outcome;
+    find_stand_in(*outcome.suspect, message);
+  }
+}
+
+worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
+                                        const worker::StartLaunch& message) {
+  using Reply = worker::AskAbout::Reply;
+  const auto* loop = std::get_if<worker::Loop>(&message.kind);
+  const std::vector<NodeId> others = without(message.nodes, node);
+  if (others.empty() || others.size() == message.nodes.size()) return {};
+  Reply all{.can_spare = !needed_.contains(node) && (loop == nullptr || !loop->stencil)};
+  if (!all.can_spare && lately == Duration{}) return all;
+  const worker::AskAbout question{{message.workspace, message.turn.launch}, node, lately.count()};
+  const Outcome asked = call_each<Reply>(requests_for(others, roll().program, question),
+                                         [&](std::size_t, Reply reply, Outcome&) {
+                                           all.can_spare &= reply.can_spare;
+                                           all.heard |= reply.heard;
+                                         });
+  all.can_spare &= asked.status.ok();
+  return all;
+}
+
+// A replica of one of its groups is best, as it has some of the blocks on its own disk.
+void Crew::find_stand_in(NodeId silent, worker::StartLaunch& message) {
+  std::erase(message.nodes, silent);
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> choices;
+  for (std::size_t group = 0; group < nodes_by_group_.size(); ++group)
+    if (nodes_by_group_[group] == silent)
+      std::ranges::copy(map_->groups[group], std::back_inserter(choices));
+  const auto replica = std::ranges::find_first_of(choices, message.nodes);
+  const NodeId node = replica != choices.end() ? *replica : message.nodes.front();
+  std::ranges::replace(nodes_by_group_, silent, node);
+  snapshot_.move_homes(silent, node);
+  roll_.starts.erase(silent);
+  needed_.insert(node);
+  stand_ins_.push_back({silent, node});
+  message.stand_ins = stand_ins_;
+}
+
+void Crew::note_writes(const Outcome& outcome) {
+  written_ = outcome.arrays_written;
+  for (const GroupId group : outcome.groups_written) needed_.insert(node_for(group));
+}
+
+Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
+  Outcome outcome = launch(worker::Idle{}, {}, {}, step);
+  reading_ = false;
+  auto messages =
+      address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
+  note_writes(outcome);
+  const ProgramId program = roll().program;
+  for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
+    std::vector<net::Request> requests;
+    for (std::size_t bytes = 0; next < messages.size() && bytes < kBytesPerRound; ++next) {
+      messages[next].second.id = next;
+      requests.push_back(net::request({messages[next].first, program}, messages[next].second));
+      bytes += size_of(requests.back().payload);
+    }
+    outcome.add(call_each<Nothing>(std::move(requests), [](std::size_t, Nothing, Outcome&) {}));
+  }
+  return outcome;
+}
+
+// The results are written as increments and the reads go unreported, so that if another program
+// changes the elements, the step is replayed and doesn't fail.
+Outcome Crew::add(const Operation::Sums& sums, std::uint32_t step) {
+  std::vector<BlockNumber> blocks;
+  for (const auto& [block, elements] : sums.terms) blocks.push_back(block);
+  Operation::Writes writes;
+  const Outcome outcome = read(sums.slot, blocks, step, [&](BlockNumber block, Bytes contents) {
+    const workspace::OpenArray& array = *snapshot_.array(sums.slot);
+    workspace::BlockWrites& changes =
+        writes.blocks.emplace_back(workspace::BlockWrites{sums.slot, block});
+    for (const auto& [offset, terms] : sums.terms.at(block)) {
+      const detail::Bits before = array.load(contents.data(), offset);
+      add_difference(array.spec.type, before, add_in_turn(array.spec.type, before, terms), offset,
+                     changes.increments);
+    }
+  });
+  return outcome.status.ok() ? write(writes, step) : outcome;
+}
+
+Outcome Crew::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
+                   const TakeBlock& take) {
+  const workspace::OpenArray* array = snapshot_.array(slot);
+  if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
+  Outcome outcome = reading_ ? Outcome{} : launch(worker::Idle{}, {}, {}, step);
+  const ProgramId program = roll().program;
+  const std::size_t round = std::clamp<std::size_t>(kBytesPerRound / array->shape.bytes(), 1, 1024);
+  for (std::size_t first = 0; first < blocks.size() && outcome.status.ok(); first += round) {
+    std::vector<net::Request> requests;
+    for (std::size_t k = first; k < std::min(first + round, blocks.size()); ++k) {
+      const worker::FetchBlock fetch{{snapshot_.spec().id, launches_ - 1}, slot, blocks[k]};
+      requests.push_back(
+          net::request({node_for(array->layout.group_of(blocks[k])), program}, fetch));
+      outcome.read[array->spec.id].add(blocks[k]);
+    }
+    outcome.add(call_each<worker::FetchBlock::Reply>(std::move(requests), [&](std::size_t position,
+                                                                              const auto& reply,
+                                                                              Outcome&) {
+      const std::size_t size = array->shape.bytes();
+      take(blocks[first + position],
+           (reply.contents.size() == size ? reply.contents : workspace::zero_block(size)).bytes());
+    }));
+  }
+  return outcome;
+}
+
+Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
+                   worker::SaveStep::Reply& gathered) {
+  std::set<NodeId> homes;
+  for (const GroupId group : groups) homes.insert(node_for(group));
+  request.after.workspace = snapshot_.spec().id;
+  return call_each<worker::SaveStep::Reply>(requests_for(homes, roll().program, request),
+                                            [&](std::size_t, auto reply, Outcome&) {
+                                              gathered.staged.merge(reply.staged);
+                                              worker::add_to(gathered.depends_on, reply.depends_on);
+                                            });
+}
+
+template <class Reply>
+Outcome Crew::call_each(std::vector<net::Request> requests,
+                        std::function<void(std::size_t, Reply, Outcome&)> take,
+                        Vigil::Terms terms) {
+  if (requests.empty()) return {};
+  std::vector<NodeId> nodes;
+  nodes.reserve(requests.size());
+  for (const net::Request& request : requests) nodes.push_back(request.to.node);
+  Outcome outcome;
+  if (terms.nodes.empty()) terms.nodes = nodes;
+  if (!terms.grace)
+    terms.grace = [this, began = program_.connection->loop().now()](NodeId, Duration) {
+      return grace(began);
+    };
+  terms.patience = patience();
+  const std::optional<NodeId> silent = program_.vigil.call_each(
+      std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
+        Result<Reply> reply = net::parse<Reply>(std::move(bytes));
+        reply.ok() ? take(position, std::move(*reply), outcome)
+                   : outcome.add({.status = reply.status(), .suspect = nodes[position]});
+        return outcome.status.ok();
+      });
+  if (silent) return program_.workers.note_silence(*silent);
+  if (outcome.suspect && !program_.workers.were_stopped(roll()))
+    program_.workers.note_fault(outcome.status, *outcome.suspect);
+  // Workers that were stopped after another thread's crash are no sign of a fault in this one.
+  if (outcome.status.ok() ? !program_.workers.are_still(roll())
+                          : program_.workers.were_stopped(roll()))
+    outcome.status = fault(Code::kBusy, "a worker has ended");
+  return outcome;
+}
+
+Roll Crew::roll() const {
+  const std::lock_guard lock(mutex_);
+  return roll_;
+}
+
+}  // namespace tarn::loops

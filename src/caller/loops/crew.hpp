@@ -1,0 +1,84 @@
+// The caller's side of one workspace: its workers, and one try at each thing that is asked of them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "caller/loops/operation.hpp"
+#include "caller/loops/program.hpp"
+
+namespace tarn::loops {
+
+// After an outcome that is not ok, or has a failure, the workspace is of no further use. save() may
+// be called while another thread uses the rest.
+class Crew {
+ public:
+  // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
+  Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+       std::vector<NodeId> leaders, Duration least_patience);
+  Crew(const Crew&) = delete;
+  ~Crew();
+
+  // Above every launch so far.
+  std::uint32_t next_launch() const { return launches_; }
+
+  // Whether a new crew would spread the groups better.
+  bool is_short_of(std::vector<NodeId> leaders) const;
+  // How long the operations took that would have to be replayed if this workspace were lost.
+  void set_stake(Duration stake) { stake_ = stake; }
+  Duration patience() const;
+
+  worker::Outcome run(const Operation& operation, std::uint32_t step);
+
+  // Gives each block's contents to `take`, on the loop's thread and in any order.
+  using TakeBlock = std::function<void(BlockNumber, Bytes)>;
+  worker::Outcome read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
+                       const TakeBlock& take);
+
+  // Has the homes of `groups` upload their writes, and gathers their replies.
+  worker::Outcome save(worker::SaveStep request, const std::set<GroupId>& groups,
+                       worker::SaveStep::Reply& gathered);
+
+ private:
+  NodeId node_for(GroupId group) const;
+  NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
+  worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+                         const worker::Job& job, std::uint32_t step);
+  worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
+  worker::Outcome see_through(worker::StartLaunch message);
+  worker::AskAbout::Reply ask_about(NodeId node, Duration lately,
+                                    const worker::StartLaunch& message);
+  void find_stand_in(NodeId silent, worker::StartLaunch& message);
+  void note_writes(const worker::Outcome& outcome);
+  worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
+  worker::Outcome add(const Operation::Sums& sums, std::uint32_t step);
+  // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
+  // is filled in.
+  template <class Reply>
+  worker::Outcome call_each(std::vector<net::Request> requests,
+                            std::function<void(std::size_t, Reply, worker::Outcome&)> take,
+                            Vigil::Terms terms = {});
+  Duration grace(Time began) const;
+  Roll roll() const;
+
+  Program& program_;
+  const std::shared_ptr<const catalog::ClusterMap> map_;
+  std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
+  workspace::Snapshot snapshot_;
+  const Slot slots_;
+  const std::uint64_t most_blocks_;
+  const Duration least_patience_;
+  std::atomic<Duration> stake_{};
+  std::atomic<std::uint32_t> launches_ = 0;
+  std::set<ArrayId> written_;  // By the last launch.
+  bool reading_ = false;       // The last launch was an idle one, and wrote nothing.
+  std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
+  std::vector<worker::StandIn> stand_ins_;
+
+  mutable std::mutex mutex_;
+  Roll roll_;
+};
+
+}  // namespace tarn::loops

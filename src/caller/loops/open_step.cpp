@@ -1,0 +1,157 @@
+#include "caller/loops/open_step.hpp"
+
+#include "base/layout/overlap.hpp"
+#include "caller/loops/sums.hpp"
+#include "worker/workspace/outbox.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using detail::Bits;
+
+constexpr std::size_t kMostBufferedWrites = std::size_t{1} << 20;
+constexpr std::size_t kMostLaterTerms = std::size_t{1} << 22;
+constexpr std::size_t kMostCachedBytes = std::size_t{1} << 30;
+constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
+
+}  // namespace
+
+Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
+  Status status;
+  const Bits value = writes_.read(array, place, [&]() -> Bits {
+    const ArrayId id = array.spec.id;
+    if (const auto found = cache_.find({id, place.block}); found != cache_.end())
+      return array.load(found->second.data(), place.offset);
+
+    // Blocks that are read ahead count as read, so only a scan in progress gets them.
+    const bool scanning =
+        cache_.contains({id, place.block - 1}) && cache_.contains({id, place.block - 2});
+    const std::size_t wanted =
+        scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
+    std::vector<BlockNumber> blocks;
+    for (BlockNumber block = place.block;
+         block < std::min(place.block + wanted, array.layout.block_count()); ++block)
+      blocks.push_back(block);
+    if (cached_bytes_ > kMostCachedBytes) {
+      cache_.clear();
+      cached_bytes_ = 0;
+    }
+    status = chain_.read(step_, array.spec.slot, blocks, [&](BlockNumber block, Bytes contents) {
+      cache_[{id, block}] = Buffer::copy_of(contents);
+      cached_bytes_ += contents.size();
+    });
+    return status.ok() ? array.load(cache_.at({id, place.block}).data(), place.offset) : 0;
+  });
+  if (!status.ok()) return status;
+  if (later_terms_.empty()) return value;
+  const auto later = later_terms_.extract({array.spec.slot, place.block, place.offset});
+  if (!later) return value;
+  const Bits total = add_in_turn(array.spec.type, value, later.mapped());
+  writes_.assign(array.spec.slot, place, total);
+  return total;
+}
+
+Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits value) {
+  if (Status status = make_room(array); !status.ok()) return status;
+  if (!later_terms_.empty()) later_terms_.erase({array->spec.slot, place.block, place.offset});
+  writes_.assign(array->spec.slot, place, value);
+  return {};
+}
+
+Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits increment) {
+  if (Status status = make_room(array); !status.ok()) return status;
+  const Bits term = workspace::term_of(array->spec.type, increment);
+  const Element element{array->spec.slot, place.block, place.offset};
+  const auto* earlier = writes_.find(array->spec.slot, place);
+  // The closure's increments come one after another, so each is rounded before the next. Reading
+  // the element to do so would make the step depend on it, and is put off where it can be.
+  if (workspace::is_float(array->spec.type) &&
+      ((earlier != nullptr && !earlier->terms.empty()) || later_terms_.contains(element))) {
+    if (later_terms_made_ < kMostLaterTerms) {
+      ++later_terms_made_;
+      later_terms_[element].push_back(term);
+      return {};
+    }
+    const Result<Bits> value = read(*array, place);
+    if (!value.ok()) return value.status();
+    writes_.assign(array->spec.slot, place, *value);
+  }
+  writes_.add(*array, place, term);
+  return {};
+}
+
+// This comes before a write is buffered, so that one that fails has not been made.
+Status OpenStep::make_room(const Arrays::Pointer& array) {
+  written_.try_emplace(array->spec.slot, array);
+  return writes_.entries().size() < kMostBufferedWrites ? Status{} : flush();
+}
+
+Status OpenStep::get(const KnownArray& array, const layout::Region& region,
+                     std::span<std::byte> values) {
+  if (Status status = flush(); !status.ok()) return status;
+  return chain_.read(
+      step_, array.spec.slot, array.layout.blocks_in(region),
+      [&](BlockNumber block, Bytes contents) {
+        const layout::Overlap overlap = layout::overlap_of(array.layout, block, region);
+        layout::copy(contents.data(), {array.spec.layout.block, overlap.in_block}, values.data(),
+                     {region.extents, overlap.in_region}, array.element_size);
+      });
+}
+
+Status OpenStep::put(const KnownArray& array, const layout::Region& region, Bytes values) {
+  if (Status status = chain_.check_room(step_, values.size()); !status.ok()) return status;
+  Operation::Writes writes;
+  for (const BlockNumber block : array.layout.blocks_in(region)) {
+    const layout::Overlap overlap = layout::overlap_of(array.layout, block, region);
+    const MutableBuffer packed(overlap.size() * array.element_size);
+    layout::copy(values.data(), {region.extents, overlap.in_region}, packed.data(),
+                 layout::Selection::packed(overlap.in_block.count), array.element_size);
+    writes.blocks.push_back({.slot = array.spec.slot,
+                             .block = block,
+                             .box = workspace::BoxWrite{overlap.in_block.first,
+                                                        overlap.in_block.count, packed.freeze()}});
+  }
+  return run({std::move(writes)}).status();
+}
+
+Result<worker::Outcome> OpenStep::run(Operation operation) {
+  if (Status status = flush(); !status.ok()) return status;
+  return run_now(std::move(operation));
+}
+
+Status OpenStep::flush() {
+  if (Status status = flush_writes(); !status.ok()) return status;
+  while (!later_terms_.empty()) {
+    Operation::Sums sums{std::get<0>(later_terms_.begin()->first)};
+    for (const auto& [element, terms] : later_terms_)
+      if (const auto [slot, block, offset] = element; slot == sums.slot)
+        sums.terms[block][offset] = terms;
+    const Slot done = sums.slot;
+    if (Status status = run_now({std::move(sums)}).status(); !status.ok()) return status;
+    absl::erase_if(later_terms_,
+                   [&](const auto& entry) { return std::get<0>(entry.first) == done; });
+  }
+  return {};
+}
+
+Status OpenStep::flush_writes() {
+  if (writes_.entries().empty()) return {};
+  workspace::Outbox outbox;
+  for (const auto& entry : writes_.entries()) outbox.add(*written_.at(entry.slot), entry, 0);
+  Status status = run_now({Operation::Writes{outbox.take()}}).status();
+  if (status.ok()) writes_.clear();
+  return status;
+}
+
+Result<worker::Outcome> OpenStep::run_now(Operation operation) {
+  Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation));
+  if (!outcome.ok()) return outcome;
+  absl::erase_if(cache_, [&](const auto& entry) {
+    const bool stale = outcome->arrays_written.contains(entry.first.first);
+    if (stale) cached_bytes_ -= entry.second.size();
+    return stale;
+  });
+  return outcome;
+}
+
+}  // namespace tarn::loops

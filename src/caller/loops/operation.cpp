@@ -1,0 +1,15 @@
+#include "caller/loops/operation.hpp"
+
+namespace tarn::loops {
+
+std::size_t Operation::bytes() const {
+  std::size_t total = sizeof *this + job.packed.size() + job.globals.size();
+  if (const auto* writes = std::get_if<Writes>(&kind))
+    for (const workspace::BlockWrites& block : writes->blocks) total += worker::bytes_in(block);
+  if (const auto* sums = std::get_if<Sums>(&kind))
+    for (const auto& [block, elements] : sums->terms)
+      for (const auto& [offset, terms] : elements) total += 80 + sizeof terms[0] * terms.size();
+  return total;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,44 @@
+// What all of a program's loops share.
+#pragma once
+
+#include <atomic>
+
+#include "caller/loops/arrays.hpp"
+#include "caller/loops/connection.hpp"
+#include "caller/loops/workers.hpp"
+#include "placement/policy.hpp"
+#include "placement/queues.hpp"
+
+namespace tarn::loops {
+
+struct Program {
+  Program(std::unique_ptr<Connection> opened, placement::Policy chosen, bool own_executable)
+      : connection(std::move(opened)),
+        policy(chosen),
+        vigil(*connection),
+        workers(*connection, vigil, own_executable) {}
+
+  // What one step may keep in the caller: half of this machine's memory, and no more than all the
+  // workers have together.
+  std::size_t most_kept_bytes() const;
+
+  // Blocks that were just replaced or removed stay on disk for a few seconds, so a write that finds
+  // the disks full is worth one more try after that.
+  void note_garbage() { garbage_gone_at = connection->loop().now() + std::chrono::seconds(5); }
+
+  const std::unique_ptr<Connection> connection;
+  const placement::Policy policy;
+  Arrays arrays;
+  Vigil vigil;
+  Workers workers;
+  placement::Queues queues;
+  std::atomic<Time> garbage_gone_at{};
+};
+
+std::size_t machine_memory_bytes();
+
+// The layout of an open array over this domain, which may date from a smaller cluster; or else a
+// new one.
+Result<catalog::LayoutSpec> layout_for(const Program& program, const detail::AnyDomain& domain);
+
+}  // namespace tarn::loops

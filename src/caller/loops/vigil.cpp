@@ -1,0 +1,85 @@
+#include "caller/loops/vigil.hpp"
+
+#include <map>
+
+namespace tarn::loops {
+namespace {
+
+constexpr Duration kLeastPatience = std::chrono::seconds(3);
+constexpr int kLimitsInPatience = 16;
+// Among more, the pings measured before a loop say too little of the queues that it will make.
+constexpr std::ptrdiff_t kFewNodes = 100;
+
+using Silence = std::pair<NodeId, Duration>;
+
+}  // namespace
+
+// Used on the loop. It wakes the thread with a silent node to judge, or with none at the end.
+struct Vigil::Wait {
+  std::size_t left = 0;  // It falls to 0 when the thread leaves, and what `take` refers to with it.
+  std::map<NodeId, Duration> silences;
+  std::map<NodeId, Duration> graces;
+  Done<std::optional<Silence>> wake;  // Empty while the thread is away.
+
+  void review() {
+    if (!wake) return;
+    while (left > 0 && !silences.empty()) {
+      const Silence silence = *silences.begin();
+      silences.erase(silence.first);
+      if (silence.second >= graces[silence.first])
+        return std::exchange(wake, nullptr)(std::optional(silence));
+    }
+    if (left == 0) std::exchange(wake, nullptr)(std::optional<Silence>());
+  }
+};
+
+std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const Terms& terms,
+                                       const Take& take) {
+  if (requests.empty()) return std::nullopt;
+  const auto wait = std::make_shared<Wait>(Wait{requests.size()});
+  const std::uint64_t name = ++waits_;
+  const auto resume = [&](const Task& first) {
+    return *connection_.ask<std::optional<Silence>>([&](store::Client&, auto done) {
+      wait->wake = std::move(done);
+      first();
+      wait->review();
+    });
+  };
+  std::optional<Silence> silent = resume([&] {
+    connection_.transport().call_each(std::move(requests), {.patience = terms.patience},
+                                      [wait, &take](std::size_t position, Result<Buffer> reply) {
+                                        if (wait->left == 0) return;
+                                        wait->left =
+                                            take(position, std::move(reply)) ? wait->left - 1 : 0;
+                                        wait->review();
+                                      });
+    lookout_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
+      wait->silences[node] = silence;
+      wait->review();
+    });
+  });
+  std::optional<NodeId> overdue;
+  while (silent) {
+    const Silence silence = *silent;
+    const Duration grace = terms.grace(silence.first, silence.second);
+    silent = resume([&] {
+      wait->graces[silence.first] = grace;
+      wait->silences.erase(silence.first);
+      if (grace > silence.second || wait->left == 0) return;
+      wait->left = 0;
+      overdue = silence.first;
+    });
+  }
+  connection_.loop().post([this, name] {
+    lookout_.end(name);
+    limit_ = lookout_.limit();
+  });
+  return overdue;
+}
+
+Duration Vigil::patience() const {
+  const auto nodes = std::max(kFewNodes, std::ssize(connection_.map()->members));
+  return std::max(kLeastPatience, kLimitsInPatience * limit_.load()) * nodes / kFewNodes;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,47 @@
+// Waits for many calls for as long as the nodes that they depend on are alive, however slow.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "caller/loops/connection.hpp"
+#include "net/lookout/lookout.hpp"
+
+namespace tarn::loops {
+
+// Any thread but the loop's may call it.
+class Vigil {
+ public:
+  struct Terms {
+    std::vector<NodeId> nodes;  // Any of which can hold the calls up.
+    // How long a silent node is worth waiting for, given its silence so far. The waiting thread
+    // asks this again when that time is up, until the answer is no more than the silence.
+    std::function<Duration(NodeId, Duration)> grace;
+    Duration patience{};  // For each call, as patience() gives it.
+  };
+  using Take = std::function<bool(std::size_t, Result<Buffer>)>;
+
+  explicit Vigil(Connection& connection)
+      : connection_(connection), lookout_(connection.transport()) {}
+
+  // Gives each reply to `take` on the loop, until that returns false, all are in, or a node has
+  // been silent beyond its grace. Returns that node.
+  std::optional<NodeId> call_each(std::vector<net::Request> requests, const Terms& terms,
+                                  const Take& take);
+
+  // The lookout finds stopped nodes. A call's own patience is left to find a stopped worker, or a
+  // cut between two nodes, and its pings wait behind the worker's traffic. So it is long.
+  Duration patience() const;
+
+ private:
+  struct Wait;
+
+  Connection& connection_;
+  lookout::Lookout lookout_;
+  std::atomic<Duration> limit_{};  // The lookout's, when the last wait ended.
+  std::atomic<std::uint64_t> waits_ = 0;
+};
+
+}  // namespace tarn::loops

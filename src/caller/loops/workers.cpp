@@ -1,0 +1,234 @@
+#include "caller/loops/workers.hpp"
+
+#include <openssl/sha.h>
+
+#include <cerrno>
+#include <fstream>
+#include <sstream>
+
+#include "net/config/keys.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kKeepEvery = 500ms;
+constexpr std::size_t kAskedForProgress = 16;
+// After a failed call. The node may answer this program, and still be cut off from the others.
+constexpr auto kSuspectFor = 2s;
+constexpr auto kBadDiskFor = 60s;
+// Starting a worker loads its machine before any ping has shown it.
+constexpr Duration kGraceToStart = 1s;
+
+ProgramId new_program_id() {
+  std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
+  config::fill_random(bytes);
+  return ProgramId{std::bit_cast<std::uint64_t>(bytes) | 1};
+}
+
+std::vector<NodeId> nodes_in(const std::map<NodeId, std::uint64_t>& running) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(running.size());
+  for (const auto& [node, start] : running) nodes.push_back(node);
+  return nodes;
+}
+
+bool is_disk_fault(const Status& status) {
+  return status.code == Code::kNoSpace || status.code == Code::kIo;
+}
+
+}  // namespace
+
+Workers::Workers(Connection& connection, Vigil& vigil, bool own_executable)
+    : connection_(connection),
+      vigil_(vigil),
+      own_executable_(own_executable),
+      message_{.label = program_invocation_short_name},
+      program_(new_program_id()) {
+  connection_.loop().post([this] { keep_alive(); });
+}
+
+worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Roll& roll) {
+  const std::lock_guard starting(starting_);
+  std::vector<NodeId> missing;
+  {
+    const std::lock_guard lock(mutex_);
+    if (roll.starts.empty()) roll.program = program_;
+    std::ranges::copy_if(nodes, std::back_inserter(missing),
+                         [&](NodeId node) { return !running_.contains(node); });
+  }
+  if (worker::Outcome outcome = are_still(roll) ? start(missing, roll.program) : worker::Outcome{};
+      !outcome.status.ok())
+    return outcome;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const NodeId node : nodes)
+      roll.starts.emplace(node, running_.contains(node) ? running_.at(node) : 0);
+  }
+  return {.status = are_still(roll) ? Status{} : fault(Code::kBusy, "a worker has ended")};
+}
+
+worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
+  worker::Outcome outcome;
+  if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
+  node::StartWorker message = message_;
+  message.program = program;
+  for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
+       message.executable = executable_) {
+    std::vector<NodeId> lacking;
+    const std::optional<NodeId> silent = vigil_.call_each(
+        requests_for(asked, {}, message),
+        {asked, [](NodeId, Duration) { return kGraceToStart; }, vigil_.patience()},
+        [&](std::size_t position, const Result<Buffer>& reply) {
+          const NodeId node = asked[position];
+          if (reply.ok()) {
+            const std::lock_guard lock(mutex_);
+            running_[node] = ++starts_;
+          } else if (reply.code() == Code::kNotFound && message.executable.empty()) {
+            lacking.push_back(node);
+          } else {
+            note_fault(is_disk_fault(reply.status()) ? Status{Code::kUnreachable} : reply.status(),
+                       node);
+            outcome.add({.status = reply.status(), .suspect = node});
+          }
+          return true;
+        });
+    if (silent) outcome.add(note_silence(*silent));
+    asked = std::move(lacking);
+  }
+  // A node that can't store the executable is passed over, unless none can.
+  const std::lock_guard lock(mutex_);
+  if (is_disk_fault(outcome.status) && (nodes.size() == 1 || !running_.empty()))
+    outcome.status.code = Code::kUnreachable;
+  return outcome;
+}
+
+Status Workers::read_executable() {
+  if (!own_executable_ || message_.digest) return {};
+  std::ostringstream contents;
+  if (!(contents << std::ifstream("/proc/self/exe", std::ios::binary).rdbuf()))
+    return fault(Code::kIo,
+                 "cannot read this program's executable, in order to send it to the nodes. Make it "
+                 "readable");
+  executable_ = Buffer::adopt(std::move(contents).str());
+  SHA256(reinterpret_cast<const unsigned char*>(executable_.data()), executable_.size(),
+         message_.digest.emplace().data());
+  return {};
+}
+
+bool Workers::are_still(const Roll& roll) const {
+  const std::lock_guard lock(mutex_);
+  return roll.program == program_ &&
+         std::includes(running_.begin(), running_.end(), roll.starts.begin(), roll.starts.end());
+}
+
+bool Workers::were_stopped(const Roll& roll) const {
+  const std::lock_guard lock(mutex_);
+  return !roll.starts.empty() && roll.program != program_;
+}
+
+void Workers::note_fault(const Status& status, NodeId node) {
+  const std::lock_guard lock(mutex_);
+  // Workers often end together, so all are started again. That does nothing to one that lives.
+  if (status.code == Code::kNoWorker) running_.clear();
+  if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now() + kSuspectFor;
+}
+
+worker::Outcome Workers::note_silence(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  suspected_.try_emplace(node, connection_.loop().now());
+  return {.status = fault(Code::kUnreachable, "node {} has fallen silent", number(node)),
+          .suspect = node};
+}
+
+void Workers::note_bad_disk(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  bad_disks_[node] = connection_.loop().now() + kBadDiskFor;
+}
+
+void Workers::forgive_disks() {
+  const std::lock_guard lock(mutex_);
+  bad_disks_.clear();
+}
+
+bool Workers::is_suspect(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto bad = bad_disks_.find(node);
+  return suspected_.contains(node) ||
+         (bad != bad_disks_.end() && connection_.loop().now() < bad->second);
+}
+
+void Workers::stop() {
+  const std::lock_guard starting(starting_);
+  const std::lock_guard lock(mutex_);
+  connection_.tell_each(
+      requests_for(nodes_in(std::exchange(running_, {})), {}, node::StopWorker{program_}));
+  program_ = new_program_id();
+}
+
+void Workers::set_activity(node::Activity activity) {
+  const std::lock_guard lock(mutex_);
+  activity_ = std::move(activity);
+}
+
+void Workers::ask_progress(std::function<void(std::optional<double>)> done) {
+  std::unique_lock lock(mutex_);
+  std::vector<NodeId> nodes = nodes_in(running_);
+  nodes.resize(std::min(nodes.size(), kAskedForProgress));
+  std::vector<net::Request> requests = requests_for(nodes, program_, worker::GetProgress{});
+  lock.unlock();
+  if (nodes.empty()) return done(std::nullopt);
+  const auto replies = std::make_shared<std::pair<std::size_t, std::optional<double>>>();
+  connection_.transport().call_each(
+      std::move(requests), {},
+      [replies, asked = nodes.size(), done = std::move(done)](std::size_t, Result<Buffer> bytes) {
+        auto& [count, least] = *replies;
+        const auto reply = net::parse<worker::GetProgress::Reply>(std::move(bytes));
+        if (const auto part = reply.ok() ? *reply : std::nullopt)
+          least = std::min(least.value_or(1), *part);
+        if (++count == asked) done(least);
+      });
+}
+
+void Workers::keep_alive() {
+  connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
+  const std::lock_guard lock(mutex_);
+  probe_suspects();
+  if (running_.empty()) return;
+  const std::vector<NodeId> nodes = nodes_in(running_);
+  connection_.transport().call_each(
+      requests_for(nodes, {}, node::KeepWorker{program_, activity_}), {},
+      [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
+        const std::lock_guard relock(mutex_);
+        const auto found = running_.find(nodes[position]);
+        const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
+        if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
+      });
+}
+
+// Finding out by a launch would stall that launch for the whole of its patience.
+void Workers::probe_suspects() {
+  for (const auto& [node, from] : suspected_) {
+    if (connection_.loop().now() < from) continue;
+    // No workspace has number 0. Any reply will do, even that there is no such worker.
+    net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
+              {.timeout = 2 * kKeepEvery}, [this, node = node](const Result<Nothing>& reply) {
+                const std::lock_guard lock(mutex_);
+                if (reply.code() != Code::kUnreachable) suspected_.erase(node);
+              });
+  }
+}
+
+std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals) {
+  std::unique_lock lock(mutex_);
+  globals_free_.wait(lock, [&] { return globals_users_ == 0 || globals_ == globals; });
+  globals_ = globals;
+  ++globals_users_;
+  return {nullptr, [this](void*) {
+            const std::lock_guard relock(mutex_);
+            if (--globals_users_ == 0) globals_free_.notify_all();
+          }};
+}
+
+}  // namespace tarn::loops

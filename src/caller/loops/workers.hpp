@@ -1,0 +1,81 @@
+// Starts this program's workers, keeps them alive, and remembers which nodes have been failing.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "caller/loops/vigil.hpp"
+#include "node/worker_protocol.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::loops {
+
+// The very processes that hold a workspace.
+struct Roll {
+  ProgramId program{};
+  std::map<NodeId, std::uint64_t> starts;
+};
+
+// Any thread but the loop's may call it.
+class Workers {
+ public:
+  // Unless `own_executable`, the nodes' stock worker serves.
+  Workers(Connection& connection, Vigil& vigil, bool own_executable);
+
+  // Starts the workers that aren't running, and adds them all to the roll.
+  worker::Outcome enrol(const std::set<NodeId>& nodes, Roll& roll);
+  // Whether none has been started again since, which would have lost its state.
+  bool are_still(const Roll& roll) const;
+  // Whether stop() has ended them.
+  bool were_stopped(const Roll& roll) const;
+
+  // Learns from a failed call.
+  void note_fault(const Status& status, NodeId node);
+  // Passes over a node that the vigil gave up, until it answers again.
+  worker::Outcome note_silence(NodeId node);
+  // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
+  void note_bad_disk(NodeId node);
+  void forgive_disks();
+  bool is_suspect(NodeId node) const;
+  // Ends all the workers, so that the next launch starts afresh.
+  void stop();
+
+  void set_activity(node::Activity activity);
+  // Only on the loop. Gives how far the slowest of a few workers is through its part of the running
+  // loop, from 0 to 1, if any of them can tell.
+  void ask_progress(std::function<void(std::optional<double>)> done);
+
+  // A worker has one set of globals, so launches that need different ones must take turns.
+  std::shared_ptr<void> wait_for_globals(const Buffer& globals);
+
+ private:
+  worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
+  Status read_executable();
+  void keep_alive();
+  void probe_suspects();
+
+  Connection& connection_;
+  Vigil& vigil_;
+  const bool own_executable_;
+
+  std::mutex starting_;  // Held while workers start, and guards `message_`.
+  node::StartWorker message_;
+  Buffer executable_;
+
+  mutable std::mutex mutex_;
+  ProgramId program_{};
+  std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
+  std::uint64_t starts_ = 0;
+  std::map<NodeId, Time> suspected_;  // With when to begin asking whether it is back.
+  std::map<NodeId, Time> bad_disks_;  // With when to try them again.
+  node::Activity activity_;
+
+  std::condition_variable globals_free_;
+  Buffer globals_;
+  std::size_t globals_users_ = 0;
+};
+
+}  // namespace tarn::loops

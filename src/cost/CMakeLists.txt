@@ -1,1 +1,0 @@
-tarn_part(cost tarn_base)

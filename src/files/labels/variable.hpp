@@ -1,0 +1,89 @@
+// The data model that NetCDF and Zarr share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/wire.hpp"
+#include "caller/dynamic/shape.hpp"
+#include "tarn/error.hpp"
+
+namespace tarn::labels {
+
+using dynamic::Region;
+using dynamic::Shape;
+
+template <class... Arguments>
+[[noreturn]] void fail(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Holds any element exactly.
+using Number = long double;
+
+inline bool is_float(ElementType type) { return type >= ElementType::float32; }
+
+// Some numbers of one type.
+struct Values {
+  ElementType type = ElementType::float64;
+  std::vector<std::byte> bytes;
+  TARN_FIELDS(type, bytes)
+
+  static Values zeros(ElementType type, Index count) {
+    return {type, std::vector<std::byte>(count * size_of(type))};
+  }
+  // Each number must be in the range of `type`.
+  static Values of(ElementType type, const std::vector<Number>& numbers);
+
+  std::size_t size() const { return bytes.size() / size_of(type); }
+  std::vector<Number> numbers() const;
+};
+
+using Attribute = std::variant<std::string, Values>;
+using TypedAttributes = std::map<std::string, Attribute>;
+
+// Numbers are in the fewest digits that tell them apart in their type, with spaces between.
+std::string text_of(const Attribute& attribute);
+// Empty if there is no such attribute.
+std::string text_of(const TypedAttributes& attributes, const std::string& name);
+std::vector<std::string> words_of(const TypedAttributes& attributes, const std::string& name);
+
+struct Variable {
+  std::string name;
+  ElementType type = ElementType::float64;
+  std::vector<std::string> dimensions;
+  Shape extents;
+  TypedAttributes attributes;
+  TARN_FIELDS(name, type, dimensions, extents, attributes)
+};
+
+// The name of an axis that has none.
+inline std::string default_dimension(std::size_t axis) { return fmt::format("dim_{}", axis); }
+
+// A variable that is small enough to hold: a coordinate, its bounds, or a grid mapping.
+struct Label {
+  Variable variable;
+  Values values;
+  TARN_FIELDS(variable, values)
+};
+
+// A variable, and all that describes it.
+struct Field {
+  Variable variable;
+  std::map<std::string, Label> labels;
+  TypedAttributes file_attributes;
+  TARN_FIELDS(variable, labels, file_attributes)
+};
+
+// Takes the names of labels that the field lacks out of the attributes that refer to labels.
+void drop_dangling_references(Field& field);
+
+// The names of the labels that a variable's attributes refer to.
+std::vector<std::string> references_of(const Variable& variable);
+
+}  // namespace tarn::labels

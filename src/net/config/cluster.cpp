@@ -1,0 +1,231 @@
+#include "net/config/cluster.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cctype>
+#include <charconv>
+#include <limits>
+#include <map>
+#include <set>
+
+#include "net/config/keys.hpp"
+#include "net/config/toml_file.hpp"
+
+namespace tarn::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kFormat = 1;
+constexpr std::size_t kReplicas = 3;
+constexpr std::int64_t kMaxThreads = 4096;
+constexpr std::int64_t kMaxNodeId = std::numeric_limits<std::int32_t>::max();
+constexpr std::int64_t kMaxRepairAfterSeconds = std::numeric_limits<std::uint32_t>::max();
+constexpr mode_t kReadableByAll = 0644;
+
+fs::path folder_of(const fs::path& file) {
+  return fs::absolute(file).lexically_normal().parent_path();
+}
+
+std::uint64_t read_id(TomlReader& reader) {
+  const std::string digits = reader.text(reader.root(), "id");
+  if (!reader.status().ok()) return 0;
+  std::uint64_t id = 0;
+  const char* end = digits.data() + digits.size();
+  if (digits.size() != 16 || std::from_chars(digits.data(), end, id, 16).ptr != end || id == 0) {
+    reader.refuse(*reader.root().get("id"), "'id' must be 16 hexadecimal digits, not all zero");
+  }
+  return id;
+}
+
+std::uint64_t read_size(TomlReader& reader, std::string_view key) {
+  const auto size = parse_size(reader.text(reader.root(), key, "0"));
+  if (size.ok()) return *size;
+  if (reader.status().ok()) reader.refuse(*reader.root().get(key), size.status().message);
+  return 0;
+}
+
+Node read_node(TomlReader& reader, const toml::table& table) {
+  reader.allow_only(table, {"id", "host", "port", "machine", "rack"});
+  Node node;
+  node.id = static_cast<NodeId>(reader.integer(table, "id", 0, kMaxNodeId));
+  node.host = reader.text(table, "host");
+  if (node.host.empty() || node.host.find_first_of(" \t\r\n/") != std::string::npos) {
+    reader.refuse(table, "'host' must be a host name or a numeric address");
+  }
+  node.port = reader.integer(table, "port", 1, std::numeric_limits<std::uint16_t>::max());
+  node.machine = reader.text(table, "machine", "");
+  if (node.machine.empty()) node.machine = node.host;
+  node.rack = reader.text(table, "rack", "");
+  return node;
+}
+
+// Finds nodes that contradict earlier ones.
+class Census {
+ public:
+  // The cause, or nothing if the node fits.
+  std::string add(const Node& node) {
+    if (!ids_.insert(node.id).second) {
+      return fmt::format("two nodes have the id {}", number(node.id));
+    }
+    if (!addresses_.emplace(node.host, node.port).second) {
+      return fmt::format("two nodes have the address {}:{}", node.host, node.port);
+    }
+    if (racks_.try_emplace(node.machine, node.rack).first->second != node.rack) {
+      return fmt::format("machine '{}' is in two racks", node.machine);
+    }
+    return {};
+  }
+
+  std::size_t machines() const { return racks_.size(); }
+
+ private:
+  std::set<NodeId> ids_;
+  std::set<std::pair<std::string, std::uint16_t>> addresses_;
+  std::map<std::string, std::string> racks_;
+};
+
+std::vector<Node> read_nodes(TomlReader& reader, std::string_view section) {
+  const toml::node* list = reader.root().get(section);
+  if (list == nullptr || !list->is_array_of_tables()) {
+    reader.refuse(
+        list != nullptr ? *list : reader.root(),
+        fmt::format("a cluster needs at least 3 nodes, each in a [[{}]] section", section));
+    return {};
+  }
+  std::vector<Node> nodes;
+  Census census;
+  for (const toml::node& entry : *list->as_array()) {
+    nodes.push_back(read_node(reader, *entry.as_table()));
+    if (const auto cause = census.add(nodes.back()); !cause.empty()) reader.refuse(entry, cause);
+  }
+  if (nodes.size() < kReplicas) {
+    reader.refuse(*list, fmt::format("a cluster needs at least 3 nodes, one for each replica, but "
+                                     "this one has {}",
+                                     nodes.size()));
+  } else if (census.machines() == 2) {
+    reader.refuse(*list,
+                  "two machines can't keep data safe, as one would hold two of three replicas; "
+                  "use one machine, or three or more");
+  }
+  std::ranges::sort(nodes, {}, &Node::id);
+  return nodes;
+}
+
+Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
+  TomlReader reader(file, text, kFormat);
+  const toml::table& root = reader.root();
+  reader.allow_only(root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key",
+                           "repair_after_s", "node", "founder"});
+  const auto read_path = [&](std::string_view key, const fs::path& otherwise) {
+    return (folder_of(file) / reader.text(root, key, otherwise.string())).lexically_normal();
+  };
+  Cluster cluster;
+  cluster.id = read_id(reader);
+  cluster.threads = reader.integer(root, "threads", 1, kMaxThreads, cluster.threads);
+  cluster.memory_bytes = read_size(reader, "memory");
+  cluster.disk_bytes = read_size(reader, "disk");
+  cluster.node_key = read_path("node_key", cluster.node_key);
+  cluster.client_key = read_path("client_key", cluster.client_key);
+  cluster.repair_after_s =
+      reader.integer(root, "repair_after_s", 1, kMaxRepairAfterSeconds, cluster.repair_after_s);
+  cluster.nodes = read_nodes(reader, "node");
+  if (root.contains("founder")) cluster.founders = read_nodes(reader, "founder");
+  if (!reader.status().ok()) return reader.status();
+  return cluster;
+}
+
+std::string format_size(std::uint64_t bytes) {
+  const int power = bytes == 0 ? 0 : std::min(std::countr_zero(bytes) / 10, 4);
+  if (power == 0) return std::to_string(bytes);
+  return fmt::format("{}{}iB", bytes >> (10 * power), std::string_view("KMGT")[power - 1]);
+}
+
+// A key that lies under the file's folder is named relative to it, so that the folder can move.
+std::string format_path(const fs::path& file, const fs::path& key) {
+  const fs::path relative = key.lexically_relative(folder_of(file));
+  return quote((relative.empty() || *relative.begin() == ".." ? key : relative).string());
+}
+
+std::string format_nodes(std::string_view section, const std::vector<Node>& nodes) {
+  std::string text;
+  for (const Node& node : nodes) {
+    text += fmt::format("\n[[{}]]\nid = {}\nhost = {}\nport = {}\n", section, number(node.id),
+                        quote(node.host), node.port);
+    if (!node.machine.empty()) text += fmt::format("machine = {}\n", quote(node.machine));
+    if (!node.rack.empty()) text += fmt::format("rack = {}\n", quote(node.rack));
+  }
+  return text;
+}
+
+std::string format_cluster(const fs::path& file, const Cluster& cluster) {
+  const std::string text = fmt::format(
+      "# A Tarn cluster. Point TARN_CLUSTER at this file.\n"
+      "format = {}\n"
+      "id = \"{:016x}\"\n"
+      "threads = {}  # For bodies, on each node.\n"
+      "memory = \"{}\"  # For each node; 0 means no limit.\n"
+      "disk = \"{}\"  # Likewise.\n"
+      "node_key = {}\n"
+      "client_key = {}\n"
+      "repair_after_s = {}  # How long a node may be away before it is replaced.\n",
+      kFormat, cluster.id, cluster.threads, format_size(cluster.memory_bytes),
+      format_size(cluster.disk_bytes), format_path(file, cluster.node_key),
+      format_path(file, cluster.client_key), cluster.repair_after_s);
+  return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
+}
+
+}  // namespace
+
+Result<Cluster> read_cluster(const fs::path& file) {
+  const auto text = read_text(file);
+  if (!text.ok()) return text.status();
+  return parse_cluster(file, *text);
+}
+
+Status write_cluster(const fs::path& file, const Cluster& cluster) {
+  const std::string text = format_cluster(file, cluster);
+  if (const auto parsed = parse_cluster(file, text); !parsed.ok()) return parsed.status();
+  return replace_file(file, text, kReadableByAll);
+}
+
+Result<Cluster> create_cluster(const fs::path& file, Cluster cluster) {
+  if (std::error_code ignored; fs::exists(file, ignored)) {
+    return fault(Code::kExists, "{} already describes a cluster; choose another folder",
+                 file.string());
+  }
+  std::array<std::uint8_t, sizeof cluster.id> id{};
+  fill_random(id);
+  cluster.id = std::bit_cast<std::uint64_t>(id) | 1U;
+  auto made = parse_cluster(file, format_cluster(file, cluster));
+  if (!made.ok()) return made;
+
+  const NodeKey node_key = make_node_key();
+  Status status = write_key(made->node_key, node_key);
+  if (status.ok()) status = write_key(made->client_key, *make_client_key(node_key, "", 0));
+  if (status.ok()) status = write_cluster(file, *made);
+  if (!status.ok()) return status;
+  return made;
+}
+
+Result<std::uint64_t> parse_size(std::string_view text) {
+  std::uint64_t count = 0;
+  const char* end = text.data() + text.size();
+  const auto [rest, error] = std::from_chars(text.data(), end, count);
+  std::string unit;
+  for (const unsigned char letter : std::string_view(rest, end)) {
+    if (letter != ' ') unit += static_cast<char>(std::toupper(letter));
+  }
+  int shift = 0;
+  if (const auto power = std::string_view("KMGT").find(unit[0]); power != std::string_view::npos) {
+    shift = 10 * static_cast<int>(power + 1);
+    unit.erase(0, unit.substr(1) == "IB" ? 2 : 1);
+  }
+  if (error != std::errc{} || !(unit.empty() || unit == "B") || std::countl_zero(count) < shift) {
+    return fault(Code::kInvalid,
+                 "'{}' is not a size; write a whole number and a unit, like 512M or 4G", text);
+  }
+  return count << shift;
+}
+
+}  // namespace tarn::config

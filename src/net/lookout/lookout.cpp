@@ -1,0 +1,104 @@
+#include "net/lookout/lookout.hpp"
+
+#include <algorithm>
+
+namespace tarn::lookout {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostDeputies = 32;
+constexpr std::size_t kMostNamed = 64;
+constexpr std::size_t kMostWatches = 4096;
+constexpr std::size_t kMostNodesInWatch = 1024;
+constexpr Duration kLongestWatch = 500ms;
+constexpr int kTicksNamed = 8;
+
+template <class Watches, class NodesOf>
+std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
+  std::vector<NodeId> nodes;
+  for (const auto& watch : watches) std::ranges::copy(nodes_of(watch), std::back_inserter(nodes));
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return nodes;
+}
+
+}  // namespace
+
+Deputy::Deputy(net::Transport& transport) : loop_(transport.scheduler()), pulses_(transport) {
+  net::serve<WatchNodes>(transport, [this](const net::Caller&, WatchNodes request, auto done) {
+    if (watches_.size() == kMostWatches || request.nodes.size() > kMostNodesInWatch)
+      return done(fault(Code::kLimit, "a node was asked to watch too many others"));
+    if (watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+    watches_.push_back({std::move(request.nodes), std::move(done)});
+  });
+}
+
+// Naming a node costs only a few pings, so it is done at half the limit.
+void Deputy::tick() {
+  pulses_.tick(all_nodes(watches_, [](const Watch& watch) { return watch.nodes; }));
+  watches_.remove_if([&](Watch& watch) {
+    std::vector<NodeId> late;
+    std::ranges::copy_if(watch.nodes, std::back_inserter(late),
+                         [&](NodeId node) { return 2 * pulses_.silence(node) >= pulses_.limit(); });
+    if (late.empty() && (watch.age += kTick) < kLongestWatch) return false;
+    watch.done(std::move(late));
+    return true;
+  });
+  if (!watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+void Lookout::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm) {
+  std::ranges::sort(nodes);
+  watches_[name] = {std::move(nodes), std::move(alarm)};
+  if (!std::exchange(ticking_, true))
+    transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+void Lookout::tick() {
+  ticking_ = !watches_.empty();
+  if (!ticking_) return;
+  transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+
+  const std::vector<NodeId> nodes =
+      all_nodes(watches_, [](const auto& entry) { return entry.second.nodes; });
+  std::erase_if(named_, [&](const auto& entry) {
+    return !std::ranges::binary_search(nodes, entry.first) ||
+           (entry.second == 0 && pulses_.silence(entry.first) == Duration{});
+  });
+  for (auto& [node, ticks] : named_) ticks = std::max(0, ticks - 1);
+  const std::vector<NodeId> pinged = delegate(nodes);
+  pulses_.tick(pinged);
+  for (const NodeId node : pinged) {
+    if (!is_silent(node)) continue;
+    for (const auto& [name, watch] : watches_)
+      if (std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, pulses_.silence(node));
+  }
+}
+
+// Neighbours share a deputy, as most of them have a connection to it already.
+std::vector<NodeId> Lookout::delegate(std::span<const NodeId> nodes) {
+  std::vector<NodeId> pinged;
+  for (std::size_t left = std::min(nodes.size(), kMostDeputies); left > 0; --left) {
+    const std::span<const NodeId> run = nodes.first(nodes.size() / left);
+    nodes = nodes.subspan(run.size());
+    std::vector<NodeId> others;
+    for (const NodeId node : run)
+      (node == run.front() || named_.contains(node) ? pinged : others).push_back(node);
+    if (!others.empty()) ask(run.front(), others);
+  }
+  return pinged;
+}
+
+void Lookout::ask(NodeId deputy, std::span<const NodeId> nodes) {
+  if (!asked_.insert(deputy).second) return;
+  net::call(transport_, {deputy}, WatchNodes{{nodes.begin(), nodes.end()}}, {},
+            lifetime_.guard([this, deputy](const Result<WatchNodes::Reply>& late) {
+              asked_.erase(deputy);
+              if (!late.ok()) return;
+              for (const NodeId node : *late)
+                if (named_.size() < kMostNamed) named_[node] = kTicksNamed;
+            }));
+}
+
+}  // namespace tarn::lookout

@@ -1,0 +1,81 @@
+// Watches the nodes that a program is waiting for, and says which have stopped.
+//
+// The program pings at most 32 of them itself. Each of those watches a run of the others, and names
+// any that seem late, which the program then pings too. So it believes only its own pings.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "net/lookout/pulses.hpp"
+
+namespace tarn::lookout {
+
+// The reply names those that are late. It comes once there is one, or after half a second.
+struct WatchNodes {
+  static constexpr net::Method kMethod = 560;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::vector<NodeId> nodes;
+  TARN_FIELDS(nodes)
+  using Reply = std::vector<NodeId>;
+};
+
+// A node's part. Its pings serve all programs. It lives on the transport's loop.
+class Deputy {
+ public:
+  explicit Deputy(net::Transport& transport);
+
+ private:
+  struct Watch {
+    std::vector<NodeId> nodes;
+    Done<WatchNodes::Reply> done;
+    Duration age{};
+  };
+
+  void tick();
+
+  Scheduler& loop_;
+  Pulses pulses_;
+  std::list<Watch> watches_;
+  net::Lifetime lifetime_;
+};
+
+// A program's part. It lives on the transport's loop.
+class Lookout {
+ public:
+  // Called at each tick for each node that has been silent beyond the limit. It may not call back.
+  using Alarm = std::function<void(NodeId, Duration silence)>;
+
+  explicit Lookout(net::Transport& transport) : transport_(transport), pulses_(transport) {}
+
+  // `name` is any number that no other watch has. A watch that ends within a tick costs nothing.
+  void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm);
+  void end(std::uint64_t name) { watches_.erase(name); }
+
+  Duration limit() const { return pulses_.limit(); }
+
+ private:
+  struct Watch {
+    std::vector<NodeId> nodes;  // In order.
+    Alarm alarm;
+  };
+
+  void tick();
+  // Gives those that the program must ping itself.
+  std::vector<NodeId> delegate(std::span<const NodeId> nodes);
+  void ask(NodeId deputy, std::span<const NodeId> nodes);
+  bool is_silent(NodeId node) const { return pulses_.silence(node) >= pulses_.limit(); }
+
+  net::Transport& transport_;
+  Pulses pulses_;
+  std::map<std::uint64_t, Watch> watches_;
+  std::set<NodeId> asked_;
+  std::map<NodeId, int> named_;  // For how many more ticks, unless it stays silent.
+  bool ticking_ = false;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace tarn::lookout

@@ -1,0 +1,1 @@
+tarn_part(placement tarn_base)

@@ -1,0 +1,20 @@
+// The value of TARN_POLICY.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/status.hpp"
+
+namespace tarn::placement {
+
+struct Policy {
+  enum class Kind : std::uint8_t { kAdaptive, kFraction, kRandom };
+  Kind kind = Kind::kAdaptive;
+  double shipped = 0;  // For kFraction: 1 is `ship`, and 0 is `fetch`.
+  TARN_FIELDS(kind, shipped)
+};
+
+Result<Policy> parse_policy(std::string_view text);
+
+}  // namespace tarn::placement

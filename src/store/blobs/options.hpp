@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "base/scheduler.hpp"
+#include "store/replication/host.hpp"
+
+namespace tarn::blobs {
+
+// Host::members: empty for a group that this node doesn't hold.
+using MembersOf = std::function<replication::Membership(GroupId)>;
+
+struct ServiceOptions {
+  // Blobs are refused with kNoSpace once the node would hold more than this.
+  std::optional<std::uint64_t> max_bytes;
+  // How far the slowest replica may fall behind the uploads that this node has acknowledged.
+  std::uint64_t lag_bytes = std::uint64_t{64} << 20;
+  // A replica that finishes no copy for this long is no longer waited for.
+  Duration stall_after = std::chrono::seconds(1);
+  // How long a missing blob is given to arrive by itself, and the time between attempts to copy it.
+  Duration repair_delay = std::chrono::seconds(2);
+  std::uint64_t repair_bytes_per_second = std::uint64_t{128} << 20;
+  // The scrub reads every blob, rests, and starts again. Each rest is about twice the last, up to
+  // 16 times `scrub_rest`.
+  std::uint64_t scrub_bytes_per_second = std::uint64_t{1} << 20;
+  Duration scrub_rest = std::chrono::minutes(1);
+};
+
+}  // namespace tarn::blobs

@@ -1,0 +1,102 @@
+// The blob service's messages, methods 200 to 299. All of them may be repeated.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/replication/host.hpp"
+#include "store/storage/blob.hpp"
+
+namespace tarn::blobs {
+
+using storage::Blob;
+using storage::BlobKey;
+using storage::Sequel;
+
+// To any replica of the group, best the sender's own node, as in
+//   Upload{{group, id}, Blob::of(encoded)}.
+// Succeeds once two voters hold the blob durably. The reply is held back while a third lags too
+// far, so keep a bounded number of bytes in flight (32 MiB is plenty), and set no short timeout.
+//   kNotLeader: this node is not a replica of the group. Ask another.
+//   kUnreachable, kBusy, kCorrupt (damaged on the way): try again, at any replica.
+//   kNoSpace, kIo: the disks of so many voters refused it that two can't hold it.
+//   kLimit, kInvalid: it is empty or too large, or the ID names other bytes already.
+struct Upload {
+  static constexpr net::Method kMethod = 200;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Nothing;
+
+  BlobKey key;
+  Blob blob;
+  Sequel sequel = Sequel::kNone;  // For this group.
+  TARN_FIELDS(key, blob, sequel)
+};
+
+struct NodeStatus {
+  std::uint64_t bytes_written = 0;  // Since the node started.
+  std::uint64_t bytes_held = 0;     // On the disk, in whole pages.
+  std::uint64_t blobs_held = 0;
+  std::uint64_t copies_pending = 0;   // Of uploads to this node, and not yet durable.
+  std::uint64_t blobs_copied_in = 0;  // From peers, since the node started.
+  std::uint64_t corrupt_found = 0;    // Since the node started.
+  // Service::missing(), for each group of which the node holds or wants a blob.
+  std::map<GroupId, std::uint64_t> missing;
+  TARN_FIELDS(bytes_written, bytes_held, blobs_held, copies_pending, blobs_copied_in, corrupt_found,
+              missing)
+};
+
+struct GetStatus {
+  static constexpr net::Method kMethod = 201;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = NodeStatus;
+
+  TARN_FIELDS()
+};
+
+// Gives Service::missing(). kNotLeader if the node is not a replica of the group.
+struct CountMissing {
+  static constexpr net::Method kMethod = 202;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::uint64_t;
+
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
+// The rest are between nodes only.
+
+// Stores a blob. The reply is the group's membership as the receiver then knows it.
+struct Copy {
+  static constexpr net::Method kMethod = 210;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = replication::Membership;
+
+  BlobKey key;
+  Blob blob;
+  Sequel sequel = Sequel::kNone;  // For this group.
+  TARN_FIELDS(key, blob, sequel)
+};
+
+// Reads the receiver's own copy.
+struct Fetch {
+  static constexpr net::Method kMethod = 211;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Blob;
+
+  BlobKey key;
+  TARN_FIELDS(key)
+};
+
+// Lists the blobs that the receiver holds or is writing, and that its state doesn't refer to.
+// kBusy until it knows that the sender is a member.
+struct ListUnreferenced {
+  static constexpr net::Method kMethod = 212;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<BlobId>;
+
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
+}  // namespace tarn::blobs

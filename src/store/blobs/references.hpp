@@ -1,0 +1,54 @@
+// Compares the blobs that each group's state refers to with those in the store.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "store/storage/blob_store.hpp"
+
+namespace tarn::blobs {
+
+class References {
+ public:
+  // `on_missing` is told, on the spot, of each blob that becomes missing.
+  References(const storage::BlobStore& store, storage::BlobStore::Observer on_missing)
+      : store_(store), on_missing_(std::move(on_missing)) {}
+
+  void add(const storage::BlobKey& key);
+  void remove(const storage::BlobKey& key);
+  void replace(GroupId group, const std::vector<BlobId>& ids);
+  // Forgets the group's references and adoptions.
+  void clear(GroupId group);
+  // Call it whenever the blob's presence in the store changes.
+  void review(const storage::BlobKey& key);
+
+  // An adopted blob counts as missing, with or without a reference, until it is held or disowned.
+  void adopt(const storage::BlobKey& key);
+  void disown(const storage::BlobKey& key);
+
+  bool is_referenced(const storage::BlobKey& key) const;
+  bool is_missing(const storage::BlobKey& key) const;
+  std::uint64_t count_missing(GroupId group) const;
+  std::vector<BlobId> unreferenced(GroupId group) const;
+  std::vector<GroupId> groups() const;
+
+ private:
+  struct Group {
+    absl::btree_map<BlobId, std::uint32_t> counts;
+    absl::btree_set<BlobId> adopted;
+    absl::btree_set<BlobId> missing;
+    absl::btree_set<BlobId> unreferenced;
+  };
+
+  const Group& find(GroupId group) const;
+
+  const storage::BlobStore& store_;
+  storage::BlobStore::Observer on_missing_;
+  std::map<GroupId, Group> groups_;
+};
+
+}  // namespace tarn::blobs

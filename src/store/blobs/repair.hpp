@@ -1,0 +1,57 @@
+// Copies missing blobs from other replicas, at a bounded rate.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "store/blobs/fetcher.hpp"
+#include "store/blobs/references.hpp"
+
+namespace tarn::blobs {
+
+class Repair {
+ public:
+  Repair(const Replica& replica, References& references, Fetcher& fetcher)
+      : replica_(replica), references_(references), fetcher_(fetcher) {}
+
+  // Keeps trying for as long as the blob is missing, starting after the repair delay.
+  void want(const BlobKey& key);
+
+  // A blob that was uploaded before a replica joined may be named in the log after one of its two
+  // holders has left. So while a group's members change, its replicas adopt the unreferenced blobs
+  // of their peers. Gives whether that search is over, and starts it if need be.
+  bool has_searched(GroupId group);
+  void forget(GroupId group) { searches_.erase(group); }
+
+  std::uint64_t blobs_copied_in() const { return blobs_copied_in_; }
+
+ private:
+  struct Wanted {
+    Time due;
+    BlobKey key;
+  };
+  struct Search {
+    std::vector<NodeId> members;  // Sorted.
+    std::size_t unanswered = 0;
+    std::size_t listed = 0;
+    bool done = false;
+  };
+
+  void advance();
+  void copy(const BlobKey& key);
+  void finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded);
+  void start_search(GroupId group, const std::shared_ptr<Search>& search);
+
+  const Replica& replica_;
+  References& references_;
+  Fetcher& fetcher_;
+  std::deque<Wanted> wanted_;
+  int copying_ = 0;
+  Time rested_;  // The throttle lets no copy start before this.
+  bool timer_set_ = false;
+  std::uint64_t blobs_copied_in_ = 0;
+  std::map<GroupId, std::shared_ptr<Search>> searches_;
+};
+
+}  // namespace tarn::blobs

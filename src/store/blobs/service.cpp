@@ -1,0 +1,152 @@
+#include "store/blobs/service.hpp"
+
+#include "store/blobs/repair.hpp"
+#include "store/blobs/scrub.hpp"
+#include "store/blobs/uploads.hpp"
+
+namespace tarn::blobs {
+namespace {
+
+// `handler(sender, message, done)` answers nodes. Anybody else is refused.
+template <class Message, class Function>
+void serve_nodes(net::Transport& transport, Function handler) {
+  net::serve<Message>(transport, [handler](const net::Caller& caller, Message message,
+                                           Done<typename Message::Reply> done) {
+    if (caller.role != net::Caller::Role::kNode)
+      return done(fault(Code::kDenied, "only nodes may copy or list blobs"));
+    handler(caller.address.node, std::move(message), std::move(done));
+  });
+}
+
+}  // namespace
+
+struct Service::Parts {
+  Parts(NodeId self, net::Transport& transport, storage::Disk& disk, MembersOf members_of,
+        const ServiceOptions& options)
+      : store(transport.scheduler(), disk, options.max_bytes,
+              [this](const BlobKey& key) { references.review(key); }),
+        replica{self, transport, store, std::move(members_of), options} {}
+
+  void serve_peers();
+  Result<std::vector<BlobId>> list_unreferenced(GroupId group, NodeId asker) const;
+
+  storage::BlobStore store;
+  Replica replica;
+  References references{store, [this](const BlobKey& key) { repair.want(key); }};
+  Fetcher fetcher{replica};
+  Repair repair{replica, references, fetcher};
+  Uploads uploads{replica};
+  Scrub scrub{replica};
+};
+
+void Service::Parts::serve_peers() {
+  serve_nodes<Copy>(replica.transport, [this](NodeId, Copy copy, Done<Copy::Reply> done) {
+    replica.keep(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
+  });
+  serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
+    store.get(fetch.key, std::move(done));
+  });
+  serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId asker, ListUnreferenced list,
+                                                          const Done<std::vector<BlobId>>& done) {
+    done(list_unreferenced(list.group, asker));
+  });
+}
+
+// Once this node knows of the asker, each upload that it takes part in is sent there too.
+Result<std::vector<BlobId>> Service::Parts::list_unreferenced(GroupId group, NodeId asker) const {
+  if (!includes(replica.members_of(group), asker)) {
+    return fault(Code::kBusy, "node{} has not heard that node{} is in group {}",
+                 number(replica.self), number(asker), number(group));
+  }
+  std::vector<BlobId> ids = references.unreferenced(group);
+  for (const BlobId& id : store.writing_in(group)) ids.push_back(id);
+  return ids;
+}
+
+Service::Service(NodeId self, net::Transport& transport, storage::Disk& disk, MembersOf members_of,
+                 ServiceOptions options)
+    : parts_(std::make_unique<Parts>(self, transport, disk, std::move(members_of), options)) {}
+
+Service::~Service() = default;
+
+Status Service::start() {
+  if (Status status = parts_->store.open(); !status.ok()) return status;
+  net::Transport& transport = parts_->replica.transport;
+  net::serve<Upload>(transport, [this](const net::Caller&, Upload upload, Done<> done) {
+    parts_->uploads.start(std::move(upload), std::move(done));
+  });
+  net::serve<GetStatus>(transport, [this](const net::Caller&, GetStatus,
+                                          const Done<NodeStatus>& done) { done(status()); });
+  net::serve<CountMissing>(
+      transport, [this](const net::Caller&, CountMissing count, const Done<std::uint64_t>& done) {
+        const Status member = parts_->replica.check_member(count.group);
+        member.ok() ? done(missing(count.group)) : done(member);
+      });
+  parts_->serve_peers();
+  parts_->scrub.start();
+  return {};
+}
+
+void Service::upload(GroupId group, BlobId blob, const Buffer& bytes, Done<> done) {
+  parts_->uploads.start({{group, blob}, Blob::of(bytes)}, std::move(done));
+}
+
+void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {
+  const BlobKey key{group, blob};
+  parts_->store.get(key, [this, key, done = std::move(done)](const Result<Blob>& own) {
+    if (own.ok()) return done(own->bytes);
+    parts_->fetcher.fetch(
+        key, [this, key, done, own = own.status()](const Result<Blob>& other, int) {
+          if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
+            return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
+                              other.status().message, own.message));
+          }
+          if (!other.ok()) return done(other.status());
+          // If this fails, the blob stays missing and is repaired in the usual way.
+          if (parts_->references.is_missing(key))
+            parts_->replica.keep(key, *other, [](const Result<replication::Membership>&) {});
+          done(other->bytes);
+        });
+  });
+}
+
+void Service::reference(GroupId group, BlobId blob) { parts_->references.add({group, blob}); }
+
+void Service::release(GroupId group, BlobId blob) { parts_->references.remove({group, blob}); }
+
+void Service::set_references(GroupId group, const std::vector<BlobId>& blobs) {
+  parts_->references.replace(group, blobs);
+}
+
+std::vector<BlobId> Service::unreferenced(GroupId group) const {
+  return parts_->references.unreferenced(group);
+}
+
+void Service::erase(GroupId group, BlobId blob) {
+  if (!parts_->references.is_referenced({group, blob})) parts_->store.erase({group, blob});
+}
+
+void Service::drop(GroupId group) {
+  parts_->references.clear(group);
+  parts_->repair.forget(group);
+  for (const BlobId& blob : unreferenced(group)) erase(group, blob);
+}
+
+std::uint64_t Service::missing(GroupId group) {
+  const std::uint64_t known = parts_->references.count_missing(group);
+  return parts_->repair.has_searched(group) ? known : known + 1;
+}
+
+NodeStatus Service::status() {
+  const storage::BlobCounters& counters = parts_->store.counters();
+  NodeStatus status{.bytes_written = counters.bytes_written,
+                    .bytes_held = counters.bytes_held,
+                    .blobs_held = counters.blobs_held,
+                    .copies_pending = parts_->uploads.copies_pending(),
+                    .blobs_copied_in = parts_->repair.blobs_copied_in(),
+                    .corrupt_found = counters.corrupt_found};
+  for (const GroupId group : parts_->references.groups()) status.missing[group] = missing(group);
+  return status;
+}
+
+}  // namespace tarn::blobs

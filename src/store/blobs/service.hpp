@@ -1,0 +1,62 @@
+// One node's blobs, and their replication. docs/internals/storage.md gives the design.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/blobs/options.hpp"
+#include "store/blobs/protocol.hpp"
+#include "store/storage/disk.hpp"
+
+namespace tarn::blobs {
+
+// Serves the methods of blobs/protocol.hpp, and keeps its files under names that start with
+// "blobs.". It is used on the transport's loop, and must outlive the loop's last task. No callback
+// runs before its call returns.
+class Service {
+ public:
+  Service(NodeId self, net::Transport& transport, storage::Disk& disk, MembersOf members_of,
+          ServiceOptions options = {});
+  ~Service();
+
+  // Reads the index of blobs, blocking, and starts to serve. It must succeed before any other call,
+  // so make it before Host::start(). Fails if the disk can't be read or its format is unknown.
+  Status start();
+
+  // Does what an Upload message to this node does.
+  void upload(GroupId group, BlobId blob, const Buffer& bytes, Done<> done);
+
+  // Gives the verified bytes of this node's copy, or else of a peer's. kNotFound if every replica
+  // says that it has none, kCorrupt if all copies are damaged, and otherwise kUnreachable.
+  void get(GroupId group, BlobId blob, Done<Buffer> done);
+
+  // The group's state has gained or lost one reference to a blob. References are counted. These do
+  // no I/O and never call back, so StateMachine::apply may use them. A referenced blob that this
+  // node lacks is copied from a peer in the background. Releasing deletes nothing.
+  void reference(GroupId group, BlobId blob);
+  void release(GroupId group, BlobId blob);
+  // Replaces all of the group's references, after a restore. List a blob once for each.
+  void set_references(GroupId group, const std::vector<BlobId>& blobs);
+
+  // The blobs held here that nothing refers to, in order: those released, and those uploaded and
+  // not named in the log so far. Takes time in proportion to its result.
+  std::vector<BlobId> unreferenced(GroupId group) const;
+  // Deletes this node's copy, unless it is referenced. After a crash or a late upload it may be
+  // unreferenced() again.
+  void erase(GroupId group, BlobId blob);
+  // Deletes all of a group's blobs and references. Call it with Host::drop().
+  void drop(GroupId group);
+
+  // How many blobs this replica has yet to copy. A new replica is complete, and an old one may be
+  // removed, only once it has caught up with the log and this is 0. While a group has over three
+  // members the count includes uploads that only peers hold, and asking starts the search for them.
+  std::uint64_t missing(GroupId group);
+  NodeStatus status();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tarn::blobs

@@ -1,0 +1,72 @@
+// Spreads each uploaded blob to its group's replicas, and decides when to acknowledge it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "store/blobs/replica.hpp"
+
+namespace tarn::blobs {
+
+class Uploads {
+ public:
+  explicit Uploads(const Replica& replica) : replica_(replica) {}
+
+  // The contract is that of the Upload message.
+  void start(Upload upload, Done<> done);
+
+  std::uint64_t copies_pending() const;
+
+ private:
+  // One replica's copy of one blob.
+  struct Target {
+    enum class State : std::uint8_t { kSkipped, kPending, kDurable, kFailed };
+    State state = State::kSkipped;
+    Status fault;
+  };
+
+  struct Spread {
+    BlobKey key;
+    Blob blob;
+    Sequel sequel = Sequel::kNone;
+    Done<> done;  // Empty once it has been called.
+    std::map<NodeId, Target> targets;
+    // The group's membership as this node, and each holder of a copy, has seen it.
+    std::vector<replication::Membership> views;
+
+    bool is_durable() const;
+    bool has(Target::State state) const;
+    Status explain_failure() const;
+  };
+  using SharedSpread = std::shared_ptr<Spread>;
+
+  // A node that takes copies, this one included. The copies of answered uploads are its *lag*.
+  struct Destination {
+    std::uint64_t pending_copies = 0;
+    std::uint64_t pending_bytes = 0;
+    std::uint64_t lag_bytes = 0;
+    std::map<CallId, std::uint64_t> lag_copies;
+    Time progressed;       // When it last finished a copy, or was given one while idle.
+    bool failing = false;  // Its last copy failed.
+  };
+
+  void take_view(const SharedSpread& spread, const replication::Membership& members);
+  void send(const SharedSpread& spread, NodeId node);
+  void on_copied(const SharedSpread& spread, NodeId node,
+                 const Result<replication::Membership>& reply);
+  void decide(const SharedSpread& spread);
+  void answer(Spread& spread, Result<Nothing> result);
+
+  bool is_stalled(const Destination& destination) const;
+  bool must_wait(const Spread& spread) const;
+  void release_held();
+
+  const Replica& replica_;
+  std::map<NodeId, Destination> destinations_;
+  std::uint64_t unanswered_bytes_ = 0;
+  std::vector<SharedSpread> held_;  // Durable, and waiting for a replica that lags.
+  bool review_planned_ = false;
+};
+
+}  // namespace tarn::blobs

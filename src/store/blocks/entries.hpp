@@ -1,0 +1,75 @@
+// The entries of a data group's log. Most are requests as they arrived, so changing one of those
+// messages, or the order of Entry's alternatives, needs a new kFormatVersion.
+#pragma once
+
+#include <variant>
+
+#include "store/blocks/protocol.hpp"
+
+namespace tarn::blocks {
+
+// Of entries and of saved states.
+inline constexpr std::uint8_t kFormatVersion = 2;
+
+// What the leader read from a blob, so that applying an entry need not.
+struct StoredElement {
+  BlobId blob;
+  Bits value = 0;
+  TARN_FIELDS(blob, value)
+};
+
+struct ElementWrite {
+  Element request;
+  std::optional<StoredElement> stored;
+  TARN_FIELDS(request, stored)
+};
+
+// `folded` holds the contents of a block at index `through`, when its blob was `base`.
+struct Fold {
+  ArrayId array{};
+  BlockNumber block = 0;
+  std::optional<BlobId> base;
+  LogIndex through = 0;
+  BlobId folded;
+  std::uint64_t oldest = 0;
+  TARN_FIELDS(array, block, base, through, folded, oldest)
+};
+
+// Ends the group's hour `hour`, and forgets old names and idle sessions born before
+// `born_before_s`.
+struct EndHour {
+  std::uint32_t hour = 0;
+  std::uint32_t born_before_s = 0;
+  TARN_FIELDS(hour, born_before_s)
+};
+
+using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
+                           Unlock, Settle, DropArray, Abandon, Fold, EndHour>;
+
+// What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
+struct Outcome {
+  Status status;
+  Bits value = 0;  // An element's old value, or 1 for yes and 0 for no.
+  TARN_FIELDS(status, value)
+};
+
+template <class T>
+Buffer encode_versioned(const T& value) {
+  return wire::encode_flat(std::tie(kFormatVersion, value));
+}
+
+template <class T>
+Result<T> decode_versioned(const Buffer& bytes) {
+  if (bytes.empty()) return fault(Code::kCorrupt, "a data group's record is empty");
+  if (const auto version = static_cast<std::uint8_t>(*bytes.data()); version != kFormatVersion) {
+    return fault(Code::kInvalid,
+                 "a data group's record has format {}, and this build reads only format {}. Run "
+                 "the version of Tarn that wrote it",
+                 version, kFormatVersion);
+  }
+  auto value = wire::decode<T>(bytes.slice(1, bytes.size() - 1));
+  if (!value) return fault(Code::kCorrupt, "a data group's record is malformed");
+  return std::move(*value);
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,98 @@
+#include "store/blocks/finisher.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+// Adds a tick to the age of each of `present`, and forgets the others.
+template <class Value>
+void grow_older(std::map<CallId, Ticks>& ages, const std::map<CallId, Value>& present) {
+  std::erase_if(ages, [&](const auto& item) { return !present.contains(item.first); });
+  for (const auto& [id, value] : present) ++ages[id];
+}
+
+}  // namespace
+
+void Finisher::tick() {
+  if (!replica_->leading()) {
+    prepared_for_.clear();
+    unresolved_for_.clear();
+    return;
+  }
+  release_lapsed_locks();
+  end_stalled_prepares();
+  spread_old_commits();
+}
+
+bool Finisher::has_lapsed(const CallId& id) const {
+  Surroundings& node = replica_->node();
+  return node.leases.silence_of(id) > node.options.lease;
+}
+
+void Finisher::release_lapsed_locks() {
+  std::vector<CallId> ids = replica_->waiters().waiting_locks();
+  for (const auto& [array, id] : replica_->state().locks().holders()) ids.push_back(id);
+  for (const CallId& id : ids) {
+    if (has_lapsed(id) && under_way_.insert(id).second) conclude(id, Unlock{replica_->group(), id});
+  }
+}
+
+void Finisher::end_stalled_prepares() {
+  const auto& prepared = replica_->state().transactions().prepared();
+  grow_older(prepared_for_, prepared);
+  for (const auto& [id, age] : prepared_for_) {
+    const bool in_the_way = age > replica_->node().options.hold_limit &&
+                            replica_->waiters().any_wait_for(prepared.at(id).footprint);
+    if ((has_lapsed(id) || in_the_way) && under_way_.insert(id).second) end_prepare(id);
+  }
+}
+
+void Finisher::end_prepare(const CallId& id) {
+  const Decide abort{.group = id.group, .transaction = id};
+  replica_->node().router.call(abort, [self = shared_from_this(), id](const Result<bool>& commit) {
+    // A commit is remembered until every group has resolved it. So a transaction that has been
+    // forgotten was aborted, or else it is resolved here already and this entry does nothing.
+    if (commit.ok() || commit.code() == Code::kExpired) {
+      self->conclude(id, Resolve{self->replica_->group(), id, commit.ok() && *commit});
+    } else {
+      self->under_way_.erase(id);
+    }
+  });
+}
+
+void Finisher::spread_old_commits() {
+  const auto& unresolved = replica_->state().unresolved();
+  grow_older(unresolved_for_, unresolved);
+  for (const auto& [id, age] : unresolved_for_) {
+    if (age > replica_->node().options.resolve_after && under_way_.insert(id).second) {
+      spread_commit(id, unresolved.at(id));
+    }
+  }
+}
+
+void Finisher::spread_commit(const CallId& id, const std::vector<GroupId>& others) {
+  std::vector<std::pair<GroupId, net::Request>> requests;
+  requests.reserve(others.size());
+  for (const GroupId group : others) {
+    requests.emplace_back(group, net::request({}, Resolve{group, id, true}));
+  }
+  struct Progress {
+    std::size_t waiting = 0;
+    bool all_resolved = true;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{others.size()});
+  replica_->node().router.call_each(
+      std::move(requests),
+      [self = shared_from_this(), id, progress](std::size_t, const Result<Buffer>& reply) {
+        progress->all_resolved = progress->all_resolved && reply.ok();
+        if (--progress->waiting > 0) return;
+        if (progress->all_resolved) return self->conclude(id, Forget{self->replica_->group(), id});
+        self->under_way_.erase(id);
+      });
+}
+
+void Finisher::conclude(const CallId& id, const Entry& entry) {
+  replica_->propose(
+      entry, [self = shared_from_this(), id](const Result<Bits>&) { self->under_way_.erase(id); });
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,80 @@
+#include "store/blocks/folder.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/blocks/elements.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+constexpr std::size_t kMaxRunning = 4;
+
+}  // namespace
+
+void Folder::run() {
+  if (!replica_->leading()) return;
+  const std::size_t budget = replica_->node().options.patch_budget;
+  for (const BlockKey key : replica_->state().versions().to_fold(2 * kMaxRunning, budget)) {
+    if (running_.size() < kMaxRunning && !running_.contains(key)) load(key);
+  }
+}
+
+CallId Folder::next_call() {
+  ++last_call_.sequence;
+  if (last_call_.session == 0 || replica_->state().is_closed(last_call_)) {
+    Scheduler& scheduler = replica_->node().scheduler;
+    last_call_.session = scheduler.random() | 1;
+    last_call_.born_s = scheduler.unix_seconds();
+    last_call_.group = replica_->group();
+  }
+  return last_call_;
+}
+
+void Folder::load(BlockKey key) {
+  const Version version = replica_->state().versions().current(key);
+  const Fold fold{key.array, key.block, version.blob, version.since, {next_call()}};
+  running_[key] = fold.folded.call.sequence;
+  if (!version.blob) return encode(fold, version, {});
+  replica_->node().cache.get(
+      replica_->group(), *version.blob, version.shape,
+      [self = shared_from_this(), fold, version](const Result<Buffer>& base) {
+        base.ok() ? self->encode(fold, version, *base) : self->finish(fold, base.status());
+      });
+}
+
+void Folder::encode(Fold fold, const Version& version, const Buffer& base) {
+  const auto encoded = std::make_shared<Buffer>();
+  replica_->node().scheduler.offload(
+      [encoded, base, shape = version.shape, patch = version.patch.copy()] {
+        std::vector<std::byte> values(shape.bytes());
+        std::ranges::copy(base.bytes(), values.begin());
+        apply_patch(patch, shape.type, values);
+        *encoded = codec::encode(shape, values);
+      },
+      [self = shared_from_this(), fold, encoded] { self->upload(fold, *encoded); });
+}
+
+void Folder::upload(Fold fold, const Buffer& encoded) {
+  if (!replica_->leading()) return finish(fold, replica_->not_leader());
+  fold.oldest = fold.folded.call.sequence;
+  for (const auto& [key, sequence] : running_) fold.oldest = std::min(fold.oldest, sequence);
+  replica_->node().blobs.upload(replica_->group(), fold.folded, encoded,
+                                [self = shared_from_this(), fold](const Result<Nothing>& uploaded) {
+                                  if (!uploaded.ok()) return self->finish(fold, uploaded.status());
+                                  self->replica_->propose(fold,
+                                                          [self, fold](const Result<Bits>& logged) {
+                                                            self->finish(fold, logged.status());
+                                                          });
+                                });
+}
+
+void Folder::finish(const Fold& fold, const Status& status) {
+  running_.erase({fold.array, fold.block});
+  if (status.ok()) return run();
+  spdlog::debug("group {} could not fold block {} of array {}: {}", number(replica_->group()),
+                fold.block, number(fold.array), status.message);
+}
+
+}  // namespace tarn::blocks

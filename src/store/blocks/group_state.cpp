@@ -1,0 +1,261 @@
+#include "store/blocks/group_state.hpp"
+
+#include <algorithm>
+
+#include "store/blocks/elements.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+Status status_of(Fate fate) {
+  switch (fate) {
+    case Fate::kApplied:
+      return {};
+    case Fate::kArrayDropped:
+      return {Code::kNotFound, "the array has been removed. Nothing was written"};
+    case Fate::kNameTaken:
+      return {Code::kExists, "a call of this name was applied before. Nothing was written now"};
+    case Fate::kNameRuledOut:
+      return {Code::kInvalid,
+              "settle() has answered that a call of this name will never be applied. Nothing was "
+              "written; give it a new name"};
+    case Fate::kForgotten:
+      return {Code::kExpired,
+              "the call is too old for its outcome to be known. It will not be applied again"};
+    default:
+      return {Code::kConflict,
+              "what the call read has changed, or it was given up. Nothing was written"};
+  }
+}
+
+Outcome outcome_of(const Record& record) { return {status_of(record.fate), record.value}; }
+
+// The answer to "was it applied?".
+Outcome verdict_of(Fate fate) {
+  if (fate == Fate::kForgotten) return {status_of(fate)};
+  return {{}, fate == Fate::kApplied};
+}
+
+Outcome busy() { return {{Code::kBusy, "a lock or another commit is in the way"}}; }
+
+}  // namespace
+
+Outcome GroupState::apply(LogIndex index, Entry entry) {
+  TARN_CHECK(index > applied_);
+  applied_ = index;
+  return std::visit([this](auto& alternative) { return on(std::move(alternative)); }, entry);
+}
+
+Outcome GroupState::on(const ElementWrite& entry) {
+  const auto& [group, call, oldest, op] = entry.request;
+  calls_.acknowledge(call, oldest);
+  if (const auto record = calls_.find(call)) return outcome_of(*record);
+  if (is_dropped(op.array)) return {status_of(Fate::kArrayDropped)};
+  if (obstacle_to(blocks::access_of(op, call)) != Obstacle::kNone) return busy();
+
+  const BlockKey key{op.array, op.block};
+  Bits old = 0;
+  if (op.kind != ElementOp::Kind::kWrite) {
+    const auto element = versions_.element(key, op.offset);
+    const BlobId* blob = std::get_if<BlobId>(&element);
+    if (blob != nullptr && (!entry.stored || entry.stored->blob != *blob)) return busy();
+    old = blob != nullptr ? entry.stored->value : std::get<Bits>(element);
+  }
+  if (const auto value = value_after(op, old)) {
+    versions_.patch(key, op.shape, {{op.offset}, {*value}}, {applied_, call});
+  }
+  calls_.close(call, {Fate::kApplied, old});
+  return {{}, old};
+}
+
+Outcome GroupState::on(Stage entry) {
+  if (transactions_.is_prepared(entry.transaction)) return {};
+  if (const auto record = calls_.find(entry.transaction)) return outcome_of(*record);
+  return {transactions_.stage(entry.transaction, entry.batch, std::move(entry.writes))};
+}
+
+Outcome GroupState::on(Prepare entry) { return prepare(std::move(entry.part)); }
+
+Outcome GroupState::prepare(Part part) {
+  const CallId id = part.transaction;
+  calls_.acknowledge(id, part.oldest);
+  if (transactions_.is_prepared(id)) return {};
+  if (const auto record = calls_.find(id)) return outcome_of(*record);
+
+  // Obstacles come first: one may be an own transaction, whose writes the claim expects.
+  Access access = access_of(part);
+  if (obstacle_to(access) != Obstacle::kNone) return busy();
+  const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
+  if (dropped || !transactions_.is_complete(part) || !versions_.holds(part.reads)) {
+    const Fate fate = dropped ? Fate::kArrayDropped : Fate::kAborted;
+    finish(id, fate);
+    return {status_of(fate)};
+  }
+  transactions_.prepare(std::move(part), std::move(access.footprint));
+  return {};
+}
+
+Outcome GroupState::on(Decide entry) {
+  const CallId& id = entry.transaction;
+  calls_.acknowledge(id, entry.oldest);
+  const bool first = !is_closed(id);
+  const Fate fate = decide(id, entry.commit, entry.name);
+  if (first && fate == Fate::kApplied && !entry.others.empty()) {
+    unresolved_[id] = std::move(entry.others);
+  }
+  const bool name_refused = fate == Fate::kNameTaken || fate == Fate::kNameRuledOut;
+  return entry.commit && name_refused ? Outcome{status_of(fate)} : verdict_of(fate);
+}
+
+Fate GroupState::decide(const CallId& id, bool commit, const std::string& name) {
+  if (unresolved_.contains(id)) return Fate::kApplied;
+  Fate fate = commit ? Fate::kApplied : Fate::kAborted;
+  if (const auto record = calls_.find(id)) {
+    fate = record->fate;
+  } else if (commit && !name.empty()) {
+    if (const auto applied = calls_.find_name(name)) {
+      fate = *applied ? Fate::kNameTaken : Fate::kNameRuledOut;
+    }
+    calls_.close_name(name, true);
+  }
+  finish(id, fate);
+  return fate;
+}
+
+void GroupState::finish(const CallId& id, Fate fate) {
+  if (fate == Fate::kApplied && transactions_.is_prepared(id)) {
+    transactions_.apply(id, applied_, dropped_, versions_);
+  }
+  transactions_.erase(id);
+  calls_.close(id, {fate});
+}
+
+Outcome GroupState::on(CommitAlone entry) {
+  const CallId id = entry.part.transaction;
+  // A name that is taken matters more to the caller than a conflict, so it is looked at first.
+  const bool name_is_free = entry.name.empty() || !calls_.find_name(entry.name);
+  if (name_is_free) {
+    if (Outcome prepared = prepare(std::move(entry.part)); !prepared.status.ok()) return prepared;
+  }
+  return {status_of(decide(id, true, entry.name))};
+}
+
+Outcome GroupState::on(const Resolve& entry) {
+  finish(entry.transaction, entry.commit ? Fate::kApplied : Fate::kAborted);
+  return {};
+}
+
+Outcome GroupState::on(const Forget& entry) {
+  unresolved_.erase(entry.transaction);
+  return {};
+}
+
+Outcome GroupState::on(const Lock& entry) {
+  calls_.acknowledge(entry.id, entry.oldest);
+  if (const auto record = calls_.find(entry.id)) return outcome_of(*record);
+  for (const ArrayId array : entry.arrays) {
+    if (is_dropped(array)) return {status_of(Fate::kArrayDropped)};
+  }
+  return locks_.take(entry.id, entry.arrays) ? Outcome{} : busy();
+}
+
+Outcome GroupState::on(const Unlock& entry) {
+  locks_.release(entry.id);
+  calls_.close(entry.id, {Fate::kAborted});
+  return {};
+}
+
+Outcome GroupState::on(const Settle& entry) {
+  if (entry.name.empty()) return verdict_of(decide(entry.call, false, {}));
+  calls_.close_name(entry.name, false);
+  return {{}, calls_.find_name(entry.name).value_or(false)};
+}
+
+Outcome GroupState::on(const DropArray& entry) {
+  dropped_.add(number(entry.array));
+  versions_.drop(entry.array);
+  locks_.drop(entry.array);
+  return {};
+}
+
+Outcome GroupState::on(const Abandon& entry) {
+  for (const CallId& id : entry.transactions) {
+    if (!transactions_.is_prepared(id)) finish(id, Fate::kAborted);
+  }
+  return {};
+}
+
+Outcome GroupState::on(const Fold& entry) {
+  const CallId& call = entry.folded.call;
+  calls_.acknowledge(call, entry.oldest);
+  if (const auto record = calls_.find(call)) return outcome_of(*record);
+  versions_.fold(entry);
+  calls_.close(call, {Fate::kApplied});
+  return {};
+}
+
+Outcome GroupState::on(const EndHour& entry) {
+  calls_.end_hour(entry);
+  return {};
+}
+
+Access GroupState::access_of(const Part& part) const {
+  return {
+      .call = part.transaction, .footprint = transactions_.footprint_of(part), .locks = part.locks};
+}
+
+Obstacle GroupState::obstacle_to(const Access& access) const {
+  if (access.call && (is_closed(*access.call) || transactions_.is_prepared(*access.call))) {
+    return Obstacle::kNone;
+  }
+  if (locks_.stop(access)) return Obstacle::kLock;
+  return transactions_.hold_any_of(access.footprint) ? Obstacle::kPrepared : Obstacle::kNone;
+}
+
+// A lock's holder may be waiting to observe a group in which this transaction is prepared. Among
+// transactions, waits that all go from lower IDs to higher can't form a cycle.
+bool GroupState::must_give_way(const Access& access) const {
+  if (locks_.stop(access)) return true;
+  // Locks are taken so as not to be refused. No other lock is on these arrays, as none stops it.
+  const auto is_locked = [this](const auto& item) { return locks_.holders().contains(item.first); };
+  if (access.locks && std::ranges::all_of(access.footprint.writes, is_locked)) return false;
+  return std::ranges::any_of(transactions_.prepared(), [&](const auto& item) {
+    return item.first < *access.call && std::ranges::count(access.own, item.first) == 0 &&
+           collide(item.second.footprint, access.footprint);
+  });
+}
+
+bool GroupState::any_dropped(const BlockSets& blocks) const {
+  return std::ranges::any_of(blocks, [this](const auto& item) { return is_dropped(item.first); });
+}
+
+Status GroupState::check_exists(ArrayId array) const {
+  return is_dropped(array) ? status_of(Fate::kArrayDropped) : Status{};
+}
+
+Status GroupState::validate(const Claim& claim) const {
+  if (any_dropped(claim.blocks)) return status_of(Fate::kArrayDropped);
+  return versions_.holds(claim) ? Status{} : status_of(Fate::kAborted);
+}
+
+Buffer GroupState::save() const {
+  const Versions::Saved versions = versions_.save();
+  return encode_versioned(
+      std::tie(versions, transactions_.save(), locks_, calls_, unresolved_, dropped_));
+}
+
+Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& saved) {
+  auto parts = decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
+                                           decltype(unresolved_), RangeSet>>(saved);
+  if (!parts.ok()) return parts.status();
+  Versions::Saved versions;
+  Transactions::Saved transactions;
+  std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_) = std::move(*parts);
+  std::vector<BlobId> blobs;
+  versions_.restore(versions, blobs);
+  transactions_.restore(std::move(transactions), blobs);
+  applied_ = index;
+  return blobs;
+}
+
+}  // namespace tarn::blocks

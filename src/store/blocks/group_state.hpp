@@ -1,0 +1,87 @@
+// The state that a data group's log builds. docs/internals/commit-protocol.md gives the rules.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/blocks/access.hpp"
+#include "store/blocks/call_records.hpp"
+#include "store/blocks/entries.hpp"
+#include "store/blocks/locks.hpp"
+#include "store/blocks/transactions.hpp"
+#include "store/blocks/versions.hpp"
+
+namespace tarn::blocks {
+
+// Deterministic, with no I/O and no clock. Entries must have passed check() in request_checks.hpp.
+class GroupState {
+ public:
+  GroupState(BlobReferences& references, std::size_t fold_after)
+      : versions_(references, fold_after), transactions_(references) {}
+
+  Outcome apply(LogIndex index, Entry entry);
+
+  Buffer save() const;
+  // Gives the blobs that the state now refers to, once for each reference, in place of all those
+  // reported before. A fault changes nothing.
+  Result<std::vector<BlobId>> restore(LogIndex index, const Buffer& saved);
+
+  // Superseded versions are each replica's own, so this may be called at any time.
+  void collect(LogIndex horizon, const Versions::Wanted& wanted) {
+    versions_.collect(horizon, wanted);
+  }
+
+  Access access_of(const Part& part) const;
+  // Nothing is in the way of a call that is repeated, as it will only be told its outcome.
+  Obstacle obstacle_to(const Access& access) const;
+  // Whether what is in a prepare's way might be waiting for it in another group.
+  bool must_give_way(const Access& access) const;
+  // kNotFound if the array was dropped.
+  Status check_exists(ArrayId array) const;
+  // kNotFound or kConflict.
+  Status validate(const Claim& claim) const;
+  // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
+  bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
+
+  LogIndex applied() const { return applied_; }
+  const Versions& versions() const { return versions_; }
+  const Transactions& transactions() const { return transactions_; }
+  const Locks& locks() const { return locks_; }
+  const CallRecords& calls() const { return calls_; }
+  // The commits recorded here that other groups may not have resolved, and those groups.
+  const std::map<CallId, std::vector<GroupId>>& unresolved() const { return unresolved_; }
+
+ private:
+  Outcome on(const ElementWrite& entry);
+  Outcome on(Stage entry);
+  Outcome on(Prepare entry);
+  Outcome on(Decide entry);
+  Outcome on(CommitAlone entry);
+  Outcome on(const Resolve& entry);
+  Outcome on(const Forget& entry);
+  Outcome on(const Lock& entry);
+  Outcome on(const Unlock& entry);
+  Outcome on(const Settle& entry);
+  Outcome on(const DropArray& entry);
+  Outcome on(const Abandon& entry);
+  Outcome on(const Fold& entry);
+  Outcome on(const EndHour& entry);
+
+  Outcome prepare(Part part);
+  // Records the first decision, resolves this group's part by it, and gives the one that stands.
+  Fate decide(const CallId& id, bool commit, const std::string& name);
+  // Resolves this group's part, and closes the call.
+  void finish(const CallId& id, Fate fate);
+  bool any_dropped(const BlockSets& blocks) const;
+  bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }
+
+  LogIndex applied_ = 0;
+  Versions versions_;
+  Transactions transactions_;
+  Locks locks_;
+  CallRecords calls_;
+  std::map<CallId, std::vector<GroupId>> unresolved_;
+  RangeSet dropped_;
+};
+
+}  // namespace tarn::blocks

@@ -1,0 +1,324 @@
+// The messages between clients and data groups. docs/internals/commit-protocol.md says how they
+// combine. blocks/router.hpp finds leaders and retries, for clients and nodes alike.
+//
+// Every message but Poll, Read and Renew goes to its group's leader, and all may be sent again
+// safely. Besides the faults listed with it, any may fail with:
+//   kNotLeader    Ask another replica; leader_in() may say which. The request may have reached the
+//                 log all the same, if the node led when it arrived.
+//   kBusy         Too many requests are waiting. Send it again after a pause.
+//   kInvalid      It is malformed.
+//   kDenied       Its user may not send it (server/gate.hpp).
+//   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.
+// and any that carries `oldest` with:
+//   kExpired      The call is below its session's `oldest`, or the group does not know the session
+//                 and may have forgotten it. It will never be applied now, but an earlier copy may
+//                 have been. A client that starts a new session every hour never meets this.
+//
+// `oldest` is the lowest sequence number, in the call's own session, whose outcome the client may
+// still ask for. It must not pass a transaction or lock that is in use, nor ever a call whose
+// outcome was unknown. Records pile up behind a long transaction or lock, so element writes are
+// best given a session of their own.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/blocks/records.hpp"
+
+namespace tarn::blocks {
+
+inline constexpr Duration kRenewInterval = std::chrono::milliseconds(500);
+inline constexpr std::size_t kMaxNameBytes = 1024;
+inline constexpr std::size_t kMaxOwnObserved = 16;
+// The most that one message's `writes` may come to, encoded. Beyond it the fault is kLimit. A block
+// whose patch is larger is sent as several patches, or as a blob.
+inline constexpr std::size_t kMaxWritesBytes = std::size_t{4} << 20;
+// A reply to Read stops at the block that takes it past this size.
+inline constexpr std::size_t kReadReplyBytes = std::size_t{8} << 20;
+
+// Makes a kNotLeader fault, and finds the leader that one suggests.
+Status not_leader(GroupId group, std::optional<NodeId> leader);
+std::optional<NodeId> leader_in(const Status& not_leader);
+
+// Gives the value before the operation (0 for kWrite). Waits, however long, for whatever lock or
+// prepared transaction is in its way. A read needs no `call`. A write's call.group is `group`.
+// kNotFound: the array was dropped. kConflict: Settle has ruled this call out. kCorrupt, kIo: no
+// replica can read the block, though another copy of a write may yet be applied.
+struct Element {
+  static constexpr net::Method kMethod = 300;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Bits;
+  GroupId group{};
+  CallId call;
+  std::uint64_t oldest = 0;
+  ElementOp op;
+  TARN_FIELDS(group, call, oldest, op)
+};
+
+// Some arrays in one group, at a moment when no prepared transaction writes them.
+struct Observation {
+  // The last entry that changed any of them, or 0. That index is readable for a few seconds, and
+  // then for as long as it is renewed.
+  LogIndex changed = 0;
+  LogIndex changed_by_others = 0;  // The same, but for blocks that an `own` call changed last.
+  LogIndex applied = 0;            // The group's last entry of any kind.
+  TARN_FIELDS(changed, changed_by_others, applied)
+};
+
+// Observations that reach a node together share their ReadIndex messages.
+// kNotFound: an array was dropped.
+struct Observe {
+  static constexpr net::Method kMethod = 301;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Observation;
+  GroupId group{};
+  std::vector<ArrayId> arrays;
+  std::vector<CallId> own;  // At most kMaxOwnObserved.
+  TARN_FIELDS(group, arrays, own)
+};
+
+// What a caught-up replica says in answer to a Poll.
+struct Standing {
+  GroupId group{};
+  std::uint64_t term = 0;
+  // Only from one that believes that it leads. The observation is as good as Observe's if a
+  // majority of `voters` give this term in the same poll, and may otherwise be stale.
+  std::vector<NodeId> voters;
+  std::optional<Observation> observation;
+  TARN_FIELDS(group, term, voters, observation)
+};
+
+// To nodes. Each answers for those of `groups` that it can, and asks no other node.
+struct Poll {
+  static constexpr net::Method kMethod = 317;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<Standing>;
+  RangeSet groups;
+  std::vector<ArrayId> arrays;
+  std::vector<CallId> own;  // At most kMaxOwnObserved.
+  TARN_FIELDS(groups, arrays, own)
+};
+
+// To any replica. Gives a prefix of `wanted`, at least one block, as of an index that Observe gave
+// for this array. kNotLeader: this replica has not caught up, or has not reached `at` after a short
+// wait. kSnapshotLost: it has collected a version. kCorrupt, kIo: it can't read a blob. After any
+// of those, another replica may do better. kNotFound: the array was dropped.
+struct Read {
+  static constexpr net::Method kMethod = 302;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<BlockContents>;
+  GroupId group{};
+  LogIndex at = 0;
+  ArrayId array{};
+  std::vector<BlockWanted> wanted;
+  TARN_FIELDS(group, at, array, wanted)
+};
+
+// That `blocks` have not changed after index `since`, except by the `own` transactions.
+struct Claim {
+  LogIndex since = 0;
+  BlockSets blocks;
+  std::vector<CallId> own;
+  TARN_FIELDS(since, blocks, own)
+};
+
+// Succeeds if the claim holds at a moment when no prepared transaction writes its blocks.
+// kConflict: it does not. kNotFound: an array was dropped.
+struct Validate {
+  static constexpr net::Method kMethod = 303;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  Claim claim;
+  TARN_FIELDS(group, claim)
+};
+
+// Logs one batch of a transaction's writes, whose blobs are its own and durable. Batches count from
+// 0 in each group, and take effect in that order, before the writes in Prepare. The first batch to
+// arrive under a number stands, so two workers must not stage for one transaction in one group.
+// kConflict: the transaction was aborted. kExpired.
+struct Stage {
+  static constexpr net::Method kMethod = 304;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Nothing;
+  GroupId group{};
+  CallId transaction;
+  std::uint32_t batch = 0;
+  std::vector<ArrayWrites> writes;
+  TARN_FIELDS(group, transaction, batch, writes)
+};
+
+// One group's part of a transaction.
+struct Part {
+  CallId transaction;
+  std::uint64_t oldest = 0;
+  Claim reads;  // The blocks that it depends on. Writing a block implies no such claim.
+  std::vector<ArrayWrites> writes;
+  std::uint32_t logged_batches = 0;  // Batches 0 to this, less one, must have been staged.
+  std::optional<CallId> locks;       // The caller's own, which don't stand in its way.
+  TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks)
+};
+
+// On success the group holds the blocks until the transaction is resolved.
+// kConflict: the claim fails, a batch is missing, or the transaction was aborted. kNotFound: an
+// array was dropped. After either, the group has aborted its part.
+// kGaveWay: what is in the way might be waiting for this transaction. Nothing was recorded.
+// kBusy: something else stayed in the way for a few hundred milliseconds. Nothing was recorded, so
+// it may be sent again; but don't retry for long unless you hold locks.
+struct Prepare {
+  static constexpr net::Method kMethod = 305;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  Part part;
+  TARN_FIELDS(group, part)
+};
+
+// To transaction.group. Gives whether the decision that stands is to commit, and resolves that
+// group's own part in the same entry. Ask to commit only once every group has prepared.
+// `others` are the other groups that prepared: if no Forget comes within seconds, the recording
+// group resolves them itself. Names are private to each user.
+// These faults, given only when `commit` is set, mean that the decision is to abort:
+// kExists: `name` was applied before. kInvalid: Settle has ruled `name` out.
+struct Decide {
+  static constexpr net::Method kMethod = 306;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  CallId transaction;
+  std::uint64_t oldest = 0;
+  bool commit = false;
+  std::string name;  // Or empty.
+  std::vector<GroupId> others;
+  TARN_FIELDS(group, transaction, oldest, commit, name, others)
+};
+
+// Prepares, decides and resolves in one entry, for a transaction that touches only
+// transaction.group. It has the faults of Prepare and Decide. All are final but kBusy, after which
+// a delayed copy may still commit: either send it again, or Decide to abort and heed the answer.
+struct CommitAlone {
+  static constexpr net::Method kMethod = 307;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  Part part;
+  std::string name;  // Or empty.
+  TARN_FIELDS(group, part, name)
+};
+
+// Applies or drops a transaction's writes, and lets its unused blobs be deleted. It can't be staged
+// or prepared here afterwards. `commit` is the recorded decision; a caller that has never asked to
+// commit, and never will, may abort without recording one.
+struct Resolve {
+  static constexpr net::Method kMethod = 308;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  CallId transaction;
+  bool commit = false;
+  TARN_FIELDS(group, transaction, commit)
+};
+
+// Tells transaction.group that all the `others` of a commit have resolved it.
+struct Forget {
+  static constexpr net::Method kMethod = 309;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  CallId transaction;
+  TARN_FIELDS(group, transaction)
+};
+
+// Takes the arrays in the order of their IDs, waiting for each however long, and keeping those that
+// it has. One `id` may lock more arrays later. To be free of deadlock, every caller must first lock
+// an array in the same group, whichever part of the array it needs.
+// Renew `id` while it waits, too.
+// kConflict: `id` was unlocked, perhaps because its lease lapsed. kNotFound: an array was dropped.
+struct Lock {
+  static constexpr net::Method kMethod = 310;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  CallId id;
+  std::uint64_t oldest = 0;
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(group, id, oldest, arrays)
+};
+
+// Releases all that `id` holds or waits for in this group, for good.
+struct Unlock {
+  static constexpr net::Method kMethod = 311;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  CallId id;
+  TARN_FIELDS(group, id)
+};
+
+// To the recording group. Gives whether the call named `name`, or if that is empty `call`, was
+// applied. If it was not, it never will be. kExpired: the record is no longer kept.
+struct Settle {
+  static constexpr net::Method kMethod = 312;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  CallId call;
+  std::string name;
+  TARN_FIELDS(group, call, name)
+};
+
+// Gives whether a transaction of this name was applied in the last week, and changes nothing.
+struct WasApplied {
+  static constexpr net::Method kMethod = 313;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  std::string name;
+  TARN_FIELDS(group, name)
+};
+
+// From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with
+// kNotFound.
+struct DropArray {
+  static constexpr net::Method kMethod = 314;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  ArrayId array{};
+  TARN_FIELDS(group, array)
+};
+
+struct SnapshotLease {
+  std::vector<ArrayId> arrays;
+  std::map<GroupId, LogIndex> index;  // A node ignores the groups that it doesn't hold.
+  TARN_FIELDS(arrays, index)
+};
+
+// To nodes, every kRenewInterval. What is not named for a few seconds lapses. Name a snapshot or a
+// lock to every replica of its groups, and a transaction, from its beginning, to every replica of
+// any group that it may write or prepare. The reply says nothing: it is there for call_each.
+struct Renew {
+  static constexpr net::Method kMethod = 315;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  std::vector<SnapshotLease> snapshots;
+  std::vector<CallId> calls;  // Locks and transactions.
+  TARN_FIELDS(snapshots, calls)
+};
+
+// From a replica to its leader: these transactions left blobs behind and their leases have lapsed.
+// The group aborts its part of each, unless that is prepared.
+struct Abandon {
+  static constexpr net::Method kMethod = 316;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  std::vector<CallId> transactions;
+  TARN_FIELDS(group, transactions)
+};
+
+}  // namespace tarn::blocks

@@ -1,0 +1,68 @@
+// The values that clients and groups exchange. docs/internals/commit-protocol.md gives their
+// meaning.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/codec/codec.hpp"
+#include "base/ids.hpp"
+#include "base/range_set.hpp"
+
+namespace tarn::blocks {
+
+// An element's bytes, extended with zeros.
+using Bits = std::uint64_t;
+
+// New values for some of a block's elements. Later entries win.
+struct Patch {
+  std::vector<std::uint32_t> offsets;
+  std::vector<Bits> values;
+  TARN_FIELDS(offsets, values)
+};
+
+// One transaction's writes to one array in one group.
+struct ArrayWrites {
+  ArrayId array{};
+  codec::BlockShape shape;
+  std::vector<std::pair<BlockNumber, BlobId>> replaced;
+  std::vector<std::pair<BlockNumber, Patch>> patched;
+  TARN_FIELDS(array, shape, replaced, patched)
+};
+
+// Blocks, by array. A group ignores those that it doesn't hold.
+using BlockSets = std::map<ArrayId, RangeSet>;
+
+struct ElementOp {
+  enum class Kind : std::uint8_t { kRead, kWrite, kFetchAdd, kCompareExchange };
+  Kind kind = Kind::kRead;
+  ArrayId array{};
+  codec::BlockShape shape;
+  BlockNumber block = 0;
+  std::uint32_t offset = 0;
+  Bits operand = 0;   // What to write or add. Integers wrap.
+  Bits expected = 0;  // Compared bit for bit.
+  TARN_FIELDS(kind, array, shape, block, offset, operand, expected)
+};
+
+// A block's stamp is the call that last changed it, or CallId{} if none has. Equal stamps mean
+// equal contents.
+using Stamp = CallId;
+
+struct BlockWanted {
+  BlockNumber block = 0;
+  std::optional<Stamp> held;  // The version that the reader has already.
+  TARN_FIELDS(block, held)
+};
+
+// Unless `stamp` is the one held, the contents are `encoded` (zeros if empty) and then `patch`.
+struct BlockContents {
+  Stamp stamp;
+  Buffer encoded;
+  Patch patch;
+  TARN_FIELDS(stamp, encoded, patch)
+};
+
+}  // namespace tarn::blocks

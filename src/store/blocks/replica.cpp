@@ -1,0 +1,160 @@
+#include "store/blocks/replica.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tarn::blocks {
+namespace {
+
+// Whether the entry can clear a waiter's way.
+bool lets_go(const Entry& entry) {
+  return std::holds_alternative<Resolve>(entry) || std::holds_alternative<Decide>(entry) ||
+         std::holds_alternative<Unlock>(entry) || std::holds_alternative<Settle>(entry) ||
+         std::holds_alternative<DropArray>(entry);
+}
+
+Result<Bits> value_of(const Result<Outcome>& outcome) {
+  if (!outcome.ok()) return outcome.status();
+  if (!outcome->status.ok()) return outcome->status;
+  return outcome->value;
+}
+
+Status gave_way() {
+  return {Code::kGaveWay, "it gave way to a lock or another commit. Nothing was written"};
+}
+
+Status waited_too_long() {
+  return {Code::kBusy, "a lock or another commit stayed in the way. Nothing was written"};
+}
+
+}  // namespace
+
+struct Replica::Write {
+  Waiters::Ticket ticket;
+  Access access;
+  MakeEntry make_entry;
+  Done<Bits> done;
+  bool out_of_patience = false;
+};
+
+Replica::Replica(GroupId group, Surroundings& node)
+    : group_(group),
+      node_(node),
+      state_(*this, node.options.fold_after),
+      waiters_(state_, node.scheduler, node.options) {}
+
+Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
+  auto entry = decode_versioned<Entry>(bytes);
+  // The log is checksummed, so another version wrote this. Skipping it would fork the state.
+  if (!entry.ok()) {
+    spdlog::critical("can't apply entry {} of group {}: {}", index, number(group_),
+                     entry.status().message);
+  }
+  TARN_CHECK(entry.ok());
+  const bool wakes = lets_go(*entry);
+  const Outcome outcome = state_.apply(index, std::move(*entry));
+  if (wakes) waiters_.wake();
+  return wire::encode_flat(outcome);
+}
+
+Status Replica::restore(LogIndex index, const Buffer& saved) {
+  const auto blobs = state_.restore(index, saved);
+  if (blobs.ok()) node_.blobs.set_references(group_, *blobs);
+  return blobs.status();
+}
+
+void Replica::on_leadership(bool leading) {
+  leading_ = leading;
+  if (!leading) waiters_.fail_all(not_leader());
+}
+
+void Replica::retire() {
+  retired_ = true;
+  leading_ = false;
+}
+
+Status Replica::not_leader() const {
+  return blocks::not_leader(group_, node_.host.leader_of(group_));
+}
+
+void Replica::append(Buffer entry, Done<Outcome> done) {
+  if (!leading_) return done(not_leader());
+  node_.host.propose(group_, std::move(entry),
+                     [self = shared_from_this(), done = std::move(done)](Result<Buffer> result) {
+                       const bool deposed =
+                           result.code() == Code::kNotLeader || result.code() == Code::kUnreachable;
+                       done(deposed ? self->not_leader() : net::parse<Outcome>(std::move(result)));
+                     });
+}
+
+void Replica::propose(const Entry& entry, Done<Bits> done) {
+  append(encode_versioned(entry),
+         [done = std::move(done)](const Result<Outcome>& outcome) { done(value_of(outcome)); });
+}
+
+void Replica::write(Access access, std::optional<Duration> patience, MakeEntry make_entry,
+                    Done<Bits> done) {
+  const auto write = std::make_shared<Write>(
+      Write{waiters_.issue_ticket(), std::move(access), std::move(make_entry), std::move(done)});
+  attempt(write);
+  if (write->access.prepares) watch_for_deadlock(write);
+  if (!patience) return;
+  node_.scheduler.after(*patience, [self = shared_from_this(), pending = std::weak_ptr(write)] {
+    if (const auto late = pending.lock()) {
+      late->out_of_patience = true;
+      self->waiters_.fail(late->ticket, waited_too_long());
+    }
+  });
+}
+
+void Replica::watch_for_deadlock(std::weak_ptr<Write> pending) {
+  node_.scheduler.after(node_.options.give_way_after, [self = shared_from_this(), pending] {
+    const auto write = pending.lock();
+    if (!write || write->out_of_patience) return;
+    if (self->state_.must_give_way(write->access)) self->waiters_.fail(write->ticket, gave_way());
+    self->watch_for_deadlock(pending);
+  });
+}
+
+void Replica::attempt(const std::shared_ptr<Write>& write) {
+  if (!leading_) return write->done(not_leader());
+  if (write->out_of_patience) return write->done(waited_too_long());
+  // A waiter belongs to the replica, and must not own it.
+  waiters_.admit(write->ticket, write->access, [this, write](Status status) {
+    if (!status.ok()) return write->done(std::move(status));
+    write->make_entry([self = shared_from_this(), write](Result<Buffer> entry) {
+      entry.ok() ? self->submit(write, std::move(*entry)) : write->done(entry.status());
+    });
+  });
+}
+
+void Replica::submit(const std::shared_ptr<Write>& write, Buffer entry) {
+  append(std::move(entry), [self = shared_from_this(), write](const Result<Outcome>& outcome) {
+    const bool bounced = outcome.ok() && outcome->status.code == Code::kBusy;
+    bounced ? self->attempt(write) : write->done(value_of(outcome));
+  });
+}
+
+void Replica::read(BlockSets blocks, Waiters::Resume resume) {
+  if (!leading_) return resume(not_leader());
+  node_.host.read_index(group_,
+                        [self = shared_from_this(), blocks = std::move(blocks),
+                         resume = std::move(resume)](const Result<LogIndex>& index) mutable {
+                          if (index.code() == Code::kBusy) return resume(index.status());
+                          if (!index.ok()) return resume(self->not_leader());
+                          self->read_unconfirmed(std::move(blocks), std::move(resume));
+                        });
+}
+
+void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
+  if (!leading_) return resume(not_leader());
+  waiters_.admit(waiters_.issue_ticket(), {.footprint = {.reads = std::move(blocks)}},
+                 std::move(resume));
+}
+
+void Replica::collect(LogIndex horizon) {
+  state_.collect(horizon, [this](ArrayId array, LogIndex since, LogIndex until) {
+    return node_.leases.any_snapshot(group_, array, since, until);
+  });
+}
+
+}  // namespace tarn::blocks

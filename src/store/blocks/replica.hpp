@@ -1,0 +1,84 @@
+// One node's replica of one data group: its state, and the ways to read and change that.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/blobs/service.hpp"
+#include "store/blocks/block_cache.hpp"
+#include "store/blocks/group_state.hpp"
+#include "store/blocks/leases.hpp"
+#include "store/blocks/router.hpp"
+#include "store/blocks/waiters.hpp"
+#include "store/replication/host.hpp"
+
+namespace tarn::blocks {
+
+// What the replicas on a node share.
+struct Surroundings {
+  ServiceOptions options;
+  Scheduler& scheduler;
+  replication::Host& host;
+  blobs::Service& blobs;
+  Router router;
+  Leases leases{options.lease};
+  LoadBudget budget{options.loading_bytes};
+  BlockCache cache{scheduler, blobs, budget, options.cache_bytes};
+};
+
+// The host may drop a replica while requests are under way, so their callbacks share ownership.
+class Replica final : public std::enable_shared_from_this<Replica>, private BlobReferences {
+ public:
+  // Gives the entry to propose, now or later. It is called again each time that the entry bounces.
+  using MakeEntry = std::function<void(Done<Buffer>)>;
+
+  Replica(GroupId group, Surroundings& node);
+
+  // As in replication::StateMachine.
+  Buffer apply(LogIndex index, const Buffer& bytes);
+  Status restore(LogIndex index, const Buffer& saved);
+  void on_leadership(bool leading);
+  // The host has let go of it. This touches nothing else, as the node may be shutting down.
+  void retire();
+
+  GroupId group() const { return group_; }
+  Surroundings& node() const { return node_; }
+  const GroupState& state() const { return state_; }
+  const Waiters& waiters() const { return waiters_; }
+  bool leading() const { return leading_; }
+  bool retired() const { return retired_; }
+  Status not_leader() const;
+
+  // Gives the value of the entry's outcome.
+  void propose(const Entry& entry, Done<Bits> done);
+  // Proposes once nothing is in the way, and again if something got into the log first. kBusy if
+  // that takes longer than `patience`.
+  void write(Access access, std::optional<Duration> patience, MakeEntry make_entry,
+             Done<Bits> done);
+  // Calls `resume` at a moment when the state holds everything that was saved before this call, and
+  // no prepared transaction writes `blocks`.
+  void read(BlockSets blocks, Waiters::Resume resume);
+  // The same, provided that this replica really leads. The caller must find that out.
+  void read_unconfirmed(BlockSets blocks, Waiters::Resume resume);
+  // Forgets the versions superseded at or before `horizon` that no leased snapshot sees.
+  void collect(LogIndex horizon);
+
+ private:
+  struct Write;
+
+  void watch_for_deadlock(std::weak_ptr<Write> pending);
+  void attempt(const std::shared_ptr<Write>& write);
+  void submit(const std::shared_ptr<Write>& write, Buffer entry);
+  void append(Buffer entry, Done<Outcome> done);
+  void reference(const BlobId& blob) override { node_.blobs.reference(group_, blob); }
+  void release(const BlobId& blob) override { node_.blobs.release(group_, blob); }
+
+  GroupId group_;
+  Surroundings& node_;
+  GroupState state_;
+  Waiters waiters_;
+  bool leading_ = false;
+  bool retired_ = false;
+};
+
+}  // namespace tarn::blocks

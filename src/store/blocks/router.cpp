@@ -1,0 +1,146 @@
+#include "store/blocks/router.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "store/blocks/protocol.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Followers go on naming a cut-off leader until they elect another, so hints to a node that has
+// just been silent are ignored.
+constexpr Duration kShunSilentFor = 400ms;
+constexpr Duration kSilenceRemembered = 5s;
+constexpr Duration kLongestPause = 50ms;
+constexpr int kAttemptsWithoutPause = 3;
+
+}  // namespace
+
+struct Router::Call {
+  GroupId group{};
+  net::Request request;
+  Done<Buffer> done;
+  Time sent{};
+  Duration spent{};
+  int failures = 0;
+  std::set<std::uint32_t> silent{};
+  Status last_fault{};
+
+  Status no_majority() const {
+    if (last_fault.code == Code::kNoMajority) return last_fault;
+    if (silent.empty()) {
+      return fault(Code::kNoMajority,
+                   "group {} has no leader: fewer than two of its replicas are caught up and in "
+                   "touch with each other",
+                   number(group));
+    }
+    return fault(Code::kNoMajority,
+                 "group {} needs 2 of its replicas, but node {} {} not answering", number(group),
+                 fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
+  }
+};
+
+Router::Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline)
+    : transport_(transport), replicas_of_(std::move(replicas_of)), deadline_(deadline) {}
+
+NodeId Router::leader_of(GroupId group) const {
+  if (const auto known = leaders_.find(group); known != leaders_.end()) return known->second;
+  const std::vector<NodeId> replicas = replicas_of_(group);
+  return replicas.empty() ? NodeId{} : replicas.front();
+}
+
+void Router::call(GroupId group, net::Request request, Done<Buffer> done) {
+  attempt(std::make_shared<Call>(Call{group, std::move(request), std::move(done)}));
+}
+
+void Router::call_each(std::vector<std::pair<GroupId, net::Request>> requests,
+                       std::function<void(std::size_t, Result<Buffer>)> done) {
+  const auto shared_done = std::make_shared<decltype(done)>(std::move(done));
+  std::vector<std::shared_ptr<Call>> calls;
+  std::vector<net::Request> first_attempts;
+  for (auto& [group, request] : requests) {
+    auto done_one = [shared_done, position = calls.size()](Result<Buffer> reply) {
+      (*shared_done)(position, std::move(reply));
+    };
+    calls.push_back(std::make_shared<Call>(Call{group, std::move(request), done_one}));
+    aim(*calls.back());
+    first_attempts.push_back(calls.back()->request);
+  }
+  transport_.call_each(std::move(first_attempts), kRouterCalls,
+                       [this, alive = std::weak_ptr(alive_), calls = std::move(calls)](
+                           std::size_t position, Result<Buffer> reply) {
+                         if (!alive.expired()) on_reply(calls[position], std::move(reply));
+                       });
+}
+
+void Router::aim(Call& call) const {
+  call.request.to = {.node = leader_of(call.group)};
+  call.sent = transport_.scheduler().now();
+}
+
+void Router::attempt(const std::shared_ptr<Call>& call) {
+  aim(*call);
+  transport_.call(call->request, kRouterCalls,
+                  [this, alive = std::weak_ptr(alive_), call](Result<Buffer> reply) {
+                    if (!alive.expired()) on_reply(call, std::move(reply));
+                  });
+}
+
+void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
+  const NodeId asked = call->request.to.node;
+  if (reply.code() == Code::kUnreachable) {
+    call->silent.insert(number(asked));
+    // A hint may name a new node that this map lacks. It is not silent, and a newer map is near.
+    if (std::ranges::count(replicas_of_(call->group), asked) > 0) note_silence(asked);
+  } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
+    call->silent.erase(number(asked));
+  } else {
+    return call->done(std::move(reply));
+  }
+  call->last_fault = reply.status();
+  choose_next(*call, reply.status());
+
+  Scheduler& scheduler = transport_.scheduler();
+  const int pauses = std::max(0, ++call->failures - kAttemptsWithoutPause);
+  const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
+  call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
+  if (call->spent >= deadline_) return call->done(call->no_majority());
+  scheduler.after(pause, [this, alive = std::weak_ptr(alive_), call] {
+    if (!alive.expired()) attempt(call);
+  });
+}
+
+bool Router::was_silent_within(NodeId node, Duration span) const {
+  const auto silent = silent_at_.find(node);
+  return silent != silent_at_.end() && transport_.scheduler().now() - silent->second < span;
+}
+
+bool Router::was_silent_lately(NodeId node) const {
+  return was_silent_within(node, kSilenceRemembered);
+}
+
+bool Router::is_shunned(NodeId node) const { return was_silent_within(node, kShunSilentFor); }
+
+void Router::choose_next(const Call& call, const Status& failure) {
+  const NodeId asked = call.request.to.node;
+  if (leader_of(call.group) != asked) return;  // Another call has learned more since.
+  if (const auto hint = leader_in(failure); hint && *hint != asked && !is_shunned(*hint)) {
+    leaders_[call.group] = *hint;
+    return;
+  }
+  std::vector<NodeId> in_turn = replicas_of_(call.group);
+  if (in_turn.empty()) return;
+  if (const auto position = std::ranges::find(in_turn, asked); position != in_turn.end()) {
+    std::rotate(in_turn.begin(), position + 1, in_turn.end());
+  }
+  const auto next =
+      std::ranges::find_if_not(in_turn, [this](NodeId node) { return is_shunned(node); });
+  leaders_[call.group] = next == in_turn.end() ? in_turn.front() : *next;
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,150 @@
+#include "store/blocks/service.hpp"
+
+#include <map>
+
+#include "store/blocks/collector.hpp"
+#include "store/blocks/finisher.hpp"
+#include "store/blocks/folder.hpp"
+#include "store/blocks/request_checks.hpp"
+#include "store/blocks/requests.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+// For the node's own calls to other groups, which are made again at a later tick if they fail.
+constexpr Duration kDeadline = std::chrono::seconds(3);
+
+template <class Message>
+constexpr bool kOnlyFromNodes =
+    std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon>;
+
+class ReplicaMachine final : public replication::StateMachine {
+ public:
+  explicit ReplicaMachine(std::shared_ptr<Replica> replica) : replica_(std::move(replica)) {}
+  ~ReplicaMachine() override { replica_->retire(); }
+
+  Buffer apply(LogIndex index, const Buffer& entry) override {
+    return replica_->apply(index, entry);
+  }
+  Payload save() const override { return {replica_->state().save()}; }
+  Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
+  void on_leadership(bool leading) override { replica_->on_leadership(leading); }
+
+ private:
+  std::shared_ptr<Replica> replica_;
+};
+
+// A replica and the chores that keep it tidy.
+struct Member {
+  std::shared_ptr<Replica> replica;
+  std::shared_ptr<Collector> collector = std::make_shared<Collector>(replica);
+  std::shared_ptr<Finisher> finisher = std::make_shared<Finisher>(replica);
+  std::shared_ptr<Folder> folder = std::make_shared<Folder>(replica);
+};
+
+// Two users may well both call a step "cycle 1".
+void make_private(std::string& name, const std::string& user) {
+  if (!name.empty()) name = fmt::format("{}:{}:{}", user.size(), user, name);
+}
+
+}  // namespace
+
+struct Service::Parts {
+  Surroundings node;
+  std::map<GroupId, Member> members{};
+  HotBlocks hot{node.scheduler.now()};
+
+  template <class... Messages>
+  void serve(net::Transport& transport) {
+    (net::serve<Messages>(transport,
+                          [this](const net::Caller& caller, Messages request, auto done) {
+                            dispatch(caller, std::move(request), std::move(done));
+                          }),
+     ...);
+  }
+
+  template <class Message>
+  void dispatch(const net::Caller& caller, Message request, Done<typename Message::Reply> done) {
+    if (kOnlyFromNodes<Message> && caller.role != net::Caller::Role::kNode) {
+      return done(fault(Code::kDenied, "only a node may send request {}", Message::kMethod));
+    }
+    if (Status checked = check(request); !checked.ok()) return done(std::move(checked));
+    const auto member = members.find(request.group);
+    if (member == members.end() || member->second.replica->retired()) {
+      return done(not_leader(request.group, std::nullopt));
+    }
+    if constexpr (requires { request.name; }) make_private(request.name, caller.user);
+    if constexpr (std::is_same_v<Message, Element>) hot.count(request.op.array, request.op.block);
+    if constexpr (std::is_same_v<Message, Read>) {
+      for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);
+    }
+    answer(*member->second.replica, std::move(request), std::move(done));
+  }
+
+  void dispatch(const net::Caller& /*caller*/, const Poll& request, Done<Poll::Reply> done) {
+    if (Status checked = check(request); !checked.ok()) return done(std::move(checked));
+    std::vector<Replica*> replicas;
+    for (const auto& [group, member] : members) {
+      if (request.groups.contains(number(group)) && !member.replica->retired()) {
+        replicas.push_back(member.replica.get());
+      }
+    }
+    answer(replicas, request, std::move(done));
+  }
+
+  void dispatch(const net::Caller& /*caller*/, const Renew& request, const Done<>& done) {
+    for (const CallId& call : request.calls) node.leases.renew(call);
+    for (const SnapshotLease& snapshot : request.snapshots) {
+      for (const auto& [group, member] : members) {
+        const auto index = snapshot.index.find(group);
+        if (index == snapshot.index.end()) continue;
+        for (const ArrayId array : snapshot.arrays) node.leases.renew(group, array, index->second);
+      }
+    }
+    done(Nothing{});
+  }
+
+  void remove_retired() {
+    std::erase_if(members, [](const auto& item) {
+      Replica& replica = *item.second.replica;
+      if (replica.retired()) replica.on_leadership(false);
+      return replica.retired();
+    });
+  }
+
+  void tick() {
+    node.leases.tick();
+    node.cache.tick();
+    hot.tick(node.scheduler.now());
+    remove_retired();
+    for (const auto& [group, member] : members) {
+      member.collector->tick();
+      member.finisher->tick();
+      member.folder->run();
+    }
+    node.scheduler.after(node.options.tick, [this] { tick(); });
+  }
+};
+
+Service::Service(NodeId /*self*/, net::Transport& transport, replication::Host& host,
+                 blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options)
+    : parts_(new Parts{{options, transport.scheduler(), host, blobs,
+                        Router(transport, std::move(replicas_of), kDeadline)}}) {
+  parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
+                Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon>(
+      transport);
+  parts_->tick();
+}
+
+Service::~Service() = default;
+
+std::unique_ptr<replication::StateMachine> Service::make_state_machine(GroupId group) {
+  if (const auto old = parts_->members.extract(group)) old.mapped().replica->on_leadership(false);
+  const auto replica = std::make_shared<Replica>(group, parts_->node);
+  parts_->members.emplace(group, Member{replica});
+  return std::make_unique<ReplicaMachine>(replica);
+}
+
+const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }
+
+}  // namespace tarn::blocks

@@ -1,0 +1,42 @@
+// A node's replicas of data groups.
+#pragma once
+
+#include <memory>
+
+#include "net/transport.hpp"
+#include "store/blocks/hot_blocks.hpp"
+#include "store/blocks/options.hpp"
+#include "store/blocks/router.hpp"
+
+namespace tarn::blobs {
+class Service;
+}
+namespace tarn::replication {
+class Host;
+class StateMachine;
+}  // namespace tarn::replication
+
+namespace tarn::blocks {
+
+// Serves the methods of blocks/protocol.hpp, and collects old versions and unused blobs. It is used
+// on the transport's loop, and must outlive the loop's last task. It and the host may be destroyed
+// in either order.
+class Service {
+ public:
+  // It answers kNotLeader until `host` starts, which must be after `blobs` has. `replicas_of` reads
+  // the newest cluster map.
+  Service(NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
+          ReplicasOf replicas_of, ServiceOptions options = {});
+  ~Service();
+
+  // What the host's StateMachineFactory gives for a data group.
+  std::unique_ptr<replication::StateMachine> make_state_machine(GroupId group);
+
+  const std::vector<HotBlock>& hot_blocks() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tarn::blocks

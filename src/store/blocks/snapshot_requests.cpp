@@ -1,0 +1,188 @@
+// The requests that change nothing: taking snapshots, reading them, and checking claims.
+#include <algorithm>
+#include <limits>
+
+#include "store/blocks/requests.hpp"
+
+namespace tarn::blocks {
+namespace {
+
+constexpr Duration kPatienceWithLag = std::chrono::milliseconds(200);
+constexpr std::size_t kBytesPerBlock = 48;
+constexpr std::size_t kBytesPerPatchedElement = 12;
+
+// Gathers the reply to one Read.
+class BlockReader : public std::enable_shared_from_this<BlockReader> {
+ public:
+  BlockReader(Replica& replica, Read request, Done<Read::Reply> done)
+      : replica_(replica.shared_from_this()),
+        request_(std::move(request)),
+        done_(std::move(done)) {}
+
+  void start() {
+    Status status = choose_versions();
+    if (status.ok() && !blobs_.empty()) status = replica_->node().budget.take(bytes_);
+    if (!status.ok()) return done_(std::move(status));
+    if (blobs_.empty()) return done_(std::move(reply_));
+    pending_ = blobs_.size();
+    for (const auto& [position, blob] : blobs_) load(position, blob);
+  }
+
+ private:
+  BlockKey key_at(std::size_t position) const {
+    return {request_.array, request_.wanted[position].block};
+  }
+
+  // A blob's size isn't known here, so the decoded size stands in for it.
+  Status choose_versions() {
+    if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
+    for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
+      const auto version = replica_->state().versions().at(key_at(i), request_.at);
+      if (!version) return snapshot_lost(i);
+      BlockContents& contents = reply_.emplace_back(BlockContents{version->stamp});
+      bytes_ += kBytesPerBlock;
+      if (request_.wanted[i].held == version->stamp) continue;
+      contents.patch = version->patch.copy();
+      bytes_ += contents.patch.offsets.size() * kBytesPerPatchedElement;
+      if (!version->blob) continue;
+      bytes_ += version->shape.bytes();
+      blobs_.emplace_back(i, *version->blob);
+    }
+    return {};
+  }
+
+  void load(std::size_t position, const BlobId& blob) {
+    replica_->node().blobs.get(replica_->group(), blob,
+                               [self = shared_from_this(), position, blob](Result<Buffer> bytes) {
+                                 if (bytes.ok()) {
+                                   self->reply_[position].encoded = std::move(*bytes);
+                                 } else {
+                                   self->failure_ = self->explain(position, blob, bytes.status());
+                                 }
+                                 if (--self->pending_ == 0) self->finish();
+                               });
+  }
+
+  Status explain(std::size_t position, const BlobId& blob, const Status& failure) const {
+    if (failure.code != Code::kNotFound) return failure;
+    if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
+    const BlockKey key = key_at(position);
+    // Only a leader can be fairly sure that the group has not moved on and deleted the blob.
+    const bool needed =
+        replica_->leading() && replica_->state().versions().current(key).blob == blob;
+    return needed ? blob_is_lost(replica_->group(), key) : snapshot_lost(position);
+  }
+
+  void finish() {
+    replica_->node().budget.give_back(bytes_);
+    failure_.ok() ? done_(std::move(reply_)) : done_(failure_);
+  }
+
+  Status snapshot_lost(std::size_t position) const {
+    return fault(Code::kSnapshotLost,
+                 "block {} of array {} has changed since index {} of group {}, and this replica no "
+                 "longer has the old version",
+                 key_at(position).block, number(request_.array), request_.at,
+                 number(replica_->group()));
+  }
+
+  std::shared_ptr<Replica> replica_;
+  Read request_;
+  Done<Read::Reply> done_;
+  Read::Reply reply_;
+  std::vector<std::pair<std::size_t, BlobId>> blobs_;  // With their positions in the reply.
+  std::size_t bytes_ = 0;
+  std::size_t pending_ = 0;
+  Status failure_;
+};
+
+BlockSets all_blocks_of(const std::vector<ArrayId>& arrays) {
+  BlockSets blocks;
+  for (const ArrayId array : arrays) blocks[array].add(0, std::numeric_limits<BlockNumber>::max());
+  return blocks;
+}
+
+Result<Observation> observe(const GroupState& state, const std::vector<ArrayId>& arrays,
+                            const std::vector<CallId>& own) {
+  Observation seen{.applied = state.applied()};
+  for (const ArrayId array : arrays) {
+    if (Status exists = state.check_exists(array); !exists.ok()) return exists;
+    seen.changed = std::max(seen.changed, state.versions().last_changed(array));
+    seen.changed_by_others =
+        std::max(seen.changed_by_others, state.versions().last_changed(array, own));
+  }
+  return seen;
+}
+
+// Gathers the reply to one Poll.
+struct Polling {
+  Poll request;
+  Done<Poll::Reply> done;
+  Poll::Reply reply{};
+  std::size_t pending = 1;
+
+  void finish_one() {
+    if (--pending == 0) done(std::move(reply));
+  }
+};
+
+}  // namespace
+
+void answer(Replica& replica, Observe request, Done<Observation> done) {
+  BlockSets blocks = all_blocks_of(request.arrays);
+  replica.read(std::move(blocks), [&replica, request = std::move(request),
+                                   done = std::move(done)](const Status& status) {
+    done(status.ok() ? observe(replica.state(), request.arrays, request.own) : status);
+  });
+}
+
+// A fault is left for Observe to explain.
+void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Poll::Reply> done) {
+  const auto polling = std::make_shared<Polling>(Polling{request, std::move(done)});
+  for (Replica* replica : replicas) {
+    replication::Host& host = replica->node().host;
+    const auto tenure = host.tenure(replica->group());
+    if (!tenure) continue;
+    const std::size_t position = polling->reply.size();
+    polling->reply.push_back({replica->group(), tenure->term});
+    if (!tenure->leads) continue;
+    polling->reply.back().voters = host.members(replica->group()).voters;
+    ++polling->pending;
+    replica->read_unconfirmed(all_blocks_of(request.arrays), [=](const Status& status) {
+      const Poll& asked = polling->request;
+      const auto seen = status.ok() ? observe(replica->state(), asked.arrays, asked.own) : status;
+      if (seen.ok()) polling->reply[position].observation = *seen;
+      polling->finish_one();
+    });
+  }
+  polling->finish_one();
+}
+
+void answer(Replica& replica, Read request, Done<Read::Reply> done) {
+  const LogIndex at = request.at;
+  const auto reader = std::make_shared<BlockReader>(replica, std::move(request), done);
+  replication::Host& host = replica.node().host;
+  if (host.caught_up(replica.group()) && replica.state().applied() >= at) return reader->start();
+  host.await_applied(replica.group(), at, kPatienceWithLag,
+                     [self = replica.shared_from_this(), reader, done](const Result<Nothing>& got) {
+                       got.ok() && !self->retired() ? reader->start() : done(self->not_leader());
+                     });
+}
+
+void answer(Replica& replica, Validate request, Done<> done) {
+  BlockSets blocks = request.claim.blocks;
+  replica.read(std::move(blocks),
+               [&replica, claim = std::move(request.claim), done = std::move(done)](Status status) {
+                 if (status.ok()) status = replica.state().validate(claim);
+                 status.ok() ? done(Nothing{}) : done(status);
+               });
+}
+
+void answer(Replica& replica, WasApplied request, Done<bool> done) {
+  replica.read(
+      {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
+        status.ok() ? done(replica.state().calls().find_name(name).value_or(false)) : done(status);
+      });
+}
+
+}  // namespace tarn::blocks

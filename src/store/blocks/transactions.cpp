@@ -1,0 +1,114 @@
+#include "store/blocks/transactions.hpp"
+
+#include <algorithm>
+
+namespace tarn::blocks {
+namespace {
+
+template <class Function>
+void for_each_blob(const std::vector<ArrayWrites>& writes, Function function) {
+  for (const ArrayWrites& array : writes) {
+    for (const auto& [block, blob] : array.replaced) function(blob);
+  }
+}
+
+}  // namespace
+
+std::size_t bytes_of(const std::vector<ArrayWrites>& writes) {
+  constexpr std::size_t kArrayBytes = 41;
+  constexpr std::size_t kReplacedBytes = 40;
+  constexpr std::size_t kPatchBytes = 24;
+  constexpr std::size_t kElementBytes = 12;
+  std::size_t bytes = 0;
+  for (const ArrayWrites& array : writes) {
+    bytes += kArrayBytes + array.replaced.size() * kReplacedBytes;
+    for (const auto& [block, patch] : array.patched) {
+      bytes += kPatchBytes + patch.offsets.size() * kElementBytes;
+    }
+  }
+  return bytes;
+}
+
+Status Transactions::stage(const CallId& id, std::uint32_t batch, std::vector<ArrayWrites> writes) {
+  const Writes& staged = state_.writes[id];
+  if (staged.batches.contains(batch)) return {};
+  if (staged.bytes + bytes_of(writes) > kMaxStagedBytes) {
+    return fault(Code::kLimit,
+                 "a loop or step has over {} MiB of scattered writes in one group. Nothing was "
+                 "written; split it into several",
+                 kMaxStagedBytes >> 20);
+  }
+  add_batch(id, batch, std::move(writes));
+  return {};
+}
+
+void Transactions::add_batch(const CallId& id, std::uint32_t batch,
+                             std::vector<ArrayWrites> writes) {
+  for_each_blob(writes, [this](const BlobId& blob) { references_.reference(blob); });
+  Writes& staged = state_.writes[id];
+  staged.bytes += bytes_of(writes);
+  staged.batches[batch] = std::move(writes);
+}
+
+bool Transactions::is_complete(const Part& part) const {
+  const auto staged = state_.writes.find(part.transaction);
+  if (staged == state_.writes.end()) return part.logged_batches == 0;
+  const auto& batches = staged->second.batches;
+  return batches.size() == part.logged_batches &&
+         batches.lower_bound(part.logged_batches) == batches.end();
+}
+
+Footprint Transactions::footprint_of(const Part& part) const {
+  Footprint footprint{.reads = part.reads.blocks};
+  add_written_blocks(part.writes, footprint.writes);
+  if (const auto staged = state_.writes.find(part.transaction); staged != state_.writes.end()) {
+    for (const auto& [batch, writes] : staged->second.batches) {
+      add_written_blocks(writes, footprint.writes);
+    }
+  }
+  return footprint;
+}
+
+void Transactions::prepare(Part part, Footprint footprint) {
+  add_batch(part.transaction, part.logged_batches, std::move(part.writes));
+  state_.prepared[part.transaction] = {std::move(footprint), std::move(part.reads.own)};
+}
+
+void Transactions::apply(const CallId& id, LogIndex index, const RangeSet& dropped,
+                         Versions& versions) const {
+  const Change change{index, id, state_.prepared.at(id).own};
+  for (const auto& [batch, writes] : state_.writes.at(id).batches) {
+    for (const auto& [array, shape, replaced, patched] : writes) {
+      if (dropped.contains(number(array))) continue;
+      for (const auto& [block, blob] : replaced)
+        versions.replace({array, block}, shape, blob, change);
+      for (const auto& [block, patch] : patched)
+        versions.patch({array, block}, shape, patch, change);
+    }
+  }
+}
+
+void Transactions::erase(const CallId& id) {
+  state_.prepared.erase(id);
+  const auto staged = state_.writes.extract(id);
+  if (staged.empty()) return;
+  for (const auto& [batch, writes] : staged.mapped().batches) {
+    for_each_blob(writes, [this](const BlobId& blob) { references_.release(blob); });
+  }
+}
+
+bool Transactions::hold_any_of(const Footprint& footprint) const {
+  return std::ranges::any_of(
+      state_.prepared, [&](const auto& item) { return collide(item.second.footprint, footprint); });
+}
+
+void Transactions::restore(Saved saved, std::vector<BlobId>& blobs) {
+  state_ = std::move(saved);
+  for (const auto& [id, staged] : state_.writes) {
+    for (const auto& [batch, writes] : staged.batches) {
+      for_each_blob(writes, [&](const BlobId& blob) { blobs.push_back(blob); });
+    }
+  }
+}
+
+}  // namespace tarn::blocks

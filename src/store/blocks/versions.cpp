@@ -1,0 +1,206 @@
+#include "store/blocks/versions.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace tarn::blocks {
+namespace {
+
+// The fullness of a patch that is due for folding.
+constexpr std::size_t kFull = 1024;
+constexpr std::size_t kBlockToPatchRatio = 32;
+
+bool is_among(std::span<const CallId> calls, const CallId& call) {
+  return std::find(calls.begin(), calls.end(), call) != calls.end();
+}
+
+}  // namespace
+
+void Versions::replace(BlockKey key, const codec::BlockShape& shape, const BlobId& blob,
+                       const Change& change) {
+  Block& block = begin_change(key, change);
+  discount_patch(key, block);
+  block.shape = shape;
+  block.rests_on = 0;
+  block.patch = {};
+  set_blob(block, blob);
+}
+
+void Versions::patch(BlockKey key, const codec::BlockShape& shape, const Patch& patch,
+                     const Change& change) {
+  Block& block = begin_change(key, change);
+  discount_patch(key, block);
+  if (!block.blob) block.shape = shape;
+  for (std::size_t i = 0; i < patch.offsets.size(); ++i) {
+    block.patch.write({patch.offsets[i], patch.values[i], change.index});
+  }
+  count_patch(key, block);
+}
+
+Versions::Block& Versions::begin_change(BlockKey key, const Change& change) {
+  Array& array = arrays_[key.array];
+  Block& block = array.blocks[key.block];
+  if (block.changed == change.index) return block;
+
+  if (block.first_written == 0) {
+    block.first_written = change.index;
+  } else {
+    if (block.blob) references_.reference(*block.blob);
+    superseded_[{key, block.changed}] = {block.version(), change.index};
+    array.by_change.erase({block.changed, key.block});
+  }
+  if (!is_among(change.own, block.stamp)) block.rests_on = block.changed;
+  block.changed = change.index;
+  block.stamp = change.stamp;
+  array.by_change.emplace(change.index, key.block);
+  return block;
+}
+
+void Versions::set_blob(Block& block, const std::optional<BlobId>& blob) {
+  if (blob) references_.reference(*blob);
+  if (block.blob) references_.release(*block.blob);
+  block.blob = blob;
+}
+
+void Versions::fold(const Fold& fold) {
+  const BlockKey key{fold.array, fold.block};
+  const Block* found = find(key);
+  if (found == nullptr || found->blob != fold.base) return;
+  Block& block = arrays_[key.array].blocks[key.block];
+  discount_patch(key, block);
+  block.patch = PatchLog(block.patch.written_after(fold.through));
+  count_patch(key, block);
+  set_blob(block, fold.folded);
+}
+
+void Versions::drop(ArrayId array) {
+  for (auto& [number, block] : arrays_[array].blocks) {
+    discount_patch({array, number}, block);
+    set_blob(block, std::nullopt);
+  }
+  arrays_.erase(array);
+  collect(std::numeric_limits<LogIndex>::max(),
+          [array](ArrayId other, LogIndex, LogIndex) { return other != array; });
+}
+
+void Versions::collect(LogIndex horizon, const Wanted& wanted) {
+  absl::erase_if(superseded_, [&](const auto& item) {
+    const auto& [version, until] = item.second;
+    if (until > horizon || wanted(item.first.first.array, version.since, until)) return false;
+    if (version.blob) references_.release(*version.blob);
+    return true;
+  });
+}
+
+const Versions::Block* Versions::find(BlockKey key) const {
+  const auto array = arrays_.find(key.array);
+  if (array == arrays_.end()) return nullptr;
+  const auto block = array->second.blocks.find(key.block);
+  return block == array->second.blocks.end() ? nullptr : &block->second;
+}
+
+std::variant<Bits, BlobId> Versions::element(BlockKey key, std::uint32_t offset) const {
+  const Block* block = find(key);
+  if (block == nullptr) return Bits{0};
+  if (const auto patched = block->patch.find(offset)) return *patched;
+  if (block->blob) return *block->blob;
+  return Bits{0};
+}
+
+Version Versions::current(BlockKey key) const {
+  const Block* block = find(key);
+  return block == nullptr ? Version{} : block->version();
+}
+
+std::optional<Version> Versions::at(BlockKey key, LogIndex index) const {
+  const Block* block = find(key);
+  if (block == nullptr || index < block->first_written) return Version{};
+  if (index >= block->changed) return block->version();
+  auto old = superseded_.upper_bound({key, index});
+  if (old == superseded_.begin()) return std::nullopt;
+  --old;
+  if (old->first.first != key || old->second.until <= index) return std::nullopt;
+  return old->second.version;
+}
+
+LogIndex Versions::last_changed(ArrayId array, std::span<const CallId> ignored) const {
+  const auto found = arrays_.find(array);
+  if (found == arrays_.end()) return 0;
+  const Array& held = found->second;
+  const auto last = std::find_if(held.by_change.rbegin(), held.by_change.rend(), [&](auto change) {
+    return !is_among(ignored, held.blocks.at(change.second).stamp);
+  });
+  return last == held.by_change.rend() ? 0 : last->first;
+}
+
+bool Versions::holds(const Claim& claim) const {
+  for (const auto& [id, claimed] : claim.blocks) {
+    const auto array = arrays_.find(id);
+    if (array == arrays_.end()) continue;
+    const auto& [blocks, by_change] = array->second;
+    const auto first =
+        by_change.upper_bound({claim.since, std::numeric_limits<BlockNumber>::max()});
+    for (auto change = first; change != by_change.end(); ++change) {
+      const BlockNumber number = change->second;
+      if (!claimed.contains(number)) continue;
+      const Block& block = blocks.at(number);
+      if (!is_among(claim.own, block.stamp) || block.rests_on > claim.since) return false;
+    }
+  }
+  return true;
+}
+
+std::size_t Versions::fullness(const Block& block) const {
+  const std::size_t due =
+      std::max({std::size_t{1}, fold_after_, block.shape.elements() / kBlockToPatchRatio});
+  return block.patch.elements() * kFull / due;
+}
+
+void Versions::count_patch(BlockKey key, const Block& block) {
+  if (block.patch.elements() == 0) return;
+  patched_elements_ += block.patch.elements();
+  by_fullness_.emplace(fullness(block), key);
+}
+
+void Versions::discount_patch(BlockKey key, const Block& block) {
+  if (block.patch.elements() == 0) return;
+  patched_elements_ -= block.patch.elements();
+  by_fullness_.erase(std::pair(fullness(block), key));
+}
+
+std::vector<BlockKey> Versions::to_fold(std::size_t count, std::size_t patch_budget) const {
+  const std::size_t least = patched_elements_ > patch_budget ? 0 : kFull;
+  std::vector<BlockKey> keys;
+  for (const auto& [how_full, key] : by_fullness_) {
+    if (keys.size() == count || how_full < least) break;
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+Versions::Saved Versions::save() const {
+  Saved saved;
+  for (const auto& [id, array] : arrays_) {
+    for (const auto& [number, block] : array.blocks) {
+      const Header& header = block;
+      saved.emplace_back(BlockKey{id, number}, header, block.patch.written_after(0));
+    }
+  }
+  return saved;
+}
+
+void Versions::restore(const Saved& saved, std::vector<BlobId>& blobs) {
+  arrays_.clear();
+  superseded_.clear();
+  by_fullness_.clear();
+  patched_elements_ = 0;
+  for (const auto& [key, header, cells] : saved) {
+    Array& array = arrays_[key.array];
+    const Block& block = array.blocks[key.block] = {header, PatchLog(cells)};
+    array.by_change.emplace(block.changed, key.block);
+    count_patch(key, block);
+    if (block.blob) blobs.push_back(*block.blob);
+  }
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,124 @@
+// The contents of a group's blocks, now and in the recent past.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "store/blocks/blob_references.hpp"
+#include "store/blocks/entries.hpp"
+#include "store/blocks/patch_log.hpp"
+
+namespace tarn::blocks {
+
+struct BlockKey {
+  ArrayId array{};
+  BlockNumber block = 0;
+  TARN_FIELDS(array, block)
+
+  auto operator<=>(const BlockKey&) const = default;
+};
+
+// The default is the zeros of an unwritten block.
+struct Version {
+  LogIndex since = 0;  // The entry that made it.
+  Stamp stamp;
+  codec::BlockShape shape;
+  std::optional<BlobId> blob;
+  PatchView patch;
+};
+
+// Who changes a block, and when.
+struct Change {
+  LogIndex index = 0;
+  Stamp stamp;
+  std::span<const CallId> own;  // The earlier transactions on whose unsaved state it ran.
+};
+
+// Current versions are replicated state. Superseded ones are not: each replica collects its own,
+// and a restore starts with none. Time and memory are spent only on blocks that have been written.
+class Versions {
+ public:
+  struct Header {
+    codec::BlockShape shape;
+    Stamp stamp;
+    std::optional<BlobId> blob;
+    LogIndex first_written = 0;
+    LogIndex changed = 0;
+    // The last change that shows through the patches of `stamp` and its own transactions.
+    LogIndex rests_on = 0;
+    TARN_FIELDS(shape, stamp, blob, first_written, changed, rests_on)
+  };
+  using Saved = std::vector<std::tuple<BlockKey, Header, std::vector<Cell>>>;
+  // Whether a snapshot of the array needs a version that was current for indices [since, until).
+  using Wanted = std::function<bool(ArrayId, LogIndex since, LogIndex until)>;
+
+  Versions(BlobReferences& references, std::size_t fold_after)
+      : references_(references), fold_after_(fold_after) {}
+
+  void replace(BlockKey key, const codec::BlockShape& shape, const BlobId& blob,
+               const Change& change);
+  void patch(BlockKey key, const codec::BlockShape& shape, const Patch& patch,
+             const Change& change);
+  // Does nothing if the block's blob is no longer the fold's base.
+  void fold(const Fold& fold);
+  void drop(ArrayId array);
+  // Forgets the versions superseded at or before `horizon` that are not wanted.
+  void collect(LogIndex horizon, const Wanted& wanted);
+
+  // An element's current value, or else the blob that holds it.
+  std::variant<Bits, BlobId> element(BlockKey key, std::uint32_t offset) const;
+  Version current(BlockKey key) const;
+  // Empty if that version has been collected.
+  std::optional<Version> at(BlockKey key, LogIndex index) const;
+  // Leaves out the blocks whose stamps are among `ignored`, and takes time for each of them.
+  LogIndex last_changed(ArrayId array, std::span<const CallId> ignored = {}) const;
+  // Takes time in proportion to the number of blocks changed since the claim's index.
+  bool holds(const Claim& claim) const;
+  // Up to `count` blocks that are due for folding, the fullest first.
+  std::vector<BlockKey> to_fold(std::size_t count, std::size_t patch_budget) const;
+  std::size_t superseded_count() const { return superseded_.size(); }
+
+  Saved save() const;
+  // Reports no references: it adds the blobs that it now refers to to `blobs` instead.
+  void restore(const Saved& saved, std::vector<BlobId>& blobs);
+
+ private:
+  struct Block : Header {
+    PatchLog patch;
+
+    Version version() const { return {changed, stamp, shape, blob, patch.view()}; }
+  };
+  struct Array {
+    std::map<BlockNumber, Block> blocks;
+    absl::btree_set<std::pair<LogIndex, BlockNumber>> by_change;
+  };
+  struct Superseded {
+    Version version;
+    LogIndex until = 0;
+  };
+
+  const Block* find(BlockKey key) const;
+  Block& begin_change(BlockKey key, const Change& change);
+  void set_blob(Block& block, const std::optional<BlobId>& blob);
+  // A block is taken off the patch accounts before its shape or patch changes, and put back after.
+  void count_patch(BlockKey key, const Block& block);
+  void discount_patch(BlockKey key, const Block& block);
+  std::size_t fullness(const Block& block) const;
+
+  BlobReferences& references_;
+  std::size_t fold_after_;
+  std::map<ArrayId, Array> arrays_;
+  absl::btree_map<std::pair<BlockKey, LogIndex>, Superseded> superseded_;  // By block and `since`.
+  // The blocks that have patches, the fullest first.
+  absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
+  std::size_t patched_elements_ = 0;
+};
+
+}  // namespace tarn::blocks

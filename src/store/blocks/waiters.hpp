@@ -1,0 +1,57 @@
+// The requests that a leader has parked behind locks and prepared transactions.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "store/blocks/group_state.hpp"
+#include "store/blocks/options.hpp"
+
+namespace tarn::blocks {
+
+// Requests go on oldest first. Transactions that overlap each other could keep one waiting for
+// ever, so once it has waited a little, later prepares that would be in its way queue behind it.
+class Waiters {
+ public:
+  // A request keeps its ticket if it has to wait again.
+  struct Ticket {
+    std::uint64_t number = 0;
+    Time issued{};
+  };
+  using Resume = std::function<void(Status)>;
+
+  Waiters(const GroupState& state, const Scheduler& scheduler, const ServiceOptions& options)
+      : state_(state), scheduler_(scheduler), options_(options) {}
+
+  Ticket issue_ticket() { return {next_number_++, scheduler_.now()}; }
+
+  // Calls `resume` at a moment when nothing is in the way, which may be now. kBusy if too many
+  // wait.
+  void admit(Ticket ticket, Access access, Resume resume);
+  // Call it whenever the state has let go of something.
+  void wake();
+  // Fails the request if it is waiting.
+  void fail(Ticket ticket, const Status& status);
+  void fail_all(const Status& status);
+
+  bool any_wait_for(const Footprint& held) const;
+  std::vector<CallId> waiting_locks() const;
+
+ private:
+  struct Waiter {
+    Time since{};
+    Access access;
+    Resume resume;
+  };
+
+  Obstacle obstacle_to(std::uint64_t number, const Access& access) const;
+
+  const GroupState& state_;
+  const Scheduler& scheduler_;
+  const ServiceOptions& options_;
+  std::uint64_t next_number_ = 0;
+  std::map<std::uint64_t, Waiter> waiters_;
+};
+
+}  // namespace tarn::blocks

@@ -1,0 +1,166 @@
+#include "store/catalog/directory.hpp"
+
+#include "store/catalog/limits.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
+// How labels/stored.hpp names the array that holds another's large coordinates.
+constexpr const char* kCoordinatesKey = "tarn:field";
+constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
+
+Status taken(const std::string& name) {
+  return fault(Code::kExists,
+               "an array named \"{}\" exists already. Open it, remove it, or choose another name",
+               name);
+}
+
+Status missing(const std::string& name) {
+  return fault(Code::kNotFound, "there is no array named \"{}\". `tarn ls` lists those there are",
+               name);
+}
+
+}  // namespace
+
+Outcome Directory::create(ArrayInfo array, const Origin& origin) {
+  if (entries_.contains(array.name)) return {taken(array.name)};
+  if (bytes_ + weight_of(array) > kMaxCatalogBytes) {
+    return {fault(Code::kLimit,
+                  "cannot create \"{}\": the names and attributes of all arrays may take {} MiB. "
+                  "Remove some arrays",
+                  array.name, kMaxCatalogBytes >> 20)};
+  }
+  const ArrayId id{++last_id_};
+  array.id = id;
+  array.owner = origin.user;
+  array.shares.clear();
+  grants_[id].owner = origin.user;
+  insert(std::move(array), origin);
+  return {.array = id, .owner = origin.user};
+}
+
+Outcome Directory::remove(const std::string& name, const Origin& origin) {
+  if (Status status = check_owned(name, origin); !status.ok()) return {status};
+  const ArrayId id = extract(name).id;
+  dropping_.insert(id);
+  return {.array = id};
+}
+
+Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {
+  if (Status status = check_owned(from, origin); !status.ok()) return {status};
+  if (entries_.contains(to)) return {taken(to)};
+  ArrayInfo array = extract(from);
+  const ArrayId id = array.id;
+  array.name = to;
+  insert(std::move(array), origin);
+  return {.array = id};
+}
+
+Result<Right> Directory::share(const Share& share, const Origin& origin) {
+  if (Status status = check_owned(share.name, origin); !status.ok()) return status;
+  const ArrayInfo& array = entries_.at(share.name).array;
+  const Right before = grants_.at(array.id).shared_with(share.user);
+  grants_.at(array.id).share_with(share.user, share.right);
+  if (const ArrayInfo* coordinates = coordinates_of(array)) {
+    const bool needed = std::ranges::any_of(entries_, [&](const auto& item) {
+      const ArrayInfo& other = item.second.array;
+      return grants_.at(other.id).shared_with(share.user) != Right::none &&
+             coordinates_of(other) == coordinates;
+    });
+    grants_.at(coordinates->id).share_with(share.user, needed ? Right::read : Right::none);
+  }
+  return before;
+}
+
+const ArrayInfo* Directory::coordinates_of(const ArrayInfo& array) const {
+  const auto name = array.attributes.find(kCoordinatesKey);
+  if (name == array.attributes.end() || !name->second.starts_with(kCoordinatesPrefix))
+    return nullptr;
+  const auto found = entries_.find(name->second);
+  if (found == entries_.end() || found->second.array.owner != array.owner) return nullptr;
+  return &found->second.array;
+}
+
+Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return missing(name);
+  const ArrayInfo& array = found->second.array;
+  if (grants_.at(array.id).right_of(user) != Right::none) return with_shares(array);
+  return fault(Code::kDenied,
+               "\"{}\" belongs to {}, who has not shared it with {}. They can, with `tarn share`",
+               name, name_of_user(array.owner), user);
+}
+
+Grant Directory::grant_of(ArrayId array) const {
+  const auto found = grants_.find(array);
+  return found != grants_.end() ? found->second : Grant{.dropped = number(array) <= last_id_};
+}
+
+Status Directory::check_quota(const ArrayInfo& array, const std::string& user,
+                              std::uint64_t quota) const {
+  std::uint64_t left = quota;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.array.owner == user) left -= std::min(left, bytes_of(entry.array));
+  }
+  if (bytes_of(array) <= left) return {};
+  return fault(Code::kNoSpace,
+               "cannot create \"{}\": it takes {} bytes, and {} has {} left of a quota of {}. "
+               "Remove some arrays, or ask the operator for more",
+               array.name, bytes_of(array), user, left, quota);
+}
+
+ArrayInfo Directory::with_shares(ArrayInfo array) const {
+  array.shares = grants_.at(array.id).shares;
+  return array;
+}
+
+Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix,
+                                               const std::string& user) const {
+  std::vector<ArrayInfo> arrays;
+  std::size_t bytes = 0;
+  for (auto at = entries_.lower_bound(prefix);
+       at != entries_.end() && at->first.starts_with(prefix); ++at) {
+    if (at->first.starts_with(kPendingPrefix)) continue;
+    if (grants_.at(at->second.array.id).right_of(user) == Right::none) continue;
+    bytes += weight_of(at->second.array);
+    if (bytes > kMaxListBytes) {
+      return fault(Code::kLimit, "the listing would pass {} MiB. Give a longer prefix",
+                   kMaxListBytes >> 20);
+    }
+    arrays.push_back(with_shares(at->second.array));
+  }
+  return arrays;
+}
+
+std::vector<std::string> Directory::abandoned(std::uint32_t now_s) const {
+  std::vector<std::string> names;
+  for (auto at = entries_.lower_bound(std::string(kPendingPrefix));
+       at != entries_.end() && at->first.starts_with(kPendingPrefix); ++at) {
+    if (at->second.named_s + kPendingSeconds < now_s) names.push_back(at->first);
+  }
+  return names;
+}
+
+Status Directory::check_owned(const std::string& name, const Origin& origin) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return missing(name);
+  const std::string& owner = found->second.array.owner;
+  if (origin.user.empty() || origin.user == owner) return {};
+  return fault(Code::kDenied, "\"{}\" belongs to {}, so {} can't remove, rename or share it", name,
+               name_of_user(owner), origin.user);
+}
+
+void Directory::insert(ArrayInfo array, const Origin& origin) {
+  bytes_ += weight_of(array);
+  std::string name = array.name;
+  entries_.emplace(std::move(name), Entry{std::move(array), origin.now_s});
+}
+
+ArrayInfo Directory::extract(const std::string& name) {
+  ArrayInfo array = std::move(entries_.extract(name).mapped().array);
+  bytes_ -= weight_of(array);
+  return array;
+}
+
+}  // namespace tarn::catalog

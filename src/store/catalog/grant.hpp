@@ -1,0 +1,38 @@
+// Who may use an array.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "store/catalog/records.hpp"
+
+namespace tarn::catalog {
+
+// The default lets nobody in but the operator.
+struct Grant {
+  std::string owner;  // Empty for the operator. It never changes.
+  Shares shares;
+  bool dropped = false;  // Every group has dropped the array.
+  TARN_FIELDS(owner, shares, dropped)
+
+  Right right_of(const std::string& user) const {
+    if (user.empty() || user == owner) return Right::write;
+    return std::max(shared_with(user), shared_with(kEverybody));
+  }
+
+  void share_with(const std::string& user, Right right) {
+    shares[user] = right;
+    if (right == Right::none) shares.erase(user);
+  }
+
+  Right shared_with(const std::string& user) const {
+    const auto found = shares.find(user);
+    return found == shares.end() ? Right::none : found->second;
+  }
+};
+
+inline std::string name_of_user(const std::string& user) {
+  return user.empty() ? "the operator" : user;
+}
+
+}  // namespace tarn::catalog

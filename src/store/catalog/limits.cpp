@@ -1,0 +1,123 @@
+#include "store/catalog/limits.hpp"
+
+#include <algorithm>
+
+namespace tarn::catalog {
+namespace {
+
+constexpr std::size_t kBytesPerAttribute = 16;
+constexpr std::size_t kBytesPerArray = 256;
+constexpr std::size_t kMaxLabelBytes = 255;
+
+std::size_t attribute_bytes(const ArrayInfo& array) {
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : array.attributes) {
+    bytes += key.size() + value.size() + kBytesPerAttribute;
+  }
+  return bytes;
+}
+
+bool well_formed(const LayoutSpec& layout) {
+  const auto all_from = [](const Point<kMaxRank>& point, Index least) {
+    return std::ranges::min(point) >= least;
+  };
+  return layout.rank >= 1 && layout.rank <= kMaxRank &&
+         layout.distribution <= Distribution::cyclic && all_from(layout.extents, 0) &&
+         all_from(layout.block, 1) && all_from(layout.grid, 1) && layout.shares >= 1 &&
+         layout.groups_per_share >= 1;
+}
+
+bool size_overflows(const ArrayInfo& array) {
+  auto bytes = static_cast<Index>(size_of(array.type));
+  return std::ranges::any_of(array.layout.extents, [&](Index extent) {
+    return __builtin_mul_overflow(bytes, extent, &bytes);
+  });
+}
+
+Status check(const Create& create) {
+  const ArrayInfo& array = create.array;
+  if (Status status = check_name(array.name); !status.ok()) return status;
+  if (array.type > ElementType::float64 || !well_formed(array.layout)) {
+    return fault(Code::kInvalid, "cannot create \"{}\": its type or layout is malformed",
+                 array.name);
+  }
+  if (size_overflows(array)) {
+    return fault(Code::kLimit,
+                 "cannot create \"{}\": its size in bytes overflows 63 bits. Check its extents",
+                 array.name);
+  }
+  if (attribute_bytes(array) > kMaxAttributeBytes) {
+    return fault(Code::kLimit,
+                 "cannot create \"{}\": its attributes take {} bytes, and the limit is {}. Keep "
+                 "large values in an array of their own",
+                 array.name, attribute_bytes(array), kMaxAttributeBytes);
+  }
+  return {};
+}
+
+Status check(const Remove& remove) { return check_name(remove.name); }
+
+Status check(const Rename& rename) {
+  const Status from = check_name(rename.from);
+  return from.ok() ? check_name(rename.to) : from;
+}
+
+Status check(const ChangeMembers& change) {
+  if (!change.add) return {};
+  const Member& member = *change.add;
+  if (std::max({member.host.size(), member.machine.size(), member.rack.size()}) > kMaxLabelBytes) {
+    return fault(Code::kLimit, "cannot add node {}: a host, machine or rack may have {} bytes",
+                 number(member.id), kMaxLabelBytes);
+  }
+  return {};
+}
+
+Status check_user(const std::string& user) {
+  if (!user.empty() && user.size() <= kMaxLabelBytes) return {};
+  return fault(Code::kInvalid, "a user's name can't be empty, or have over {} bytes",
+               kMaxLabelBytes);
+}
+
+Status check(const Share& share) {
+  if (share.right > Right::write) return fault(Code::kInvalid, "there is no such right");
+  const Status name = check_name(share.name);
+  return name.ok() ? check_user(share.user) : name;
+}
+
+Status check(const ChangeUser& change) {
+  if (change.kind > ChangeUser::Kind::kSetQuota || change.user == kEverybody) {
+    return fault(Code::kInvalid, "a change to a user is malformed");
+  }
+  return check_user(change.user);
+}
+
+}  // namespace
+
+Status check_name(std::string_view name) {
+  if (name.empty()) return fault(Code::kInvalid, "an array's name can't be empty");
+  if (name.size() > kMaxNameBytes) {
+    return fault(Code::kLimit, "an array's name may have {} bytes, and this one has {}",
+                 kMaxNameBytes, name.size());
+  }
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  if (std::ranges::any_of(name, is_control)) {
+    return fault(Code::kInvalid, "an array's name can't hold a control character");
+  }
+  return {};
+}
+
+Status check_edit(const Edit& edit) {
+  return std::visit([](const auto& alternative) { return check(alternative); }, edit);
+}
+
+std::uint64_t bytes_of(const ArrayInfo& array) {
+  std::uint64_t bytes = size_of(array.type);
+  for (const Index extent : array.layout.extents) bytes *= extent;
+  return bytes;
+}
+
+std::size_t weight_of(const ArrayInfo& array) {
+  return kBytesPerArray + array.name.size() + array.owner.size() + attribute_bytes(array);
+}
+
+}  // namespace tarn::catalog

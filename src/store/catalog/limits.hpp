@@ -1,0 +1,33 @@
+// What the catalog accepts. Clients check first, so that a refusal is quick.
+#pragma once
+
+#include <string_view>
+
+#include "base/status.hpp"
+#include "store/catalog/protocol.hpp"
+
+namespace tarn::catalog {
+
+inline constexpr std::size_t kMaxNameBytes = 1024;
+// The keys and values of one array, with 16 bytes for each pair.
+inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20;
+// The descriptions of all arrays, and of those in one listing.
+inline constexpr std::size_t kMaxCatalogBytes = std::size_t{256} << 20;
+inline constexpr std::size_t kMaxListBytes = std::size_t{32} << 20;
+
+// Arrays named so are unfinished imports. They are not listed, and are removed after a day.
+inline constexpr std::string_view kPendingPrefix = ".pending/";
+
+// kLimit if it is too long. kInvalid if it is empty or holds a control character.
+Status check_name(std::string_view name);
+
+// kInvalid or kLimit if no catalog could accept the edit, whatever its state.
+Status check_edit(const Edit& edit);
+
+// What an array's description counts for against the limits.
+std::size_t weight_of(const ArrayInfo& array);
+
+// What an array counts toward its owner's quota: one copy of every element, uncompressed.
+std::uint64_t bytes_of(const ArrayInfo& array);
+
+}  // namespace tarn::catalog

@@ -1,0 +1,51 @@
+#include "store/catalog/monitor.hpp"
+
+#include "store/catalog/gather.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr net::CallOptions kProbeOptions{.timeout = std::chrono::seconds(5)};
+
+}  // namespace
+
+void Monitor::probe(Task then) {
+  const ClusterMap& map = cache_.map();
+  const net::Request bare = net::request({}, Probe{});
+  const net::Request with_map = net::request({}, Probe{wire::encode_flat(map)});
+  std::vector<NodeId> nodes;
+  std::vector<net::Request> requests;
+  for (const Member& member : map.members) {
+    nodes.push_back(member.id);
+    requests.push_back(contacts_[member.id].version < map.version ? with_map : bare);
+    requests.back().to = {.node = member.id};
+  }
+  astray_.clear();
+  const auto one_done = gather(nodes.size(), [then = std::move(then)](const Status&) { then(); });
+  transport_.call_each(std::move(requests), kProbeOptions,
+                       [this, nodes, one_done](std::size_t position, Result<Buffer> reply) {
+                         hear(nodes[position], net::parse<ProbeReply>(std::move(reply)));
+                         one_done({});
+                       });
+}
+
+void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
+  Contact& contact = contacts_[node];
+  // A node that doesn't answer may come back restarted, with the first map.
+  contact.version = reply.ok() ? reply->version : 0;
+  if (contact.version == cache_.map().version) {
+    astray_.insert(reply->astray.begin(), reply->astray.end());
+  }
+  if (reply.ok() && reply->can_write) {
+    contact.silent_since.reset();
+    health_.silent.erase(node);
+    health_.away.erase(node);
+    return;
+  }
+  const Time now = transport_.scheduler().now();
+  if (!contact.silent_since) contact.silent_since = now;
+  health_.silent.insert(node);
+  if (now - *contact.silent_since >= repair_after_) health_.away.insert(node);
+}
+
+}  // namespace tarn::catalog

@@ -1,0 +1,41 @@
+// Finds out which nodes are there, and keeps their cached maps current.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "store/catalog/map_cache.hpp"
+#include "store/catalog/planner.hpp"
+
+namespace tarn::catalog {
+
+// Works only on the catalog's leader. A new leader has a new one, and counts absences from zero.
+class Monitor {
+ public:
+  Monitor(net::Transport& transport, const MapCache& cache, Duration repair_after)
+      : transport_(transport), cache_(cache), repair_after_(repair_after) {}
+
+  // Asks every member once, giving the map to those that lack it, and then calls `then`.
+  void probe(Task then);
+
+  const Health& health() const { return health_; }
+  // The groups whose leaders, in the last probe, found that the map was wrong about them.
+  const std::set<GroupId>& astray() const { return astray_; }
+
+ private:
+  struct Contact {
+    std::uint64_t version = 1;  // Every node starts with the first map.
+    std::optional<Time> silent_since;
+  };
+
+  void hear(NodeId node, const Result<ProbeReply>& reply);
+
+  net::Transport& transport_;
+  const MapCache& cache_;
+  Duration repair_after_;
+  std::map<NodeId, Contact> contacts_;
+  Health health_;
+  std::set<GroupId> astray_;
+};
+
+}  // namespace tarn::catalog

@@ -1,0 +1,221 @@
+#include "store/catalog/planner.hpp"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+using Replicas = std::vector<NodeId>;
+
+Replicas without(Replicas replicas, NodeId node) {
+  std::erase(replicas, node);
+  return replicas;
+}
+
+Replicas replaced(Replicas replicas, NodeId from, NodeId to) {
+  std::ranges::replace(replicas, from, to);
+  return replicas;
+}
+
+class Planner {
+ public:
+  Planner(const ClusterMap& map, const Health& health)
+      : map_(map), health_(health), topology_(map.members), groups_(all_groups(map)) {
+    for (const GroupId group : groups_) count(group, 1);
+    for (const auto& [group, replicas] : map.moves) {
+      // Balancing, however slow, must not hold up a repair.
+      const bool repairs =
+          std::ranges::any_of(replicas_of(map, group), [&](NodeId node) { return unwanted(node); });
+      if (repairs && can_progress(group, replicas)) ++active_;
+    }
+  }
+
+  Moves plan() && {
+    for (const GroupId group : groups_) evacuate(group);
+    if (!map_.moves.empty() || !planned_.empty() || any_holder_silent()) return std::move(planned_);
+    while (active_ < kMovesAtOnce && (balance_replicas() || balance_leaders())) {
+    }
+    return std::move(planned_);
+  }
+
+ private:
+  struct Load {
+    int replicas = 0;
+    int leaders = 0;
+  };
+
+  // The replicas that the group will have once every move is done.
+  const Replicas& wanted(GroupId group) const {
+    if (const auto move = planned_.find(group); move != planned_.end()) return move->second;
+    if (const auto move = map_.moves.find(group); move != map_.moves.end()) return move->second;
+    return replicas_of(map_, group);
+  }
+
+  void count(GroupId group, int sign) {
+    if (group == kCatalogGroup) return;
+    for (const NodeId node : wanted(group)) loads_[node].replicas += sign;
+    loads_[wanted(group).front()].leaders += sign;
+  }
+
+  void move(GroupId group, Replicas replicas) {
+    if (can_progress(group, replicas)) ++active_;
+    count(group, -1);
+    planned_[group] = std::move(replicas);
+    count(group, 1);
+  }
+
+  bool silent(NodeId node) const { return health_.silent.contains(node); }
+  bool unwanted(NodeId node) const {
+    return health_.away.contains(node) || map_.leaving.contains(node);
+  }
+  bool usable(NodeId node) const { return !silent(node) && !unwanted(node); }
+
+  bool has_majority(GroupId group) const {
+    const Replicas& replicas = replicas_of(map_, group);
+    const auto lost = std::ranges::count_if(replicas, [&](NodeId node) { return silent(node); });
+    return 2 * static_cast<std::size_t>(lost) < replicas.size();
+  }
+
+  // A move that waits for a silent node must not keep others from starting.
+  bool can_progress(GroupId group, const Replicas& replicas) const {
+    return has_majority(group) &&
+           std::ranges::none_of(replicas, [&](NodeId node) { return silent(node); });
+  }
+
+  bool any_holder_silent() {
+    return std::ranges::any_of(health_.silent,
+                               [&](NodeId node) { return loads_[node].replicas > 0; });
+  }
+
+  void evacuate(GroupId group) {
+    if (active_ >= kMovesAtOnce || !has_majority(group)) return;
+    Replicas replicas = wanted(group);
+    for (const NodeId node : wanted(group)) {
+      if (!unwanted(node)) continue;
+      if (const auto heir = best_heir(without(replicas, node))) {
+        replicas = replaced(replicas, node, *heir);
+      } else if (replicas.size() > kReplicas && map_.leaving.contains(node)) {
+        replicas = without(replicas, node);  // The cluster has become too small for five.
+      }
+    }
+    if (replicas != wanted(group)) move(group, std::move(replicas));
+  }
+
+  std::optional<NodeId> best_heir(const Replicas& others) {
+    std::optional<std::tuple<std::size_t, int, NodeId>> best;
+    for (const Member& member : map_.members) {
+      if (!usable(member.id) || !topology_.may_join(member.id, others)) continue;
+      const std::tuple cost{topology_.rack_mates(member.id, others), loads_[member.id].replicas,
+                            member.id};
+      if (!best || cost < *best) best = cost;
+    }
+    if (!best) return std::nullopt;
+    return std::get<NodeId>(*best);
+  }
+
+  bool movable(GroupId group) const { return group != kCatalogGroup && !planned_.contains(group); }
+
+  // The usable nodes that hold two fewer replicas than some other, lightest first.
+  Replicas light_nodes() {
+    int most = 0;
+    for (const auto& [node, load] : loads_) most = std::max(most, load.replicas);
+    Replicas nodes;
+    for (const Member& member : map_.members) {
+      if (usable(member.id) && loads_[member.id].replicas + 2 <= most) nodes.push_back(member.id);
+    }
+    std::ranges::stable_sort(nodes, {}, [&](NodeId node) { return loads_[node].replicas; });
+    return nodes;
+  }
+
+  bool balance_replicas() {
+    return std::ranges::any_of(light_nodes(), [&](NodeId node) { return give_replica_to(node); });
+  }
+
+  // Takes from the heaviest node that can give, and for choice a group whose leader should move.
+  bool give_replica_to(NodeId taker) {
+    const Load light = loads_[taker];
+    std::optional<std::tuple<int, int, GroupId, NodeId>> best;
+    for (const GroupId group : groups_) {
+      if (!movable(group)) continue;
+      const Replicas& replicas = wanted(group);
+      for (const NodeId giver : replicas) {
+        const Load heavy = loads_[giver];
+        if (heavy.replicas < light.replicas + 2 || !may_swap(replicas, giver, taker)) continue;
+        const int gain = giver == replicas.front() ? heavy.leaders - light.leaders - 1 : 0;
+        const std::tuple merit{heavy.replicas, gain, group, giver};
+        if (!best || merit > *best) best = merit;
+      }
+    }
+    if (!best) return false;
+    const GroupId group = std::get<GroupId>(*best);
+    move(group, replaced(wanted(group), std::get<NodeId>(*best), taker));
+    return true;
+  }
+
+  bool may_swap(const Replicas& replicas, NodeId giver, NodeId taker) const {
+    const Replicas others = without(replicas, giver);
+    return topology_.may_join(taker, others) &&
+           topology_.rack_mates(taker, others) <= topology_.rack_mates(giver, others);
+  }
+
+  bool balance_leaders() {
+    std::map<NodeId, std::vector<GroupId>> led;
+    std::size_t most = 0;
+    for (const GroupId group : groups_) {
+      if (group == kCatalogGroup) continue;
+      std::vector<GroupId>& groups = led[wanted(group).front()];
+      groups.push_back(group);
+      most = std::max(most, groups.size());
+    }
+    for (auto heavy = static_cast<int>(most); heavy >= 2; --heavy) {
+      if (pass_on_a_lead(led, heavy)) return true;
+    }
+    return false;
+  }
+
+  // A node that leads `heavy` groups may share none with one that leads two fewer, and leads must
+  // then pass along a chain. This makes the last move of the shortest chain.
+  bool pass_on_a_lead(std::map<NodeId, std::vector<GroupId>>& led, int heavy) {
+    Replicas reached;
+    for (const auto& [node, groups] : led) {
+      if (std::ssize(groups) >= heavy) reached.push_back(node);
+    }
+    std::set<NodeId> seen(reached.begin(), reached.end());
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      for (const GroupId group : led[reached[next]]) {
+        Replicas replicas = wanted(group);
+        for (auto node = replicas.begin(); node != replicas.end(); ++node) {
+          if (!usable(*node) || !seen.insert(*node).second) continue;
+          reached.push_back(*node);
+          if (loads_[*node].leaders + 2 > heavy) continue;
+          std::rotate(replicas.begin(), node, node + 1);
+          move(group, std::move(replicas));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  const ClusterMap& map_;
+  const Health& health_;
+  Topology topology_;
+  std::vector<GroupId> groups_;
+  absl::flat_hash_map<NodeId, Load> loads_;
+  Moves planned_;
+  std::size_t active_ = 0;
+};
+
+}  // namespace
+
+Moves plan_moves(const ClusterMap& map, const Health& health) {
+  return Planner(map, health).plan();
+}
+
+}  // namespace tarn::catalog

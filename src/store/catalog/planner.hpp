@@ -1,0 +1,28 @@
+// Decides which replicas to move. It is pure, and the catalog's leader carries out its plans.
+#pragma once
+
+#include <set>
+
+#include "store/catalog/roster.hpp"
+
+namespace tarn::catalog {
+
+// So that copying leaves most disks and links to the users' work.
+inline constexpr std::size_t kMovesAtOnce = 4;
+
+struct Health {
+  std::set<NodeId> silent;  // They did not answer when last asked.
+  std::set<NodeId> away;    // Those that have been silent for so long that they are to be replaced.
+
+  bool operator==(const Health&) const = default;
+};
+
+// Gives the moves to start or redirect now, so that about kMovesAtOnce can be making progress.
+//
+// Replicas first leave the nodes that are away or leaving. Once there are none such to move, and no
+// node that holds any is silent, replicas and then leaders go from nodes that have many to those
+// that have at least two fewer. No plan puts two replicas of a group on one machine, unless there
+// is only one, and balancing never spreads a group over fewer racks.
+Moves plan_moves(const ClusterMap& map, const Health& health);
+
+}  // namespace tarn::catalog

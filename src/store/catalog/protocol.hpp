@@ -1,0 +1,201 @@
+// The catalog's messages, methods 400 to 499. All of them may be repeated.
+//
+// One with a `group` goes to that group's leader, through blocks::Router, and may also fail with
+// kNotLeader or kBusy as the messages of blocks/protocol.hpp do.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/catalog/grant.hpp"
+
+namespace tarn::catalog {
+
+// To any node. Gives its cached map, which may be stale, if that is newer than `known`.
+struct GetMap {
+  static constexpr net::Method kMethod = 400;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::optional<ClusterMap>;
+  std::uint64_t known = 0;
+  TARN_FIELDS(known)
+};
+
+// Gives the current map, linearizably.
+struct ReadMap {
+  static constexpr net::Method kMethod = 401;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = ClusterMap;
+  static constexpr GroupId group = kCatalogGroup;
+  TARN_FIELDS()
+};
+
+// Linearizable. kNotFound, or kDenied unless the caller may read the array.
+struct Open {
+  static constexpr net::Method kMethod = 402;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = ArrayInfo;
+  static constexpr GroupId group = kCatalogGroup;
+  std::string name;
+  TARN_FIELDS(name)
+};
+
+// The arrays that the caller may read, linearizably, in order of name. kLimit if the reply would
+// pass kMaxListBytes.
+struct List {
+  static constexpr net::Method kMethod = 403;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<ArrayInfo>;
+  static constexpr GroupId group = kCatalogGroup;
+  std::string prefix;
+  TARN_FIELDS(prefix)
+};
+
+struct Create {
+  ArrayInfo array;
+  TARN_FIELDS(array)
+};
+
+// Only an array's owner, or the operator, may remove, rename or share it.
+struct Remove {
+  std::string name;
+  TARN_FIELDS(name)
+};
+
+struct Rename {
+  std::string from;
+  std::string to;
+  TARN_FIELDS(from, to)
+};
+
+// Adds one node, starts to drain one, or both at once. Only the operator may.
+struct ChangeMembers {
+  std::optional<Member> add;
+  std::optional<NodeId> drain;
+  TARN_FIELDS(add, drain)
+};
+
+// Sets the right of one user, or of kEverybody.
+struct Share {
+  std::string name;
+  std::string user;
+  Right right = Right::none;
+  TARN_FIELDS(name, user, right)
+};
+
+// Only the operator may. A new key replaces the user's last, or makes a new user.
+struct ChangeUser {
+  enum class Kind : std::uint8_t { kIssueKey, kRevokeKey, kSetQuota };
+  Kind kind = Kind::kIssueKey;
+  std::string user;
+  std::optional<std::uint64_t> quota_bytes;  // For kSetQuota.
+  TARN_FIELDS(kind, user, quota_bytes)
+};
+
+using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser>;
+
+// What became of an edit. It is final, and a duplicate gets the same.
+struct Outcome {
+  Status status;
+  ArrayId array{};    // The one created, removed or renamed.
+  std::string owner;  // Of the one created.
+  TARN_FIELDS(status, array, owner)
+};
+
+// Applied exactly once. `oldest` and kExpired are as in blocks/protocol.hpp. The reply to a Share
+// or a ChangeUser comes once every node that answers has heard of it.
+struct Change {
+  static constexpr net::Method kMethod = 404;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Outcome;
+  static constexpr GroupId group = kCatalogGroup;
+  CallId call;
+  std::uint64_t oldest = 0;
+  Edit edit;
+  TARN_FIELDS(call, oldest, edit)
+};
+
+// Gives whether a Change was applied. If it was not, it never will be. kExpired.
+struct Settle {
+  static constexpr net::Method kMethod = 405;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  static constexpr GroupId group = kCatalogGroup;
+  CallId call;
+  TARN_FIELDS(call)
+};
+
+// Succeeds once every group has dropped a removed array. kBusy, naming the silent nodes, if some
+// group could not do so within a few seconds.
+struct FinishRemoval {
+  static constexpr net::Method kMethod = 406;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  static constexpr GroupId group = kCatalogGroup;
+  ArrayId array{};
+  TARN_FIELDS(array)
+};
+
+// The rest are between nodes only.
+
+struct ProbeReply {
+  std::uint64_t version = 0;  // Of the node's cached map.
+  bool can_write = true;      // A node whose log can't be written counts as silent.
+  // The groups that it leads whose members are not those of that map, though they aren't moving.
+  std::vector<GroupId> astray;
+  TARN_FIELDS(version, can_write, astray)
+};
+
+// From the catalog's leader to every node, to see that it is there and to give it a newer map.
+struct Probe {
+  static constexpr net::Method kMethod = 410;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = ProbeReply;
+  Buffer map;  // An encoded ClusterMap, or empty.
+  TARN_FIELDS(map)
+};
+
+// Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.
+struct ReadGrants {
+  static constexpr net::Method kMethod = 419;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Reply {
+    std::uint64_t version = 0;  // Of the map, when the grants were read.
+    std::optional<ClusterMap> map;
+    std::vector<Grant> grants;
+    TARN_FIELDS(version, map, grants)
+  };
+  static constexpr GroupId group = kCatalogGroup;
+  std::uint64_t known = 0;
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(known, arrays)
+};
+
+// Takes the group one step towards the replicas that the receiver's map wants for it, and gives
+// whether it has them. kBusy unless that map wants `replicas`, and each of them has a map of
+// `version` or newer; and while the step must wait for a replica to catch up.
+struct Reshape {
+  static constexpr net::Method kMethod = 411;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  std::uint64_t version = 0;
+  std::vector<NodeId> replicas;
+  TARN_FIELDS(group, version, replicas)
+};
+
+// Succeeds if the receiver's map is of `version` or newer and, unless `index` is 0, its replica
+// has applied and saved `index` and holds every blob that it should.
+struct CheckReplica {
+  static constexpr net::Method kMethod = 412;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  std::uint64_t version = 0;
+  LogIndex index = 0;
+  TARN_FIELDS(group, version, index)
+};
+
+}  // namespace tarn::catalog

@@ -1,0 +1,49 @@
+// This node's copy of the catalog's state, and the way to its log.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/catalog/map_cache.hpp"
+#include "store/catalog/state.hpp"
+#include "store/replication/host.hpp"
+
+namespace tarn::catalog {
+
+// Every node has one. On a node that is not a replica of the catalog it is empty, and never leads.
+class Replica {
+ public:
+  // `on_leadership` is called whenever leading() changes.
+  Replica(replication::Host& host, Scheduler& scheduler, MapCache& cache,
+          std::function<void()> on_leadership);
+
+  // Empties the state, and gives the host's handle on it.
+  std::unique_ptr<replication::StateMachine> make_state_machine();
+
+  const State& state() const { return state_; }
+  // True if this replica believes that it leads, and the cluster has been founded.
+  bool leading() const { return leading_; }
+
+  // Gives what the entry's application did. After kNotLeader it may yet be applied.
+  void propose(const Entry& entry, Done<Outcome> done);
+  // Succeeds once state() holds every entry that was committed before this call.
+  void confirm(Done<> done);
+
+ private:
+  class Machine;
+
+  void found();
+  void update();
+  Status not_leader() const;
+  Status for_caller(const Status& failure) const;
+
+  replication::Host& host_;
+  Scheduler& scheduler_;
+  MapCache& cache_;
+  std::function<void()> on_leadership_;
+  State state_;
+  bool elected_ = false;
+  bool leading_ = false;
+};
+
+}  // namespace tarn::catalog

@@ -1,0 +1,182 @@
+#include "store/catalog/reshaper.hpp"
+
+#include <algorithm>
+
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/gather.hpp"
+#include "store/catalog/topology.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+using replication::Membership;
+using replication::MembershipChange;
+using Kind = MembershipChange::Kind;
+
+constexpr Duration kCatchUpPatience = std::chrono::milliseconds(500);
+
+std::vector<NodeId> not_in(std::vector<NodeId> nodes, const std::vector<NodeId>& others) {
+  std::erase_if(nodes, [&](NodeId node) { return contains(others, node); });
+  return nodes;
+}
+
+bool share_machine(const ClusterMap& map, NodeId one, NodeId other) {
+  const Member* first = find_member(map, one);
+  const Member* second = find_member(map, other);
+  return first != nullptr && second != nullptr && first->machine == second->machine &&
+         !on_one_machine(map);
+}
+
+}  // namespace
+
+std::optional<MembershipChange> next_change(const ClusterMap& map, const Membership& members,
+                                            const std::vector<NodeId>& wanted) {
+  const std::vector<NodeId> stray_learners = not_in(members.learners, wanted);
+  if (!stray_learners.empty()) return {{Kind::kRemove, stray_learners.front()}};
+
+  const std::vector<NodeId> coming = not_in(wanted, members.voters);
+  const std::vector<NodeId> absent = not_in(coming, members.learners);
+  if (!absent.empty()) return {{Kind::kAddLearner, absent.front()}};
+
+  const std::vector<NodeId> going = not_in(members.voters, wanted);
+  if (!coming.empty() && (going.empty() || members.voters.size() <= wanted.size())) {
+    for (const NodeId voter : going) {
+      if (share_machine(map, voter, coming.front())) return {{Kind::kRemove, voter}};
+    }
+    return {{Kind::kPromote, coming.front()}};
+  }
+  // Before any removal, so that a leader that is going hands over once, to the right node.
+  if (members.voters.front() != wanted.front() && contains(members.voters, wanted.front())) {
+    return {{Kind::kPrefer, wanted.front()}};
+  }
+  if (!going.empty()) return {{Kind::kRemove, going.front()}};
+  return std::nullopt;
+}
+
+Reshaper::Reshaper(net::Transport& transport, replication::Host& host, NodeId self, MapCache& cache,
+                   blocks::Router& router, const ServiceOptions& options)
+    : transport_(transport),
+      host_(host),
+      self_(self),
+      cache_(cache),
+      router_(router),
+      options_(options) {}
+
+void Reshaper::reshape(const Reshape& request, const Done<bool>& done) {
+  host_.read_index(request.group, [this, request, done](const Result<LogIndex>& applied) {
+    if (!applied.ok()) return done(for_caller(request.group, applied.status()));
+    if (Status status = check_current(request); !status.ok()) return done(status);
+    step(request, *applied, done);
+  });
+}
+
+void Reshaper::step(const Reshape& request, LogIndex applied, const Done<bool>& done) {
+  const GroupId group = request.group;
+  const Membership members = host_.members(group);
+  const auto needed = next_change(cache_.map(), members, request.replicas);
+  // The last change may not be committed yet. One that changes nothing succeeds only once it is.
+  const auto change = needed.value_or(MembershipChange{Kind::kPrefer, request.replicas.front()});
+
+  // The voters change only while every replica that stays has the log and all the blobs.
+  const bool changes_voters =
+      change.kind == Kind::kPromote ||
+      (change.kind == Kind::kRemove && contains(members.voters, change.node));
+  const CheckReplica check{group, request.version, changes_voters ? applied : 0};
+  const auto answer = [this, group, done, arrived = !needed](const Result<Nothing>& changed) {
+    changed.ok() ? done(arrived) : done(for_caller(group, changed.status()));
+  };
+  check_all(request.replicas, check, [=, this](const Status& ready) {
+    if (!ready.ok()) return done(Status{Code::kBusy, ready.message});
+    if (Status status = check_current(request); !status.ok()) return done(status);
+    if (host_.members(group) != members) return done(false);
+    host_.change_membership(group, change, answer);
+  });
+}
+
+void Reshaper::check_all(const std::vector<NodeId>& nodes, const CheckReplica& check,
+                         std::function<void(const Status&)> done) {
+  const auto one_done = gather(nodes.size(), std::move(done));
+  for (const NodeId node : nodes) {
+    net::call(transport_, {.node = node}, check, {},
+              [one_done](const Result<Nothing>& reply) { one_done(reply.status()); });
+  }
+}
+
+Status Reshaper::check_current(const Reshape& request) const {
+  const ClusterMap& map = cache_.map();
+  const auto move = map.moves.find(request.group);
+  if (map.version >= request.version && move != map.moves.end() &&
+      move->second == request.replicas) {
+    return {};
+  }
+  return fault(Code::kBusy, "node {} knows of no such move", number(self_));
+}
+
+Status Reshaper::for_caller(GroupId group, const Status& failure) const {
+  const bool deposed = failure.code == Code::kNotLeader || failure.code == Code::kUnreachable;
+  return deposed ? blocks::not_leader(group, host_.leader_of(group)) : failure;
+}
+
+void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
+  if (cache_.map().version < request.version) {
+    return done(fault(Code::kBusy, "node {} has an old map", number(self_)));
+  }
+  if (request.index == 0) return done(Nothing{});
+  const GroupId group = request.group;
+  const auto on_count = [this, done](const Result<std::uint64_t>& missing) {
+    if (!missing.ok() || *missing == 0) return done(result_of(missing.status()));
+    done(fault(Code::kBusy, "node {} has {} blobs to copy", number(self_), *missing));
+  };
+  // A replica that forgot the last change could later form a majority with one that has left.
+  host_.await_saved(
+      group, request.index, kCatchUpPatience, [=, this](const Result<Nothing>& applied) {
+        if (!applied.ok() || group == kCatalogGroup) return done(applied);
+        net::call(transport_, {.node = self_}, blobs::CountMissing{group}, {}, on_count);
+      });
+}
+
+std::vector<GroupId> Reshaper::astray() const {
+  const ClusterMap& map = cache_.map();
+  std::vector<GroupId> groups;
+  for (const replication::ReplicaStatus& replica : host_.status()) {
+    const GroupId group = replica.group;
+    if (replica.role == replication::Role::kLeader && has_group(map, group) &&
+        !map.moves.contains(group) && next_change(map, replica.members, replicas_of(map, group))) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+std::set<GroupId> Reshaper::departed() const {
+  std::set<GroupId> groups;
+  for (const replication::ReplicaStatus& replica : host_.status()) groups.insert(replica.group);
+  if (options_.groups_with_blobs) {
+    for (const GroupId group : options_.groups_with_blobs()) groups.insert(group);
+  }
+  const ClusterMap& map = cache_.map();
+  std::erase_if(groups, [&](GroupId group) {
+    return !has_group(map, group) || map.moves.contains(group) ||
+           contains(replicas_of(map, group), self_);
+  });
+  return groups;
+}
+
+// The cached map may be from before this node was given the group, so the catalog is asked first.
+// A move that starts after that answer can't add this node until the cache knows of the move.
+void Reshaper::drop_departed() {
+  if (dropping_ || departed().empty()) return;
+  dropping_ = true;
+  router_.call(ReadMap{}, [this](const Result<ClusterMap>& current) {
+    dropping_ = false;
+    if (!current.ok()) return;
+    cache_.learn(*current);
+    for (const GroupId group : departed()) {
+      host_.drop(group);
+      if (options_.on_drop) options_.on_drop(group);
+    }
+  });
+}
+
+}  // namespace tarn::catalog

@@ -1,0 +1,102 @@
+#include "store/catalog/rights.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace tarn::catalog {
+namespace {
+
+constexpr Duration kDeadline = std::chrono::seconds(1);
+constexpr std::size_t kMaxKnown = 1 << 16;
+constexpr std::size_t kMaxWaiting = 8192;
+constexpr std::size_t kMaxArraysInRequest = 1 << 16;
+
+Status revoked() {
+  return fault(Code::kDenied, "this key has been revoked; ask the operator for a new one");
+}
+
+}  // namespace
+
+Rights::Rights(net::Transport& transport, MapCache& cache)
+    : cache_(cache), router_(transport, cache.holders(), kDeadline) {}
+
+Status Rights::check_key(const std::string& user, std::uint32_t generation) {
+  if (user.empty()) return {};
+  const auto found = cache_.map().users.find(user);
+  if (found == cache_.map().users.end() || generation > found->second.generation) {
+    ask_catalog();
+    return fault(Code::kBusy, "it has not heard from the catalog that this key was issued");
+  }
+  return found->second.revoked || generation < found->second.generation ? revoked() : Status{};
+}
+
+void Rights::check(const std::string& user, Needs needs, std::function<void(const Status&)> then) {
+  if (!needs.newest_map && is_current(user, needs) && judge(user, needs).ok()) return then({});
+  if (needs.arrays.size() > kMaxArraysInRequest) {
+    return then(fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest));
+  }
+  if (waiting_.size() >= kMaxWaiting) {
+    return then(fault(Code::kBusy, "too many requests are waiting for their rights to be checked"));
+  }
+  waiting_.push_back({user, std::move(needs), std::move(then)});
+  ask_catalog();
+}
+
+bool Rights::is_current(const std::string& user, const Needs& needs) const {
+  return std::ranges::all_of(needs.arrays, [&](const auto& need) {
+    const auto found = known_.find(need.first);
+    return found != known_.end() &&
+           (found->second.grant.owner == user || found->second.version >= cache_.map().unshared_at);
+  });
+}
+
+Status Rights::judge(const std::string& user, const Needs& needs) const {
+  // A program's workers outlive its connections by a moment.
+  const auto found = cache_.map().users.find(user);
+  if (found != cache_.map().users.end() && found->second.revoked) return revoked();
+  for (const auto& [array, needed] : needs.arrays) {
+    const Grant& grant = known_.at(array).grant;
+    if (grant.dropped && needs.reads_any_replica) {
+      return fault(Code::kNotFound, "the array has been removed");
+    }
+    if (grant.dropped || grant.right_of(user) >= needed) continue;
+    return fault(Code::kDenied,
+                 "{} may not {} an array that belongs to {}. Nothing was written; its owner can "
+                 "allow it with `tarn share`",
+                 user, needed == Right::read ? "read" : "write", name_of_user(grant.owner));
+  }
+  return {};
+}
+
+void Rights::ask_catalog() {
+  if (std::exchange(asking_, true)) return;
+  std::set<ArrayId> wanted;
+  for (const Question& question : waiting_) {
+    for (const auto& [array, needed] : question.needs.arrays) wanted.insert(array);
+  }
+  const ReadGrants request{cache_.map().version, {wanted.begin(), wanted.end()}};
+  router_.call(request, [this, arrays = request.arrays,
+                         questions = std::exchange(waiting_, {})](Result<ReadGrants::Reply> reply) {
+    const Status failure = reply.status();
+    if (failure.ok()) learn(arrays, std::move(*reply));
+    for (const auto& [user, needs, then] : questions) {
+      then(failure.ok()
+               ? judge(user, needs)
+               : fault(Code::kNoMajority, "cannot ask the catalog who may use an array: {}",
+                       failure.message));
+    }
+    asking_ = false;
+    if (!waiting_.empty()) ask_catalog();
+  });
+}
+
+void Rights::learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply) {
+  if (reply.map) cache_.learn(*reply.map);
+  if (known_.size() > kMaxKnown) known_.clear();
+  reply.grants.resize(arrays.size());
+  for (std::size_t position = 0; position < arrays.size(); ++position) {
+    known_[arrays[position]] = {std::move(reply.grants[position]), reply.version};
+  }
+}
+
+}  // namespace tarn::catalog

@@ -1,0 +1,61 @@
+// What one node knows of who may connect, and who may use which array.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "store/catalog/map_cache.hpp"
+#include "store/catalog/protocol.hpp"
+
+namespace tarn::catalog {
+
+// What a request would do with some arrays.
+struct Needs {
+  std::map<ArrayId, Right> arrays;
+  // A group answers for a dropped array from its records of calls, which a repeated write needs.
+  // But a replica that lags may still hold its blocks.
+  bool reads_any_replica = false;
+  bool newest_map = false;  // Whether to ask the catalog for it first, whatever is cached.
+};
+
+// Only permissions come from its cache: the catalog is asked before anything is refused. A right
+// that is taken away lasts until this node hears of a newer map. It is used on the loop, and must
+// outlive the loop's last task.
+class Rights {
+ public:
+  Rights(net::Transport& transport, MapCache& cache);
+
+  // kDenied if the key was revoked or replaced. kBusy if this node has not heard of it, in which
+  // case it asks the catalog.
+  Status check_key(const std::string& user, std::uint32_t generation);
+
+  // Calls `then`, on the spot if it can. The faults are kDenied, kNotFound, kLimit, kBusy, and
+  // kNoMajority if the catalog doesn't answer.
+  void check(const std::string& user, Needs needs, std::function<void(const Status&)> then);
+
+ private:
+  struct Known {
+    Grant grant;
+    std::uint64_t version = 0;  // Of the map, when it was read.
+  };
+  struct Question {
+    std::string user;
+    Needs needs;
+    std::function<void(const Status&)> then;
+  };
+
+  bool is_current(const std::string& user, const Needs& needs) const;
+  Status judge(const std::string& user, const Needs& needs) const;
+  void ask_catalog();
+  void learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply);
+
+  MapCache& cache_;
+  blocks::Router router_;
+  std::map<ArrayId, Known> known_;
+  // One request to the catalog is under way at a time. These came too late for it.
+  std::vector<Question> waiting_;
+  bool asking_ = false;
+};
+
+}  // namespace tarn::catalog

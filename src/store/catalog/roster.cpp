@@ -1,0 +1,105 @@
+#include "store/catalog/roster.hpp"
+
+#include <algorithm>
+
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr std::size_t kMaxUsers = 10'000;  // They are all in the map, which every node holds.
+
+}  // namespace
+
+Status check_user_exists(const ClusterMap& map, const std::string& user) {
+  if (map.users.contains(user)) return {};
+  return fault(Code::kNotFound, "there is no user {}. `tarn user list` shows those there are",
+               user);
+}
+
+Status Roster::change(const ChangeUser& change) {
+  const auto found = map_.users.find(change.user);
+  if (found == map_.users.end()) {
+    if (change.kind != ChangeUser::Kind::kIssueKey) return check_user_exists(map_, change.user);
+    if (map_.users.size() == kMaxUsers) {
+      return fault(Code::kLimit, "a cluster can have {} users. No key was issued", kMaxUsers);
+    }
+    map_.users.emplace(change.user, User{static_cast<UserNumber>(map_.users.size() + 1)});
+  } else if (User& user = found->second; change.kind == ChangeUser::Kind::kSetQuota) {
+    user.quota_bytes = change.quota_bytes;
+  } else {
+    user.revoked = change.kind == ChangeUser::Kind::kRevokeKey;
+    if (!user.revoked) ++user.generation;
+  }
+  ++map_.version;
+  return {};
+}
+
+void Roster::found(const ClusterMap& first) {
+  if (map_.version > 0 || first.members.empty()) return;
+  map_ = first;
+  highest_id_ = first.members.back().id;
+}
+
+Status Roster::change(const ChangeMembers& change) {
+  if (Status status = check(change); !status.ok()) return status;
+  if (change.add) {
+    map_.members.push_back(*change.add);
+    highest_id_ = change.add->id;
+  }
+  if (change.drain) map_.leaving.insert(*change.drain);
+  publish();
+  return {};
+}
+
+Status Roster::check(const ChangeMembers& change) const {
+  if (change.add && change.add->id <= highest_id_) {
+    return fault(Code::kExists, "cannot add node {}: IDs are never reused. The next is {}",
+                 number(change.add->id), number(highest_id_) + 1);
+  }
+  if (change.drain && find_member(map_, *change.drain) == nullptr) {
+    return fault(Code::kNotFound, "node {} is not a member. `tarn status` lists those that are",
+                 number(*change.drain));
+  }
+  std::vector<Member> staying = map_.members;
+  if (change.add) staying.push_back(*change.add);
+  const std::size_t machines_meanwhile = Topology(staying).machines();
+  std::erase_if(staying, [&](const Member& member) {
+    return member.id == change.drain || map_.leaving.contains(member.id);
+  });
+  Status status = check_viable(staying);
+  if (status.ok() && on_one_machine(map_) && machines_meanwhile > 1) {
+    status = fault(Code::kInvalid, "a cluster that began on one machine can't leave it");
+  }
+  if (!status.ok()) status.message = "the members were not changed: " + status.message;
+  return status;
+}
+
+void Roster::start(std::uint64_t version, const Moves& moves) {
+  if (version != map_.version) return;
+  for (const auto& [group, replicas] : moves) map_.moves[group] = replicas;
+  publish();
+}
+
+void Roster::finish(GroupId group, const std::vector<NodeId>& replicas) {
+  const auto move = map_.moves.find(group);
+  if (move == map_.moves.end() || move->second != replicas) return;
+  map_.moves.erase(move);
+  (group == kCatalogGroup ? map_.catalog : map_.groups.at(number(group))) = replicas;
+  publish();
+}
+
+void Roster::publish() {
+  ++map_.version;
+  // A move that was redirected may have left a voter on a node that the map no longer names.
+  if (map_.leaving.empty() || !map_.moves.empty()) return;
+  std::set<NodeId> emptied = map_.leaving;
+  for (const GroupId group : all_groups(map_)) {
+    for (const NodeId node : replicas_of(map_, group)) emptied.erase(node);
+  }
+  std::erase_if(map_.members, [&](const Member& member) { return emptied.contains(member.id); });
+  std::erase_if(map_.leaving, [&](NodeId node) { return emptied.contains(node); });
+}
+
+}  // namespace tarn::catalog

@@ -1,0 +1,172 @@
+#include "store/catalog/service.hpp"
+
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/limits.hpp"
+#include "store/catalog/reshaper.hpp"
+#include "store/catalog/rights.hpp"
+#include "store/catalog/steward.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr Duration kRouterDeadline = std::chrono::seconds(3);
+
+ReadGrants::Reply read_grants(const State& state, const ReadGrants& request) {
+  ReadGrants::Reply reply{state.map().version};
+  if (reply.version > request.known) reply.map = state.map();
+  for (const ArrayId array : request.arrays)
+    reply.grants.push_back(state.directory().grant_of(array));
+  return reply;
+}
+
+}  // namespace
+
+struct Service::Parts {
+  Parts(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
+        ServiceOptions given)
+      : transport(transport),
+        host(host),
+        options(std::move(given)),
+        cache(std::move(first), options.on_map),
+        router(transport, cache.holders(), kRouterDeadline),
+        rights(transport, cache),
+        replica(host, transport.scheduler(), cache, [this] { on_leadership(); }),
+        janitor(transport, replica, cache),
+        reshaper(transport, host, self, cache, router, options) {
+    serve_reads();
+    serve_edits();
+    serve_nodes();
+  }
+
+  void on_leadership() {
+    if (steward) std::exchange(steward, nullptr)->retire();
+    if (!replica.leading()) return;
+    steward =
+        std::make_shared<Steward>(transport, replica, cache, janitor, router, options.repair_after);
+    steward->wake();
+  }
+
+  // `read(state, user, message)` gives the reply.
+  template <class Message, class Read>
+  void serve_confirmed(Read read) {
+    net::serve<Message>(
+        transport, [this, read](const net::Caller& caller, Message message, auto done) {
+          replica.confirm([=, this, user = caller.user](const Result<Nothing>& confirmed) {
+            confirmed.ok() ? done(read(replica.state(), user, message)) : done(confirmed.status());
+          });
+        });
+  }
+
+  template <class Message, class Handler>
+  void serve_to_nodes(Handler handler) {
+    net::serve<Message>(
+        transport, [handler](const net::Caller& caller, Message message, auto done) {
+          if (caller.role == net::Caller::Role::kNode) return handler(message, done);
+          done(fault(Code::kDenied, "only nodes may send method {}", Message::kMethod));
+        });
+  }
+
+  void serve_reads() {
+    net::serve<GetMap>(transport, [this](const net::Caller&, GetMap request, auto done) {
+      done(cache.map().version > request.known ? GetMap::Reply(cache.map()) : std::nullopt);
+    });
+    serve_confirmed<ReadMap>(
+        [](const State& state, const std::string&, ReadMap) { return state.map(); });
+    serve_confirmed<Open>([](const State& state, const std::string& user, const Open& open) {
+      return state.directory().open(open.name, user);
+    });
+    serve_confirmed<List>([](const State& state, const std::string& user, const List& list) {
+      return state.directory().list(list.prefix, user);
+    });
+  }
+
+  void serve_edits() {
+    net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
+      apply(std::move(change), caller, done);
+    });
+    net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
+      replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {
+        if (!outcome.ok()) return done(outcome.status());
+        if (outcome->status.code == Code::kExpired) return done(outcome->status);
+        done(outcome->status.ok());
+      });
+    });
+    net::serve<FinishRemoval>(transport,
+                              [this](const net::Caller&, FinishRemoval request, auto done) {
+                                janitor.finish_removal(request.array, done);
+                              });
+  }
+
+  void apply(Change change, const net::Caller& caller, const Done<Outcome>& done) {
+    if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
+    const bool changes_members = std::holds_alternative<ChangeMembers>(change.edit);
+    const bool changes_rights = std::holds_alternative<Share>(change.edit) ||
+                                std::holds_alternative<ChangeUser>(change.edit);
+    replica.propose(entry::Apply{std::move(change), {caller.user, now_s()}},
+                    [=, this](const Result<Outcome>& outcome) {
+                      if (changes_members && steward) steward->wake();
+                      if (changes_rights && outcome.ok() && outcome->status.ok())
+                        return announce(*outcome, done);
+                      const bool expired = outcome.ok() && outcome->status.code == Code::kExpired;
+                      expired ? done(outcome->status) : done(outcome);
+                    });
+  }
+
+  // If this node stops leading, the caller repeats its request to the next, which announces it.
+  void announce(const Outcome& outcome, const Done<Outcome>& done) const {
+    const auto then = [outcome, done](bool heard) {
+      heard ? done(outcome) : done(blocks::not_leader(kCatalogGroup, std::nullopt));
+    };
+    steward ? steward->announce(then) : then(false);
+  }
+
+  void serve_nodes() {
+    serve_to_nodes<ReadGrants>(
+        [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
+          replica.confirm([=, this](const Result<Nothing>& confirmed) {
+            confirmed.ok() ? done(read_grants(replica.state(), request)) : done(confirmed.status());
+          });
+        });
+    serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
+      if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
+      reshaper.drop_departed();
+      done(ProbeReply{cache.map().version, host.log_health().ok(), reshaper.astray()});
+    });
+    serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
+      reshaper.reshape(request, done);
+    });
+    serve_to_nodes<CheckReplica>([this](const CheckReplica& request, const Done<>& done) {
+      reshaper.check_replica(request, done);
+    });
+  }
+
+  std::uint32_t now_s() const { return transport.scheduler().unix_seconds(); }
+
+  net::Transport& transport;
+  replication::Host& host;
+  ServiceOptions options;
+  MapCache cache;
+  blocks::Router router;
+  Rights rights;
+  Replica replica;
+  Janitor janitor;
+  Reshaper reshaper;
+  std::shared_ptr<Steward> steward;  // Only while this node leads the catalog.
+};
+
+Service::Service(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
+                 ServiceOptions options)
+    : parts_(std::make_unique<Parts>(transport, host, self, std::move(first), std::move(options))) {
+}
+
+Service::~Service() = default;
+
+std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
+  return parts_->replica.make_state_machine();
+}
+
+const ClusterMap& Service::map() const { return parts_->cache.map(); }
+
+Rights& Service::rights() { return parts_->rights; }
+
+}  // namespace tarn::catalog

@@ -1,0 +1,55 @@
+// The catalog's part of a node. Every node has one, whether or not it is a replica of the catalog.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/catalog/records.hpp"
+
+namespace tarn::replication {
+class Host;
+class StateMachine;
+}  // namespace tarn::replication
+
+namespace tarn::catalog {
+
+class Rights;
+
+struct ServiceOptions {
+  // A node that stays away for this long has its replicas rebuilt on others.
+  Duration repair_after = std::chrono::minutes(10);
+  // Called on the loop each time that this node learns a newer map, which may list new members.
+  std::function<void(const ClusterMap&)> on_map;
+  // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.
+  std::function<void(GroupId)> on_drop;
+  // The groups of which this node has blobs, which a crash can leave behind after on_drop.
+  std::function<std::vector<GroupId>()> groups_with_blobs;
+};
+
+// Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes
+// removals and moves replicas. It is used on the transport's loop, and must outlive the loop's
+// last task.
+class Service {
+ public:
+  // `first` is the map with which the cluster began (placement.hpp), the same on every node and
+  // after every restart. Whoever assembles the node bootstraps kCatalogGroup on each node of
+  // `first.catalog`.
+  Service(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
+          ServiceOptions options = {});
+  ~Service();
+
+  // What the host's factory returns for kCatalogGroup. Any node may come to need it.
+  std::unique_ptr<replication::StateMachine> make_state_machine();
+
+  // The newest map that this node has heard of.
+  const ClusterMap& map() const;
+  Rights& rights();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tarn::catalog

@@ -1,0 +1,132 @@
+#include "store/catalog/state.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+template <class T>
+Payload encode_stored(const T& value) {
+  return wire::encode(std::tie(kFormatVersion, value));
+}
+
+template <class T>
+Result<T> decode_stored(Buffer bytes) {
+  wire::Reader reader(std::move(bytes));
+  std::uint32_t version = 0;
+  reader.get(version);
+  if (reader.ok() && version != kFormatVersion) {
+    return fault(Code::kCorrupt,
+                 "the catalog is stored in format {}, and this version of Tarn reads format {}. "
+                 "Run the version that wrote it",
+                 version, kFormatVersion);
+  }
+  T value{};
+  reader.get(value);
+  if (!reader.ok() || reader.remaining() > 0) {
+    return fault(Code::kCorrupt, "a stored record of the catalog is malformed");
+  }
+  return value;
+}
+
+}  // namespace
+
+Buffer encode_entry(const Entry& entry) { return flatten(encode_stored(entry)); }
+Result<Entry> decode_entry(Buffer bytes) { return decode_stored<Entry>(std::move(bytes)); }
+
+Payload State::save() const { return encode_stored(*this); }
+Result<State> State::load(Buffer snapshot) { return decode_stored<State>(std::move(snapshot)); }
+
+bool State::needs_sweep(std::uint32_t now_s) const {
+  return outcomes_.hour_has_passed(now_s) || !directory_.abandoned(now_s).empty();
+}
+
+Outcome State::apply(const Entry& entry) {
+  return std::visit([this](const auto& alternative) { return on(alternative); }, entry);
+}
+
+Outcome State::on(const entry::Found& found) {
+  roster_.found(found.first);
+  return {};
+}
+
+Outcome State::on(const entry::Apply& apply) {
+  const Change& change = apply.change;
+  return outcomes_.once(change.call, change.oldest, [&] {
+    return std::visit([&](const auto& wanted) { return edit(wanted, apply.origin); }, change.edit);
+  });
+}
+
+Outcome State::on(const entry::Settle& settle) {
+  return outcomes_.once(settle.call, 0, [] {
+    return Outcome{fault(Code::kConflict, "the call was settled as not applied")};
+  });
+}
+
+Outcome State::on(const entry::Dropped& dropped) {
+  directory_.mark_dropped(dropped.array);
+  return {};
+}
+
+Outcome State::on(const entry::Sweep& sweep) {
+  outcomes_.expire(sweep.now_s);
+  for (const std::string& name : directory_.abandoned(sweep.now_s)) directory_.remove(name, {});
+  return {};
+}
+
+Outcome State::on(const entry::StartMoves& start) {
+  roster_.start(start.version, start.moves);
+  return {};
+}
+
+Outcome State::on(const entry::FinishMove& finish) {
+  roster_.finish(finish.group, finish.replicas);
+  return {};
+}
+
+Outcome State::edit(const Create& create, const Origin& origin) {
+  const LayoutSpec& layout = create.array.layout;
+  if (std::uint64_t{layout.shares} * layout.groups_per_share > map().groups.size()) {
+    return {fault(Code::kInvalid, "cannot create \"{}\": its layout is for a larger cluster",
+                  create.array.name)};
+  }
+  const auto user = map().users.find(origin.user);
+  if (const auto quota = user == map().users.end() ? std::nullopt : user->second.quota_bytes) {
+    if (Status room = directory_.check_quota(create.array, origin.user, *quota); !room.ok()) {
+      return {room};
+    }
+  }
+  return directory_.create(create.array, origin);
+}
+
+Outcome State::edit(const Remove& remove, const Origin& origin) {
+  return directory_.remove(remove.name, origin);
+}
+
+Outcome State::edit(const Rename& rename, const Origin& origin) {
+  return directory_.rename(rename.from, rename.to, origin);
+}
+
+Outcome State::edit(const ChangeMembers& change, const Origin& origin) {
+  if (!origin.user.empty()) {
+    return {fault(Code::kDenied, "only the operator's key can add or drain nodes")};
+  }
+  return {roster_.change(change)};
+}
+
+Outcome State::edit(const Share& share, const Origin& origin) {
+  if (share.user != kEverybody) {
+    if (Status known = check_user_exists(map(), share.user); !known.ok()) return {known};
+  }
+  const Result<Right> before = directory_.share(share, origin);
+  if (before.ok() && share.right < *before) roster_.note_unsharing();
+  return {before.status()};
+}
+
+Outcome State::edit(const ChangeUser& change, const Origin& origin) {
+  if (!origin.user.empty()) {
+    return {
+        fault(Code::kDenied, "only the operator's key can issue keys, revoke them or set quotas")};
+  }
+  return {roster_.change(change)};
+}
+
+}  // namespace tarn::catalog

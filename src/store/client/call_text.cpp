@@ -1,0 +1,68 @@
+#include "store/client/call_text.hpp"
+
+#include <array>
+#include <charconv>
+#include <iomanip>
+#include <sstream>
+
+#include "store/blocks/protocol.hpp"
+#include "store/client/client.hpp"
+
+namespace tarn::store {
+namespace {
+
+constexpr std::string_view kCallPrefix = "call";
+constexpr std::string_view kUnknownPrefix = "the outcome of call ";
+constexpr int kHexadecimal = 16;
+
+}  // namespace
+
+std::string text_of(const CallId& id) {
+  return fmt::format("{}-{:016x}-{:x}-{:x}-{:x}", kCallPrefix, id.session, id.sequence, id.born_s,
+                     number(id.group));
+}
+
+std::optional<CallId> parse_call(const std::string& text) {
+  if (!text.starts_with(kCallPrefix)) return std::nullopt;
+  std::array<std::uint64_t, 4> fields{};
+  const char* at = text.data() + kCallPrefix.size();
+  const char* const end = text.data() + text.size();
+  for (std::uint64_t& field : fields) {
+    if (at == end) return std::nullopt;
+    at = std::from_chars(at + 1, end, field, kHexadecimal).ptr;
+  }
+  const CallId id{fields[0], fields[1], static_cast<std::uint32_t>(fields[2]),
+                  static_cast<GroupId>(fields[3])};
+  return text_of(id) == text ? std::optional(id) : std::nullopt;
+}
+
+Status check_call_name(const std::string& name) {
+  if (name.empty()) return fault(Code::kInvalid, "a call ID can't be empty");
+  if (name.size() > blocks::kMaxNameBytes) {
+    return fault(Code::kLimit, "a call ID may have {} bytes, and this one has {}",
+                 blocks::kMaxNameBytes, name.size());
+  }
+  if (parse_call(name)) {
+    return fault(Code::kInvalid, "\"{}\" has the form of Tarn's own call IDs. Choose another",
+                 name);
+  }
+  return {};
+}
+
+Status outcome_unknown(const std::string& call, const std::string& cause) {
+  std::ostringstream text;
+  text << kUnknownPrefix << std::quoted(call) << " is unknown: " << cause
+       << ". It may still take effect, in whole or not at all; settle that call ID to find out";
+  return {Code::kOutcomeUnknown, text.str()};
+}
+
+std::string call_in(const Status& outcome_unknown) {
+  const std::size_t start = outcome_unknown.message.find(kUnknownPrefix);
+  if (start == std::string::npos) return {};
+  std::istringstream text(outcome_unknown.message.substr(start + kUnknownPrefix.size()));
+  std::string call;
+  text >> std::quoted(call);
+  return call;
+}
+
+}  // namespace tarn::store

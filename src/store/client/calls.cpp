@@ -1,0 +1,107 @@
+#include "store/client/calls.hpp"
+
+#include "store/catalog/limits.hpp"
+#include "store/client/call_text.hpp"
+#include "store/client/committer.hpp"
+
+namespace tarn::store {
+namespace {
+
+// Whether every copy of the request, past and future, gets this answer too.
+bool is_final(Code code) {
+  return code == Code::kOk || code == Code::kNotFound || code == Code::kConflict ||
+         code == Code::kInvalid || code == Code::kLimit;
+}
+
+}  // namespace
+
+// After a fault such as a full disk, an earlier copy may have been applied all the same. So the
+// fault is passed on only once the call has been settled as not applied.
+template <class Message>
+void Calls::send_once(Message message, Done<typename Message::Reply> done) {
+  using Reply = Result<typename Message::Reply>;
+  message.oldest = sessions_.oldest(message.call);
+  const auto sent = std::make_shared<const Message>(std::move(message));
+  const auto unknown = [this, sent, done](const Status& cause) {
+    done(leave_unknown(sent->call, cause));
+  };
+  cluster_.call(*sent, [=, this](Reply reply) {
+    if (is_final(reply.code())) return done(std::move(reply));
+    const Status failure = reply.status();
+    if (failure.code == Code::kNoMajority || failure.code == Code::kExpired)
+      return unknown(failure);
+    settle(sent->call, [=, this](const Result<bool>& applied) {
+      if (!applied.ok()) return unknown(failure);
+      if (!*applied) return done(failure);
+      cluster_.call(*sent, [=](Reply recorded) {
+        recorded.ok() ? done(std::move(recorded)) : unknown(recorded.status());
+      });
+    });
+  });
+}
+
+Status Calls::leave_unknown(const CallId& call, const Status& cause) {
+  sessions_.keep_record(call);
+  return outcome_unknown(text_of(call), cause.message);
+}
+
+void Calls::element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done) {
+  if (op.kind == blocks::ElementOp::Kind::kRead) {
+    return cluster_.call(blocks::Element{.group = group, .op = op}, std::move(done));
+  }
+  const CallId call = sessions_.open(group);
+  send_once(blocks::Element{.group = group, .call = call, .op = op},
+            [this, call, done = std::move(done)](Result<blocks::Bits> before) {
+              sessions_.close(call);
+              done(std::move(before));
+            });
+}
+
+void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done) {
+  if (const Status status = catalog::check_edit(edit); !status.ok()) {
+    return cluster_.give(std::move(done), status);
+  }
+  const bool removes = std::holds_alternative<catalog::Remove>(edit);
+  const CallId call = sessions_.open(kCatalogGroup);
+  const auto finish = [this, call, done = std::move(done)](Result<catalog::Outcome> outcome) {
+    sessions_.close(call);
+    done(std::move(outcome));
+  };
+  send_once(catalog::Change{.call = call, .edit = std::move(edit)},
+            [=, this](const Result<catalog::Outcome>& outcome) {
+              if (outcome.ok() && !outcome->status.ok()) return finish(outcome->status);
+              if (!outcome.ok() || !removes) return finish(outcome);
+              cluster_.call(
+                  catalog::FinishRemoval{outcome->array},
+                  [=, this](const Result<Nothing>& dropped) {
+                    finish(dropped.ok() ? outcome : leave_unknown(call, dropped.status()));
+                  });
+            });
+}
+
+void Calls::settle(const CallId& call, Done<bool> done) {
+  if (call.group == kCatalogGroup) return cluster_.call(catalog::Settle{call}, std::move(done));
+  cluster_.call(blocks::Settle{call.group, call}, std::move(done));
+}
+
+void Calls::settle(const std::string& call, Done<bool> done) {
+  if (const auto id = parse_call(call)) {
+    if (catalog::has_group(cluster_.map(), id->group)) return settle(*id, std::move(done));
+    return cluster_.give(std::move(done),
+                         fault(Code::kInvalid, "\"{}\" is not a call of this cluster", call));
+  }
+  if (const Status status = check_call_name(call); !status.ok()) {
+    return cluster_.give(std::move(done), status);
+  }
+  cluster_.call(blocks::Settle{.group = home_of(cluster_.map(), call), .name = call},
+                std::move(done));
+}
+
+void Calls::was_applied(const std::string& name, Done<bool> done) {
+  if (const Status status = check_call_name(name); !status.ok()) {
+    return cluster_.give(std::move(done), status);
+  }
+  cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name}, std::move(done));
+}
+
+}  // namespace tarn::store

@@ -1,0 +1,36 @@
+// Writes that are one log entry each, applied exactly once: element operations and catalog edits.
+#pragma once
+
+#include <string>
+
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/protocol.hpp"
+#include "store/client/cluster.hpp"
+#include "store/client/sessions.hpp"
+
+namespace tarn::store {
+
+class Calls {
+ public:
+  explicit Calls(Cluster& cluster) : cluster_(cluster), sessions_(cluster) {}
+
+  // See Client.
+  void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);
+  void settle(const std::string& call, Done<bool> done);
+  void was_applied(const std::string& name, Done<bool> done);
+
+  // Gives the outcome of an edit that was applied, or else the fault. A removal is done only once
+  // every group has dropped the array.
+  void edit(catalog::Edit edit, Done<catalog::Outcome> done);
+
+ private:
+  template <class Message>
+  void send_once(Message message, Done<typename Message::Reply> done);
+  void settle(const CallId& call, Done<bool> done);
+  Status leave_unknown(const CallId& call, const Status& cause);
+
+  Cluster& cluster_;
+  Sessions sessions_;
+};
+
+}  // namespace tarn::store

@@ -1,0 +1,159 @@
+#include "store/client/client.hpp"
+
+#include "store/catalog/limits.hpp"
+#include "store/client/calls.hpp"
+#include "store/client/committer.hpp"
+#include "store/client/replicas.hpp"
+#include "store/client/snapshots.hpp"
+#include "store/client/staging.hpp"
+
+namespace tarn::store {
+
+using catalog::ArrayInfo;
+using catalog::Outcome;
+
+struct Client::Parts {
+  Parts(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options)
+      : cluster(transport, std::move(seeds), std::move(options)) {}
+
+  Cluster cluster;
+  Leases leases{cluster};
+  Background background{cluster.scheduler()};
+  Calls calls{cluster};
+  Replicas replicas{cluster};
+  Locker locker{cluster, leases, background};
+  Snapshots snapshots{cluster, leases, locker};
+  Committer committer{cluster, leases, background};
+};
+
+Client::Client(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options)
+    : parts_(std::make_unique<Parts>(transport, std::move(seeds), std::move(options))) {}
+
+Client::~Client() = default;
+
+void Client::connect(Done<> done) { parts_->cluster.connect(std::move(done)); }
+
+const catalog::ClusterMap& Client::map() const { return parts_->cluster.map(); }
+
+NodeId Client::leader_of(GroupId group) const { return parts_->cluster.leader_of(group); }
+
+void Client::drain(Done<> done) {
+  parts_->background.drain([this, done = std::move(done)](const Result<Nothing>&) {
+    parts_->committer.forget_now();
+    parts_->background.drain(done);
+  });
+}
+
+void Client::create(ArrayInfo array, Done<ArrayInfo> done) {
+  catalog::Create create{array};
+  parts_->calls.edit(std::move(create), [array = std::move(array), done = std::move(done)](
+                                            const Result<Outcome>& outcome) mutable {
+    if (!outcome.ok()) return done(outcome.status());
+    array.id = outcome->array;
+    array.owner = outcome->owner;
+    done(std::move(array));
+  });
+}
+
+void Client::open(std::string name, Done<ArrayInfo> done) {
+  if (const Status status = catalog::check_name(name); !status.ok()) {
+    return parts_->cluster.give(std::move(done), status);
+  }
+  parts_->cluster.call(catalog::Open{std::move(name)}, std::move(done));
+}
+
+void Client::remove(std::string name, Done<bool> done) {
+  parts_->calls.edit(catalog::Remove{std::move(name)},
+                     [done = std::move(done)](const Result<Outcome>& outcome) {
+                       const bool answered = outcome.ok() || outcome.code() == Code::kNotFound;
+                       answered ? done(outcome.ok()) : done(outcome.status());
+                     });
+}
+
+void Client::rename(std::string from, std::string to, Done<> done) {
+  parts_->calls.edit(catalog::Rename{std::move(from), std::move(to)},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
+  if (prefix.size() > catalog::kMaxNameBytes) {
+    return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});
+  }
+  parts_->cluster.call(catalog::List{std::move(prefix)}, std::move(done));
+}
+
+void Client::share(std::string name, std::string user, Right right, Done<> done) {
+  parts_->calls.edit(catalog::Share{std::move(name), std::move(user), right},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::change_user(catalog::ChangeUser change, Done<> done) {
+  parts_->calls.edit(std::move(change), ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain,
+                            Done<> done) {
+  parts_->calls.edit(catalog::ChangeMembers{std::move(add), drain},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::refresh_map(Done<> done) { parts_->cluster.refresh_map(std::move(done)); }
+
+void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done) {
+  parts_->calls.element(group, op, std::move(done));
+}
+
+void Client::settle(std::string call, Done<bool> done) {
+  parts_->calls.settle(call, std::move(done));
+}
+
+void Client::was_applied(std::string name, Done<bool> done) {
+  parts_->calls.was_applied(name, std::move(done));
+}
+
+void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
+  parts_->snapshots.take(scope, locks, std::move(done));
+}
+
+void Client::lock(Scope scope, Done<Locks> done) {
+  parts_->locker.lock(std::move(scope), std::move(done));
+}
+
+void Client::read(GroupId group, LogIndex at, ArrayId array,
+                  std::vector<blocks::BlockWanted> wanted,
+                  Done<std::vector<blocks::BlockContents>> done) {
+  parts_->replicas.read({group, at, array, std::move(wanted)}, std::move(done));
+}
+
+void Client::validate(Unchanged claim, Done<> done) {
+  parts_->snapshots.validate(claim, std::move(done));
+}
+
+Transaction Client::begin(GroupId home, std::string name) {
+  return parts_->committer.begin(home, std::move(name));
+}
+
+void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel,
+                    Done<> done) {
+  parts_->replicas.upload({group, blob}, std::move(encoded), sequel, std::move(done));
+}
+
+void Client::stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
+                   Done<Staged> done) {
+  store::stage(parts_->cluster, transaction, group, std::move(writes), std::move(done));
+}
+
+void Client::commit(Commit commit, Done<> done) {
+  const CallId id = commit.transaction.id;
+  parts_->committer.commit(std::move(commit),
+                           [this, id, done = std::move(done)](const Result<Nothing>& committed) {
+                             if (committed.ok()) parts_->snapshots.note_commit(id);
+                             done(committed);
+                           });
+}
+
+void Client::abandon(const Transaction& transaction, const std::set<GroupId>& groups) {
+  parts_->committer.abandon(transaction.id, groups);
+}
+
+}  // namespace tarn::store

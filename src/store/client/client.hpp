@@ -1,0 +1,172 @@
+// The replicated store as its callers see it: named arrays, elements, snapshots and commits.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/blocks/records.hpp"
+#include "store/catalog/protocol.hpp"
+#include "store/storage/blob.hpp"
+
+namespace tarn::store {
+
+// Keeps something alive in the cluster until the last copy is dropped, on any thread.
+using Hold = std::shared_ptr<const void>;
+
+// Arrays, and the groups in which each is to be read or locked: any of its groups, in any order.
+using Scope = std::map<ArrayId, std::vector<GroupId>>;
+
+// The state of a scope at one instant.
+struct Snapshot {
+  std::map<GroupId, LogIndex> index;  // Where to read each group.
+  Hold hold;                          // Keeps those versions from being collected.
+};
+
+// One attempt to commit. Dropping the hold without committing abandons what was uploaded for it.
+struct Transaction {
+  CallId id;
+  std::string name;  // The caller's own call ID, or empty.
+  Hold hold;
+};
+
+struct Locks {
+  CallId id;
+  Hold hold;  // Dropping it unlocks.
+};
+
+// The claim that blocks have not changed since a snapshot, except by the `own` transactions.
+struct Unchanged {
+  std::map<GroupId, LogIndex> since;  // The groups to ask, and the snapshot's index in each.
+  blocks::BlockSets blocks;
+  std::vector<CallId> own;
+};
+
+// One group's part of a transaction's writes, as returned by Client::stage.
+struct Staged {
+  std::vector<blocks::ArrayWrites> writes;  // Those that are few enough to travel with the commit.
+  std::uint32_t logged_batches = 0;         // How many batches are in the group's log already.
+  TARN_FIELDS(writes, logged_batches)
+};
+
+struct Commit {
+  Transaction transaction;
+  std::map<GroupId, Staged> staged;
+  Unchanged reads;
+  std::optional<CallId> locks;  // The caller's own locks, which don't stand in its way.
+};
+
+struct ClientOptions {
+  // How long an operation is retried while a group that it needs has no majority.
+  Duration deadline = std::chrono::seconds(30);
+  // The node on which this client runs, if it is a worker. It is asked first where any replica will
+  // do.
+  std::optional<NodeId> near;
+  // Called on the loop each time that the client learns a newer map, which may list new members.
+  std::function<void(const catalog::ClusterMap&)> on_map;
+  // Whose key the transport has, or empty for the operator's. Only a client that begins calls or
+  // transactions needs it.
+  std::string user;
+};
+
+// Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and
+// is called on that transport's loop. Any operation may fail with kNoMajority, which names the
+// silent nodes and means that nothing was written, or with kDenied.
+class Client {
+ public:
+  // `seeds` are the nodes to ask for the cluster map.
+  Client(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options = {});
+  ~Client();
+
+  // Loads the cluster map, and must succeed before any other call. Fails at once if no seed
+  // answers.
+  void connect(Done<> done);
+  const catalog::ClusterMap& map() const;
+  // The group's leader when last heard of.
+  NodeId leader_of(GroupId group) const;
+  // Calls `done` once commits and unlocks that are finishing in the background have, or soon
+  // anyway.
+  void drain(Done<> done);
+
+  // kExists if the name is taken, and kNoSpace if the user's quota would be passed.
+  void create(catalog::ArrayInfo array, Done<catalog::ArrayInfo> done);
+  // kNotFound if there is no such array.
+  void open(std::string name, Done<catalog::ArrayInfo> done);
+  // Gives whether there was such an array.
+  void remove(std::string name, Done<bool> done);
+  // kNotFound, or kExists if `to` is taken.
+  void rename(std::string from, std::string to, Done<> done);
+  void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
+  // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
+  // return, from every node that the catalog can reach. kNotFound: no such array or user.
+  void share(std::string name, std::string user, Right right, Done<> done);
+  // Only the operator may. On return, every node that the catalog can reach has heard of it.
+  void change_user(catalog::ChangeUser change, Done<> done);
+
+  // Adds a node, starts to drain one, or replaces one by doing both. Only the operator may. It
+  // returns once the change is recorded, and replicas then move in the background. A drained node
+  // may be stopped once it is no longer in the map.
+  void change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain, Done<> done);
+  // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request,
+  // and while something is held.
+  void refresh_map(Done<> done);
+
+  // Linearizable, and applied exactly once. Gives the value before the operation (0 for kWrite).
+  // kOutcomeUnknown's message is that of outcome_unknown(); kNotFound if the array was removed.
+  void element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done);
+
+  // Gives whether the call was applied. If it was not, it never will be. `call` is the text of a
+  // runtime call ID, or a caller's own name.
+  void settle(std::string call, Done<bool> done);
+  // Gives whether a transaction of this name was applied, and changes nothing.
+  void was_applied(std::string name, Done<bool> done);
+
+  // The state at one instant between this call and its end. Never starves: it locks arrays that
+  // keep changing, for as long as it takes to observe them. `locks` are those that the caller
+  // holds.
+  void snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
+
+  // Stops everybody else's writes to the scope. Waits its turn, however long, and can't deadlock.
+  void lock(Scope scope, Done<Locks> done);
+
+  // Reads from any replica. kSnapshotLost if none has the versions. The reply has one entry for
+  // each of a prefix of `wanted`, at least one: ask again for the rest.
+  void read(GroupId group, LogIndex at, ArrayId array, std::vector<blocks::BlockWanted> wanted,
+            Done<std::vector<blocks::BlockContents>> done);
+
+  // kConflict unless the claim holds at some instant in each group after this call began.
+  void validate(Unchanged claim, Done<> done);
+
+  // The outcome of an unnamed transaction is recorded in `home`, best one of the groups it writes.
+  Transaction begin(GroupId home, std::string name = {});
+  // Makes a blob durable on two of the group's replicas. Workers call this and stage(), each for
+  // its own groups. kNoSpace if two replicas can't hold it.
+  void upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel, Done<> done);
+  void stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
+             Done<Staged> done);
+  // Succeeds once the writes are saved. After kConflict, kBusy, kExists (the name was applied
+  // before), kNotFound (an array was removed) and any other fault but kOutcomeUnknown, they never
+  // will be.
+  void commit(Commit commit, Done<> done);
+  // In place of a commit: frees, in the background, what was uploaded to these groups, so that it
+  // doesn't fill their disks until the lease lapses.
+  void abandon(const Transaction& transaction, const std::set<GroupId>& groups);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+// The text of a runtime call ID, as users see it and as settle() takes it.
+std::string text_of(const CallId& id);
+
+// Makes a kOutcomeUnknown fault that names `call`, and finds the call in one.
+Status outcome_unknown(const std::string& call, const std::string& cause);
+std::string call_in(const Status& outcome_unknown);
+
+}  // namespace tarn::store

@@ -1,0 +1,141 @@
+#include "store/client/cluster.hpp"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "store/catalog/protocol.hpp"
+
+namespace tarn::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPauseStep = 5ms;
+constexpr Duration kLongestPause = 50ms;
+constexpr Duration kMapCheckInterval = 250ms;
+// A node finds that its disk has room again only at its next try, and its leader later still.
+constexpr Duration kPauseForSpace = 250ms;
+constexpr int kMostPausesForSpace = 4;
+
+// How many seeds are asked at once, each time that all those before have failed.
+constexpr std::array<std::size_t, 3> kWaves{2, 32, std::numeric_limits<std::size_t>::max()};
+
+// Collects the replies to a batch of calls, and ends at the first fault.
+struct Replies {
+  std::vector<Buffer> values;
+  std::size_t left = 0;
+  Done<std::vector<Buffer>> done;  // Empty once it has been called.
+
+  void add(std::size_t position, Result<Buffer> reply) {
+    if (!done) return;
+    if (!reply.ok()) return std::exchange(done, nullptr)(reply.status());
+    values[position] = std::move(*reply);
+    if (--left == 0) std::exchange(done, nullptr)(std::move(values));
+  }
+};
+
+Status cluster_down(std::size_t seeds, const Status& failure) {
+  if (failure.code == Code::kDenied) return failure;
+  return fault(Code::kUnreachable,
+               "cannot reach the cluster: none of its {} nodes answers ({}). Nothing was written. "
+               "Start it with `tarn up`, or check TARN_CLUSTER",
+               seeds, failure.message);
+}
+
+}  // namespace
+
+Duration pause_after(int failures) { return std::min(failures * kPauseStep, kLongestPause); }
+
+Cluster::Cluster(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options)
+    : options_(std::move(options)),
+      seeds_(std::move(seeds)),
+      link_(transport, [this] { suspect_map(); }),
+      cache_({}, options_.on_map),
+      router_(link_, cache_.holders(), options_.deadline) {}
+
+void Cluster::ask_seeds(std::size_t wave, const Status& failure, Done<> done) {
+  const bool asked_all = wave > 1 && seeds_.size() <= kWaves.at(wave - 1);
+  if (asked_all || seeds_.empty()) return give(done, cluster_down(seeds_.size(), failure));
+
+  // From a random start, so that many clients don't all ask the same nodes.
+  const std::size_t start = scheduler().random() % seeds_.size();
+  std::vector<net::Request> requests;
+  for (std::size_t step = 0; step < std::min(kWaves.at(wave), seeds_.size()); ++step) {
+    const NodeId seed = seeds_[(start + step) % seeds_.size()];
+    requests.push_back(net::request({.node = seed}, catalog::GetMap{}));
+  }
+  if (wave == 0 && options_.near) {
+    requests = {net::request({.node = *options_.near}, catalog::GetMap{})};
+  }
+
+  struct Wave {
+    std::size_t left = 0;
+    Status failure;
+    Done<> done;  // Empty once a seed has answered.
+  };
+  const auto state = std::make_shared<Wave>(Wave{requests.size(), failure, std::move(done)});
+  link_.call_each(std::move(requests), {}, [this, wave, state](std::size_t, Result<Buffer> bytes) {
+    const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
+    if (reply.ok() && reply->has_value()) cache_.learn(**reply);
+    if (!state->done) return;
+    if (map().version > 0) return std::exchange(state->done, nullptr)(Nothing{});
+    if (state->failure.code != Code::kDenied) state->failure = reply.status();
+    if (--state->left == 0) ask_seeds(wave + 1, state->failure, state->done);
+  });
+}
+
+void Cluster::refresh_map(Done<> done) {
+  call(catalog::ReadMap{}, [this, done = std::move(done)](const Result<catalog::ClusterMap>& map) {
+    if (!map.ok()) return done(map.status());
+    cache_.learn(*map);
+    done(Nothing{});
+  });
+}
+
+void Cluster::suspect_map() {
+  const Time now = scheduler().now();
+  if (map().members.empty() || now < next_map_check_) return;
+  next_map_check_ = now + kMapCheckInterval;
+  const NodeId any = map().members[scheduler().random() % map().members.size()].id;
+  // Quietly, or its failure would lead to another check, and so on while the client is idle.
+  link_.call_quietly(
+      net::request({.node = options_.near.value_or(any)}, catalog::GetMap{map().version}),
+      [this](Result<Buffer> bytes) {
+        const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
+        if (reply.ok() && reply->has_value()) cache_.learn(**reply);
+      });
+}
+
+void Cluster::attempt(const Call& call, Done<Buffer> done) {
+  router_.call(call.group, call.request,
+               [this, call, done = std::move(done)](Result<Buffer> reply) {
+                 on_reply(call, std::move(reply), done);
+               });
+}
+
+void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> done) {
+  if (calls.empty()) return give(std::move(done), std::vector<Buffer>{});
+  std::vector<std::pair<GroupId, net::Request>> requests;
+  requests.reserve(calls.size());
+  for (const Call& call : calls) requests.emplace_back(call.group, call.request);
+  const auto replies = std::make_shared<Replies>(
+      Replies{std::vector<Buffer>(calls.size()), calls.size(), std::move(done)});
+  router_.call_each(std::move(requests), [this, calls = std::move(calls), replies](
+                                             std::size_t position, Result<Buffer> reply) {
+    on_reply(calls[position], std::move(reply),
+             [replies, position](Result<Buffer> last) { replies->add(position, std::move(last)); });
+  });
+}
+
+void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
+  Duration pause = kPauseForSpace;
+  if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
+    pause = pause_after(++call.refusals);
+  } else if (reply.code() != Code::kNoSpace || ++call.pauses_for_space > kMostPausesForSpace) {
+    return done(std::move(reply));
+  }
+  scheduler().after(pause, [this, call = std::move(call), done] { attempt(call, done); });
+}
+
+}  // namespace tarn::store

@@ -1,0 +1,183 @@
+#include "store/client/committer.hpp"
+
+#include <set>
+
+#include "store/catalog/gather.hpp"
+#include "store/client/call_text.hpp"
+#include "store/client/snapshots.hpp"
+#include "store/client/staging.hpp"
+#include "store/storage/checksum.hpp"
+
+namespace tarn::store {
+namespace {
+
+// How long a commit outwaits what is in its way, if it holds locks or follows its own commits. Any
+// other gives way at the first refusal, so that two which block each other don't both wait.
+constexpr Duration kInsistence = std::chrono::seconds(3);
+// A commit that a lock stops in one group may be in the holder's way in another. The holder wins.
+constexpr Duration kInsistenceWithLocks = 2 * kInsistence;
+constexpr Duration kForgetAfter = std::chrono::milliseconds(100);
+
+// Whether the recording group has logged this fault, so that no copy of the request can commit.
+bool is_final(Code code) {
+  return code == Code::kConflict || code == Code::kNotFound || code == Code::kExists ||
+         code == Code::kInvalid || code == Code::kLimit;
+}
+
+std::set<GroupId> groups_of(const Commit& commit) {
+  std::set<GroupId> groups;
+  for (const auto& [group, staged] : commit.staged) groups.insert(group);
+  for (const auto& [group, index] : commit.reads.since) groups.insert(group);
+  return groups;
+}
+
+}  // namespace
+
+GroupId home_of(const catalog::ClusterMap& map, const std::string& name) {
+  return static_cast<GroupId>(storage::checksum_of(std::as_bytes(std::span(name))) %
+                              map.groups.size());
+}
+
+struct Committer::Attempt {
+  Transaction transaction;
+  std::set<GroupId> groups;  // Those that it reads or writes.
+  Duration busy_for{};
+  Done<> done;
+
+  const CallId& id() const { return transaction.id; }
+  GroupId home() const { return transaction.id.group; }
+
+  std::vector<GroupId> others() const {
+    std::vector<GroupId> others(groups.begin(), groups.end());
+    std::erase(others, home());
+    return others;
+  }
+};
+
+Transaction Committer::begin(GroupId home, std::string name) {
+  const CallId id = sessions_.open(name.empty() ? home : home_of(cluster_.map(), name));
+  return {id, std::move(name), leases_.hold_transaction(id, [this, id] { sessions_.close(id); })};
+}
+
+blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
+  const CallId& id = commit.transaction.id;
+  Staged& staged = commit.staged[group];
+  return {.transaction = id,
+          .oldest = sessions_.oldest(id),
+          .reads = claim_in(commit.reads, group),
+          .writes = std::move(staged.writes),
+          .logged_batches = staged.logged_batches,
+          .locks = commit.locks};
+}
+
+void Committer::commit(Commit commit, Done<> done) {
+  const std::string& name = commit.transaction.name;
+  if (const Status status = name.empty() ? Status{} : check_call_name(name); !status.ok()) {
+    return cluster_.give(std::move(done), status);
+  }
+  Duration busy_for{};
+  if (!commit.reads.own.empty()) busy_for = kInsistence;
+  if (commit.locks) busy_for = kInsistenceWithLocks;
+  const auto attempt = std::make_shared<Attempt>(
+      Attempt{commit.transaction, groups_of(commit), busy_for, std::move(done)});
+  if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
+
+  std::vector<blocks::Prepare> requests;
+  requests.reserve(attempt->groups.size());
+  for (const GroupId group : attempt->groups) requests.push_back({group, take_part(commit, group)});
+  cluster_.call_all(requests, attempt->busy_for,
+                    [this, attempt](const Result<std::vector<Nothing>>& prepared) {
+                      if (prepared.ok()) return decide(attempt);
+                      if (prepared.code() == Code::kExpired) sessions_.keep_record(attempt->id());
+                      Status refusal = prepared.status();
+                      if (refusal.code == Code::kGaveWay) refusal.code = Code::kBusy;
+                      conclude(attempt, refusal, false);
+                    });
+}
+
+void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
+  const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name};
+  cluster_.call(request, attempt->busy_for, [this, attempt](const Result<Nothing>& reply) {
+    if (reply.ok() || is_final(reply.code())) return conclude(attempt, reply.status(), true);
+    decide_abort(attempt, reply.status());
+  });
+}
+
+void Committer::decide(const AttemptPtr& attempt) {
+  const blocks::Decide request{.group = attempt->home(),
+                               .transaction = attempt->id(),
+                               .oldest = sessions_.oldest(attempt->id()),
+                               .commit = true,
+                               .name = attempt->transaction.name,
+                               .others = attempt->others()};
+  cluster_.call(request, [this, attempt](const Result<bool>& committed) {
+    if (committed.ok())
+      return conclude(attempt, *committed ? Status{} : aborted_by_another(), true);
+    if (is_final(committed.code())) return conclude(attempt, committed.status(), true);
+    decide_abort(attempt, committed.status());
+  });
+}
+
+// A copy of the request to commit may have been logged, or may yet be. Only a recorded decision can
+// turn `failure` into a promise that nothing was written.
+void Committer::decide_abort(const AttemptPtr& attempt, const Status& failure) {
+  if (failure.code == Code::kNoMajority || failure.code == Code::kExpired) {
+    return leave_unknown(attempt, failure);
+  }
+  const blocks::Decide request{attempt->home(), attempt->id(), sessions_.oldest(attempt->id())};
+  cluster_.call(request, [this, attempt, failure](const Result<bool>& committed) {
+    if (!committed.ok()) return leave_unknown(attempt, committed.status());
+    conclude(attempt, *committed ? Status{} : failure, true);
+  });
+}
+
+void Committer::abandon(const CallId& transaction, const std::set<GroupId>& groups) {
+  for (const GroupId group : groups)
+    cluster_.call(blocks::Resolve{group, transaction, false},
+                  [finished = background_.start()](const Result<Nothing>&) { finished(); });
+}
+
+// `recorded` says that the home group has the decision, and so has resolved its own part.
+void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded) {
+  std::vector<blocks::Resolve> requests;
+  for (const GroupId group : attempt->groups) {
+    if (recorded && group == attempt->home()) continue;
+    requests.push_back({group, attempt->id(), outcome.ok()});
+  }
+  // Calls that are still being retried keep the attempt, and must not keep the lease.
+  Hold hold = std::move(attempt->transaction.hold);
+  if (!requests.empty()) {
+    const blocks::Forget forget{attempt->home(), attempt->id()};
+    cluster_.call_all(
+        requests, [this, forget, hold = std::move(hold), committed = outcome.ok(),
+                   finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
+          if (!resolved.ok() || !committed) return finished();
+          forget_soon(forget);
+          finished();
+        });
+  }
+  std::exchange(attempt->done, nullptr)(catalog::result_of(outcome));
+}
+
+// Each would otherwise cost the home group a sync, just as the caller's next commit wants one.
+void Committer::forget_soon(const blocks::Forget& forget) {
+  to_forget_.push_back(forget);
+  if (to_forget_.size() == 1) cluster_.scheduler().after(kForgetAfter, [this] { forget_now(); });
+}
+
+void Committer::forget_now() {
+  if (to_forget_.empty()) return;
+  cluster_.call_all(
+      std::exchange(to_forget_, {}),
+      [finished = background_.start()](const Result<std::vector<Nothing>>&) { finished(); });
+}
+
+// The groups that prepared learn the decision from the home group, once the lease has lapsed.
+void Committer::leave_unknown(const AttemptPtr& attempt, const Status& cause) {
+  sessions_.keep_record(attempt->id());
+  attempt->transaction.hold.reset();
+  const std::string& name = attempt->transaction.name;
+  attempt->done(outcome_unknown(name.empty() ? text_of(attempt->id()) : name, cause.message));
+}
+
+}  // namespace tarn::store

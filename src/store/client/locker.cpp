@@ -1,0 +1,134 @@
+#include "store/client/locker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tarn::store {
+namespace {
+
+constexpr Duration kGateCheckInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+std::map<GroupId, std::vector<ArrayId>> by_group(const Scope& scope) {
+  std::map<GroupId, std::vector<ArrayId>> arrays_in;
+  for (const auto& [array, groups] : scope) {
+    for (const GroupId group : groups) {
+      std::vector<ArrayId>& arrays = arrays_in[group];
+      if (arrays.empty() || arrays.back() != array) arrays.push_back(array);
+    }
+  }
+  return arrays_in;
+}
+
+struct Locker::Attempt {
+  Scope scope;
+  Locks locks;
+  Done<Locks> done;
+  ArrayId gated{};  // The gates of the arrays up to this one are locked, or being locked.
+  bool ended = false;
+};
+
+// Callers may want different parts of one array, so the group at which they all queue first depends
+// on the array alone.
+GroupId Locker::gate_of(ArrayId array) const {
+  return static_cast<GroupId>(number(array) % cluster_.map().groups.size());
+}
+
+void Locker::lock(Scope scope, Done<Locks> done) {
+  Scope gated = std::move(scope);
+  for (auto& [array, groups] : gated) groups.push_back(gate_of(array));
+  Locks locks = open(gated);
+  pass_gate(
+      std::make_shared<Attempt>(Attempt{std::move(gated), std::move(locks), std::move(done)}));
+}
+
+void Locker::pass_gate(const std::shared_ptr<Attempt>& attempt) {
+  const auto next = attempt->scope.upper_bound(attempt->gated);
+  if (next == attempt->scope.end()) return lock_rest(attempt);
+  const ArrayId array = attempt->gated = next->first;
+  cluster_.call(request(gate_of(array), attempt->locks.id, {array}),
+                [this, attempt](const Result<Nothing>& locked) {
+                  locked.ok() ? pass_gate(attempt) : fail(*attempt, locked.status());
+                });
+}
+
+void Locker::lock_rest(const std::shared_ptr<Attempt>& attempt) {
+  std::vector<blocks::Lock> requests;
+  for (auto& [group, arrays] : by_group(attempt->scope)) {
+    std::erase_if(arrays, [this, in = group](ArrayId array) { return gate_of(array) == in; });
+    if (!arrays.empty()) requests.push_back(request(group, attempt->locks.id, std::move(arrays)));
+  }
+  cluster_.call_all(requests, [this, attempt](const Result<std::vector<Nothing>>& locked) {
+    if (std::exchange(attempt->ended, true)) return;
+    if (!locked.ok()) return fail(*attempt, locked.status());
+    attempt->done(std::move(attempt->locks));
+  });
+  watch_gates(attempt);
+}
+
+// A gate whose lease lapsed lets a second caller through, and then each of the two may hold a lock
+// that the other waits for. So a caller that waits long asks whether the gates are still its own.
+void Locker::watch_gates(const std::shared_ptr<Attempt>& attempt) {
+  cluster_.scheduler().after(kGateCheckInterval, [this, attempt] {
+    if (attempt->ended) return;
+    std::vector<blocks::Lock> requests;
+    for (const auto& [array, groups] : attempt->scope) {
+      requests.push_back(request(gate_of(array), attempt->locks.id, {array}));
+    }
+    cluster_.call_all(requests, [this, attempt](const Result<std::vector<Nothing>>& held) {
+      const bool lost = held.code() == Code::kConflict || held.code() == Code::kExpired;
+      if (!lost) return watch_gates(attempt);
+      if (!std::exchange(attempt->ended, true)) fail(*attempt, held.status());
+    });
+  });
+}
+
+void Locker::fail(Attempt& attempt, const Status& failure) {
+  if (failure.code == Code::kExpired) sessions_.keep_record(attempt.locks.id);
+  attempt.locks.hold.reset();
+  const bool lease_lapsed = failure.code == Code::kConflict;
+  lease_lapsed ? lock(attempt.scope, attempt.done) : attempt.done(failure);
+}
+
+Hold Locker::queue_for(const Scope& scope, const std::optional<CallId>& held) {
+  const auto covered = held ? wanted_.find(*held) : wanted_.end();
+  const auto is_held = [&](GroupId group, ArrayId array) {
+    if (covered == wanted_.end() || !covered->second.contains(group)) return false;
+    return std::ranges::binary_search(covered->second.at(group), array);
+  };
+  const Locks locks = open(scope);
+  // One array to a message, since a group takes a message's arrays one after another.
+  std::vector<blocks::Lock> requests;
+  for (const auto& [group, arrays] : wanted_.at(locks.id)) {
+    for (const ArrayId array : arrays) {
+      if (!is_held(group, array)) requests.push_back(request(group, locks.id, {array}));
+    }
+  }
+  cluster_.call_all(requests, [](const Result<std::vector<Nothing>>&) {});
+  return locks.hold;
+}
+
+Locks Locker::open(const Scope& scope) {
+  const CallId id = sessions_.open(GroupId{});
+  std::set<GroupId> groups;
+  for (const auto& [group, arrays] : wanted_[id] = by_group(scope)) groups.insert(group);
+  return {id, leases_.hold_locks(id, std::move(groups), [this, id] { unlock(id); })};
+}
+
+void Locker::unlock(const CallId& id) {
+  std::vector<blocks::Unlock> requests;
+  for (const auto& [group, arrays] : wanted_.at(id)) requests.push_back({group, id});
+  wanted_.erase(id);
+  cluster_.call_all(
+      requests, [this, id, finished = background_.start()](const Result<std::vector<Nothing>>&) {
+        sessions_.close(id);
+        finished();
+      });
+}
+
+blocks::Lock Locker::request(GroupId group, const CallId& id, std::vector<ArrayId> arrays) const {
+  return {group, id, sessions_.oldest(id), std::move(arrays)};
+}
+
+}  // namespace tarn::store

@@ -1,0 +1,39 @@
+// One round of a snapshot: an observation of each group, made after the round began.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "store/blocks/protocol.hpp"
+#include "store/client/cluster.hpp"
+
+namespace tarn::store {
+
+using Observations = std::vector<blocks::Observation>;
+
+class Observer {
+ public:
+  explicit Observer(Cluster& cluster) : cluster_(cluster) {}
+
+  // Both give the replies to `requests`, which are in order of group and have the same `own`.
+  // This asks each group's leader, which asks its followers whether it still leads.
+  void ask_leaders(const std::vector<blocks::Observe>& requests, Done<Observations> done) {
+    cluster_.call_all(requests, std::move(done));
+  }
+  // This sends one message to each node, and counts majorities itself. Groups that have none are
+  // then asked as above. It may observe any of the arrays in any of the groups.
+  void poll(std::vector<blocks::Observe> requests, Done<Observations> done);
+
+ private:
+  struct Round;
+
+  std::set<NodeId> nodes_for(const std::vector<blocks::Observe>& requests);
+  void count(Round& round, NodeId node, blocks::Standing standing);
+  void ask_the_rest(const std::shared_ptr<Round>& round);
+
+  Cluster& cluster_;
+};
+
+}  // namespace tarn::store

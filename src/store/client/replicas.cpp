@@ -1,0 +1,167 @@
+#include "store/client/replicas.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "store/catalog/gather.hpp"
+#include "store/catalog/protocol.hpp"
+
+namespace tarn::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 300ms;  // Grows with each pass over the replicas.
+constexpr int kMostPatience = 4;
+constexpr std::size_t kUploadWindowBytes = std::size_t{32} << 20;
+
+Status no_majority(GroupId group, const std::set<std::uint32_t>& silent, const Status& last) {
+  if (silent.empty()) {
+    return fault(Code::kNoMajority, "no replica of group {} can serve: {}", number(group),
+                 last.message);
+  }
+  return fault(Code::kNoMajority, "group {} needs 2 of its replicas, but node {} {} not answering",
+               number(group), fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
+}
+
+}  // namespace
+
+struct Replicas::Call {
+  GroupId group{};
+  net::Request request;
+  bool is_read = false;
+  Done<Buffer> done;
+
+  std::deque<NodeId> untried{};  // In this pass.
+  int passes = 0;
+  Duration spent{};  // Time spent waiting for a node that is there doesn't count.
+  Status last_fault{};
+  std::map<NodeId, Status> unable{};  // Replicas that will never be able to serve it.
+
+  // Whether the fault is one replica's own, and lasting. An upload's faults speak for all of them.
+  bool rules_out_replica(Code code) const {
+    return is_read && (code == Code::kSnapshotLost || code == Code::kCorrupt || code == Code::kIo);
+  }
+  static bool may_pass(Code code) {
+    return code == Code::kUnreachable || code == Code::kNotLeader || code == Code::kBusy ||
+           code == Code::kCorrupt || code == Code::kNoMajority;
+  }
+};
+
+void Replicas::read(const blocks::Read& request, Done<blocks::Read::Reply> done) {
+  auto check = [wanted = request.wanted.size(), done = std::move(done)](Result<Buffer> bytes) {
+    auto reply = net::parse<blocks::Read::Reply>(std::move(bytes));
+    if (reply.ok() && (reply->size() > wanted || (reply->empty() && wanted > 0))) {
+      return done(fault(Code::kInvalid, "asked for {} blocks and got {}", wanted, reply->size()));
+    }
+    done(std::move(reply));
+  };
+  start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, check}));
+}
+
+void Replicas::upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done) {
+  queued_.push_back({key, std::move(encoded), sequel, std::move(done)});
+  start_uploads();
+}
+
+void Replicas::start_uploads() {
+  while (!queued_.empty() && bytes_in_flight_ < kUploadWindowBytes) {
+    Upload upload = std::move(queued_.front());
+    queued_.pop_front();
+    const GroupId group = upload.key.group;
+    const std::size_t bytes = upload.encoded.size();
+    bytes_in_flight_ += bytes;
+    auto finish = [this, group, bytes, done = std::move(upload.done)](const Result<Buffer>& reply) {
+      bytes_in_flight_ -= bytes;
+      if (reply.code() == Code::kNoMajority) fail_queued(group, reply.status());
+      start_uploads();
+      done(catalog::result_of(reply.status()));
+    };
+    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded), upload.sequel};
+    start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
+  }
+}
+
+// Otherwise each window of them would wait out a deadline of its own.
+void Replicas::fail_queued(GroupId group, const Status& failure) {
+  std::erase_if(queued_, [&](const Upload& upload) {
+    if (upload.key.group == group) cluster_.give(upload.done, failure);
+    return upload.key.group == group;
+  });
+}
+
+void Replicas::start_pass(const std::shared_ptr<Call>& call) {
+  std::vector<NodeId> nodes = catalog::holders_of(cluster_.map(), call->group);
+  if (nodes.empty()) {
+    return cluster_.give(call->done,
+                         fault(Code::kInvalid, "there is no group {}", number(call->group)));
+  }
+  std::erase_if(nodes, [&](NodeId node) { return call->unable.contains(node); });
+  if (nodes.empty()) return call->done(call->unable.begin()->second);
+
+  const NodeId leader = cluster_.leader_of(call->group);
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    return std::tuple(cluster_.router().was_silent_lately(node), node != cluster_.options().near,
+                      node != leader);
+  });
+  call->untried.assign(nodes.begin(), nodes.end());
+  ++call->passes;
+  try_next(call);
+}
+
+void Replicas::try_next(const std::shared_ptr<Call>& call) {
+  if (call->untried.empty()) return end_pass(call);
+  const NodeId node = call->untried.front();
+  call->untried.pop_front();
+  call->request.to = {.node = node};
+  const Duration patience = std::min(call->passes, kMostPatience) * kPatience;
+  const Time sent = cluster_.scheduler().now();
+  cluster_.transport().call(call->request, {.patience = patience}, [=, this](Result<Buffer> reply) {
+    call->spent += std::min(cluster_.scheduler().now() - sent, 2 * patience);
+    on_reply(call, node, std::move(reply));
+  });
+}
+
+void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<Buffer> reply) {
+  const Code code = reply.code();
+  if (call->rules_out_replica(code)) {
+    call->unable[node] = reply.status();
+  } else if (!Call::may_pass(code)) {
+    return call->done(std::move(reply));
+  }
+  if (code == Code::kUnreachable) cluster_.router().note_silence(node);
+  call->last_fault = reply.status();
+  try_next(call);
+}
+
+void Replicas::end_pass(const std::shared_ptr<Call>& call) {
+  // To start again from a new snapshot is quicker than to wait for a replica that may have it.
+  for (const auto& [node, failure] : call->unable) {
+    if (failure.code == Code::kSnapshotLost) return call->done(failure);
+  }
+  const Duration pause = pause_after(call->passes);
+  call->spent += pause;
+  if (call->spent >= cluster_.options().deadline) return give_up(call);
+  cluster_.scheduler().after(pause, [this, call] { start_pass(call); });
+}
+
+// A replica that can't reach its peers gives kUnreachable too, so the faults so far don't say which
+// nodes are silent.
+void Replicas::give_up(const std::shared_ptr<Call>& call) {
+  const std::vector<NodeId>& nodes = catalog::replicas_of(cluster_.map(), call->group);
+  const auto silent = std::make_shared<std::set<std::uint32_t>>();
+  const auto one_done = catalog::gather(nodes.size(), [call, silent](const Status&) {
+    call->done(no_majority(call->group, *silent, call->last_fault));
+  });
+  for (const NodeId node : nodes) {
+    net::call(cluster_.transport(), {.node = node}, catalog::GetMap{cluster_.map().version},
+              {.patience = kPatience}, [=](const Result<catalog::GetMap::Reply>& reply) {
+                if (!reply.ok()) silent->insert(number(node));
+                one_done({});
+              });
+  }
+}
+
+}  // namespace tarn::store

@@ -1,0 +1,46 @@
+// Reads and uploads, which any of a group's replicas can serve.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/client/cluster.hpp"
+
+namespace tarn::store {
+
+// Tries the near node, then the leader, then the rest, but a node that was lately silent last.
+class Replicas {
+ public:
+  explicit Replicas(Cluster& cluster) : cluster_(cluster) {}
+
+  void read(const blocks::Read& request, Done<blocks::Read::Reply> done);
+  // Uploads wait their turn here, so that a bounded number of bytes is in flight.
+  void upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done);
+
+ private:
+  struct Call;
+  struct Upload {
+    blobs::BlobKey key;
+    Buffer encoded;
+    blobs::Sequel sequel{};
+    Done<> done;
+  };
+
+  void start_uploads();
+  void fail_queued(GroupId group, const Status& failure);
+
+  void start_pass(const std::shared_ptr<Call>& call);
+  void try_next(const std::shared_ptr<Call>& call);
+  void on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<Buffer> reply);
+  void end_pass(const std::shared_ptr<Call>& call);
+  void give_up(const std::shared_ptr<Call>& call);
+
+  Cluster& cluster_;
+  std::deque<Upload> queued_;
+  std::size_t bytes_in_flight_ = 0;
+};
+
+}  // namespace tarn::store

@@ -1,0 +1,121 @@
+#include "store/client/snapshots.hpp"
+
+#include <algorithm>
+
+namespace tarn::store {
+namespace {
+
+constexpr int kRoundsBeforeLocking = 4;
+constexpr int kRoundsOnOneLease = 100;
+
+}  // namespace
+
+blocks::Claim claim_in(const Unchanged& claim, GroupId group) {
+  const auto since = claim.since.find(group);
+  if (since == claim.since.end()) return {.own = claim.own};
+  return {since->second, claim.blocks, claim.own};
+}
+
+struct Snapshots::Attempt {
+  Scope scope;
+  std::optional<CallId> callers_locks;
+  Done<Snapshot> done;
+  std::vector<blocks::Observe> round;
+  // What was known to be committed when the present round began: entries, and own transactions.
+  std::vector<LogIndex> applied;
+  std::vector<CallId> own;
+  Time began{};
+  // The round before the present one. It is held in case the present one is slow.
+  std::optional<Snapshot> before;
+  int rounds = 0;
+  Hold locks;
+};
+
+void Snapshots::note_commit(const CallId& transaction) {
+  if (commits_.size() == blocks::kMaxOwnObserved) commits_.erase(commits_.begin());
+  commits_.push_back(transaction);
+}
+
+void Snapshots::take(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
+  const auto attempt = std::make_shared<Attempt>(Attempt{scope, locks, std::move(done)});
+  for (auto& [group, arrays] : by_group(scope))
+    attempt->round.push_back({group, std::move(arrays)});
+  observe(attempt);
+}
+
+void Snapshots::observe(const std::shared_ptr<Attempt>& attempt) {
+  attempt->began = cluster_.scheduler().now();
+  attempt->own = commits_;
+  attempt->applied.clear();
+  for (blocks::Observe& request : attempt->round) {
+    attempt->applied.push_back(applied_[request.group]);
+    request.own = commits_;
+  }
+  const auto take = [this, attempt](const Result<Observations>& seen) {
+    if (seen.ok()) return judge(attempt, *seen);
+    attempt->locks.reset();
+    attempt->before.reset();
+    attempt->done(seen.status());
+  };
+  // A poll may see changes outside the scope, which its locks would not stop.
+  attempt->rounds < kRoundsBeforeLocking ? observer_.poll(attempt->round, take)
+                                         : observer_.ask_leaders(attempt->round, take);
+}
+
+// Each observation holds all that was committed before the round began. If none holds anything
+// later, together they are the state at that instant.
+void Snapshots::judge(const std::shared_ptr<Attempt>& attempt, const Observations& seen) {
+  Indices indices;
+  bool still = true;
+  for (std::size_t k = 0; k < seen.size(); ++k) {
+    const GroupId group = attempt->round[k].group;
+    indices.emplace_hint(indices.end(), group, seen[k].changed);
+    applied_[group] = seen[k].applied;
+    still = still && seen[k].changed_by_others <= attempt->applied[k];
+  }
+  if (attempt->before && attempt->before->index == indices) {
+    return finish(*attempt, std::move(*attempt->before));
+  }
+  // Nothing has held the versions that a slow round saw first.
+  const bool quick = cluster_.scheduler().now() - attempt->began < blocks::kRenewInterval;
+  Snapshot snapshot = held(attempt->scope, std::move(indices));
+  if (seen.size() <= 1 || (still && quick)) return finish(*attempt, std::move(snapshot));
+  attempt->before = std::move(snapshot);
+  observe_again(attempt);
+}
+
+void Snapshots::finish(Attempt& attempt, Snapshot snapshot) {
+  std::erase_if(commits_,
+                [&](const CallId& id) { return std::ranges::count(attempt.own, id) > 0; });
+  attempt.locks.reset();
+  attempt.before.reset();
+  attempt.done(std::move(snapshot));
+}
+
+// The rounds go on while the locks are awaited. An array is as still under another's lock as under
+// ours, so a snapshot never waits for a long loop, and can't be part of a deadlock. The locks are
+// asked for again now and then, in case their lease has lapsed.
+void Snapshots::observe_again(const std::shared_ptr<Attempt>& attempt) {
+  const int beyond = ++attempt->rounds - kRoundsBeforeLocking;
+  if (beyond < 0) return observe(attempt);
+  if (beyond % kRoundsOnOneLease == 0) {
+    attempt->locks = locker_.queue_for(attempt->scope, attempt->callers_locks);
+  }
+  cluster_.scheduler().after(pause_after(beyond), [this, attempt] { observe(attempt); });
+}
+
+Snapshot Snapshots::held(const Scope& scope, Indices indices) {
+  blocks::SnapshotLease lease{.index = indices};
+  for (const auto& [array, groups] : scope) lease.arrays.push_back(array);
+  return {std::move(indices), leases_.hold_snapshot(std::move(lease))};
+}
+
+void Snapshots::validate(const Unchanged& claim, Done<> done) {
+  std::vector<blocks::Validate> requests;
+  requests.reserve(claim.since.size());
+  for (const auto& [group, since] : claim.since)
+    requests.push_back({group, claim_in(claim, group)});
+  cluster_.call_all(requests, ignoring_value<std::vector<Nothing>>(std::move(done)));
+}
+
+}  // namespace tarn::store

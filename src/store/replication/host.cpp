@@ -1,0 +1,346 @@
+#include "store/replication/host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "store/replication/replica.hpp"
+#include "store/storage/log.hpp"
+
+namespace tarn::replication {
+namespace {
+
+class NodeHost final : public Host {
+ public:
+  NodeHost(NodeId self, net::Transport& transport, storage::Disk& disk, StateMachineFactory factory,
+           HostOptions options)
+      : self_(self),
+        transport_(transport),
+        scheduler_(transport.scheduler()),
+        factory_(std::move(factory)),
+        options_(options),
+        log_(scheduler_, disk, options.segment_bytes, [this](GroupId id) { checkpoint(id); }) {}
+
+  void start(Done<> done) override {
+    log_.open([this, done = std::move(done)](Result<storage::Log::Histories> histories) {
+      const Status status = histories.ok() ? load(*histories) : histories.status();
+      if (!status.ok()) return done(status);
+      begin_serving();
+      done(Nothing{});
+    });
+  }
+
+  void bootstrap(GroupId group, std::vector<NodeId> voters) override {
+    if (!started_) {
+      first_voters_[group] = std::move(voters);
+    } else if (Replica* replica = touch(group)) {
+      replica->raft().assume_voters(std::move(voters));
+    } else if (!dropped_.contains(group)) {
+      Stored stored{.condition = Condition::kNew};
+      stored.entries.reset({}, {.voters = std::move(voters)});
+      add(group, std::move(stored), factory_(group));
+    }
+  }
+
+  void propose(GroupId group, Buffer entry, Done<Buffer> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_entry(explained(replica->raft().propose(std::move(entry))), std::move(done));
+  }
+
+  void read_index(GroupId group, Done<LogIndex> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    calm_ticks_ = 0;
+    replica->await_round(replica->raft().begin_read(), std::move(done));
+  }
+
+  void await_applied(GroupId group, LogIndex index, Duration patience, Done<> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_applied(index, scheduler_.now() + patience, std::move(done));
+  }
+
+  void await_saved(GroupId group, LogIndex index, Duration patience, Done<> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_saved(index, scheduler_.now() + patience, std::move(done));
+  }
+
+  void transfer_leadership(GroupId group, NodeId to, Done<> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_handover(replica->raft().hand_over(to), std::move(done));
+  }
+
+  void change_membership(GroupId group, MembershipChange change, Done<> done) override {
+    Replica* replica = touch(group);
+    if (replica == nullptr) return refuse(group, std::move(done));
+    replica->await_entry(explained(replica->raft().change_membership(change)),
+                         [done = std::move(done)](const Result<Buffer>& result) {
+                           result.ok() ? done(Nothing{}) : done(result.status());
+                         });
+  }
+
+  std::optional<NodeId> leader_of(GroupId group) const override {
+    const Replica* replica = find(group);
+    return replica != nullptr ? replica->raft().leader_hint() : std::nullopt;
+  }
+
+  bool caught_up(GroupId group) const override {
+    const Replica* replica = find(group);
+    return replica != nullptr && replica->raft().caught_up();
+  }
+
+  std::optional<Tenure> tenure(GroupId group) const override {
+    return caught_up(group) ? std::optional(find(group)->tenure()) : std::nullopt;
+  }
+
+  LogIndex applied_index(GroupId group) const override {
+    const Replica* replica = find(group);
+    return replica != nullptr ? replica->applied() : 0;
+  }
+
+  Membership members(GroupId group) const override {
+    const Replica* replica = find(group);
+    return replica != nullptr ? replica->raft().entries().members() : Membership{};
+  }
+
+  std::vector<ReplicaStatus> status() const override {
+    std::vector<ReplicaStatus> all;
+    all.reserve(replicas_.size());
+    for (const auto& [group, replica] : replicas_) all.push_back(replica->status());
+    return all;
+  }
+
+  Status log_health() const override { return log_.health(); }
+
+  std::vector<GroupId> force_recovery(bool accept_loss) override {
+    std::vector<GroupId> affected;
+    for (const auto& [group, replica] : replicas_) {
+      if (touch(group)->raft().force_recovery(accept_loss)) affected.push_back(group);
+    }
+    return affected;
+  }
+
+  void drop(GroupId group) override {
+    auto entry = replicas_.extract(group);
+    if (entry.empty()) return;
+    for (Task& answer : entry.mapped()->abandon()) {
+      scheduler_.post(lifetime_.guard(std::move(answer)));
+    }
+    dropped_[group] = entry.mapped()->raft().tombstone();
+    checkpoint(group);
+  }
+
+ private:
+  Status load(const storage::Log::Histories& histories) {
+    for (const auto& [group, history] : histories) {
+      auto stored = replay(history);
+      if (!stored.ok()) return stored.status();
+      if (history.damaged) {
+        spdlog::warn("the log of group {} is damaged, and will be repaired from its other replicas",
+                     number(group));
+      }
+      if (stored->dropped) {
+        dropped_[group] = stored->tombstone.value_or(Tombstone{});
+        continue;
+      }
+      auto machine = factory_(group);
+      // An empty state is that of a machine that has applied nothing.
+      if (const LogIndex index = stored->entries.base().index; index > 0) {
+        if (Status status = machine->restore(index, stored->state); !status.ok()) return status;
+      }
+      add(group, std::move(*stored), std::move(machine));
+    }
+    return {};
+  }
+
+  void begin_serving() {
+    started_ = true;
+    for (auto& [group, voters] : std::exchange(first_voters_, {})) {
+      bootstrap(group, std::move(voters));
+    }
+    net::receive<Bundle>(transport_,
+                         lifetime_.guard([this](const net::Caller& caller, Bundle bundle) {
+                           if (caller.role != net::Caller::Role::kNode) return;
+                           for (auto& [group, message] : bundle.messages) {
+                             receive(caller.address.node, group, std::move(message));
+                           }
+                         }));
+    // Nodes that start together must not tick together, or their elections would keep colliding.
+    tick_after(options_.tick + Duration(scheduler_.random() % options_.tick.count()));
+    advance();
+  }
+
+  void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
+    if (const auto dropped = dropped_.extract(group)) stored.tombstone = dropped.mapped();
+    replicas_[group] = std::make_shared<Replica>(group, self_, options_, scheduler_.random(),
+                                                 std::move(stored), std::move(machine));
+    touch(group);
+  }
+
+  Replica* find(GroupId group) const {
+    const auto found = replicas_.find(group);
+    return found != replicas_.end() ? found->second.get() : nullptr;
+  }
+
+  // Finds a replica that is about to get an event, and arranges for its effects to be carried out.
+  Replica* touch(GroupId group) {
+    Replica* replica = find(group);
+    if (replica == nullptr) return nullptr;
+    replica->raft().set_can_write(log_.health().ok());
+    touched_.insert(group);
+    advance_soon();
+    return replica;
+  }
+
+  template <class T>
+  void refuse(GroupId group, Done<T> done) {
+    scheduler_.post(lifetime_.guard([this, group, done = std::move(done)] {
+      done(fault(Code::kNotLeader, "node {} holds no replica of group {}", number(self_),
+                 number(group)));
+    }));
+  }
+
+  // This node's own fault says more than Raft can.
+  Result<LogIndex> explained(Result<LogIndex> index) const {
+    if (index.code() != Code::kNoSpace || log_.health().ok()) return index;
+    return fault(log_.health().code, "{}: {}", index.status().message, log_.health().message);
+  }
+
+  void receive(NodeId from, GroupId group, Message message) {
+    if (from == self_) return;
+    // Only a leader sends these, so this node is a member: newly added, or its disk was emptied.
+    if (find(group) == nullptr && std::holds_alternative<Append>(message.body)) {
+      add(group, {}, factory_(group));
+    }
+    if (Replica* replica = touch(group)) {
+      replica->receive(from, std::move(message));
+    } else if (const auto* query = std::get_if<Query>(&message.body)) {
+      enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = tombstone(group).last}}});
+      advance_soon();
+    }
+  }
+
+  Tombstone tombstone(GroupId group) const {
+    const auto found = dropped_.find(group);
+    return found != dropped_.end() ? found->second : Tombstone{};
+  }
+
+  void checkpoint(GroupId group) {
+    if (Replica* replica = touch(group)) return replica->want_checkpoint();
+    log_.append(encode_record(group, tombstone(group)), [] {});
+  }
+
+  void tick_after(Duration delay) {
+    scheduler_.after(delay, lifetime_.guard([this] {
+      for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
+      tick_after(is_resting() ? 2 * options_.tick : options_.tick);
+    }));
+  }
+
+  // Heartbeats are nearly all that an idle node does, so it sends half as many.
+  bool is_resting() {
+    const bool calm =
+        std::ranges::all_of(replicas_, [](const auto& item) { return item.second->raft().calm(); });
+    calm_ticks_ = calm ? std::min(calm_ticks_ + 1, options_.rest_after_ticks) : 0;
+    return calm_ticks_ == options_.rest_after_ticks;
+  }
+
+  // Waiting for the loop's other ready events is what merges their messages and records.
+  void advance_soon() {
+    if (!started_ || std::exchange(advance_posted_, true)) return;
+    scheduler_.post(lifetime_.guard([this] {
+      advance_posted_ = false;
+      advance();
+    }));
+  }
+
+  void advance() {
+    std::vector<Task> answers;
+    const std::uint64_t records_before = records_;
+    for (const GroupId group : std::exchange(touched_, {})) carry_out(group, answers);
+    // The log is about to be synced anyway.
+    if (records_ != records_before) {
+      for (const GroupId group : std::set(lingering_)) {
+        Replica* replica = find(group);
+        if (replica == nullptr || !replica->raft().holds_update()) continue;
+        replica->raft().hurry_update();
+        carry_out(group, answers);
+      }
+    }
+    hurry_later();
+    for (const auto& [destination, bundle] : std::exchange(bundles_, {})) {
+      const auto [node, lane] = destination;
+      transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
+    }
+    for (const Task& answer : answers) answer();
+  }
+
+  void carry_out(GroupId group, std::vector<Task>& answers) {
+    const auto found = replicas_.find(group);
+    if (found == replicas_.end()) return;
+    Replica::Effects effects = found->second->advance(scheduler_.now());
+    if (effects.record) save(group, found->second, *effects.record);
+    for (Outgoing& outgoing : effects.messages) enqueue(group, std::move(outgoing));
+    std::ranges::move(effects.answers, std::back_inserter(answers));
+    if (found->second->raft().lingers()) {
+      lingering_.insert(group);
+    } else {
+      lingering_.erase(group);
+    }
+  }
+
+  void hurry_later() {
+    if (lingering_.empty() || std::exchange(hurry_due_, true)) return;
+    scheduler_.after(options_.linger, lifetime_.guard([this] {
+      hurry_due_ = false;
+      for (const GroupId group : std::exchange(lingering_, {})) {
+        if (Replica* replica = touch(group)) replica->raft().hurry();
+      }
+    }));
+  }
+
+  void save(GroupId group, std::weak_ptr<Replica> writer, const Record& record) {
+    calm_ticks_ = 0;
+    ++records_;
+    log_.append(encode_record(group, record), [this, group, writer = std::move(writer)] {
+      if (!writer.expired()) touch(group)->raft().on_saved();
+    });
+  }
+
+  void enqueue(GroupId group, Outgoing outgoing) {
+    bundles_[{outgoing.to, outgoing.lane}].messages.emplace_back(group,
+                                                                 std::move(outgoing.message));
+  }
+
+  NodeId self_;
+  net::Transport& transport_;
+  Scheduler& scheduler_;
+  StateMachineFactory factory_;
+  HostOptions options_;
+  storage::Log log_;
+
+  bool started_ = false;
+  std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
+  std::map<GroupId, Tombstone> dropped_;
+  std::set<GroupId> touched_;
+  bool advance_posted_ = false;
+  std::set<GroupId> lingering_;
+  bool hurry_due_ = false;
+  std::uint64_t records_ = 0;  // Given to the log.
+  int calm_ticks_ = 0;         // Since the last write, read or sign of trouble.
+  std::map<std::pair<NodeId, net::Lane>, Bundle> bundles_;
+  std::map<GroupId, std::shared_ptr<Replica>> replicas_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Host> make_host(NodeId self, net::Transport& transport, storage::Disk& disk,
+                                StateMachineFactory factory, HostOptions options) {
+  return std::make_unique<NodeHost>(self, transport, disk, std::move(factory), options);
+}
+
+}  // namespace tarn::replication

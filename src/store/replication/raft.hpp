@@ -1,0 +1,187 @@
+// One replica's side of the protocol. It takes events and returns effects, and has no I/O or clock.
+// raft.cpp keeps the log and follows a leader, raft_election.cpp elects one, and raft_recovery.cpp
+// returns from a restart.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "store/replication/leader.hpp"
+#include "store/replication/stored.hpp"
+#include "store/replication/survey.hpp"
+
+namespace tarn::replication {
+
+class Raft {
+ public:
+  // `seed` must be new at each start. `options` outlives the replica.
+  Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored stored);
+  Raft(const Raft&) = delete;
+  Raft& operator=(const Raft&) = delete;
+
+  // Events.
+
+  void tick();
+  // Returns a snapshot that has arrived whole. Restore the state machine from it and, if that
+  // works, call install() before any other event.
+  std::optional<Snapshot> receive(NodeId from, Message message);
+  void install(const Snapshot& snapshot);
+  // The oldest record that was taken and not yet saved is now durable.
+  void on_saved();
+  // Lets go of the record, or of that and the messages, that lingers() speaks of.
+  void hurry_update() { update_due_ |= holds_update(); }
+  void hurry();
+  void set_can_write(bool can_write) { local_.can_write = can_write; }
+  // Gives the first voters to a replica that knows of none.
+  void assume_voters(std::vector<NodeId> voters);
+  // See Host::force_recovery. False if it changes nothing.
+  bool force_recovery(bool accept_loss);
+
+  // Requests to a leader. Each is done once the index returned is committed in this term.
+
+  Result<LogIndex> propose(Buffer command);
+  Result<LogIndex> change_membership(MembershipChange change);
+  // Done once leader()->confirmed_round() reaches the result.
+  Result<Round> begin_read();
+  // Done once this replica stops leading, and given up once leader()->successor() is empty.
+  Status hand_over(NodeId to);
+
+  // Effects. After any events: apply up to commit(), take these in order, and call trim().
+
+  bool needs_checkpoint() const { return needs_checkpoint_; }
+  // `state` is the state machine's at commit(), here and in offer_snapshot().
+  Record take_checkpoint(Buffer state);
+  std::optional<Update> take_update();
+  void offer_snapshot(Buffer state);
+  // They may be sent at once, before the records are saved.
+  Outbox take_messages();
+  // Frees committed entries that no follower is likely to ask for.
+  void trim();
+  // Whether it has held back anything that nobody waits for. Call hurry() soon.
+  bool lingers() const { return holds_update() || (leader_ && leader_->lingers()); }
+  bool holds_update() const;
+
+  Term term() const { return local_.term; }
+  LogIndex commit() const { return local_.commit; }
+  const Entries& entries() const { return local_.entries; }
+  bool caught_up() const { return !recovery_; }
+  LogIndex saved() const { return local_.saved; }
+  // Whether it leads followers that keep up, or follows a leader that it has just heard.
+  bool calm() const;
+  const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
+  std::optional<NodeId> leader_hint() const;
+  ReplicaStatus status() const;
+  // What must be remembered if the replica is dropped now.
+  Tombstone tombstone() const;
+
+ private:
+  struct Write {
+    Term term = 0;
+    LogIndex last = 0;
+    bool ends_recovery = false;
+  };
+
+  struct Recovery {
+    Survey survey;
+    // Until there is one, the replica answers queries and nothing else.
+    std::optional<Survey::Verdict> verdict;
+    bool reached_floor = false;
+    // The last message that came too early. Keeping it saves waiting a tick for the next.
+    std::optional<std::pair<NodeId, Message>> held;
+  };
+
+  struct Campaign {
+    Round round = 0;
+    bool pre_vote = true;
+    std::map<NodeId, Stamp> supporters;  // Those that granted the pre-vote.
+    std::map<NodeId, bool> votes;
+    int ticks = 0;
+  };
+
+  // What holds only within one term.
+  struct Following {
+    std::optional<NodeId> leader;
+    bool leader_resigned = false;
+    Round round = 0;
+    LogIndex commit = 0;  // The leader's, which may arrive before the entries do.
+    LogIndex received = 0;
+    bool reply_due = false;
+    bool reply_due_at_tick = false;
+    Chunk incoming;  // The transfer under way, whose bytes so far are in `chunks`.
+    Payload chunks;
+
+    std::optional<NodeId> voted_for;
+    std::optional<Round> vote_owed;  // Granted, and sent once the term is saved.
+  };
+
+  // raft.cpp
+  void send(NodeId to, Message::Body body);
+  void enter_term(Term term);
+  void hear_leader(NodeId from);
+  void on(NodeId from, Append& append);
+  std::optional<Snapshot> on(NodeId from, Chunk& chunk);
+  void reply_to_leader(NodeId leader, std::optional<Rejection> rejection = {});
+  void truncate_after(LogIndex index);
+  void settle();
+  Status check_leading() const;
+  Result<LogIndex> append_as_leader(Entry entry);
+  Result<LogIndex> step_aside();
+  Snapshot snapshot_of(Buffer state) const;
+  Update begin_write(LogIndex kept);
+
+  // raft_election.cpp
+  void tick_election();
+  bool loyal() const;
+  int rank() const;
+  void begin_pre_vote();
+  void ask_for_votes();
+  void count_votes();
+  void on_pre_vote(NodeId from, Term term, const VoteRequest& request);
+  void on_vote(NodeId from, Term term, const VoteRequest& request);
+  void on(NodeId from, const VoteReply& reply);
+  void on(NodeId from, const Resignation& resignation);
+  void send_owed_vote();
+  void resign(const Resignation& resignation);
+
+  // raft_recovery.cpp
+  Report report(Incarnation asker) const;
+  void tick_recovery();
+  void ask_for_reports();
+  void note_incarnation(NodeId node, Incarnation incarnation);
+  void on(NodeId from, const Query& query);
+  void on_report(NodeId from, Term term, Report report);
+  void hold_back(NodeId from, Message message);
+  void review_survey();
+  void check_floor();
+  void end_recovery();
+  // The least log that a candidate needs for this replica's vote.
+  Position standard() const;
+
+  const HostOptions& options_;
+  Incarnation incarnation_;
+  std::minstd_rand random_;
+  Stamp stamp_;
+  Round campaigns_;
+  std::map<NodeId, Incarnation> incarnations_;
+
+  Leader::Local local_;
+  Condition condition_;
+  std::optional<Tombstone> tombstone_;
+  Term saved_term_;
+  LogIndex written_;  // The entries after this have not been taken for the log.
+  bool update_due_ = false;
+  bool needs_checkpoint_;
+  std::deque<Write> writes_;
+
+  std::optional<Recovery> recovery_;
+  Following following_;
+  std::optional<Campaign> campaign_;
+  std::optional<Leader> leader_;
+  std::optional<NodeId> last_leader_;
+  int silent_ticks_ = 0;  // Since it last heard a leader or voted.
+  int failed_campaigns_ = 0;
+
+  Outbox outbox_;
+};
+
+}  // namespace tarn::replication

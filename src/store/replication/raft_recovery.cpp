@@ -1,0 +1,132 @@
+#include "store/replication/membership.hpp"
+#include "store/replication/raft.hpp"
+
+namespace tarn::replication {
+
+Report Raft::report(Incarnation asker) const {
+  // A learner can't be elected, so a floor at its uncommitted entries might never be reached.
+  const Entries& entries = local_.entries;
+  const bool votes = contains(entries.members().voters, local_.self);
+  const LogIndex last = votes ? entries.last().index : local_.commit;
+  return {asker,
+          incarnation_,
+          condition_,
+          entries.position(last),
+          entries.members_at(last),
+          tombstone_.value_or(Tombstone{}).last};
+}
+
+Tombstone Raft::tombstone() const {
+  return {std::max(local_.entries.last(), tombstone_.value_or(Tombstone{}).last)};
+}
+
+void Raft::tick_recovery() {
+  recovery_->survey.age_reports();
+  recovery_->survey.record(local_.self, local_.term, report(incarnation_));
+  ask_for_reports();
+}
+
+// It goes on asking after the verdict: the floor may be an entry that its only holder then loses.
+void Raft::ask_for_reports() {
+  if (recovery_->reached_floor) return;
+  for (const NodeId node : recovery_->survey.nodes_to_ask()) {
+    if (node != local_.self) send(node, Query{incarnation_});
+  }
+}
+
+void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
+  const auto [known, added] = incarnations_.try_emplace(node, incarnation);
+  if (added || std::exchange(known->second, incarnation) != incarnation) ++stamp_;
+}
+
+void Raft::on(NodeId from, const Query& query) {
+  const Stamp before = stamp_;
+  note_incarnation(from, query.asker);
+  send(from, report(query.asker));
+  // The peer has just started, so it missed this replica's last query or heartbeat.
+  if (stamp_ == before) return;
+  if (recovery_) send(from, Query{incarnation_});
+  if (leader_) leader_->request_round();
+}
+
+void Raft::on_report(NodeId from, Term term, Report report) {
+  if (!recovery_ || recovery_->reached_floor || report.asker != incarnation_) return;
+  // Its query is on the way, and a change of stamp then could spoil the first election.
+  note_incarnation(from, report.reporter);
+  Survey& survey = recovery_->survey;
+  const std::set<NodeId> asked = survey.nodes_to_ask();
+  survey.record(from, term, std::move(report));
+  for (const NodeId node : survey.nodes_to_ask()) {
+    if (node != from && !asked.contains(node)) send(node, Query{incarnation_});
+  }
+  review_survey();
+}
+
+void Raft::hold_back(NodeId from, Message message) {
+  if (!recovery_->survey.nodes_to_ask().contains(from)) send(from, Query{incarnation_});
+  recovery_->survey.include(from);
+  if (!std::holds_alternative<Chunk>(message.body)) recovery_->held = {from, std::move(message)};
+}
+
+void Raft::review_survey() {
+  Recovery& recovery = *recovery_;
+  recovery.survey.record(local_.self, local_.term, report(incarnation_));
+  const auto verdict = recovery.survey.verdict();
+  if (!verdict) return;
+  if (recovery.verdict) {
+    // Each verdict is enough by itself.
+    if (verdict->floor < recovery.verdict->floor) recovery.verdict = verdict;
+    return check_floor();
+  }
+  recovery.verdict = verdict;
+  enter_term(verdict->term);
+  check_floor();
+  if (auto held = std::exchange(recovery.held, std::nullopt)) {
+    receive(held->first, std::move(held->second));
+  }
+}
+
+void Raft::check_floor() {
+  Recovery& recovery = *recovery_;
+  if (recovery.reached_floor || !recovery.verdict) return;
+  if (local_.entries.last() < recovery.verdict->floor) return;
+  recovery.reached_floor = update_due_ = true;
+  condition_ = std::max(condition_, Condition::kIntact);
+}
+
+void Raft::end_recovery() {
+  const bool best = recovery_->verdict && recovery_->verdict->best == local_.self;
+  recovery_.reset();
+  condition_ = Condition::kTrusted;
+  if (loyal()) return;
+  // A pre-vote is harmless if there is a leader after all.
+  silent_ticks_ = options_.election_ticks - 2;
+  if (best) begin_pre_vote();
+}
+
+Position Raft::standard() const {
+  const Position last = local_.entries.last();
+  if (!recovery_ || !recovery_->verdict || recovery_->reached_floor) return last;
+  return std::max(last, recovery_->verdict->floor);
+}
+
+void Raft::assume_voters(std::vector<NodeId> voters) {
+  if (!recovery_ || local_.entries.last().index > 0 || !local_.entries.members().voters.empty()) {
+    return;
+  }
+  local_.entries.reset({}, {.voters = std::move(voters)});
+  review_survey();
+  ask_for_reports();
+}
+
+bool Raft::force_recovery(bool accept_loss) {
+  if (!recovery_ || recovery_->reached_floor) return false;
+  const bool vouched = condition_ == Condition::kIntact;
+  if (vouched) condition_ = Condition::kTrusted;
+  if (accept_loss) recovery_->survey.accept_loss();
+  review_survey();
+  ask_for_reports();
+  return vouched || accept_loss;
+}
+
+}  // namespace tarn::replication

@@ -1,0 +1,58 @@
+// A replica's records in the shared log. No vote is stored: a vote needs a pre-vote from the same
+// incarnation, and a restarted replica grants none for a term that it might have voted in.
+#pragma once
+
+#include "store/replication/entries.hpp"
+#include "store/storage/log.hpp"
+
+namespace tarn::replication {
+
+struct Update {
+  Term term = 0;
+  bool whole = false;  // False while the replica is known to lack records that it may have saved.
+  LogIndex commit = 0;
+  LogIndex kept = 0;  // The entries after this index are replaced.
+  std::vector<Entry> entries;
+  TARN_FIELDS(term, whole, commit, kept, entries)
+};
+
+struct Checkpoint {
+  Snapshot snapshot;
+  Update update;
+  TARN_FIELDS(snapshot, update)
+};
+
+// The replica was dropped.
+struct Tombstone {
+  Position last;  // Of its log.
+  TARN_FIELDS(last)
+};
+
+// The checkpoint of a replica that was dropped once and has been added again. Its new log may be
+// shorter than the one that it gave up, so the tombstone stays.
+struct Revival {
+  Tombstone tombstone;
+  Checkpoint checkpoint;
+  TARN_FIELDS(tombstone, checkpoint)
+};
+
+using Record = std::variant<Update, Checkpoint, Tombstone, Revival>;
+
+storage::LogRecord encode_record(GroupId group, const Record& record);
+
+// What a replica starts from.
+struct Stored {
+  Condition condition = Condition::kDamaged;
+  Term term = 0;
+  LogIndex commit = 0;
+  Entries entries;
+  Buffer state;                        // The state machine's, at the base of `entries`.
+  std::optional<Tombstone> tombstone;  // If the replica was ever dropped.
+  bool dropped = false;                // And has not been added since.
+  bool needs_checkpoint = true;
+};
+
+// Fails with kDenied if a record has an unknown version.
+Result<Stored> replay(const storage::GroupHistory& history);
+
+}  // namespace tarn::replication

@@ -1,0 +1,99 @@
+#include "store/replication/survey.hpp"
+
+#include "store/replication/membership.hpp"
+
+namespace tarn::replication {
+namespace {
+
+constexpr int kSilentTicks = 8;
+
+}  // namespace
+
+void Survey::record(NodeId from, Term term, Report report) {
+  answers_[from] = {term, std::move(report)};
+}
+
+void Survey::age_reports() {
+  for (auto& [node, answer] : answers_) answer.ticks = std::min(answer.ticks + 1, kSilentTicks);
+}
+
+const Report& Survey::best_report() const {
+  TARN_CHECK(!answers_.empty());
+  const auto merit = [](const auto& item) {
+    const Report& report = item.second.report;
+    return std::pair(report.last, !report.members.voters.empty());
+  };
+  return std::ranges::max_element(answers_, {}, merit)->second.report;
+}
+
+bool Survey::at_least(NodeId node, Condition condition) const {
+  const auto found = answers_.find(node);
+  return found != answers_.end() && found->second.report.condition >= condition;
+}
+
+std::set<NodeId> Survey::nodes_to_ask() const {
+  const std::vector<NodeId>& voters = best_report().members.voters;
+  std::set<NodeId> nodes = others_;
+  nodes.insert(voters.begin(), voters.end());
+  // A report that is out of date must not hold up the verdict for ever.
+  for (const auto& [node, answer] : answers_) nodes.insert(node);
+  return nodes;
+}
+
+std::vector<NodeId> Survey::waiting_for() const {
+  std::vector<NodeId> silent;
+  std::vector<NodeId> damaged;
+  for (const NodeId voter : best_report().members.voters) {
+    if (!heard_from(voter) || answers_.at(voter).ticks == kSilentTicks) silent.push_back(voter);
+    if (!at_least(voter, Condition::kIntact)) damaged.push_back(voter);
+  }
+  return silent.empty() ? damaged : silent;
+}
+
+// Any majority of trusted voters will do. The lowest is taken, as the others may never return.
+std::optional<Position> Survey::trusted_floor() const {
+  const Membership& members = best_report().members;
+  std::vector<Position> ends;
+  for (const NodeId voter : members.voters) {
+    if (at_least(voter, Condition::kTrusted)) ends.push_back(answers_.at(voter).report.last);
+  }
+  if (ends.size() < majority(members)) return std::nullopt;
+  std::ranges::sort(ends);
+  return ends[majority(members) - 1];
+}
+
+bool Survey::best_of_all_suffices() const {
+  const Report& best = best_report();
+  const Membership& members = best.members;
+  const auto count = [&](Condition condition) {
+    return count_voters(members, [&](NodeId voter) { return at_least(voter, condition); });
+  };
+  const std::size_t all = members.voters.size();
+  if (all == 0 || count(Condition::kDamaged) < all) return false;
+  const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
+  const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
+  // A voter that left gave up its log by no fault, so another's may be rolled back too. If its log
+  // went further than the best, the group has moved on to members that none of these know of.
+  const bool group_has_moved = count_voters(members, [&](NodeId voter) {
+                                 return answers_.at(voter).report.dropped > best.last;
+                               }) > 0;
+  return group_is_new || (every_majority_has_an_intact_log && !group_has_moved) || accepts_loss_;
+}
+
+std::optional<Survey::Verdict> Survey::verdict() const {
+  const std::optional<Position> floor = trusted_floor();
+  if (!floor && !best_of_all_suffices()) return std::nullopt;
+  const Report& best = best_report();
+  Verdict verdict{.floor = floor.value_or(best.last)};
+  // After a loss is accepted, the new log must soon pass every tombstone, which is kept for good.
+  for (const auto& [node, answer] : answers_) {
+    verdict.term = std::max({verdict.term, answer.term, answer.report.dropped.term});
+  }
+  const auto holder = std::ranges::find_if(best.members.voters, [&](NodeId voter) {
+    return heard_from(voter) && answers_.at(voter).report.last == best.last;
+  });
+  if (holder != best.members.voters.end()) verdict.best = *holder;
+  return verdict;
+}
+
+}  // namespace tarn::replication

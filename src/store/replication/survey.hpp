@@ -1,0 +1,54 @@
+// How a restarted replica finds out what it may have promised before it crashed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "store/replication/messages.hpp"
+
+namespace tarn::replication {
+
+class Survey {
+ public:
+  struct Verdict {
+    Term term = 0;               // The replica has helped elect no leader in a later term,
+    Position floor;              // and has helped commit no entry that a log ending here lacks.
+    std::optional<NodeId> best;  // The first voter with the most up-to-date log.
+  };
+
+  // Takes a report that was made after the replica started. Its own is one of them.
+  void record(NodeId from, Term term, Report report);
+  // Adds a node to ask, which this replica's out-of-date membership may not name.
+  void include(NodeId node) { others_.insert(node); }
+  // The operator's word that the best of all reports will do, however many are damaged.
+  void accept_loss() { accepts_loss_ = true; }
+
+  // Call it at each tick.
+  void age_reports();
+
+  std::set<NodeId> nodes_to_ask() const;
+  // The voters that have not reported lately or, if all have, those that are damaged.
+  std::vector<NodeId> waiting_for() const;
+
+  // Empty for as long as all the sources could be stale.
+  std::optional<Verdict> verdict() const;
+
+ private:
+  struct Answer {
+    Term term = 0;
+    Report report;
+    int ticks = 0;  // An old report is still true, but its sender may be gone.
+  };
+
+  bool heard_from(NodeId node) const { return answers_.contains(node); }
+  const Report& best_report() const;
+  bool at_least(NodeId node, Condition condition) const;
+  std::optional<Position> trusted_floor() const;
+  bool best_of_all_suffices() const;
+
+  std::map<NodeId, Answer> answers_;
+  std::set<NodeId> others_;
+  bool accepts_loss_ = false;
+};
+
+}  // namespace tarn::replication

@@ -1,0 +1,152 @@
+#include "store/server/gate.hpp"
+
+#include <algorithm>
+
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/rights.hpp"
+
+namespace tarn::server {
+namespace {
+
+// What a request asks for.
+struct Demand {
+  catalog::Needs needs;
+  std::vector<CallId> calls;  // Those that it speaks for, which must be its user's own.
+
+  void need(ArrayId array, Right right) {
+    Right& needed = needs.arrays[array];
+    needed = std::max(needed, right);
+  }
+  void add(const std::vector<ArrayId>& read) {
+    for (const ArrayId array : read) need(array, Right::read);
+  }
+  void add(const std::vector<blocks::ArrayWrites>& writes) {
+    for (const blocks::ArrayWrites& written : writes) need(written.array, Right::write);
+  }
+  void add(const blocks::Claim& claim) {
+    for (const auto& [array, blocks] : claim.blocks) need(array, Right::read);
+  }
+  void add(const blocks::Part& part) {
+    add(part.reads);
+    add(part.writes);
+    calls.push_back(part.transaction);
+    if (part.locks) calls.push_back(*part.locks);
+  }
+
+  void add(const blocks::Element& request) {
+    const bool writes = request.op.kind != blocks::ElementOp::Kind::kRead;
+    need(request.op.array, writes ? Right::write : Right::read);
+    if (writes) calls.push_back(request.call);
+  }
+  void add(const blocks::Read& request) {
+    need(request.array, Right::read);
+    needs.reads_any_replica = true;
+  }
+  void add(const blocks::Stage& request) {
+    add(request.writes);
+    calls.push_back(request.transaction);
+  }
+  // A reader needs locks too, or an array that keeps changing could starve its snapshots.
+  void add(const blocks::Lock& request) {
+    add(request.arrays);
+    calls.push_back(request.id);
+  }
+  void add(const blocks::Settle& request) {
+    if (request.name.empty()) calls.push_back(request.call);
+  }
+  void add(const blocks::Observe& request) { add(request.arrays); }
+  void add(const blocks::Poll& request) { add(request.arrays); }
+  void add(const blocks::Validate& request) { add(request.claim); }
+  void add(const blocks::Prepare& request) { add(request.part); }
+  void add(const blocks::CommitAlone& request) { add(request.part); }
+  void add(const blocks::Decide& request) { calls.push_back(request.transaction); }
+  void add(const blocks::Resolve& request) { calls.push_back(request.transaction); }
+  void add(const blocks::Forget& request) { calls.push_back(request.transaction); }
+  void add(const blocks::Unlock& request) { calls.push_back(request.id); }
+  void add(const blocks::Renew& request) { calls = request.calls; }
+  // A blob can be read only through an array, and only its own transaction can put it in one.
+  void add(const blobs::Upload& request) { calls.push_back(request.key.id.call); }
+  void add(const catalog::Change& request) { calls.push_back(request.call); }
+  void add(const catalog::Settle& request) { calls.push_back(request.call); }
+};
+
+using Rule = Result<Demand> (*)(const Buffer& request);
+
+template <class Message>
+std::pair<net::Method, Rule> examined() {
+  return {Message::kMethod, [](const Buffer& bytes) -> Result<Demand> {
+            const auto request = net::parse<Message>(bytes);
+            if (!request.ok()) return request.status();
+            Demand demand;
+            demand.add(*request);
+            return demand;
+          }};
+}
+
+// For a request that is harmless, or whose handler looks at the caller itself.
+template <class Message>
+std::pair<net::Method, Rule> open_to_all() {
+  return {Message::kMethod, [](const Buffer&) -> Result<Demand> { return Demand{}; }};
+}
+
+Rule rule_for(net::Method method) {
+  const std::map<net::Method, Rule> rules{examined<blobs::Upload>(),
+                                          examined<blocks::Element>(),
+                                          examined<blocks::Observe>(),
+                                          examined<blocks::Poll>(),
+                                          examined<blocks::Read>(),
+                                          examined<blocks::Validate>(),
+                                          examined<blocks::Stage>(),
+                                          examined<blocks::Prepare>(),
+                                          examined<blocks::Decide>(),
+                                          examined<blocks::CommitAlone>(),
+                                          examined<blocks::Resolve>(),
+                                          examined<blocks::Forget>(),
+                                          examined<blocks::Lock>(),
+                                          examined<blocks::Unlock>(),
+                                          examined<blocks::Settle>(),
+                                          examined<blocks::Renew>(),
+                                          examined<catalog::Change>(),
+                                          examined<catalog::Settle>(),
+                                          open_to_all<blocks::WasApplied>(),
+                                          open_to_all<blobs::GetStatus>(),
+                                          open_to_all<catalog::GetMap>(),
+                                          open_to_all<catalog::ReadMap>(),
+                                          open_to_all<catalog::Open>(),
+                                          open_to_all<catalog::List>(),
+                                          open_to_all<catalog::FinishRemoval>()};
+  if (const auto found = rules.find(method); found != rules.end()) return found->second;
+  return [](const Buffer&) -> Result<Demand> {
+    return fault(Code::kDenied, "a user may not send this request, which is for nodes");
+  };
+}
+
+Status check_calls(const catalog::ClusterMap& map, const std::string& user,
+                   const std::vector<CallId>& calls) {
+  const UserNumber own = map.number_of(user);
+  if (std::ranges::all_of(calls, [&](const CallId& call) { return user_of(call) == own; }))
+    return {};
+  return fault(Code::kDenied, "the call is another user's, so {} can't speak for it", user);
+}
+
+}  // namespace
+
+void Gate::serve(net::Method method, net::Handler handler) {
+  transport_.serve(method, [this, rule = rule_for(method), handler = std::move(handler)](
+                               const net::Caller& caller, Buffer bytes, net::Responder respond) {
+    if (caller.user.empty()) return handler(caller, std::move(bytes), std::move(respond));
+    Result<Demand> demand = rule(bytes);
+    if (!demand.ok()) return respond(demand.status());
+    // A node that has just started knows no users, and is still sent their requests by other nodes.
+    demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
+    const auto pass = [=, this, calls = std::move(demand->calls)](const Status& allowed) {
+      const Status status =
+          allowed.ok() ? check_calls(catalog_().map(), caller.user, calls) : allowed;
+      status.ok() ? handler(caller, bytes, respond) : respond(status);
+    };
+    catalog_().rights().check(caller.user, std::move(demand->needs), pass);
+  });
+}
+
+}  // namespace tarn::server

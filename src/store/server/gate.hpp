@@ -1,0 +1,34 @@
+// Stands between users and the services of a node's store.
+#pragma once
+
+#include "net/transport.hpp"
+#include "store/catalog/service.hpp"
+
+namespace tarn::server {
+
+// A transport whose handlers get a user's request, from a client or a worker, only if gate.cpp has
+// a rule for its method and the request passes it. Nodes and the operator pass unexamined.
+class Gate final : public net::Transport {
+ public:
+  // `catalog` need not exist until the first request comes.
+  Gate(net::Transport& transport, std::function<catalog::Service&()> catalog)
+      : transport_(transport), catalog_(std::move(catalog)) {}
+
+  void serve(net::Method method, net::Handler handler) override;
+
+  Scheduler& scheduler() override { return transport_.scheduler(); }
+  void call(net::Request request, net::CallOptions options, Done<Buffer> done) override {
+    transport_.call(std::move(request), options, std::move(done));
+  }
+  void call_each(std::vector<net::Request> requests, net::CallOptions options,
+                 std::function<void(std::size_t, Result<Buffer>)> done) override {
+    transport_.call_each(std::move(requests), options, std::move(done));
+  }
+  void send(net::Request request) override { transport_.send(std::move(request)); }
+
+ private:
+  net::Transport& transport_;
+  std::function<catalog::Service&()> catalog_;
+};
+
+}  // namespace tarn::server

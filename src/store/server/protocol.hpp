@@ -1,0 +1,43 @@
+// What an operator asks of a node's store: methods 590 to 599.
+#pragma once
+
+#include <vector>
+
+#include "net/transport.hpp"
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/hot_blocks.hpp"
+#include "store/replication/host.hpp"
+
+namespace tarn::server {
+
+struct NodeStatus {
+  NodeId node{};
+  std::uint64_t map_version = 0;
+  Status log_health;  // While it is not ok, the node acknowledges nothing.
+  std::vector<replication::ReplicaStatus> replicas;
+  blobs::NodeStatus blobs;
+  std::vector<blocks::HotBlock> hot_blocks;
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks)
+};
+
+// kBusy while the node is still reading its disk.
+struct GetStatus {
+  static constexpr net::Method kMethod = 590;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = NodeStatus;
+
+  TARN_FIELDS()
+};
+
+// Host::force_recovery(), for `tarn recover`. kDenied unless the operator sends it, and kBusy while
+// the node is still reading its disk.
+struct ForceRecovery {
+  static constexpr net::Method kMethod = 591;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<GroupId>;
+
+  bool accept_loss = false;
+  TARN_FIELDS(accept_loss)
+};
+
+}  // namespace tarn::server

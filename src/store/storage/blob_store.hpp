@@ -1,0 +1,138 @@
+// One node's blobs on its disk. docs/internals/storage.md gives the layout and the crash rules.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/scheduler.hpp"
+#include "store/storage/blob_file.hpp"
+#include "store/storage/blob_index.hpp"
+
+namespace tarn::storage {
+
+struct BlobCounters {
+  std::uint64_t bytes_written = 0;
+  std::uint64_t bytes_held = 0;  // In whole pages.
+  std::uint64_t blobs_held = 0;
+  std::uint64_t corrupt_found = 0;
+};
+
+// kInvalid or kLimit unless a blob may have this size.
+Status check_blob_size(std::size_t size);
+
+// Used on the scheduler's loop, and must outlive the loop's last task. It keeps at most six calls
+// offloaded, so a pool with more threads than that always has one for the log. No Done runs before
+// its call returns.
+class BlobStore {
+ public:
+  enum class Presence : std::uint8_t { kAbsent, kHeld, kDamaged };
+
+  // Told, on the spot, of each blob that is loaded or whose presence changes.
+  using Observer = std::function<void(const BlobKey&)>;
+
+  BlobStore(Scheduler& scheduler, Disk& disk, std::optional<std::uint64_t> max_bytes = {},
+            Observer observer = {});
+
+  // Blocks, and must succeed before any other call. Reads no blob.
+  Status open();
+
+  // Succeeds once the blob is durable. A copy that is here already is verified, and replaced if it
+  // is damaged. Fails with kBusy (too much is queued), kNoSpace, kIo, kCorrupt (`blob` is not
+  // intact), kInvalid (the key names other bytes) or as check_blob_size() does.
+  // With kMoreSoon it may wait for a put with kNone, or for a few hundredths of a second.
+  void put(const BlobKey& key, Blob blob, Done<> done, Sequel sequel = Sequel::kNone);
+
+  // Gives verified bytes, after any put of them that is under way. Fails with kNotFound, kBusy, or
+  // kCorrupt, which marks the blob as damaged. It is kept all the same, as a later read may work.
+  void get(const BlobKey& key, Done<Blob> done);
+
+  // Takes effect at once, and is durable within seconds. A put that is under way is not affected.
+  void erase(const BlobKey& key);
+
+  Presence presence(const BlobKey& key) const;
+  bool is_writing(const BlobKey& key) const { return puts_.contains(key); }
+  std::vector<BlobId> writing_in(GroupId group) const;
+  // The first held or damaged blob that is after `key`, or the first of all.
+  std::optional<BlobKey> next(const std::optional<BlobKey>& key) const;
+  const BlobCounters& counters() const { return counters_; }
+
+ private:
+  struct Entry {
+    BlobPlace place;
+    std::uint32_t serial = 0;  // Tells a read whether its blob was erased and put again meanwhile.
+    bool damaged = false;
+  };
+  struct Put {
+    Blob blob;
+    std::uint64_t number = 0;  // In the order of arrival.
+    std::vector<Done<>> waiters;
+    bool may_retry = true;  // Once, after spare space has been given back.
+  };
+  struct Read {
+    BlobKey key;
+    Done<Blob> done;
+  };
+
+  Status admit(const BlobKey& key, const Blob& blob) const;
+  void verify_then_write(const BlobKey& key);
+  void enqueue_write(const BlobKey& key);
+  void finish_put(const BlobKey& key, const Status& status);
+  void insert(const IndexRecord& record);
+
+  void stop_gathering();
+  bool is_write_due() const;
+  bool is_commit_due() const;
+  void advance();
+  void start_write();
+  void on_written(const PlacedBlob& blob);
+  void start_commit();
+  void on_committed(const std::vector<IndexRecord>& added, const Status& status);
+  void start_shrink();
+  void plan_upkeep();
+
+  void enqueue_read(Read read);
+  void start_reads();
+  Result<Blob> judge_read(const BlobKey& key, std::uint32_t serial, Result<Blob> blob);
+
+  Scheduler& scheduler_;
+  Disk& disk_;
+  std::optional<std::uint64_t> max_bytes_;
+  Observer observer_;
+  BlobFile file_;
+  BlobIndex index_;
+  FreeSpace space_;
+  BlobCounters counters_;
+
+  absl::btree_map<BlobKey, Entry> entries_;
+  std::uint32_t next_serial_ = 0;
+
+  // A put waits in `to_write_`, is written, waits in `to_commit_`, and is synced and indexed.
+  std::map<BlobKey, Put> puts_;
+  std::uint64_t put_bytes_ = 0;
+  std::uint64_t placed_bytes_ = 0;  // Of puts that have been promised room under `max_bytes_`.
+  std::uint64_t puts_made_ = 0;
+  std::uint64_t gathering_from_ = 0;  // Puts with lower numbers wait for no others.
+  std::deque<BlobKey> to_write_;
+  int writes_running_ = 0;
+  std::vector<IndexRecord> to_commit_;
+  std::vector<IndexRecord> deletions_;  // They go with the next commit.
+  bool commit_due_ = false;
+  bool committing_ = false;
+
+  std::deque<Read> to_read_;
+  int reads_running_ = 0;
+
+  bool upkeep_planned_ = false;
+  std::uint64_t least_spare_ = 0;  // Since the last upkeep.
+  std::uint64_t to_shed_ = 0;
+  bool shrink_due_ = false;
+  bool shrinking_ = false;
+  bool short_of_space_ = false;  // Writes wait until all that is to be shed has been.
+};
+
+}  // namespace tarn::storage

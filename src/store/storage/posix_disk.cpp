@@ -1,0 +1,318 @@
+#include "store/storage/posix_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <climits>
+#include <filesystem>
+#include <mutex>
+#include <system_error>
+#include <utility>
+
+#include "store/storage/right_of_way.hpp"
+
+namespace tarn::storage {
+namespace {
+
+// Repeats a system call that a signal interrupts.
+template <class Call>
+auto uninterrupted(Call call) {
+  auto result = call();
+  while (result < 0 && errno == EINTR) result = call();
+  return result;
+}
+
+Status system_fault(std::string_view action, const std::string& path, int error = errno) {
+  Code code = Code::kIo;
+  if (error == ENOSPC || error == EDQUOT || error == EFBIG) code = Code::kNoSpace;
+  if (error == ENOENT) code = Code::kNotFound;
+  return fault(code, "cannot {} {}: {}", action, path, std::generic_category().message(error));
+}
+
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (valid()) ::close(number_);
+  }
+
+  bool valid() const { return number_ >= 0; }
+  int get() const { return number_; }
+
+ private:
+  int number_;
+};
+
+Descriptor open_folder(const std::string& path) {
+  return Descriptor(
+      uninterrupted([&] { return ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); }));
+}
+
+// Linux drops the pages that it failed to write and reports that
+// only once, so a later sync would succeed without them.
+class Health {
+ public:
+  // Makes a system call that changes `path`, unless a sync has failed.
+  template <class Call>
+  Status change(std::string_view action, const std::string& path, Call call) const {
+    if (sync_failed_) {
+      return fault(Code::kIo,
+                   "cannot {} {}: an earlier sync failed, so this node has stopped writing. Check "
+                   "its disk, then restart it",
+                   action, path);
+    }
+    return uninterrupted(call) < 0 ? system_fault(action, path) : Status{};
+  }
+
+  template <class Call>
+  Status sync(const std::string& path, Call call) {
+    Status status = change("sync", path, call);
+    if (status.ok()) return status;
+    sync_failed_ = true;
+    return {Code::kIo, status.message};
+  }
+
+ private:
+  std::atomic<bool> sync_failed_ = false;
+};
+
+// Bytes `from` to `to` of `pieces`, or as many of the first as one system call takes.
+std::vector<iovec> vectors_for(std::span<const Bytes> pieces, std::size_t from, std::size_t to) {
+  std::vector<iovec> vectors;
+  std::size_t start = 0;
+  for (const Bytes piece : pieces) {
+    const std::size_t first = std::max(from, start);
+    const std::size_t end = std::min(to, start + piece.size());
+    if (first < end && vectors.size() < IOV_MAX)
+      vectors.push_back({const_cast<std::byte*>(piece.data()) + (first - start), end - first});
+    start += piece.size();
+  }
+  return vectors;
+}
+
+// What a folder and its files share.
+struct Device {
+  Health health;
+  RightOfWay right_of_way;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(Descriptor file, std::string path, Traffic traffic, std::shared_ptr<Device> device)
+      : file_(std::move(file)),
+        path_(std::move(path)),
+        traffic_(traffic),
+        device_(std::move(device)) {}
+
+  Result<std::uint64_t> size() override {
+    struct stat facts {};
+    if (::fstat(file_.get(), &facts) < 0) return system_fault("measure", path_);
+    return static_cast<std::uint64_t>(facts.st_size);
+  }
+
+  Status read(std::uint64_t offset, std::span<std::byte> out) override {
+    if (traffic_ != Traffic::kBulk) return read_all(offset, out);
+    return device_->right_of_way.in_slices(out.size(), [&](std::size_t from, std::size_t size) {
+      return read_all(offset + from, out.subspan(from, size));
+    });
+  }
+
+  Status write_pieces(std::uint64_t offset, std::span<const Bytes> pieces) override {
+    std::size_t total = 0;
+    for (const Bytes piece : pieces) total += piece.size();
+    const auto write_slice = [&](std::size_t from, std::size_t size) {
+      return write_range(offset, pieces, from, from + size);
+    };
+    if (traffic_ == Traffic::kBulk) return device_->right_of_way.in_slices(total, write_slice);
+    if (traffic_ == Traffic::kUrgent) device_->right_of_way.begin_urgent();
+    Status status = write_slice(0, total);
+    if (traffic_ == Traffic::kUrgent && !status.ok()) device_->right_of_way.end_urgent();
+    return status;
+  }
+
+  Status sync() override {
+    // One at a time, since only one of two concurrent syncs would hear of a lost page.
+    const std::lock_guard lock(syncing_);
+    Status status = device_->health.sync(path_, [&] { return ::fdatasync(file_.get()); });
+    if (traffic_ == Traffic::kUrgent) device_->right_of_way.end_urgent();
+    return status;
+  }
+
+  Status allocate(std::uint64_t offset, std::uint64_t size) override {
+    return fallocate("extend", 0, offset, size);
+  }
+
+  Status punch(std::uint64_t offset, std::uint64_t size) override {
+    return fallocate("free part of", FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+  }
+
+  Status truncate(std::uint64_t size) override {
+    return device_->health.change(
+        "resize", path_, [&] { return ::ftruncate(file_.get(), static_cast<off_t>(size)); });
+  }
+
+ private:
+  Status read_all(std::uint64_t offset, std::span<std::byte> out) {
+    while (!out.empty()) {
+      const ssize_t count = uninterrupted(
+          [&] { return ::pread(file_.get(), out.data(), out.size(), static_cast<off_t>(offset)); });
+      if (count < 0) return system_fault("read", path_);
+      if (count == 0) return fault(Code::kCorrupt, "{} ends before byte {}", path_, offset);
+      out = out.subspan(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Status write_range(std::uint64_t offset, std::span<const Bytes> pieces, std::size_t from,
+                     std::size_t to) {
+    while (from < to) {
+      const std::vector<iovec> vectors = vectors_for(pieces, from, to);
+      ssize_t count = 0;
+      Status status = device_->health.change("write", path_, [&] {
+        return count = ::pwritev(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
+                                 static_cast<off_t>(offset + from));
+      });
+      if (!status.ok()) return status;
+      if (count == 0) return system_fault("write", path_, ENOSPC);
+      from += count;
+    }
+    return {};
+  }
+
+  // Does nothing on a file system that lacks the mode.
+  Status fallocate(std::string_view action, int mode, std::uint64_t offset, std::uint64_t size) {
+    if (size == 0) return {};
+    return device_->health.change(action, path_, [&] {
+      const int result =
+          ::fallocate(file_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size));
+      return result < 0 && errno == EOPNOTSUPP ? 0 : result;
+    });
+  }
+
+  Descriptor file_;
+  std::string path_;
+  Traffic traffic_;
+  std::shared_ptr<Device> device_;
+  std::mutex syncing_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(Descriptor folder, Descriptor lock, std::string path)
+      : folder_(std::move(folder)), lock_(std::move(lock)), path_(std::move(path)) {}
+
+  std::string path() const override { return path_; }
+
+  Result<std::vector<std::string>> list(const std::string& prefix) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      std::string name = entry->path().filename();
+      if (name.starts_with(prefix) && name != kLockName) names.push_back(std::move(name));
+    }
+    if (error) return system_fault("list", path_, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::shared_ptr<File>> open(const std::string& name, OpenOptions options) override {
+    const int flags = O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0);
+    Descriptor file(
+        uninterrupted([&] { return ::openat(folder_.get(), name.c_str(), flags, 0600); }));
+    if (!file.valid()) return system_fault("open", path_of(name));
+    // EINVAL means that the file system has no direct I/O, and the page cache will have to do.
+    if (options.direct && ::fcntl(file.get(), F_SETFL, O_DIRECT) < 0 && errno != EINVAL)
+      return system_fault("open", path_of(name));
+    if (options.create) {
+      if (Status status = sync_names(); !status.ok()) return status;
+    }
+    return std::shared_ptr<File>(
+        std::make_shared<PosixFile>(std::move(file), path_of(name), options.traffic, device_));
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    Status status = device_->health.change("rename", path_of(from), [&] {
+      return ::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str());
+    });
+    return status.ok() ? sync_names() : status;
+  }
+
+  Status remove(const std::string& name) override {
+    Status status = device_->health.change(
+        "remove", path_of(name), [&] { return ::unlinkat(folder_.get(), name.c_str(), 0); });
+    return status.ok() || status.code == Code::kNotFound ? sync_names() : status;
+  }
+
+  Result<std::uint64_t> free_bytes() override {
+    struct statvfs facts {};
+    if (uninterrupted([&] { return ::fstatvfs(folder_.get(), &facts); }) < 0)
+      return system_fault("find the free space in", path_);
+    return std::uint64_t{facts.f_bavail} * facts.f_frsize;
+  }
+
+  static constexpr const char* kLockName = "disk.lock";
+
+ private:
+  std::string path_of(const std::string& name) const { return path_ + "/" + name; }
+
+  Status sync_names() {
+    return device_->health.sync(path_, [&] { return ::fsync(folder_.get()); });
+  }
+
+  Descriptor folder_;
+  Descriptor lock_;
+  std::string path_;
+  std::shared_ptr<Device> device_ = std::make_shared<Device>();
+};
+
+// Makes `folder` and its missing parents, durably.
+Status make_folder(const std::filesystem::path& folder) {
+  if (::access(folder.c_str(), F_OK) == 0) return {};
+  const std::filesystem::path parent = folder.has_parent_path() ? folder.parent_path() : ".";
+  if (parent != folder) {
+    if (Status status = make_folder(parent); !status.ok()) return status;
+  }
+  if (::mkdir(folder.c_str(), 0700) < 0 && errno != EEXIST) return system_fault("create", folder);
+  const Descriptor above = open_folder(parent);
+  if (!above.valid() || ::fsync(above.get()) < 0) return system_fault("sync", parent);
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
+  if (Status status = make_folder(folder); !status.ok()) return status;
+  Descriptor opened = open_folder(folder);
+  if (!opened.valid()) return system_fault("open", folder);
+  // NFS locks only files that are open for writing, so the folder itself will not do.
+  Descriptor lock(uninterrupted([&] {
+    return ::openat(opened.get(), PosixDisk::kLockName, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  }));
+  if (!lock.valid()) return system_fault("lock", folder);
+  if (uninterrupted([&] { return ::flock(lock.get(), LOCK_EX | LOCK_NB); }) < 0) {
+    if (errno != EWOULDBLOCK) return system_fault("lock", folder);
+    return fault(Code::kBusy,
+                 "cannot use {}: another node is running in it. Nothing changed; stop that node, "
+                 "or give this one a folder of its own",
+                 folder);
+  }
+  // A process that was killed may have made names that a power cut could still take away, and so
+  // may whoever made the folder. Its parent need not be readable.
+  const Descriptor parent = open_folder(folder + "/..");
+  if (::fsync(opened.get()) < 0) return system_fault("sync", folder);
+  if (parent.valid()) ::fsync(parent.get());
+  return std::unique_ptr<Disk>(
+      std::make_unique<PosixDisk>(std::move(opened), std::move(lock), folder));
+}
+
+}  // namespace tarn::storage

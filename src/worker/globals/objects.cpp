@@ -1,0 +1,161 @@
+#include "worker/globals/objects.hpp"
+
+#include <xxhash.h>
+
+#include <limits>
+
+namespace tarn::globals {
+namespace {
+
+// Flags `objects` that those already flagged need, directly or not.
+void flag_needed(const std::vector<Object>& objects, std::vector<bool>& flags) {
+  std::vector<std::size_t> pending;
+  for (std::size_t i = 0; i < objects.size(); ++i) {
+    if (flags[i]) pending.push_back(i);
+  }
+  for (std::size_t next = 0; next < pending.size(); ++next) {
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      if (flags[i] || !objects[pending[next]].needs(objects[i])) continue;
+      flags[i] = true;
+      pending.push_back(i);
+    }
+  }
+}
+
+bool is_tarns(const Object& object) {
+  const std::string_view name = object.file_name();
+  return name.starts_with("libtarn_") || object.range().holds(reinterpret_cast<Address>(&is_tarns));
+}
+
+}  // namespace
+
+Object::Object(const dl_phdr_info& loaded)
+    : path_(loaded.dlpi_name),
+      base_(loaded.dlpi_addr),
+      segments_(loaded.dlpi_phdr, loaded.dlpi_phnum) {
+  for (const Elf64_Phdr& segment : segments_) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    dynamic_ = {reinterpret_cast<const Elf64_Dyn*>(base_ + segment.p_vaddr),
+                segment.p_memsz / sizeof(Elf64_Dyn)};
+  }
+}
+
+Word Object::value_of(Elf64_Sxword tag) const {
+  const auto entry = std::ranges::find(dynamic_, tag, &Elf64_Dyn::d_tag);
+  return entry != dynamic_.end() ? entry->d_un.d_val : 0;
+}
+
+// The C library relocates these addresses, unless they are in read-only memory.
+template <class T>
+const T* Object::table_of(Elf64_Sxword tag) const {
+  const Address address = value_of(tag);
+  return reinterpret_cast<const T*>(address != 0 && address < base_ ? base_ + address : address);
+}
+
+std::string_view Object::text_at(std::size_t offset) const {
+  return table_of<char>(DT_STRTAB) + offset;
+}
+
+Range Object::range() const {
+  Range range{.begin = std::numeric_limits<Address>::max(),
+              .id = XXH3_64bits(segments_.data(), segments_.size_bytes())};
+  for (const Elf64_Phdr& segment : segments_) {
+    const Address begin = base_ + segment.p_vaddr;
+    if (segment.p_type == PT_NOTE) {  // One of them is the build ID.
+      range.id = XXH3_64bits_withSeed(reinterpret_cast<void*>(begin), segment.p_memsz, range.id);
+    } else if (segment.p_type == PT_LOAD) {
+      range.begin = std::min(range.begin, begin);
+      range.end = std::max(range.end, round_up(begin + segment.p_memsz));
+    }
+  }
+  range.id = XXH3_64bits_withSeed(file_name().data(), file_name().size(), range.id);
+  return range;
+}
+
+std::span<const Elf64_Rela> Object::relocations() const {
+  return {table_of<Elf64_Rela>(DT_RELA), value_of(DT_RELASZ) / sizeof(Elf64_Rela)};
+}
+
+Range Object::jump_table() const {
+  const Address begin = address_of(table_of<Word>(DT_PLTGOT));
+  const std::size_t slots = 3 + value_of(DT_PLTRELSZ) / sizeof(Elf64_Rela);
+  return begin != 0 ? Range{begin, begin + slots * sizeof(Word)} : Range{};
+}
+
+// Only the hash tables tell how many there are.
+std::span<const Elf64_Sym> Object::symbols() const {
+  const auto* first = table_of<Elf64_Sym>(DT_SYMTAB);
+  if (const auto* plain = table_of<std::uint32_t>(DT_HASH)) return {first, plain[1]};
+  const auto* header = table_of<std::uint32_t>(DT_GNU_HASH);
+  if (header == nullptr) return {};
+  const std::uint32_t unhashed = header[1];
+  const std::span buckets(header + 4 + std::size_t{2} * header[2], header[0]);
+  std::uint32_t last = std::ranges::max(buckets);
+  if (last >= unhashed) {
+    const std::uint32_t* chains = buckets.data() + buckets.size();
+    while ((chains[last - unhashed] & 1) == 0) ++last;
+    return {first, last + std::size_t{1}};
+  }
+  // An object that exports nothing has an empty table, and uses each symbol in a relocation.
+  const std::span calls(table_of<Elf64_Rela>(DT_JMPREL),
+                        value_of(DT_PLTRELSZ) / sizeof(Elf64_Rela));
+  for (const auto& list : {relocations(), calls}) {
+    for (const Elf64_Rela& entry : list)
+      last = std::max<std::uint32_t>(last, ELF64_R_SYM(entry.r_info));
+  }
+  return {first, last + std::size_t{1}};
+}
+
+std::vector<std::string_view> Object::imports() const {
+  std::vector<std::string_view> names;
+  for (const Elf64_Sym& symbol : symbols()) {
+    if (symbol.st_shndx == SHN_UNDEF) names.push_back(name_of(symbol));
+  }
+  return names;
+}
+
+bool Object::needs(const Object& library) const {
+  const Word soname = library.value_of(DT_SONAME);
+  return std::ranges::any_of(dynamic_, [&](const Elf64_Dyn& entry) {
+    if (entry.d_tag != DT_NEEDED) return false;
+    const std::string_view name = text_at(entry.d_un.d_val);
+    return name == library.file_name() || name == library.path() ||
+           (soname != 0 && name == library.text_at(soname));
+  });
+}
+
+std::vector<Object> loaded_objects() {
+  std::vector<Object> objects;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, std::size_t, void* list) {
+        static_cast<std::vector<Object>*>(list)->emplace_back(*object);
+        return 0;
+      },
+      &objects);
+  return objects;
+}
+
+std::vector<Object> program_objects() {
+  const std::vector<Object> objects = loaded_objects();
+  std::vector<bool> needed(objects.size());
+  std::vector<bool> tarns(objects.size());
+  needed[0] = true;
+  for (std::size_t i = 1; i < objects.size(); ++i) tarns[i] = is_tarns(objects[i]);
+  flag_needed(objects, needed);
+  flag_needed(objects, tarns);
+  std::vector<Object> kept;
+  for (std::size_t i = 0; i < objects.size(); ++i) {
+    if (needed[i] && !tarns[i]) kept.push_back(objects[i]);
+  }
+  return kept;
+}
+
+bool is_system_library(const Object& object) {
+  return object.path().starts_with("/lib") || object.path().starts_with("/usr/lib");
+}
+
+bool starts_threads(const Object& library) {
+  return std::ranges::count(library.imports(), "pthread_create") > 0;
+}
+
+}  // namespace tarn::globals

@@ -1,0 +1,127 @@
+#include "worker/globals/start.hpp"
+
+#include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
+
+#include "worker/globals/globals.hpp"
+#include "worker/globals/heap.hpp"
+#include "worker/globals/tables.hpp"
+#include "worker/globals/variables.hpp"
+
+namespace tarn::globals {
+namespace {
+
+// The smallest of the initialisers' results, up to this much in all, travel with every launch.
+constexpr std::size_t kSmallTablesBytes = std::size_t{16} << 10;
+constexpr std::size_t kHugeTableBytes = std::size_t{1} << 20;
+
+Start* state = nullptr;  // Never destroyed, since destructors of globals may launch loops.
+
+// The areas' ids come from their order, and a block's id comes from the path to it, so neither
+// depends on addresses or on what else was allocated.
+std::uint64_t id_within(std::uint64_t outer, std::size_t index) {
+  return XXH3_64bits_withSeed(&index, sizeof index, outer);
+}
+
+std::vector<Range> reachable_blocks(const heap::Lock& lock) {
+  std::vector<Range> blocks;
+  absl::flat_hash_set<Address> seen;
+  const auto follow = [&](Area area, std::size_t index, std::uint64_t area_id) {
+    const Word word = read_word(area[index]);
+    auto block = may_be_pointer(word) ? heap::find(lock, word) : std::nullopt;
+    if (!block || !seen.insert(block->begin).second) return;
+    block->id = id_within(area_id, index);
+    blocks.push_back(*block);
+  };
+  std::uint64_t area_id = 0;
+  for (const Snapshot::Part& part : state->loaded.parts()) {
+    for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
+      for (std::size_t i = begin; i < end; ++i) follow(part.live, i, area_id);
+    });
+    ++area_id;
+  }
+  for (std::size_t next = 0; next < blocks.size();) {
+    const Range block = blocks[next++];
+    for (std::size_t i = 0; i < block.area().size(); ++i) follow(block.area(), i, block.id);
+  }
+  std::ranges::sort(blocks);
+  return blocks;
+}
+
+// The long stretches that the initialisers wrote in static arrays, and then the heap blocks.
+std::vector<Piece> initialised_pieces() {
+  std::vector<Piece> pieces;
+  const std::size_t areas = state->loaded.parts().size();
+  for (std::size_t area = 0; area < areas; ++area) {
+    const auto [live, saved] = state->started.parts()[area];
+    for (const Snapshot::Part& stretch : changed_stretches({state->loaded.parts()[area]})) {
+      Range pages = inner_pages(stretch.live);
+      if (pages.size() == 0) continue;
+      const auto first = static_cast<std::size_t>(pages.area().data() - live.data());
+      pages.id = id_within(~area, first);
+      pieces.push_back({pages, saved.subspan(first, pages.area().size()), false});
+    }
+  }
+  for (std::size_t i = 0; i < state->blocks.size(); ++i)
+    pieces.push_back({state->blocks[i], state->started.parts()[areas + i].saved, true});
+  return pieces;
+}
+
+Origin origin_with(std::span<const Table> tables) {
+  Origin origin;
+  std::vector<Piece> pages;
+  for (const Table& table : tables) {
+    origin.fingerprint += table.fingerprint;
+    for (const Piece& piece : table.pieces) {
+      origin.parts.push_back({piece.area(), piece.saved});
+      piece.is_block ? origin.blocks.push_back(piece) : pages.push_back(piece);
+    }
+  }
+  std::ranges::sort(origin.blocks);
+  std::ranges::sort(pages, {}, &Range::begin);
+  for (auto [live, saved] : state->loaded.parts()) {
+    for (const Piece& piece : pages) {
+      if (piece.begin < range_of(live).begin || piece.end > range_of(live).end) continue;
+      const auto before = static_cast<std::size_t>(piece.area().data() - live.data());
+      origin.parts.push_back({live.first(before), saved.first(before)});
+      live = live.subspan(before + piece.saved.size());
+      saved = saved.subspan(before + piece.saved.size());
+    }
+    origin.parts.push_back({live, saved});
+  }
+  return origin;
+}
+
+}  // namespace
+
+void mark_load() {
+  state = new Start{.loaded = Snapshot(global_areas()), .own_modules = own_modules()};
+  for (const Range& module : state->own_modules) state->build += module.id;
+  std::ranges::sort(state->own_modules);
+  heap::begin_tracking(state->own_modules);
+}
+
+void mark_start() {
+  const heap::Lock lock;
+  state->blocks = reachable_blocks(lock);
+  std::vector<Area> areas = state->loaded.areas();
+  for (const Range& block : state->blocks) {
+    heap::pin(lock, block);
+    areas.push_back(block.area());
+  }
+  state->started = Snapshot(areas);
+
+  const std::vector<Table> tables = join_into_tables(initialised_pieces());
+  std::size_t total = 0;
+  const auto large = std::ranges::find_if(
+      tables, [&](const Table& table) { return (total += table.bytes) > kSmallTablesBytes; });
+  const auto huge = std::ranges::find_if(
+      tables, [](const Table& table) { return table.bytes > kHugeTableBytes; });
+  state->origins = {origin_with({large, tables.end()}), origin_with({huge, tables.end()}),
+                    origin_with({})};
+  heap::enter(heap::Phase::kInMain);
+}
+
+const Start& start() { return *state; }
+
+}  // namespace tarn::globals

@@ -1,0 +1,18 @@
+// Which of a process's variables are the program's, and so travel to its workers.
+#pragma once
+
+#include <vector>
+
+#include "worker/globals/address_space.hpp"
+
+namespace tarn::globals {
+
+// The executable, and the libraries that came with neither Tarn nor the operating system.
+std::vector<Range> own_modules();
+
+// Their .data and .bss, and any other library's variables that the executable names, but for those
+// of the C and C++ runtime. Of a library that starts threads, only the exported variables count:
+// the rest may be in use while no body runs.
+std::vector<Area> global_areas();
+
+}  // namespace tarn::globals

@@ -1,0 +1,62 @@
+// How many sweeps to make in one pass over memory, and the tiles in which to make them.
+#pragma once
+
+#include <vector>
+
+#include "base/layout/layout.hpp"
+#include "tarn/stencil.hpp"
+
+namespace tarn::stencil_form {
+
+using detail::Point4;
+using layout::Region;
+
+inline constexpr int kLastAxis = kMaxRank - 1;
+
+// Some sweeps that are made together. Each tile needs a halo of `depth` times the radius.
+struct Pass {
+  std::vector<detail::Slot> arrays;  // The first is swept.
+  Point4 radius{};
+  std::array<Edge, kMaxRank> edges{};
+  Index depth = 1;
+  TARN_FIELDS(arrays, radius, edges, depth)
+};
+
+// A tile is swept as a wave that moves along one axis, so only a few planes of each sweep are kept.
+struct Tile {
+  Region region;
+  int wave_axis = 0;
+  Index planes = 2;             // By which it moves at each step.
+  bool bypasses_cache = false;  // With its results, which nothing will find there.
+};
+
+// What a worker has for sweeping.
+struct Means {
+  std::size_t threads = 1;
+  std::size_t working_bytes = 0;  // For the blocks that one thread holds.
+};
+
+// Cuts a region into tiles whose planes fit in a core's cache, and whose blocks in its working
+// memory. They come in bands across the wave's axis, so that tiles which share blocks are close.
+std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
+                           std::size_t element_size, const Means& means);
+
+// The depth, up to `sweeps`, that should be quickest for this layout, on nodes with this much
+// memory (0 for no limit).
+Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,
+                 std::size_t memory_bytes);
+
+// The fewest boxes, more or less, that make up some groups' blocks.
+std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups);
+
+// What the region's values depend on, `sweeps` sweeps earlier. It overhangs the axes that wrap.
+Region grown(const Region& region, const Point4& extents, const Pass& pass, Index sweeps);
+
+// The same elements as a region that overhangs, in regions that don't.
+std::vector<Region> unwrapped(const Region& region, const Point4& extents);
+
+inline Index wrapped(Index index, Index extent) {
+  return index >= 0 && index < extent ? index : (index % extent + extent) % extent;
+}
+
+}  // namespace tarn::stencil_form

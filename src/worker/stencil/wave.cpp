@@ -1,0 +1,318 @@
+#include "worker/stencil/wave.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
+
+namespace tarn::stencil_form {
+namespace {
+
+constexpr Index kAlignment = 64;  // In bytes, and so in elements of every type.
+
+// A body that reaches beyond its radius reads nonsense, and is told so, rather than crash.
+constexpr Index kSlack = kLargestRadius;
+
+Index round_up(Index count, Index grain) { return layout::divide_up(count, grain) * grain; }
+Index end_of(const Region& region, int axis) { return region.first[axis] + region.extents[axis]; }
+
+// The index that stands in for one beyond an edge. An axis that wraps is loaded with its overhang
+// instead.
+Index stand_in(Index index, Index extent, Edge edge) {
+  if (edge == Edge::wrap) return index;
+  if (edge != Edge::reflect || extent == 1) return std::clamp<Index>(index, 0, extent - 1);
+  const Index folded = wrapped(index, 2 * extent - 2);
+  return folded < extent ? folded : 2 * extent - 2 - folded;
+}
+
+// A constant size turns a copy into one instruction.
+template <class Function>
+void with_size(Index size, Function function) {
+  if (size == 8) return function(std::integral_constant<Index, 8>{});
+  if (size == 4) return function(std::integral_constant<Index, 4>{});
+  function(size);
+}
+
+// Short runs lie too far apart for the processor to foresee, so the next step's are asked for.
+constexpr auto kCopyIn = [](const std::byte* from, std::byte* to, Index bytes, Index ahead) {
+  constexpr Index kShortRun = 256;
+  std::memcpy(to, from, bytes);
+  for (Index line = 0; line < bytes && bytes <= kShortRun; line += kAlignment)
+    __builtin_prefetch(from + ahead + line, 0, 2);
+};
+
+// Copies past the cache, which saves reading the lines that are overwritten. Returns false, having
+// done nothing, unless they are whole lines. A fence must follow.
+bool stream([[maybe_unused]] std::byte* to, [[maybe_unused]] const std::byte* from,
+            [[maybe_unused]] Index bytes) {
+#ifdef __x86_64__
+  if ((reinterpret_cast<std::uintptr_t>(to) | bytes) % kAlignment != 0) return false;
+#pragma GCC unroll 4
+  for (Index k = 0; k < bytes / 16; ++k)
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to) + k,
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + k));
+  return true;
+#else
+  return false;
+#endif
+}
+
+void fence() {
+#ifdef __x86_64__
+  _mm_sfence();
+#endif
+}
+
+bool is_empty(const Region& region) { return std::ranges::min(region.extents) <= 0; }
+
+// The part of a region from `begin` up to `end` along an axis.
+Region slice(Region region, int axis, Index begin, Index end) {
+  end = std::min(end, end_of(region, axis));
+  region.first[axis] = std::max(begin, region.first[axis]);
+  region.extents[axis] = end - region.first[axis];
+  return region;
+}
+
+// Each step of the wave loads a few planes, and then moves every sweep on by as many, each one
+// radius behind the sweep before. Planes are kept in rings that are all laid out alike: one for
+// each input, and a second for the swept array. Sweeps go back and forth between those two, so a
+// sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
+class Wave {
+ public:
+  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, const Blocks& output,
+       const Allocate& allocate)
+      : tile_(tile),
+        pass_(pass),
+        inputs_(inputs),
+        output_(output),
+        extents_(output.layout->spec().extents),
+        axis_(tile.wave_axis),
+        loaded_(grown(tile.region, extents_, pass, pass.depth)) {
+    make_rings(lay_out_rings(), allocate);
+  }
+
+  bool run(const detail::Kernel& kernel, const void* state) {
+    sweep_box_ = kernel.sweep[detail::vector_level()];
+    state_ = state;
+    const Index lag = pass_.radius[axis_];
+    const auto planes_from = [&](const Region& region, Index first) {
+      return slice(region, axis_, first, first + tile_.planes);
+    };
+    for (Index front = loaded_.first[axis_];
+         front - pass_.depth * lag < end_of(tile_.region, axis_); front += tile_.planes) {
+      load(planes_from(loaded_, front));
+      for (Index sweep = 1; sweep <= pass_.depth; ++sweep) {
+        const Region needed = grown(tile_.region, extents_, pass_, pass_.depth - sweep);
+        if (!compute(sweep, planes_from(needed, front - sweep * lag))) return false;
+      }
+      store(planes_from(tile_.region, front - pass_.depth * lag));
+    }
+    fence();
+    return true;
+  }
+
+ private:
+  struct Ring {
+    std::byte* values = nullptr;
+    Index element_size = 0;
+  };
+
+  // Tables and rows reach one radius beyond the loaded region, for what stands in at the edges.
+  Index origin(int axis) const {
+    return loaded_.first[axis] - pass_.radius[axis] - (axis == kLastAxis ? 0 : kSlack);
+  }
+
+  // Rows along the axis lie `stride` places apart, and repeat after `period`.
+  void make_table(int axis, Index stride, Index period) {
+    for (Index index = origin(axis); index < end_of(loaded_, axis) + pass_.radius[axis] + kSlack;
+         ++index) {
+      const Index row = stand_in(index, extents_[axis], pass_.edges[axis]) - loaded_.first[axis];
+      tables_[axis].push_back(std::clamp<Index>(row, 0, loaded_.extents[axis] - 1) % period *
+                              stride);
+    }
+  }
+
+  // Returns the places in a ring.
+  Index lay_out_rings() {
+    const Index grain = kAlignment / static_cast<Index>(output_.element_size);
+    const Index first = tile_.region.first[kLastAxis];
+    row_origin_ = first - round_up(first - origin(kLastAxis), grain);
+    Index size =
+        round_up(end_of(loaded_, kLastAxis) + pass_.radius[kLastAxis] - row_origin_, grain);
+    for (int a = kLastAxis - 1; a >= 0; --a) {
+      if (a == axis_) continue;
+      make_table(a, size, loaded_.extents[a]);
+      size *= loaded_.extents[a];
+    }
+    size = round_up(size, kAlignment) + grain;  // Keeps planes out of each other's cache sets.
+    const Index planes =
+        std::min(tile_.planes + (pass_.depth + 1) * pass_.radius[axis_], loaded_.extents[axis_]);
+    make_table(axis_, size, planes);
+    return round_up(size * planes, kAlignment);
+  }
+
+  void make_rings(Index places, const Allocate& allocate) {
+    constexpr Index kMargin = kSlack * sizeof(double);
+    for (const Blocks& input : inputs_)
+      rings_.push_back({nullptr, static_cast<Index>(input.element_size)});
+    rings_.push_back(rings_.front());
+    Index size = 2 * kMargin;
+    for (const Ring& ring : rings_) size += places * ring.element_size;
+    std::byte* next = allocate(size) + kMargin;
+    for (Ring& ring : rings_) ring.values = std::exchange(next, next + places * ring.element_size);
+    rows_.resize(inputs_.size());
+  }
+
+  const Ring& ring_after(Index sweep) const {
+    return sweep % 2 == 0 ? rings_.front() : rings_.back();
+  }
+
+  detail::SweptRows rows_of(const Ring& ring, const Point4& first) const {
+    return {ring.values,
+            {&tables_[0][first[0] - origin(0)], &tables_[1][first[1] - origin(1)],
+             &tables_[2][first[2] - origin(2)]}};
+  }
+
+  // Calls `visit(place, i, j, k)` for the first element of each of a box's rows, counted from its
+  // corner.
+  template <class Visit>
+  void for_each_row(const Region& box, Visit visit) const {
+    const auto places = rows_of({}, box.first).places;
+    const Index first = box.first[kLastAxis] - row_origin_;
+    const Point4 count = box.extents;
+    for (Index i = 0; i < count[0]; ++i)
+      for (Index j = 0; j < count[1]; ++j)
+        for (Index k = 0; k < count[2]; ++k)
+          visit(places[0][i] + places[1][j] + places[2][k] + first, i, j, k);
+  }
+
+  // Calls `visit(in_block, in_ring, bytes, to_next_step)` for each run of a box that lies in one
+  // block. From `axis` on, the box has still to be cut at the blocks' edges.
+  template <class Visit>
+  void for_each_run(const Blocks& blocks, const Ring& ring, const Region& box, Visit visit,
+                    int axis = 0) const {
+    if (axis < kMaxRank) {
+      const Index block = blocks.layout->spec().block[axis];
+      for (Index first = box.first[axis], end = 0; first < end_of(box, axis); first = end) {
+        const Index inside = wrapped(first, extents_[axis]);
+        end = first + std::min(extents_[axis] - inside, block - inside % block);
+        for_each_run(blocks, ring, slice(box, axis, first, end), visit, axis + 1);
+      }
+      return;
+    }
+    Point4 inside{};
+    for (int a = 0; a < kMaxRank; ++a) inside[a] = wrapped(box.first[a], extents_[a]);
+    const Held& held = blocks.find(blocks.layout->place_of(inside).block);
+    Point4 strides{};
+    std::byte* corner = held.values;
+    for (Index a = kLastAxis, stride = ring.element_size; a >= 0; stride *= held.extents[a--]) {
+      strides[a] = stride;
+      corner += (inside[a] - held.first[a]) * stride;
+    }
+    const Index bytes = box.extents[kLastAxis] * ring.element_size;
+    const Index ahead = tile_.planes * strides[axis_];
+    for_each_row(box, [=](Index place, Index i, Index j, Index k) {
+      visit(corner + i * strides[0] + j * strides[1] + k * strides[2],
+            ring.values + place * ring.element_size, bytes, ahead);
+    });
+  }
+
+  void load(const Region& box) const {
+    if (is_empty(box)) return;
+    for (std::size_t k = 0; k < inputs_.size(); ++k) {
+      for_each_run(inputs_[k], rings_[k], box, kCopyIn);
+      fill_row_ends(rings_[k], box);
+    }
+    // What no sweep will write must be in both rings.
+    for (int a = 0; a < kMaxRank; ++a) {
+      if (pass_.edges[a] != Edge::fixed) continue;
+      copy_to_second_ring(slice(box, a, 0, pass_.radius[a]));
+      copy_to_second_ring(slice(box, a, extents_[a] - pass_.radius[a], extents_[a]));
+    }
+  }
+
+  void copy_to_second_ring(const Region& box) const {
+    if (is_empty(box)) return;
+    const Index size = rings_.front().element_size;
+    for_each_row(box, [&](Index place, auto...) {
+      std::memcpy(rings_.back().values + place * size, rings_.front().values + place * size,
+                  box.extents[kLastAxis] * size);
+    });
+  }
+
+  void store(const Region& box) const {
+    if (is_empty(box)) return;
+    for_each_run(output_, ring_after(pass_.depth), box,
+                 [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from,
+                                                   Index bytes, Index) {
+                   if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
+                 });
+  }
+
+  // Gives the places beyond a clamped or reflected last axis the values that stand in there.
+  void fill_row_ends(const Ring& ring, const Region& box) const {
+    const Edge edge = pass_.edges[kLastAxis];
+    if (edge != Edge::clamp && edge != Edge::reflect) return;
+    const Index extent = extents_[kLastAxis];
+    const auto fill = [&](Index x) {
+      const Index from = stand_in(x, extent, edge);
+      if (from < box.first[kLastAxis] || from >= end_of(box, kLastAxis))
+        return;  // Then nothing reads it.
+      with_size(ring.element_size, [&](auto size) {
+        std::byte* const values = ring.values - box.first[kLastAxis] * size;
+        for_each_row(box, [=](Index place, auto...) {
+          std::memcpy(values + (place + x) * size, values + (place + from) * size, size);
+        });
+      });
+    };
+    for (Index distance = 1; distance <= pass_.radius[kLastAxis]; ++distance) {
+      if (box.first[kLastAxis] == 0) fill(-distance);
+      if (end_of(box, kLastAxis) == extent) fill(extent - 1 + distance);
+    }
+  }
+
+  bool compute(Index sweep, const Region& box) {
+    if (is_empty(box)) return true;
+    Region moving = box;
+    for (int a = 0; a < kMaxRank; ++a) {
+      detail::context.index[a] = wrapped(box.first[a], extents_[a]);
+      if (pass_.edges[a] == Edge::fixed)
+        moving = slice(moving, a, pass_.radius[a], extents_[a] - pass_.radius[a]);
+    }
+    detail::SweepBox job;
+    if (!is_empty(moving)) {
+      for (std::size_t k = 0; k < rows_.size(); ++k)
+        rows_[k] = rows_of(k == 0 ? ring_after(sweep - 1) : rings_[k], moving.first);
+      job = {state_, rows_.data(), rows_of(ring_after(sweep), moving.first),
+             moving.first[kLastAxis] - row_origin_, moving.extents};
+      sweep_box_(job);
+    }
+    if (sweep < pass_.depth) fill_row_ends(ring_after(sweep), box);
+    return std::ranges::equal(job.reach, pass_.radius, std::less_equal{});
+  }
+
+  const Tile& tile_;
+  const Pass& pass_;
+  const std::span<const Blocks> inputs_;
+  const Blocks& output_;
+  const Point4 extents_;
+  const int axis_;  // The wave's.
+  const Region loaded_;
+  Index row_origin_ = 0;  // The index, along the last axis, of a row's first place.
+  std::array<std::vector<Index>, kLastAxis> tables_;  // What each index adds to a row's place.
+  std::vector<Ring> rings_;                           // The inputs', and then the second.
+  std::vector<detail::SweptRows> rows_;
+  const void* state_ = nullptr;
+  void (*sweep_box_)(detail::SweepBox&) = nullptr;
+};
+
+}  // namespace
+
+bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
+                std::span<const Blocks> inputs, const Blocks& output, const Allocate& allocate) {
+  return Wave(tile, pass, inputs, output, allocate).run(kernel, state);
+}
+
+}  // namespace tarn::stencil_form

@@ -1,0 +1,73 @@
+// An open array, and its elements as bits.
+#pragma once
+
+#include <cstring>
+#include <string>
+
+#include "base/layout/layout.hpp"
+#include "store/catalog/records.hpp"
+
+namespace tarn::workspace {
+
+using detail::Bits;
+using detail::Point4;
+using detail::Slot;
+using layout::Place;
+
+struct ArraySpec {
+  Slot slot = detail::kNoSlot;
+  ArrayId id{};
+  std::string name;
+  ElementType type = ElementType::float64;
+  catalog::LayoutSpec layout;
+  TARN_FIELDS(slot, id, name, type, layout)
+};
+
+struct OpenArray {
+  explicit OpenArray(ArraySpec given)
+      : spec(std::move(given)),
+        layout(spec.layout),
+        shape(layout.block_shape(spec.type)),
+        element_size(size_of(spec.type)) {}
+
+  // The message for an index that the layout doesn't contain.
+  std::string out_of_bounds(const Point4& index) const {
+    return fmt::format("index {} is out of bounds for \"{}\", whose extents are {}",
+                       layout.text_of(index), spec.name, layout.text_of(spec.layout.extents));
+  }
+
+  bool has_box(const Point4& first, const Point4& count) const {
+    for (int a = 0; a < kMaxRank; ++a)
+      if (first[a] < 0 || count[a] < 0 || count[a] > spec.layout.block[a] - first[a]) return false;
+    return true;
+  }
+
+  Bits load(const std::byte* block, std::uint32_t offset) const {
+    Bits bits = 0;
+    with_size([&](auto size) { std::memcpy(&bits, block + std::size_t{offset} * size, size); });
+    return bits;
+  }
+  void store(std::byte* block, std::uint32_t offset, Bits bits) const {
+    with_size([&](auto size) { std::memcpy(block + std::size_t{offset} * size, &bits, size); });
+  }
+
+  ArraySpec spec;
+  layout::Layout layout;
+  codec::BlockShape shape;
+  std::size_t element_size;
+
+ private:
+  // A constant size turns a copy into one instruction.
+  template <class Function>
+  void with_size(Function function) const {
+    if (element_size == 8) return function(std::integral_constant<std::size_t, 8>{});
+    if (element_size == 4) return function(std::integral_constant<std::size_t, 4>{});
+    if (element_size == 2) return function(std::integral_constant<std::size_t, 2>{});
+    function(std::integral_constant<std::size_t, 1>{});
+  }
+};
+
+inline constexpr const char* kDeadHandle =
+    "an array's handle was used after the array was removed, or was never opened";
+
+}  // namespace tarn::workspace

@@ -1,0 +1,110 @@
+#include "worker/workspace/block_cache.hpp"
+
+#include "base/await.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+constexpr std::size_t kCapacityWithoutLimit = std::size_t{4} << 30;
+// More than an entry takes, so that entries alone never fill the memory.
+constexpr std::size_t kEntryOverheadBytes = 2048;
+
+// Unwritten blocks all share one run of zeros.
+std::size_t bytes_held_by(const Page& contents) {
+  return kEntryOverheadBytes + (contents == Page::zeros(0) ? 0 : contents.size());
+}
+
+Status decode(const OpenArray& array, const blocks::BlockContents& stored,
+              const BlockMemory& block) {
+  const blocks::Patch& patch = stored.patch;
+  if (stored.encoded.empty()) {
+    std::ranges::fill(block.bytes(), std::byte{0});
+  } else if (Status status = codec::decode(array.shape, stored.encoded.bytes(), block.bytes());
+             !status.ok()) {
+    return status;
+  }
+  for (std::size_t k = 0; k < patch.offsets.size(); ++k) {
+    if (k >= patch.values.size() || patch.offsets[k] >= array.shape.elements())
+      return fault(Code::kCorrupt, "a block of \"{}\" has a patch that does not fit it",
+                   array.spec.name);
+    array.store(block.data(), patch.offsets[k], patch.values[k]);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::size_t BlockCache::capacity_bytes() const {
+  return memory_bytes_ == 0 ? kCapacityWithoutLimit : pager_.allowance();
+}
+
+Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIndex at) {
+  const std::size_t size = array.shape.bytes();
+  if (at == 0) return zero_block(size);  // Nothing in the group had been written.
+  const Key key{array.spec.id, block};
+  std::optional<Version> known = find(key);
+  const Buffer held = known ? known->contents.hold_at_once() : Buffer();
+  if (!held.empty() && known->current_at == at) return held;
+
+  const blocks::BlockWanted wanted{block,
+                                   held.empty() ? std::nullopt : std::optional(known->stamp)};
+  const auto stored = await<std::vector<blocks::BlockContents>>(loop_, [&](auto done) {
+    store_.read(array.layout.group_of(block), at, array.spec.id, {wanted}, done);
+  });
+  if (!stored.ok()) return stored.status();
+  const blocks::BlockContents& contents = stored->front();
+  if (wanted.held == contents.stamp) {
+    keep(key, {contents.stamp, at, known->contents});
+    return held;
+  }
+  if (contents.encoded.empty() && contents.patch.offsets.empty()) {
+    keep(key, {contents.stamp, at, Page::zeros(size)});
+    return zero_block(size);
+  }
+  if (Status status = pager_.make_room(size); !status.ok()) return status;
+  const Pager::Fresh fresh = pager_.allocate(size);
+  if (Status status = decode(array, contents, fresh.memory); !status.ok()) return status;
+  keep(key, {contents.stamp, at, fresh.page.loose()});
+  return fresh.memory.freeze();
+}
+
+Buffer BlockCache::read_at_once(const OpenArray& array, BlockNumber block, LogIndex at) {
+  if (at == 0) return zero_block(array.shape.bytes());
+  const std::optional<Version> known = find({array.spec.id, block});
+  return known && known->current_at == at ? known->contents.hold_at_once() : Buffer();
+}
+
+void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp,
+                          const Page& contents) {
+  keep({array, block}, {stamp, std::nullopt, contents.loose()});
+}
+
+void BlockCache::forget(ArrayId array, BlockNumber block) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = versions_.find({array, block}); found != versions_.end())
+    drop(found->second);
+}
+
+std::optional<BlockCache::Version> BlockCache::find(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found = versions_.find(key);
+  if (found == versions_.end()) return std::nullopt;
+  order_.splice(order_.begin(), order_, found->second);
+  return found->second->second;
+}
+
+void BlockCache::keep(const Key& key, Version version) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = versions_.find(key); found != versions_.end()) drop(found->second);
+  bytes_ += bytes_held_by(version.contents);
+  versions_[key] = order_.emplace(order_.begin(), key, std::move(version));
+  while (order_.size() > 1 && bytes_ > capacity_bytes()) drop(std::prev(order_.end()));
+}
+
+void BlockCache::drop(Order::iterator entry) {
+  bytes_ -= bytes_held_by(entry->second.contents);
+  versions_.erase(entry->first);
+  order_.erase(entry);
+}
+
+}  // namespace tarn::workspace

@@ -1,0 +1,72 @@
+// The next contents of a block, as one launch writes them in place.
+#pragma once
+
+#include <mutex>
+
+#include "base/layout/overlap.hpp"
+#include "worker/workspace/array.hpp"
+#include "worker/workspace/pager.hpp"
+
+namespace tarn::workspace {
+
+// A box of a block's elements, packed.
+struct BoxWrite {
+  Point4 first{};
+  Point4 count{};
+  Buffer values;
+  TARN_FIELDS(first, count, values)
+};
+
+// A draft's values, and a mark for each that is written. They are in memory while a copy exists.
+class DenseWrites {
+ public:
+  DenseWrites(BlockMemory values, BlockMemory marks)
+      : values_(std::move(values)), marks_(std::move(marks)) {}
+
+  std::byte* values() const { return values_.data(); }
+  detail::Mark* marks() const { return reinterpret_cast<detail::Mark*>(marks_.data()); }
+  bool is_marked(std::uint32_t offset) const { return marks()[offset] == detail::Mark::kWritten; }
+  // Marks a box of elements whose values have been filled in.
+  void mark(const layout::Selection& box) const;
+  // Gives the elements that are not marked their old values.
+  void fill_unmarked(const OpenArray& array, const std::byte* old) const;
+
+ private:
+  BlockMemory values_;
+  BlockMemory marks_;
+};
+
+// Several threads may fill it at once. Members that can fail may wait for the disk.
+class Draft : public std::enable_shared_from_this<Draft> {
+ public:
+  Draft(const OpenArray& array, BlockNumber block, Pager& pager);
+
+  Result<DenseWrites> open();
+  // For a writer that sees to every element, and so needs no marks.
+  Result<BlockMemory> open_whole();
+  Status put(const BoxWrite& box);
+
+  // These are for when the writing has ended.
+  std::size_t count_written();
+  bool is_complete() { return count_written() == size_; }
+  const Page& values() const { return values_; }
+
+ private:
+  struct Opening;
+
+  Result<BlockMemory> hold_values();  // Needs the mutex.
+  void close(const BlockMemory& marks);
+
+  const OpenArray& array_;
+  Pager& pager_;
+  const Point4 extents_;  // Without padding.
+  const std::size_t size_;
+
+  std::mutex mutex_;
+  Page values_;
+  Page marks_;  // Empty if nothing is written, or everything.
+  std::size_t openings_ = 0;
+  std::size_t written_ = 0;  // As of when it was last closed.
+};
+
+}  // namespace tarn::workspace

@@ -1,0 +1,136 @@
+#include "worker/workspace/increments.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+
+#include "tarn/detail/exact_sum.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+using detail::from_bits;
+using detail::to_bits;
+
+// A counting sort, on as few of an offset's bits at a time as keep its counts in cache.
+TermList by_offset(TermList list, std::size_t elements) {
+  if (list.is_uniform()) list.terms.resize(list.offsets.size(), Bits{list.terms.front()});
+  if (std::ranges::is_sorted(list.offsets)) return list;
+  constexpr int kDigitBits = 9;
+  TermList moved = list;
+  for (int shift = 0; (elements - 1) >> shift != 0; shift += kDigitBits) {
+    std::array<std::size_t, 1 << kDigitBits> next{};
+    for (const std::uint32_t offset : list.offsets) ++next[(offset >> shift) % next.size()];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), std::size_t{0});
+    for (std::size_t k = 0; k < list.offsets.size(); ++k) {
+      const std::size_t place = next[(list.offsets[k] >> shift) % next.size()]++;
+      moved.offsets[place] = list.offsets[k];
+      moved.terms[place] = list.terms[k];
+    }
+    std::swap(list, moved);
+  }
+  return list;
+}
+
+}  // namespace
+
+Bits add_terms(ElementType type, Bits value, std::span<const Bits> terms) {
+  if (!is_float(type))
+    return std::accumulate(terms.begin(), terms.end(), value) &
+           (~Bits{0} >> (64 - 8 * size_of(type)));
+  absl::InlinedVector<double, 8> all{from_bits<double>(term_of(type, value))};
+  for (const Bits term : terms) all.push_back(from_bits<double>(term));
+  return type == ElementType::float32 ? to_bits(detail::exact_sum_to_float(all.data(), all.size()))
+                                      : to_bits(detail::exact_sum(all.data(), all.size()));
+}
+
+void merge_term(ElementType type, Terms& terms, Bits term) {
+  if (!terms.empty() && !is_float(type)) {
+    terms.front() += term;
+    return;
+  }
+  for (Bits& held : terms) {
+    auto sum = from_bits<double>(held);
+    const double dropped = add_exactly(sum, from_bits<double>(term));
+    if (!std::isfinite(sum) && to_bits(sum) == term) return;
+    held = to_bits(sum);
+    if (dropped == 0 && std::isfinite(sum)) return;
+    term = to_bits(dropped);
+  }
+  terms.push_back(term);
+}
+
+void TermList::append(const TermList& more) {
+  if (!is_uniform() || !more.is_uniform() || terms != more.terms) {
+    if (is_uniform()) terms.resize(offsets.size(), Bits{terms.front()});
+    terms.insert(terms.end(), more.terms.begin(), more.terms.end());
+    if (more.is_uniform()) terms.resize(offsets.size() + more.offsets.size(), more.terms.front());
+  }
+  offsets.insert(offsets.end(), more.offsets.begin(), more.offsets.end());
+}
+
+// Terms wait even once there are sums, so that many are merged while those are in cache.
+void Increments::add(TermList more) {
+  if (more.offsets.empty()) return;
+  if (listed_.offsets.empty()) {
+    listed_ = std::move(more);
+  } else {
+    listed_.append(more);
+  }
+  if (listed_.offsets.size() >= (is_merged() ? ripe_at_ / 4 : ripe_at_)) merge();
+}
+
+// Adding -0 to a float changes nothing, not even the sign of a zero.
+Bits Increments::nothing() const { return is_float(type_) ? to_bits(-0.0) : 0; }
+
+void Increments::merge() {
+  const TermList listed = std::exchange(listed_, {});
+  if (!is_merged()) {
+    const std::size_t lows = is_float(type_) ? elements_ : 0;
+    std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
+    high_ = {reinterpret_cast<Bits*>(sums), elements_};
+    low_ = {reinterpret_cast<double*>(sums) + elements_, lows};
+    std::ranges::fill(high_, nothing());
+    std::ranges::fill(low_, 0);
+  }
+  constexpr std::size_t kAhead = 32;
+  const std::size_t count = listed.offsets.size();
+  for (std::size_t k = 0; k < count; ++k) {
+    if (k + kAhead < count) __builtin_prefetch(&high_[listed.offsets[k + kAhead]], 1);
+    add_merged(listed.offsets[k], listed.term(k));
+  }
+  ripe_at_ = elements_ + 8 * listed_.offsets.size();  // What is left may never merge.
+}
+
+TermList Increments::take() {
+  if (is_merged()) merge();
+  for (std::uint32_t offset = 0; offset < high_.size(); ++offset) {
+    if (high_[offset] != nothing()) list(offset, high_[offset]);
+    if (!low_.empty() && low_[offset] != 0) list(offset, to_bits(low_[offset]));
+  }
+  high_ = {};
+  low_ = {};
+  sums_.reset();
+  ripe_at_ = elements_;
+  return std::exchange(listed_, {});
+}
+
+void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
+                       absl::FunctionRef<void(std::uint32_t, Bits)> store) {
+  TermList all = take();
+  if (!is_float(type_)) {
+    const Bits mask = add_terms(type_, ~Bits{0}, {});
+    for (std::size_t k = 0; k < all.offsets.size(); ++k)
+      store(all.offsets[k], (load(all.offsets[k]) + all.term(k)) & mask);
+    return;
+  }
+  const TermList sorted = by_offset(std::move(all), elements_);
+  for (std::size_t first = 0, end = 0; first < sorted.terms.size(); first = end) {
+    const std::uint32_t offset = sorted.offsets[first];
+    while (end < sorted.terms.size() && sorted.offsets[end] == offset) ++end;
+    store(offset, add_terms(type_, load(offset), {&sorted.terms[first], end - first}));
+  }
+}
+
+}  // namespace tarn::workspace

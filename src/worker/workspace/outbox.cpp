@@ -1,0 +1,54 @@
+#include "worker/workspace/outbox.hpp"
+
+#include <algorithm>
+
+namespace tarn::workspace {
+
+Outbox::Pending& Outbox::start(const OpenArray& array, BlockNumber block) {
+  const Slot slot = array.spec.slot;
+  if (slot >= tables_.size()) tables_.resize(slot + 1);
+  if (tables_[slot].data() == nullptr)
+    tables_[slot] = BlockTable<Pending*>(array.layout.block_count());
+  pending_.push_back(
+      {slot, block, low_shift(array, block), array.spec.type, {}, Increments(array.shape)});
+  tables_[slot][block] = &pending_.back();
+  listed_bytes_ += sizeof(Pending);
+  return pending_.back();
+}
+
+void Outbox::add(std::span<const detail::Increment> increments, const Snapshot& snapshot) {
+  for (const auto& [slot, block, place, bits] : increments) {
+    Pending* pending = find(slot, block);
+    if (pending == nullptr) [[unlikely]]
+      pending = &start(*snapshot.array(slot), block);
+    add(*pending, place - pending->shift, term_of(pending->type, bits));
+  }
+}
+
+void Outbox::merge(Increments& increments) {
+  listed_bytes_ -= increments.listed_bytes();
+  increments.merge();
+  listed_bytes_ += increments.listed_bytes();
+  merged_bytes_ += increments.merged_bytes();
+}
+
+// Merged sums don't grow, so they are kept for as long as there is room.
+bool Outbox::is_full(std::size_t most_bytes) const {
+  constexpr std::size_t kFlushBytes = std::size_t{4} << 20;
+  return listed_bytes_ >= std::min(kFlushBytes, most_bytes / 8) || merged_bytes_ >= most_bytes / 2;
+}
+
+std::vector<BlockWrites> Outbox::take() {
+  std::vector<BlockWrites> all;
+  all.reserve(pending_.size());
+  for (Pending& pending : pending_) {
+    all.push_back(
+        {pending.slot, pending.block, std::move(pending.assignments), pending.increments.take()});
+    tables_[pending.slot][pending.block] = nullptr;
+  }
+  pending_.clear();
+  listed_bytes_ = merged_bytes_ = 0;
+  return all;
+}
+
+}  // namespace tarn::workspace

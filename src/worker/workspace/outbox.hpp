@@ -1,0 +1,77 @@
+// Gathers writes by block, on their way to the blocks' homes.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "worker/workspace/own_writes.hpp"
+#include "worker/workspace/snapshot.hpp"
+#include "worker/workspace/write_set.hpp"
+
+namespace tarn::workspace {
+
+// What detail::Increment::place holds beyond an offset.
+inline std::uint32_t low_shift(const OpenArray& array, BlockNumber block) {
+  return array.layout.is_cyclic() ? 0 : static_cast<std::uint32_t>(array.layout.shift_of(block));
+}
+
+class Outbox {
+ public:
+  void add(const OpenArray& array, const OwnWrites::Entry& entry, Index iteration) {
+    Pending& pending = pending_for(array, entry.place.block);
+    if (entry.assigned) {
+      pending.assignments.offsets.push_back(entry.place.offset);
+      pending.assignments.values.push_back(*entry.assigned);
+      pending.assignments.iterations.push_back(iteration);
+      listed_bytes_ += kAssignmentBytes;
+    }
+    for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
+  }
+
+  // Their arrays must be in the snapshot.
+  void add(std::span<const detail::Increment> increments, const Snapshot& snapshot);
+
+  // Whether it is time to send, for one who may hold about this much.
+  bool is_full(std::size_t most_bytes) const;
+
+  std::vector<BlockWrites> take();
+
+ private:
+  static constexpr std::size_t kAssignmentBytes = 20;
+
+  struct Pending {
+    Slot slot;
+    BlockNumber block;
+    std::uint32_t shift;
+    ElementType type;
+    Assignments assignments;
+    Increments increments;
+  };
+
+  Pending* find(Slot slot, BlockNumber block) const {
+    return slot < tables_.size() && tables_[slot].data() != nullptr ? tables_[slot][block]
+                                                                    : nullptr;
+  }
+  Pending& pending_for(const OpenArray& array, BlockNumber block) {
+    Pending* pending = find(array.spec.slot, block);
+    return pending != nullptr ? *pending : start(array, block);
+  }
+  void add(Pending& pending, std::uint32_t offset, Bits term) {
+    if (pending.increments.is_merged()) {
+      if (!pending.increments.add_merged(offset, term)) listed_bytes_ += kTermBytes;
+    } else {
+      listed_bytes_ += pending.increments.list(offset, term);
+      if (pending.increments.is_ripe()) [[unlikely]]
+        merge(pending.increments);
+    }
+  }
+  void merge(Increments& increments);
+  Pending& start(const OpenArray& array, BlockNumber block);
+
+  std::deque<Pending> pending_;
+  std::vector<BlockTable<Pending*>> tables_;  // By slot.
+  std::size_t listed_bytes_ = 0;
+  std::size_t merged_bytes_ = 0;
+};
+
+}  // namespace tarn::workspace

@@ -1,0 +1,299 @@
+#include "worker/workspace/pager.hpp"
+
+#include <malloc.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/os/process.hpp"
+
+namespace tarn::workspace {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kThreads = 4;  // As many writes keep a disk busy.
+constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
+constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
+constexpr std::size_t kMostAskedAhead = 16;
+constexpr Duration kUpkeepInterval = 20ms;
+constexpr Duration kShortageInterval = 2ms;
+constexpr Duration kTrimInterval = 250ms;
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Pager::Pager(const Options& options) : spill_(options.folder, options.most_disk_bytes) {
+  set_allowance(options.allowance_bytes);
+}
+
+Pager::~Pager() { threads_.clear(); }
+
+Pager::Fresh Pager::allocate(std::size_t size) {
+  BlockMemory memory(size);
+  const Lock lock(mutex_);
+  Frame& frame = others_.emplace_back(Frame{this, size, std::move(memory)});
+  frame.list = &others_;
+  frame.position = std::prev(others_.end());
+  stir();
+  return {{share(frame, &Frame::keepers), size}, held(frame)};
+}
+
+Status Pager::make_room(std::size_t bytes) {
+  Lock lock(mutex_);
+  return make_room(lock, bytes);
+}
+
+void Pager::set_allowance(std::size_t bytes) {
+  const Lock lock(mutex_);
+  allowance_ = bytes == 0 ? kNoLimit : bytes;
+  work_out_room();
+  stir();
+}
+
+void Pager::watch_shortages(const std::shared_ptr<Task>& task) {
+  const Lock lock(mutex_);
+  std::erase_if(watching_, [](const auto& watcher) { return watcher.expired(); });
+  watching_.push_back(task);
+}
+
+std::shared_ptr<Pager::Frame> Pager::share(Frame& frame, Count count) {
+  ++(frame.*count);
+  settle(frame);
+  return {&frame, [count](Frame* shared) { shared->pager->release(*shared, count); }};
+}
+
+void Pager::release(Frame& frame, Count count) {
+  const Lock lock(mutex_);
+  --(frame.*count);
+  settle(frame);
+  stir();
+}
+
+BlockMemory Pager::held(Frame& frame) {
+  return {{share(frame, &Frame::holders), frame.memory->data()}, frame.size};
+}
+
+Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
+  if (!frame.memory && frame.spilled && !frame.moving) {
+    if (Status status = make_room(lock, frame.size); !status.ok()) return status;
+  }
+  progressed_.wait(lock, [&] { return !frame.moving || (frame.memory && !to_write); });
+  if (!frame.memory) {
+    if (!frame.spilled) return fault(Code::kNotFound, "a block has left memory");
+    frame.moving = true;
+    const BlockMemory memory(frame.size);
+    lock.unlock();
+    const Status status = spill_.read(*frame.spilled, memory);
+    lock.lock();
+    frame.moving = false;
+    progressed_.notify_all();
+    if (!status.ok()) {
+      settle(frame);
+      return status;
+    }
+    frame.memory = memory;
+  }
+  if (to_write && frame.spilled) spill_.erase(*std::exchange(frame.spilled, std::nullopt));
+  return held(frame);
+}
+
+void Pager::settle(Frame& frame) {
+  if (frame.keepers == 0 && frame.spilled && !frame.moving)
+    spill_.erase(*std::exchange(frame.spilled, std::nullopt));
+  if (frame.list != &others_) idle_bytes_ -= frame.size;
+  if (frame.keepers + frame.watchers + frame.holders == 0 && !frame.moving) {
+    frame.list->erase(frame.position);
+    return;
+  }
+  Frames* list = &others_;
+  if (frame.memory && frame.holders == 0 && !frame.moving) {
+    list = frame.spilled || frame.keepers == 0 ? &droppable_ : &unwritten_;
+    idle_bytes_ += frame.size;
+  }
+  if (list == frame.list) return;
+  list->splice(list->end(), *std::exchange(frame.list, list), frame.position);
+  frame.used_at = ++uses_;
+}
+
+Status Pager::make_room(Lock& lock, std::size_t bytes) {
+  const auto fits = [&] { return block_bytes_in_use() + bytes <= room_; };
+  if (fits()) return {};
+  fault_ = {};
+  wanted_bytes_ += bytes;
+  const auto can_evict = [&] {
+    return has_idle_to_spare() && (!droppable_.empty() || (!unwritten_.empty() && fault_.ok()));
+  };
+  while (!fits() && (leaving_bytes_ > 0 || can_evict())) {
+    stir();
+    progressed_.wait_for(lock, kUpkeepInterval);  // Memory is also freed without the pager's help.
+  }
+  wanted_bytes_ -= bytes;
+  stir();
+  return fits() ? Status{} : fault_;
+}
+
+// Some room is kept free, so that writes go on behind the work and not in its way.
+bool Pager::is_above_mark() const {
+  const std::size_t slack = std::min(room_ / 8, kMostSlackBytes);
+  return block_bytes_in_use() + wanted_bytes_ + slack > room_ + leaving_bytes_;
+}
+
+// Without a few, blocks that were read ahead would leave again before they were used.
+std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, kMostSlackBytes); }
+
+void Pager::stir() {
+  const bool above_mark = is_above_mark();
+  if (threads_.empty() &&
+      (above_mark || block_bytes_in_use() + block_bytes_spare() > allowance_ / 4)) {
+    for (int k = 0; k < kThreads; ++k)
+      threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
+  }
+  if (!above_mark) return;
+  paging_ = true;
+  has_work_.notify_one();
+}
+
+void Pager::work(const std::stop_token& stop, bool does_upkeep) {
+  pthread_setname_np(pthread_self(), "tarn-pager");
+  Lock lock(mutex_);
+  for (Time next_upkeep; !stop.stop_requested();) {
+    if (does_upkeep && now() >= next_upkeep) {
+      upkeep(lock);
+      next_upkeep = now() + kUpkeepInterval;
+    }
+    if (is_above_mark() && idle_bytes_ < std::max(room_ / 4, 2 * least_idle_bytes()))
+      note_shortage(lock);
+    if (evict_one(lock) || read_one_ahead(lock)) continue;
+    // It goes back to look after any wake-up, whatever the reason.
+    auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };
+    does_upkeep ? has_work_.wait_until(lock, stop, next_upkeep, is_woken)
+                : has_work_.wait(lock, stop, is_woken);
+  }
+}
+
+bool Pager::evict_one(Lock& lock) {
+  if (!is_above_mark() || !has_idle_to_spare()) return false;
+  const bool writes =
+      !unwritten_.empty() && fault_.ok() &&
+      (droppable_.empty() || unwritten_.front().used_at < droppable_.front().used_at);
+  if (!writes && droppable_.empty()) return false;
+  Frame& frame = (writes ? unwritten_ : droppable_).front();
+  paging_ = evicted_since_trim_ = true;
+  if (writes) {
+    frame.moving = true;
+    settle(frame);
+    leaving_bytes_ += frame.size;
+    stir();
+    lock.unlock();
+    const Result<SpillFile::Entry> entry = spill_.write(*frame.memory);
+    lock.lock();
+    leaving_bytes_ -= frame.size;
+    frame.moving = false;
+    entry.ok() ? void(frame.spilled = *entry) : void(fault_ = entry.status());
+  }
+  if (frame.holders == 0 && (frame.spilled || frame.keepers == 0)) frame.memory.reset();
+  settle(frame);
+  progressed_.notify_all();
+  return true;
+}
+
+// One thread at most, as it may wait for the others to make room.
+bool Pager::read_one_ahead(Lock& lock) {
+  if (asked_ahead_.empty() || reading_ahead_) return false;
+  Frame& frame = *asked_ahead_.front();
+  asked_ahead_.pop_front();
+  reading_ahead_ = true;
+  {
+    const Result<BlockMemory> held = hold(lock, frame, false);  // Whoever needs it meets any fault.
+    lock.unlock();
+  }
+  lock.lock();
+  reading_ahead_ = false;
+  --frame.watchers;
+  settle(frame);
+  return true;
+}
+
+void Pager::note_shortage(Lock& lock) {
+  if (now() < last_shortage_ + kShortageInterval) return;
+  last_shortage_ = now();
+  ++shortages_;
+  const std::vector<std::weak_ptr<Task>> watching = watching_;
+  lock.unlock();
+  for (const std::weak_ptr<Task>& watcher : watching)
+    if (const std::shared_ptr<Task> task = watcher.lock()) (*task)();
+  lock.lock();
+}
+
+// Queues, messages and the bodies' own heap are not counted one by one. Blocks give way to whatever
+// else the process is seen to have.
+void Pager::upkeep(Lock& lock) {
+  const bool trims =
+      evicted_since_trim_ && other_bytes_ > allowance_ / 4 && now() >= last_trim_ + kTrimInterval;
+  if (trims) {
+    evicted_since_trim_ = false;
+    last_trim_ = now();
+  }
+  lock.unlock();
+  if (trims) malloc_trim(0);
+  spill_.shrink();
+  const std::size_t resident = os::private_memory(::getpid());
+  const std::size_t other =
+      resident - std::min(resident, block_bytes_in_use() + block_bytes_spare());
+  lock.lock();
+  other_bytes_ = std::max(other, other_bytes_ - other_bytes_ / 64);
+  work_out_room();
+  const std::size_t room = room_;
+  lock.unlock();
+  release_spare_beyond(room);
+  lock.lock();
+}
+
+// Blocks always have a quarter, or a body that hoards would bring its loop to a standstill.
+void Pager::work_out_room() {
+  const std::size_t allowance = allowance_;
+  room_ = allowance - std::min(other_bytes_ + allowance / 16, allowance / 4 * 3);
+}
+
+Page Page::loose() const {
+  if (!frame_) return *this;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  return {frame_->pager->share(*frame_, &Pager::Frame::watchers), size_};
+}
+
+Result<Buffer> Page::hold() const {
+  if (!frame_) return zero_block(size_);
+  Pager::Lock lock(frame_->pager->mutex_);
+  const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, false);
+  lock.unlock();
+  return memory.ok() ? Result<Buffer>(memory->freeze()) : memory.status();
+}
+
+Result<BlockMemory> Page::hold_to_write() const {
+  Pager::Lock lock(frame_->pager->mutex_);
+  return frame_->pager->hold(lock, *frame_, true);
+}
+
+Buffer Page::hold_at_once() const {
+  if (!frame_) return zero_block(size_);
+  Pager::Lock lock(frame_->pager->mutex_);
+  if (!frame_->memory) return {};
+  const BlockMemory memory = frame_->pager->held(*frame_);
+  lock.unlock();
+  return memory.freeze();
+}
+
+void Page::ask_ahead() const {
+  if (!frame_) return;
+  Pager& pager = *frame_->pager;
+  const Pager::Lock lock(pager.mutex_);
+  if (frame_->memory || !frame_->spilled || pager.asked_ahead_.size() >= kMostAskedAhead) return;
+  ++frame_->watchers;
+  pager.asked_ahead_.push_back(frame_.get());
+  pager.has_work_.notify_one();
+}
+
+}  // namespace tarn::workspace

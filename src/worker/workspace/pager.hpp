@@ -1,0 +1,158 @@
+// Keeps a worker within its memory, by moving the blocks that nobody holds out of it.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/scheduler.hpp"
+#include "worker/workspace/spill_file.hpp"
+
+namespace tarn::workspace {
+
+class Page;
+
+// Any thread may call it. It must outlive its pages, and what is held of them.
+class Pager {
+ public:
+  struct Options {
+    std::size_t allowance_bytes = 0;  // For the whole process, or 0 for no limit.
+    os::Path folder;
+    std::uint64_t most_disk_bytes = 0;  // Or 0 for no limit.
+  };
+
+  explicit Pager(const Options& options);
+  Pager(const Pager&) = delete;
+  ~Pager();
+
+  // A new page, uninitialised, and held to be written. It never waits, so those who can should call
+  // make_room() first.
+  struct Fresh;
+  Fresh allocate(std::size_t size);
+
+  // Waits until this much more fits, or until all that is left in memory is held. It fails if the
+  // disk does. Not for the loop's thread.
+  Status make_room(std::size_t bytes);
+
+  std::size_t allowance() const { return allowance_; }
+  void set_allowance(std::size_t bytes);
+  // Whether anything has had to leave memory, or soon will.
+  bool is_paging() const { return paging_; }
+
+  // Counts the times that too much was held. Those who hold blocks in case they are wanted again
+  // should let some go when it changes.
+  std::uint64_t shortages() const { return shortages_.load(std::memory_order_relaxed); }
+  // Calls `task`, on a thread of the pager's, at each shortage for as long as it exists.
+  void watch_shortages(const std::shared_ptr<Task>& task);
+
+ private:
+  friend class Page;
+  struct Frame;
+  using Frames = std::list<Frame>;
+  using Lock = std::unique_lock<std::mutex>;
+
+  struct Frame {
+    Pager* pager = nullptr;
+    std::size_t size = 0;
+    std::optional<BlockMemory> memory;
+    std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
+    std::uint32_t keepers = 0;
+    std::uint32_t watchers = 0;
+    std::uint32_t holders = 0;
+    bool moving = false;  // To or from the disk.
+    std::uint64_t used_at = 0;
+    Frames* list = nullptr;
+    Frames::iterator position;
+  };
+  using Count = std::uint32_t Frame::*;
+
+  // All but the first two need the mutex.
+  void release(Frame& frame, Count count);
+  void work(const std::stop_token& stop, bool does_upkeep);
+  std::shared_ptr<Frame> share(Frame& frame, Count count);
+  BlockMemory held(Frame& frame);
+  Result<BlockMemory> hold(Lock& lock, Frame& frame, bool to_write);
+  // Puts a frame where its state says, which may end it.
+  void settle(Frame& frame);
+  Status make_room(Lock& lock, std::size_t bytes);
+  bool is_above_mark() const;
+  std::size_t least_idle_bytes() const;
+  bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
+  void stir();
+  bool evict_one(Lock& lock);
+  bool read_one_ahead(Lock& lock);
+  void note_shortage(Lock& lock);
+  void upkeep(Lock& lock);
+  void work_out_room();
+
+  SpillFile spill_;
+  std::atomic<std::size_t> allowance_;
+  std::atomic<bool> paging_ = false;
+  std::atomic<std::uint64_t> shortages_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any has_work_;
+  std::condition_variable progressed_;
+  // The first two are in memory and not held, least recently used first.
+  Frames droppable_;
+  Frames unwritten_;
+  Frames others_;
+  std::size_t idle_bytes_ = 0;     // In the first two.
+  std::size_t leaving_bytes_ = 0;  // Being written.
+  std::size_t wanted_bytes_ = 0;   // By those who wait for room.
+  std::size_t room_ = 0;           // For all BlockMemory.
+  std::size_t other_bytes_ = 0;    // The rest of the process, at its recent peak.
+  std::uint64_t uses_ = 0;
+  Status fault_;  // Of the last write. No more are tried until somebody needs room.
+  std::deque<Frame*> asked_ahead_;
+  bool reading_ahead_ = false;
+  std::vector<std::weak_ptr<Task>> watching_;
+  Time last_shortage_;
+  Time last_trim_;
+  bool evicted_since_trim_ = false;
+  std::vector<std::jthread> threads_;  // Started once there is much in memory.
+};
+
+// Bytes that are in memory for as long as somebody *holds* them, and may otherwise be on disk.
+// Copies refer to the same bytes.
+class Page {
+ public:
+  Page() = default;
+  static Page zeros(std::size_t size) { return {nullptr, size}; }
+
+  bool empty() const { return size_ == 0; }
+  std::size_t size() const { return size_; }
+  bool operator==(const Page& other) const { return frame_.get() == other.frame_.get(); }
+
+  // The same bytes, for one who can get them elsewhere. Once only such pages refer to them they are
+  // dropped rather than written, and hold() then fails with kNotFound.
+  Page loose() const;
+
+  // These may wait for the disk. They hold the bytes until the result is dropped.
+  Result<Buffer> hold() const;
+  Result<BlockMemory> hold_to_write() const;
+  // Empty unless they are in memory.
+  Buffer hold_at_once() const;
+  // Starts to read them, if they are on disk.
+  void ask_ahead() const;
+
+ private:
+  friend class Pager;
+  Page(std::shared_ptr<Pager::Frame> frame, std::size_t size)
+      : frame_(std::move(frame)), size_(size) {}
+
+  std::shared_ptr<Pager::Frame> frame_;
+  std::size_t size_ = 0;
+};
+
+struct Pager::Fresh {
+  Page page;
+  BlockMemory memory;
+};
+
+}  // namespace tarn::workspace

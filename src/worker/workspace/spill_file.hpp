@@ -1,0 +1,49 @@
+// Where a worker puts the unsaved writes that its memory has no room for.
+#pragma once
+
+#include <mutex>
+
+#include "base/os/file.hpp"
+#include "store/storage/free_space.hpp"
+#include "worker/workspace/memory.hpp"
+
+namespace tarn::workspace {
+
+// The file has no name, so it goes when its process does. It bypasses the page cache, and is never
+// synced. Any thread may call it. Its faults are all kCannotSpill.
+class SpillFile {
+ public:
+  struct Entry {
+    storage::Extent extent;
+    std::uint64_t checksum = 0;
+  };
+
+  // The file is made when it is first needed. `most_bytes` is 0 for no limit.
+  SpillFile(os::Path folder, std::uint64_t most_bytes)
+      : folder_(std::move(folder)), most_bytes_(most_bytes) {}
+
+  // Fails at the limit, or rather than take the last of the disk from its node.
+  Result<Entry> write(const BlockMemory& memory);
+  // `memory` has the size that was written. Fails if the bytes have changed.
+  Status read(const Entry& entry, const BlockMemory& memory) const;
+  void erase(const Entry& entry);
+  // Gives its space back to the file system, if it holds nothing.
+  void shrink();
+
+ private:
+  Result<storage::Extent> take(std::uint64_t size);
+  // These need `growing_`.
+  Status open();
+  Status grow_to(std::uint64_t size);
+
+  const os::Path folder_;
+  const std::uint64_t most_bytes_;
+  std::mutex growing_;  // Guards the next two, and is held during system calls.
+  os::Descriptor file_;
+  std::uint64_t file_bytes_ = 0;
+  std::mutex mutex_;
+  storage::FreeSpace space_;
+  std::uint64_t entries_ = 0;
+};
+
+}  // namespace tarn::workspace

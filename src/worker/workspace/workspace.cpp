@@ -1,0 +1,323 @@
+#include "worker/workspace/workspace.hpp"
+
+#include <algorithm>
+
+namespace tarn::workspace {
+namespace {
+
+constexpr std::size_t kBlockRecordBytes = 768;
+constexpr std::size_t kOverlayEntryBytes = 32;
+constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
+constexpr std::size_t kMemoryPerOwnWrite = 512;
+constexpr std::size_t kPackBytes = std::size_t{128} << 10;
+constexpr std::size_t kSavedAhead = 3;
+constexpr std::size_t kMostSavedPerMemory = 8;
+
+void sort_without_repeats(std::vector<BlockKey>& keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+}
+
+}  // namespace
+
+std::size_t Workspace::most_own_writes() const {
+  const std::size_t memory = cache_.memory_bytes();
+  return memory == 0 ? kMostOwnWrites : std::min(kMostOwnWrites, memory / kMemoryPerOwnWrite);
+}
+
+Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
+  Block& held = block(key);
+  const std::lock_guard lock(held.contents_mutex);
+  if (Status status = apply_before(key, held, launch); !status.ok()) return status;
+  Result<Buffer> beneath = beneath_overlay(key, held);
+  if (!beneath.ok() || held.overlay.empty()) return beneath;
+  const Result<Page> contents = merged(key, *beneath, held.overlay);
+  if (!contents.ok()) return contents.status();
+  held.contents = *contents;
+  held.overlay = Overlay();
+  recount(held);
+  return held.contents.hold();
+}
+
+Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
+  if (Block* held = find(key)) {
+    const std::unique_lock lock(held->contents_mutex, std::try_to_lock);
+    if (!lock || !apply_before(key, *held, launch, true).ok() || !held->overlay.empty()) return {};
+    if (!held->contents.empty()) return held->contents.hold_at_once();
+  }
+  return cache_.read_at_once(*array(key.first), key.second, index_of(key));
+}
+
+Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn) {
+  const Result<Block*> held = ready_for_writes(key, turn);
+  if (!held.ok()) return held.status();
+  if (Status status = pager_.make_room(array(key.first)->shape.bytes()); !status.ok())
+    return status;
+  const std::lock_guard lock((*held)->pending_mutex);
+  return write_set(key, **held, turn).draft();
+}
+
+Status Workspace::add_writes(BlockWrites writes, Turn turn) {
+  const BlockKey key{writes.slot, writes.block};
+  const Result<Block*> held = ready_for_writes(key, turn);
+  if (!held.ok()) return held.status();
+  std::unique_lock lock((*held)->pending_mutex);
+  WriteSet& all = write_set(key, **held, turn);
+  const std::size_t before = all.listed_bytes();
+  all.add(std::move(writes.assignments), std::move(writes.increments));
+  listed_bytes_ += all.listed_bytes() - before;
+  if (before == 0 && all.listed_bytes() > 0) {
+    const std::lock_guard listing(mutex_);
+    listed_.push_back(key);
+  }
+  const std::shared_ptr<Draft> draft = writes.box ? all.draft() : nullptr;
+  lock.unlock();
+  return draft ? draft->put(*writes.box) : Status{};
+}
+
+bool Workspace::takes_writes_at_once(const BlockKey& key, std::uint32_t launch) {
+  if (pager_.is_paging() || has_many_lists()) return false;
+  Block& held = block(key);
+  const std::lock_guard lock(held.pending_mutex);
+  return held.pending.empty() || held.pending.front().first.launch >= launch;
+}
+
+bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
+  Block& held = block(key);
+  const std::lock_guard lock(held.pending_mutex);
+  return !held.pending.empty() && held.pending.back().first.launch == launch &&
+         held.pending.back().second.surely_covers_block();
+}
+
+std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
+  std::unique_lock lock(mutex_);
+  std::vector<BlockKey> keys = std::move(written_[step]);
+  written_.erase(step);
+  lock.unlock();
+  sort_without_repeats(keys);
+  for (std::size_t k = 0; pager_.is_paging() && k + kSavedAhead < keys.size(); ++k) {
+    Block& held = block(keys[k]);
+    const std::lock_guard pending(held.pending_mutex);
+    held.saved_later = keys[k + kSavedAhead];
+  }
+  return keys;
+}
+
+Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                                      const blocks::Stamp& stamp) {
+  Block& held = block(key);
+  ask_ahead_of_saving(held, step, launch);
+  const std::lock_guard lock(held.contents_mutex);
+  if (Status status = apply_before(key, held, launch); !status.ok()) return status;
+  Edit edit = std::move(held.unsaved[step]);
+  held.unsaved.erase(step);
+  recount(held);
+  if (held.unsaved.empty())
+    saved_bytes_ += held.contents.size() - std::exchange(held.saved_bytes, held.contents.size());
+  if (edit.whole.empty()) return Change{{}, std::move(edit.overlay), edit.uses_old};
+
+  Result<Buffer> whole = edit.whole.hold();
+  if (whole.ok() && !edit.overlay.empty()) {
+    const Result<Page> contents = merged(key, *whole, edit.overlay);
+    if (!contents.ok()) return contents.status();
+    edit.whole = *contents;
+    whole = edit.whole.hold();
+  }
+  if (!whole.ok()) return whole.status();
+  // A version that a later step has replaced would only take up memory.
+  if (held.unsaved.empty())
+    cache_.remember(array(key.first)->spec.id, key.second, stamp, edit.whole);
+  return Change{std::move(*whole), {}, edit.uses_old};
+}
+
+void Workspace::ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch) {
+  std::unique_lock pending(saved.pending_mutex);
+  const std::optional<BlockKey> key = std::exchange(saved.saved_later, std::nullopt);
+  pending.unlock();
+  if (!key) return;
+  Block& later = block(*key);
+  const std::unique_lock lock(later.contents_mutex, std::try_to_lock);
+  if (!lock || !apply_before(*key, later, launch, true).ok()) return;
+  if (const auto edit = later.unsaved.find(step); edit != later.unsaved.end())
+    edit->second.whole.ask_ahead();
+}
+
+Workspace::Block* Workspace::find(const BlockKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(key);
+  return found == blocks_.end() ? nullptr : &found->second;
+}
+
+Workspace::Block& Workspace::block(const BlockKey& key) {
+  const std::lock_guard lock(mutex_);
+  return blocks_[key];
+}
+
+LogIndex Workspace::index_of(const BlockKey& key) const {
+  return home_of(array(key.first)->layout.group_of(key.second))->index;
+}
+
+Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
+  const std::uint32_t launch = turn.launch;
+  Status status = check_limits(turn.step);
+  if (status.ok() && has_many_lists()) status = pack_lists();
+  if (status.ok() && pager_.is_paging()) status = pager_.make_room(0);
+  if (!status.ok()) return status;
+  Block& held = block(key);
+  {
+    const std::lock_guard lock(held.pending_mutex);
+    if (held.pending.empty() || held.pending.front().first.launch >= launch) return &held;
+  }
+  const std::lock_guard lock(held.contents_mutex);
+  status = apply_before(key, held, launch);
+  return status.ok() ? Result<Block*>(&held) : status;
+}
+
+WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
+  if (block.pending.empty() || block.pending.back().first.launch != turn.launch) {
+    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_));
+    record_bytes_ += kBlockRecordBytes;
+    const std::lock_guard lock(mutex_);
+    written_[turn.step].push_back(key);
+  }
+  return block.pending.back().second;
+}
+
+Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
+                               bool at_once) {
+  while (block.fault.ok()) {
+    decltype(block.pending) oldest;
+    {
+      const std::lock_guard lock(block.pending_mutex);
+      if (block.pending.empty() || block.pending.front().first.launch >= launch) break;
+      if (at_once && !block.pending.front().second.is_only_a_complete_draft()) return {Code::kBusy};
+      oldest.splice(oldest.begin(), block.pending, block.pending.begin());
+    }
+    auto& [turn, writes] = oldest.front();
+    listed_bytes_ -= writes.listed_bytes();
+    record_bytes_ -= kBlockRecordBytes;
+    block.fault = apply(key, block, turn.step, writes);
+    recount(block);
+  }
+  return block.fault;
+}
+
+Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& block) {
+  if (!block.contents.empty()) return block.contents.hold();
+  return cache_.read(*array(key.first), key.second, index_of(key));
+}
+
+Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes) {
+  const OpenArray& open = *array(key.first);
+  Status status =
+      writes.is_only_a_complete_draft() ? Status{} : pager_.make_room(open.shape.bytes());
+  if (!status.ok()) return status;
+  Buffer loaded;
+  const auto beneath = [&]() -> const Buffer& {
+    if (!loaded.empty()) return loaded;
+    const Result<Buffer> result = beneath_overlay(key, block);
+    status = result.status();
+    return loaded = result.ok() ? *result : zero_block(open.shape.bytes());
+  };
+  const auto old_element = [&](std::uint32_t offset) {
+    const auto found = block.overlay.find(offset);
+    return found != block.overlay.end() ? found->second : open.load(beneath().data(), offset);
+  };
+  const auto old_block = [&] { return with_overlay(open, beneath(), block.overlay); };
+
+  Result<Edit> edit = writes.resolve(old_element, old_block);
+  if (!edit.ok()) return edit.status();
+  Edit& unsaved = block.unsaved[step];
+  for (const auto& [offset, value] : edit->overlay)
+    block.overlay[offset] = unsaved.overlay[offset] = value;
+  // An overlay can't leave memory, and a whole block can.
+  const bool is_cramped = record_bytes_ > pager_.allowance() / 8;
+  if (unsaved.overlay.size() > overlay_limit(open) / (is_cramped ? 16 : 1) && edit->whole.empty()) {
+    const Result<Page> whole = merged(key, beneath(), block.overlay);
+    if (!whole.ok()) return whole.status();
+    *edit = {.whole = *whole, .uses_old = true};
+  }
+
+  // Old contents that the step itself wrote in full are no dependency, and nor is what it
+  // overwrites in full.
+  if (edit->uses_old) {
+    unsaved.uses_old |= unsaved.whole.empty();
+  } else if (!edit->whole.empty()) {
+    unsaved.uses_old = false;
+  }
+  if (!edit->whole.empty()) {
+    block.contents = unsaved.whole = edit->whole;
+    block.overlay = Overlay();
+    unsaved.overlay = Overlay();
+    cache_.forget(open.spec.id, key.second);
+  }
+  return status;
+}
+
+Result<Page> Workspace::merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay) {
+  if (Status status = pager_.make_room(beneath.size()); !status.ok()) return status;
+  const Pager::Fresh fresh = pager_.allocate(beneath.size());
+  copy_with_overlay(*array(key.first), beneath, overlay, fresh.memory);
+  return fresh.page;
+}
+
+void Workspace::recount(Block& block) {
+  std::size_t bytes = kBlockRecordBytes + block.overlay.size() * kOverlayEntryBytes;
+  for (const auto& [step, edit] : block.unsaved) bytes += edit.overlay.size() * kOverlayEntryBytes;
+  record_bytes_ += bytes - std::exchange(block.counted_bytes, bytes);
+  if (!block.unsaved.empty()) saved_bytes_ -= std::exchange(block.saved_bytes, 0);
+}
+
+// At a limit, the caller moves a step that follows others to a new workspace.
+Status Workspace::check_limits(std::uint32_t step) {
+  const std::size_t memory = cache_.memory_bytes();
+  if (newest_step_.exchange(step) != step && memory != 0 &&
+      saved_bytes_ > kMostSavedPerMemory * memory)
+    return fault(Code::kLimit, "a worker still holds too much of the steps before it");
+  const std::size_t limit = memory / 4 * 3;
+  if (limit == 0 || record_bytes_ <= limit) return {};
+  return fault(Code::kLimit,
+               "it writes so many blocks that their records would take more than the {} MiB that a "
+               "node has for them. It has written nothing. Write fewer blocks in one loop or step, "
+               "use larger blocks, or give the nodes more with --memory",
+               limit >> 20);
+}
+
+bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.allowance() / 16; }
+
+// Neighbouring blocks' lists share a page. Applying the blocks in order then reads each page once,
+// as in merging the runs of a sort.
+Status Workspace::pack_lists() {
+  const std::lock_guard packing(packing_);
+  if (!has_many_lists()) return {};
+  std::unique_lock lock(mutex_);
+  std::vector<BlockKey> keys = std::exchange(listed_, {});
+  lock.unlock();
+  sort_without_repeats(keys);
+
+  std::optional<Pager::Fresh> pack;
+  std::size_t used = 0;
+  for (const BlockKey& key : keys) {
+    if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
+    Block& held = block(key);
+    const std::lock_guard pending(held.pending_mutex);
+    for (auto& [turn, writes] : held.pending) {
+      if (writes.listed_bytes() == 0) continue;
+      listed_bytes_ -= writes.listed_bytes();
+      const Payload pieces = writes.pack();
+      const std::size_t size = size_of(pieces);
+      if (!pack || used + size > pack->page.size()) {
+        pack = pager_.allocate(size > kPackBytes / 4 ? size : kPackBytes);
+        used = 0;
+      }
+      writes.add({pack->page, used, size});
+      for (const Buffer& piece : pieces) {
+        std::ranges::copy(piece.bytes(), pack->memory.data() + used);
+        used += piece.size();
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tarn::workspace

@@ -1,0 +1,123 @@
+// One worker's part of a snapshot, and of the unsaved writes on top of it.
+//
+// Each group has one *home*, the worker that holds its blocks for this workspace. The caller
+// numbers its launches, and starts one only when the one before has finished everywhere. So whoever
+// asks for a block on behalf of launch n proves that the writes of earlier launches are complete,
+// and they are applied then.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "worker/workspace/block_cache.hpp"
+#include "worker/workspace/snapshot.hpp"
+#include "worker/workspace/write_set.hpp"
+
+namespace tarn::workspace {
+
+// A launch's number in its workspace, and the number of the step that it is part of.
+struct Turn {
+  std::uint32_t launch = 0;
+  std::uint32_t step = 0;
+  TARN_FIELDS(launch, step)
+};
+
+using BlockKey = std::pair<Slot, BlockNumber>;
+
+// An Edit whose block is held in memory.
+struct Change {
+  Buffer whole;
+  Overlay overlay;
+  bool uses_old = false;
+};
+
+// Any thread may call it, but those that can fail may wait for the disk or the store, and are not
+// for the loop's. They fail with kCannotSpill if the unsaved writes fit neither memory nor disk,
+// and with kLimit if so many blocks are written that their records take three quarters of the
+// node's memory.
+class Workspace : public Snapshot {
+ public:
+  Workspace(WorkspaceSpec spec, BlockCache& cache)
+      : Snapshot(std::move(spec)), cache_(cache), pager_(cache.pager()) {}
+
+  // Bounds the writes of one iteration, which are kept apart until it ends.
+  std::size_t most_own_writes() const;
+
+  // The block as this launch sees it.
+  Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
+  // The same, or empty if that would wait or take long.
+  Buffer read_at_once(const BlockKey& key, std::uint32_t launch);
+
+  // Space for a launch's own elements.
+  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn);
+  Status add_writes(BlockWrites writes, Turn turn);
+  // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
+  bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
+  // Whether a launch is known to have replaced the whole block.
+  bool is_covered(const BlockKey& key, std::uint32_t launch);
+
+  std::vector<BlockKey> written_in(std::uint32_t step);
+  // What a step, whose launches all come before `launch`, did to a block. It is given once, and a
+  // whole block stays in memory until it is dropped. The cache notes that the block will have
+  // `stamp` if its transaction commits.
+  Result<Change> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                             const blocks::Stamp& stamp);
+
+ private:
+  struct Block {
+    std::mutex contents_mutex;              // Held while waiting for the disk or the store.
+    Page contents;                          // Empty while it is still the snapshot's.
+    Overlay overlay;                        // On top of `contents`.
+    std::map<std::uint32_t, Edit> unsaved;  // By step.
+    Status fault;  // Set if writes were lost because the contents beneath them could not be read.
+    std::size_t counted_bytes = 0;  // Of the above, in record_bytes_.
+    std::size_t saved_bytes = 0;
+
+    std::mutex pending_mutex;
+    std::list<std::pair<Turn, WriteSet>> pending;
+    std::optional<BlockKey> saved_later;  // What to read ahead when this is saved.
+  };
+
+  Block* find(const BlockKey& key);
+  Block& block(const BlockKey& key);
+  LogIndex index_of(const BlockKey& key) const;
+  // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
+  Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
+  WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
+
+  // These need the block's contents_mutex. With `at_once`, it stops at writes that need work, and
+  // then fails with kBusy.
+  Status apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
+                      bool at_once = false);
+  Result<Buffer> beneath_overlay(const BlockKey& key, const Block& block);
+  Status apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes);
+  Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
+  void recount(Block& block);
+
+  void ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch);
+  Status check_limits(std::uint32_t step);
+  bool has_many_lists() const;
+  Status pack_lists();
+
+  BlockCache& cache_;
+  Pager& pager_;
+  std::atomic<std::size_t> record_bytes_ = 0;  // What can't leave memory.
+  std::atomic<std::size_t> listed_bytes_ = 0;  // In write sets, and not yet packed.
+  // Of contents that have been taken to be saved. They are kept, as the snapshot is older.
+  std::atomic<std::size_t> saved_bytes_ = 0;
+  std::atomic<std::uint32_t> newest_step_ = 0;
+  std::mutex packing_;
+
+  std::mutex mutex_;
+  absl::node_hash_map<BlockKey, Block> blocks_;
+  std::map<std::uint32_t, std::vector<BlockKey>> written_;  // By step, with repeats.
+  std::vector<BlockKey> listed_;  // Blocks that may have lists to pack, with repeats.
+};
+
+}  // namespace tarn::workspace

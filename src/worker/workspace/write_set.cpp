@@ -1,0 +1,203 @@
+#include "worker/workspace/write_set.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace tarn::workspace {
+
+bool BlockWrites::fit(const OpenArray& array) const {
+  const auto inside = [&](const std::vector<std::uint32_t>& offsets) {
+    return offsets.empty() ||
+           *std::max_element(offsets.begin(), offsets.end()) < array.shape.elements();
+  };
+  const bool fits =
+      block < array.layout.block_count() && inside(assignments.offsets) &&
+      inside(increments.offsets) && assignments.values.size() == assignments.offsets.size() &&
+      assignments.iterations.size() == assignments.offsets.size() &&
+      (increments.terms.size() == increments.offsets.size() || increments.terms.size() == 1);
+  return fits && (!box || (array.has_box(box->first, box->count) &&
+                           box->values.size() ==
+                               detail::Lattice{.count = box->count}.size() * array.element_size));
+}
+
+const std::shared_ptr<Draft>& WriteSet::draft() {
+  if (!draft_) draft_ = std::make_shared<Draft>(*array_, block_, *pager_);
+  return draft_;
+}
+
+std::size_t WriteSet::listed_bytes() const {
+  constexpr std::size_t kAssignmentBytes = sizeof(std::uint32_t) + sizeof(Bits) + sizeof(Index);
+  constexpr std::size_t kBatchBytes = 160;
+  return assignments_.size() * kBatchBytes + assignment_count_ * kAssignmentBytes +
+         increments_.count() * 2 * sizeof(Bits);
+}
+
+void WriteSet::add(Assignments assignments, TermList increments) {
+  assignment_count_ += assignments.offsets.size();
+  if (!assignments.offsets.empty()) assignments_.push_back(std::move(assignments));
+  if (assignment_count_ > 2 * array_->shape.elements()) keep_only_winners();
+  increments_.add(std::move(increments));
+}
+
+void WriteSet::keep_only_winners() {
+  constexpr Index kNone = std::numeric_limits<Index>::min();
+  std::vector<std::pair<Index, Bits>> latest(array_->shape.elements(), {kNone, 0});
+  for (const Assignments& batch : std::exchange(assignments_, {})) {
+    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
+      if (batch.iterations[k] >= latest[batch.offsets[k]].first)
+        latest[batch.offsets[k]] = {batch.iterations[k], batch.values[k]};
+    }
+  }
+  Assignments& winners = assignments_.emplace_back();
+  for (std::uint32_t offset = 0; offset < latest.size(); ++offset) {
+    if (latest[offset].first == kNone) continue;
+    winners.offsets.push_back(offset);
+    winners.iterations.push_back(latest[offset].first);
+    winners.values.push_back(latest[offset].second);
+  }
+  assignment_count_ = winners.offsets.size();
+}
+
+WriteSet::Lists WriteSet::take_lists() {
+  assignment_count_ = 0;
+  return {std::exchange(assignments_, {}), increments_.take()};
+}
+
+Payload WriteSet::pack() { return wire::encode(take_lists()); }
+
+// What was packed came first, and among an iteration's assignments the last wins.
+Status WriteSet::unpack() {
+  if (packed_.empty()) return {};
+  const auto add_all = [this](Lists lists) {
+    for (Assignments& batch : lists.assignments) add(std::move(batch), {});
+    add({}, std::move(lists.increments));
+  };
+  Lists newest = take_lists();
+  for (const Packed& packed : packed_) packed.page.ask_ahead();
+  for (const Packed& packed : std::exchange(packed_, {})) {
+    const Result<Buffer> bytes = packed.page.hold();
+    if (!bytes.ok()) return bytes.status();
+    std::optional<Lists> lists = wire::decode<Lists>(bytes->slice(packed.offset, packed.size));
+    TARN_CHECK(lists.has_value());
+    add_all(std::move(*lists));
+  }
+  add_all(std::move(newest));
+  return {};
+}
+
+bool WriteSet::is_only_a_complete_draft() const {
+  return packed_.empty() && listed_bytes() == 0 && draft_ && draft_->is_complete();
+}
+
+bool WriteSet::surely_covers_block() const {
+  if (!draft_) return covers_block(nullptr);
+  if (draft_->is_complete()) return true;
+  if (assignments_.empty() || pager_->is_paging()) return false;
+  const Result<DenseWrites> dense = draft_->open();
+  return dense.ok() && covers_block(&*dense);
+}
+
+// A piece that ran on another worker sends as assignments what would have been dense writes here.
+bool WriteSet::covers_block(const DenseWrites* dense) const {
+  const auto size = static_cast<std::size_t>(array_->layout.indices_of(block_).size());
+  std::size_t covered = dense != nullptr ? draft_->count_written() : 0;
+  if (covered == size || covered + assignment_count_ < size) return covered == size;
+  std::vector<bool> seen(array_->shape.elements());
+  for (const Assignments& batch : assignments_) {
+    for (const std::uint32_t offset : batch.offsets) {
+      if (!seen[offset] && (dense == nullptr || !dense->is_marked(offset))) ++covered;
+      seen[offset] = true;
+    }
+  }
+  return covered == size;
+}
+
+Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
+                               absl::FunctionRef<Buffer()> old_block) {
+  if (is_only_a_complete_draft()) return Edit{draft_->values()};
+  if (Status status = unpack(); !status.ok()) return status;
+  std::optional<DenseWrites> opened;
+  if (draft_) {
+    Result<DenseWrites> dense = draft_->open();
+    if (!dense.ok()) return dense.status();
+    opened = std::move(*dense);
+  }
+  const DenseWrites* dense = opened ? &*opened : nullptr;
+  const bool covered = covers_block(dense);
+  const std::size_t count =
+      assignment_count_ + increments_.count() + (draft_ ? draft_->count_written() : 0);
+  if (!covered && count <= overlay_limit(*array_)) return resolve_few(dense, old_element);
+  return resolve_many(dense, covered, old_block);
+}
+
+template <class Latest, class Store>
+void WriteSet::play_assignments(const DenseWrites* dense, Latest& latest, Store store) const {
+  const layout::Layout& layout = array_->layout;
+  for (const Assignments& batch : assignments_) {
+    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
+      const std::uint32_t offset = batch.offsets[k];
+      Index& winner = latest[offset];
+      if (winner == 0 && dense != nullptr && dense->is_marked(offset))
+        winner = layout.position_of(layout.index_of({block_, offset}));
+      if (batch.iterations[k] < winner) continue;
+      winner = batch.iterations[k];
+      store(offset, batch.values[k]);
+    }
+  }
+}
+
+Edit WriteSet::resolve_few(const DenseWrites* dense,
+                           absl::FunctionRef<Bits(std::uint32_t)> old_element) {
+  Edit edit;
+  const auto store = [&](std::uint32_t offset, Bits value) { edit.overlay[offset] = value; };
+  for (std::uint32_t offset = 0; dense != nullptr && offset < array_->shape.elements(); ++offset)
+    if (dense->is_marked(offset)) store(offset, array_->load(dense->values(), offset));
+  absl::flat_hash_map<std::uint32_t, Index> latest;
+  play_assignments(dense, latest, store);
+  const auto load = [&](std::uint32_t offset) {
+    if (const auto found = edit.overlay.find(offset); found != edit.overlay.end())
+      return found->second;
+    edit.uses_old = true;
+    return old_element(offset);
+  };
+  increments_.apply(load, store);
+  return edit;
+}
+
+Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
+                                    absl::FunctionRef<Buffer()> old_block) {
+  const OpenArray& array = *array_;
+  const Result<BlockMemory> memory =
+      dense != nullptr ? draft_->values().hold_to_write() : draft()->open_whole();
+  if (!memory.ok()) return memory.status();
+  std::byte* block = memory->data();
+  const auto store = [&](std::uint32_t offset, Bits value) { array.store(block, offset, value); };
+  if (!covered) {
+    const Buffer old = old_block();
+    dense != nullptr ? dense->fill_unmarked(array, old.data())
+                     : void(std::ranges::copy(old.bytes(), block));
+  }
+  if (!assignments_.empty()) {
+    const BlockMemory winners(array.shape.elements() * sizeof(Index));
+    std::ranges::fill(winners.bytes(), std::byte{0});
+    auto* latest = reinterpret_cast<Index*>(winners.data());
+    play_assignments(dense, latest, store);
+  }
+  increments_.apply([&](std::uint32_t offset) { return array.load(block, offset); }, store);
+  return Edit{.whole = draft_->values(), .uses_old = !covered};
+}
+
+void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
+                       const BlockMemory& copy) {
+  std::ranges::copy(block.bytes(), copy.data());
+  for (const auto& [offset, value] : overlay) array.store(copy.data(), offset, value);
+}
+
+Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay) {
+  if (overlay.empty()) return block;
+  const BlockMemory copy(block.size());
+  copy_with_overlay(array, block, overlay, copy);
+  return copy.freeze();
+}
+
+}  // namespace tarn::workspace

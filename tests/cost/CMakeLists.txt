@@ -1,1 +1,0 @@
-tarn_test(cost tarn_cost)

@@ -1,0 +1,1 @@
+tarn_test(placement tarn_placement)

@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "placement/lending.hpp"
+#include "placement/links.hpp"
+#include "placement/queues.hpp"
+#include "placement/reach.hpp"
+
+namespace tarn::placement {
+namespace {
+
+TEST(Average, ShrugsOffAnInterruptionButFollowsAChange) {
+  Average time(1);
+  for (const double sample : {3e6, 1e3, 1e3, 1e3, 1e3, 1e3, 3e6}) time.add_time(sample, 4);
+  EXPECT_LT(time.value(), 2500);
+  for (int k = 0; k < 60; ++k) time.add_time(1e5, 4);
+  EXPECT_NEAR(time.value(), 1e5, 2e3);
+}
+
+TEST(Links, KeepsRoundTripAndRateApart) {
+  Links links;
+  for (int k = 0; k < 200; ++k) {
+    links.end(links.begin(NodeId{1}), 100, 1e6);
+    links.end(links.begin(NodeId{1}), 1 << 20, 1e6 + 3.2 * (1 << 20));
+  }
+  EXPECT_NEAR(links.round_trip_ns(), 1e6, 1e4);
+  EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
+  EXPECT_NEAR(links.ns_per_byte(NodeId{1}, 1), 3.2, 0.1);
+}
+
+TEST(Links, DoesNotMistakeItsOwnQueueForASlowLink) {
+  Links links;
+  for (int round = 0; round < 20; ++round) {
+    std::array<Links::Mark, 30> marks;
+    for (Links::Mark& mark : marks) mark = links.begin(NodeId{1});
+    double waited_ns = links.round_trip_ns();
+    for (const Links::Mark& mark : marks) links.end(mark, 1 << 20, waited_ns += 3.2 * (1 << 20));
+  }
+  EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
+}
+
+TEST(RecentReach, HoldsRecentCallsAndForgetsAnOutlier) {
+  Reach usual;
+  usual.include(1, -3);
+  Reach outlier;
+  outlier.include(1, 5000);
+  RecentReach reach;
+  reach.add(outlier);
+  reach.add(usual);
+  EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 5000)));
+  for (int k = 0; k < 600; ++k) reach.add(usual);
+  EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 0)));
+}
+
+TEST(Lending, MovesOnlyIterationsThatAreWorthIt) {
+  const Pace behind{.started = 10'000, .left = 90'000, .elapsed_ns = 100e6, .cpu_ns = 50e6};
+  EXPECT_GT(iterations_to_lend(behind), 1000);
+  Pace cheap = behind;
+  cheap.cpu_ns = 1e5;
+  EXPECT_EQ(iterations_to_lend(cheap), 0);
+  Pace nearly_done = behind;
+  nearly_done.left = 100;
+  EXPECT_EQ(iterations_to_lend(nearly_done), 0);
+  Pace far_away = behind;
+  far_away.round_trip_ns = 50e6;
+  EXPECT_EQ(iterations_to_lend(far_away), 0);
+  EXPECT_EQ(iterations_to_lend({.left = 1000}), 0);
+}
+
+TEST(Lending, SharesTheLastIterationsOut) {
+  EXPECT_EQ(
+      iterations_to_lend(
+          {.started = 10'000, .left = 1600, .elapsed_ns = 200e6, .cpu_ns = 50e6, .borrowers = 14}),
+      101);
+}
+
+constexpr NodeId kOwner{4};
+constexpr std::array kReplicas{kOwner, NodeId{7}, NodeId{9}};
+
+TEST(Queues, SpreadsLongCallsOverReplicasAndLeavesShortOnes) {
+  for (const double ran_ns : {1e3, 5e6}) {
+    Queues queues;
+    queues.begin(kOwner);
+    queues.end(kOwner, 0, ran_ns, 0);
+    std::map<NodeId, int> calls;
+    for (int k = 0; k < 30; ++k) {
+      const NodeId node = queues.choose(kOwner, kReplicas, {}, 0);
+      queues.begin(node);
+      ++calls[node];
+    }
+    EXPECT_EQ(calls[kOwner], ran_ns > 1e6 ? 10 : 30);
+  }
+}
+
+TEST(Queues, GoesBeyondTheReplicasOnlyOnceTheyHaveQueues) {
+  constexpr std::array kOthers{NodeId{1}};
+  Queues queues;
+  queues.begin(kOwner);
+  queues.end(kOwner, 0, 5e6, 0);
+  for (int k = 0; k < 4; ++k) {
+    const NodeId node = queues.choose(kOwner, kReplicas, kOthers, 0);
+    EXPECT_EQ(node == kOthers[0], k == 3);
+    queues.begin(node);
+  }
+}
+
+TEST(Queues, ReturnsToAnOwnerThatWasBusy) {
+  Queues queues;
+  queues.begin(kOwner);
+  queues.end(kOwner, 50e6, 1e3, 0);
+  EXPECT_NE(queues.choose(kOwner, kReplicas, {}, 1e6), kOwner);
+  EXPECT_EQ(queues.choose(kOwner, kReplicas, {}, 500e6), kOwner);
+}
+
+}  // namespace
+}  // namespace tarn::placement
