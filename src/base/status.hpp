@@ -36,6 +36,7 @@ enum class Code : std::uint8_t {
   kGaveWay = 19,      // Waiting might deadlock. Let go of what is held, and start again.
   kOtherTables = 20,  // A worker's static initialisers gave other results. Send them.
   kCannotSpill = 21,  // A worker's disk failed it. Another node's may not.
+  kNeedsSerial = 22,  // A body's iterations depend on one another. Run them one by one.
 };
 
 struct [[nodiscard]] Status {

@@ -27,6 +27,11 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                return_address);
   Reads::Route& route = run_.reads().route(view, block);
   Site& site = site_of(kernel, anchor.source, size);
+  if (run_.launch().is_serial()) {
+    count(site, {Kind::kHere}, size);
+    run_.begin_call(*site.estimates);
+    return nullptr;
+  }
   if (const Party* party = run_.visitor_to({anchor.slot, block})) {
     const NodeId self = run_.launch().host().self.node;
     const Kind at_origin = route.home == self ? Kind::kHere : Kind::kCopy;

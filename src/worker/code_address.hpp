@@ -10,6 +10,8 @@ struct CodeAddress {
   std::uint64_t module = 0;  // Names the build of the executable or library that holds it.
   std::uint64_t offset = 0;
   TARN_FIELDS(module, offset)
+
+  auto operator<=>(const CodeAddress&) const = default;
 };
 
 CodeAddress address_of(const detail::Kernel& kernel);

@@ -34,7 +34,7 @@ bool has_vectors() {
 }  // namespace
 
 DenseRows::DenseRows(const Launch& launch) : launch_(launch) {
-  if (launch.kernel().run_dense_row == nullptr || !has_vectors()) give_up();
+  if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors()) give_up();
 }
 
 Index DenseRows::run(Cursor& cursor) {

@@ -23,6 +23,7 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
 
 const std::byte* Lanes::join() {
   Batch& batch = *joining_;
+  if (run_.launch().is_serial()) return (result_in_place_ = compute(batch, 1)).data();
   if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
   const void* result = run_.suspend(batch.fibers);
   run_.note_shared_work(batch.ns_per_call);
@@ -40,7 +41,12 @@ bool Lanes::run_all() {
 }
 
 void Lanes::run(Batch& batch) {
-  const std::size_t count = batch.fibers.count();
+  Buffer results = compute(batch, batch.fibers.count());
+  run_.wake(std::move(batch.fibers),
+            {.values = std::move(results), .stride = batch.kernel->result_size});
+}
+
+Buffer Lanes::compute(Batch& batch, std::size_t count) {
   const MutableBuffer results(count * batch.kernel->result_size);
   const Scheduler& clock = run_.launch().host().loop;
   const Time start = clock.now();
@@ -48,8 +54,7 @@ void Lanes::run(Batch& batch) {
       {batch.arguments.data(), results.data(), static_cast<int>(count)});
   if (count == kBatchCalls)
     batch.ns_per_call = static_cast<float>((clock.now() - start).count()) / kBatchCalls;
-  run_.wake(std::move(batch.fibers),
-            {.values = results.freeze(), .stride = batch.kernel->result_size});
+  return results.freeze();
 }
 
 }  // namespace tarn::worker

@@ -4,6 +4,7 @@
 #include <list>
 #include <vector>
 
+#include "base/buffer.hpp"
 #include "tarn/lanes.hpp"
 #include "worker/fiber.hpp"
 
@@ -34,11 +35,13 @@ class Lanes {
   };
 
   void run(Batch& batch);
+  Buffer compute(Batch& batch, std::size_t count);
 
   Run& run_;
   std::list<Batch> batches_;
   Batch* joining_ = nullptr;
   Batch* full_ = nullptr;
+  Buffer result_in_place_;
 };
 
 }  // namespace tarn::worker

@@ -1,5 +1,7 @@
 #include "worker/launch.hpp"
 
+#include <future>
+
 namespace tarn::worker {
 
 using workspace::BlockKey;
@@ -34,12 +36,12 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
       message_(std::move(message)),
       kernel_(kernel),
       no_blocks_(message_.most_blocks),
-      reports_due_(kernel == nullptr ? 0 : host.threads) {
-  hands_.reserve(reports_due_ + 1);
-  while (hands_.size() <= reports_due_)
-    hands_.emplace_back(*workspace_, message_.slots, no_blocks_.data());
-  if (const auto* loop = std::get_if<Loop>(&message_.kind)) {
-    pieces_ = std::make_unique<Pieces>(*loop, kernel_->ordered, host.self.node, host.threads);
+      reports_due_(threads()) {
+  const std::size_t seats = kernel == nullptr ? 1 : host.threads + 1;
+  hands_.reserve(seats);
+  while (hands_.size() < seats) hands_.emplace_back(*workspace_, message_.slots, no_blocks_.data());
+  if (std::holds_alternative<Loop>(message_.kind)) {
+    pieces_ = pieces_of(host.self.node);
     state_ = kernel_->load(message_.job.packed.data());
   }
   if (reports_due_ == 0) final_.emplace();
@@ -47,6 +49,13 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
 
 Launch::~Launch() {
   if (state_ != nullptr) kernel_->unload(state_);
+}
+
+std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
+  using enum Pieces::Cut;
+  const Pieces::Cut shared = kernel_->ordered ? kChunks : kBlocks;
+  return std::make_unique<Pieces>(std::get<Loop>(message_.kind), is_serial() ? kSerial : shared,
+                                  runner, host_.threads);
 }
 
 // The copies that the previous launch used come first.
@@ -74,7 +83,7 @@ void Launch::begin() {
   });
   pager_.watch_shortages(on_shortage_);
   const auto* loop = std::get_if<Loop>(&message_.kind);
-  if (loop == nullptr) return;
+  if (loop == nullptr || is_serial()) return;
   if (!loop->stencil) {
     lender_ = std::make_unique<Lender>(*this);
     return lender_->begin();
@@ -157,9 +166,20 @@ Status Launch::load(const BlockKey& key) {
   if (bring(key)) return {};
   read_ahead_of(key);
   hands_[Hand::seat()].heed(pager_, working_bytes() / 2);
-  Result<Buffer> contents = hold(key);
+  Result<Buffer> contents = is_home_of(key) ? hold(key) : await_copy(key);
   if (contents.ok()) take(key, std::move(*contents));
   return contents.status();
+}
+
+// The thread waits, and not just its fiber, so nothing else runs in the middle of an iteration.
+Result<Buffer> Launch::await_copy(const BlockKey& key) {
+  const auto copy = std::make_shared<std::promise<Result<Buffer>>>();
+  std::future<Result<Buffer>> coming = copy->get_future();
+  host_.loop.post([self = shared_from_this(), key, copy] {
+    self->obtain(key, std::nullopt,
+                 [copy](Result<Buffer> contents) { copy->set_value(std::move(contents)); });
+  });
+  return or_give_up(coming.get());
 }
 
 // Once two blocks have been wanted in a loop's order. No block is asked for twice, so reads that
@@ -256,8 +276,7 @@ bool Launch::accept(const StandIn& stand_in) {
   // A copy that was to come by way of the silent worker might now wait for itself.
   loader_.ask_homes_again();
   if (stand_in.node != host_.self.node || !lender_) return false;
-  auto estate = std::make_unique<Pieces>(std::get<Loop>(message_.kind), kernel_->ordered,
-                                         stand_in.silent, host_.threads);
+  auto estate = pieces_of(stand_in.silent);
   if (estate->left() == 0 || !reopen()) return false;
   pieces_->adopt(std::move(estate));
   lender_->begin();

@@ -42,6 +42,16 @@ class Launch : public std::enable_shared_from_this<Launch> {
   ReadLog& read_log() { return read_log_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
+  bool is_serial() const { return message_.serial; }
+  // How many of the worker's threads take part, from the first.
+  std::uint32_t threads() const { return kernel_ == nullptr ? 0 : is_serial() ? 1 : host_.threads; }
+  // Gives the launch up, unless it is serial already. The caller then replaces the workers, prints
+  // "LOOP runs serially, on one thread: WHY", and runs it again as StartLaunch::serial says. A
+  // stencil fails instead. Not for a signal handler.
+  void ask_for_serial(std::string why) {
+    if (!is_serial()) give_up({Code::kNeedsSerial, std::move(why)});
+  }
+
   // The calling thread's. Null for a slot that is not in the snapshot.
   const View* view(Slot slot) const { return hands_[Hand::seat()].view(slot); }
   // A thread that runs bodies asks for these between fibers, and may then let blocks go.
@@ -53,7 +63,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // disk or the store, so it is not for the loop's thread. A fault gives the launch up.
   Result<Buffer> hold(const workspace::BlockKey& key);
   // Like hold(), but brings the block to this thread's hand. It stays there at least until the
-  // thread brings another, or its fiber is suspended or ends.
+  // thread brings another, or its fiber is suspended or ends. A serial launch may load any block.
   Status load(const workspace::BlockKey& key);
   // Like load(), if that needs no wait: the block, or a copy of another home's, is in memory.
   bool bring(const workspace::BlockKey& key);
@@ -136,6 +146,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
  private:
   void send(Peers::Call call);
   bool reopen();
+  std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
+  Result<Buffer> await_copy(const workspace::BlockKey& key);
   const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
   bool is_home_of(const workspace::BlockKey& key) const;
   Buffer hold_at_once(const workspace::BlockKey& key);

@@ -13,11 +13,11 @@ constexpr Index kFewestPiecesPerThread = 64;
 
 }  // namespace
 
-Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t threads)
-    : layout_(loop.layout), ordered_(ordered) {
+Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
+    : layout_(loop.layout), ordered_(cut != Cut::kBlocks) {
   std::set<NodeId> runners;
   for (const auto& [group, runner] : loop.runners) {
-    if (ordered) runners.insert(runners.end(), runner);
+    if (ordered_) runners.insert(runners.end(), runner);
     if (runner != self) continue;
     blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
     total_ += blocks_.front().count * layout_.block_elements();
@@ -26,14 +26,14 @@ Pieces::Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t thread
       std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
   for (const detail::Stretch& group : blocks_)
     if (group.count > 0) first_source_ = layout_.block_at(group.lattice.at(group.begin));
-  if (!ordered || !runners.contains(self)) return;
+  if (!ordered_ || !runners.contains(self)) return;
 
   const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
   const Index position = std::distance(runners.begin(), runners.find(self));
   next_chunk_ = chunks * position / std::ssize(runners);
   end_chunk_ = chunks * (position + 1) / std::ssize(runners);
   total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;
-  first_source_ = next_chunk_;
+  first_source_ = cut == Cut::kSerial ? std::nullopt : std::optional(next_chunk_);
 }
 
 std::optional<Piece> Pieces::next() {

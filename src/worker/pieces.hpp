@@ -17,7 +17,7 @@ inline constexpr Index kPieceIterations = 2048;
 
 struct Piece {
   detail::Stretch iterations;
-  // The block of the loop's layout that it lies in. An ordered reduction's pieces ignore blocks.
+  // The block of the loop's layout that it lies in. Chunks ignore blocks.
   std::optional<BlockNumber> block;
   std::uint64_t chunk = 0;  // For an ordered reduction.
 
@@ -26,7 +26,14 @@ struct Piece {
 
 class Pieces {
  public:
-  Pieces(const Loop& loop, bool ordered, NodeId self, std::uint32_t threads);
+  // Pieces follow the loop's blocks, or else are row-major chunks.
+  enum class Cut : std::uint8_t {
+    kBlocks,
+    kChunks,
+    kSerial,  // Chunks that no other worker may take.
+  };
+
+  Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads);
 
   const layout::Layout& layout() const { return layout_; }
   // Any thread may call these.
@@ -38,7 +45,8 @@ class Pieces {
   // A *source* of pieces is a block of the loop, or an ordered reduction's chunk.
   std::uint64_t source_count() const;
   std::optional<Piece> whole(std::uint64_t source) const;  // Unless it is empty.
-  std::optional<std::uint64_t> first_source() const { return first_source_; }  // This worker's.
+  // This worker's, if its iterations may be sent elsewhere.
+  std::optional<std::uint64_t> first_source() const { return first_source_; }
 
   // While iterations are being sent to their data, a worker that waits for them is not behind.
   bool are_sent() const { return are_sent_; }

@@ -157,8 +157,11 @@ struct StartLaunch {
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;
   std::vector<StandIn> stand_ins;  // All of the workspace's.
+  // One thread of the one runner starts each iteration, in row-major order, once the last has
+  // ended. None is suspended, abandoned or tried twice. Never set for a stencil.
+  bool serial = false;
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins)
+              job, stand_ins, serial)
   using Reply = Outcome;
 };
 

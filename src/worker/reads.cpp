@@ -116,7 +116,7 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = home->node;
-  if (home->node == run_.launch().host().self.node) return known;
+  if (home->node == run_.launch().host().self.node || run_.launch().is_serial()) return known;
   known.kept = run_.launch().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
   const std::optional<NodeId> holder = run_.visits().holder_of({slot, block});
@@ -158,6 +158,7 @@ bool Reads::send_all() {
 // One that comes back to a block after it has left memory does not, and nor do visitors.
 Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
   last_route_ = &known;
+  if (run_.launch().is_serial()) return nullptr;
   if (!std::exchange(known.loaded, true) && run_.guests().empty()) return nullptr;
   if (const auto waiting = on_disk_.find(key); waiting != on_disk_.end()) return &waiting->second;
   if (run_.launch().bring(key) || !run_.launch().is_paging()) return nullptr;

@@ -136,6 +136,8 @@ class Run {
   void assign(Slot slot, const Point4& index, Bits value);
   void add(Slot slot, const Point4& index, Bits increment);
   void end_iteration();
+  // Whether the iteration has. Context::written may say so when it has not.
+  bool has_written();
   // While it scouts, the iteration is noted and left, if it can be.
   bool is_scouting() const { return detail::context.tables == visits_.blind_tables(); }
   void scout(Errand errand, BlockNumber block, std::uint64_t place, const void* return_address);

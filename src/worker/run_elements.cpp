@@ -196,6 +196,17 @@ OwnElement Run::own_element(const View& view, Place place, bool create) {
   return {dense->values() + place.offset * array.element_size, dense->marks() + place.offset};
 }
 
+bool Run::has_written() {
+  keep_increments();
+  for (Slot slot = 0; slot < launch_->message().slots; ++slot) {
+    const View* view = launch_->view(slot);
+    if (view != nullptr && view->array->layout.contains(context.index) &&
+        own_element(*view, view->array->layout.place_of(context.index), false).is_assigned())
+      return true;
+  }
+  return strand_.writes != nullptr && !strand_.writes->entries().empty();
+}
+
 void Run::export_writes(CallRecords& records) {
   keep_increments();
   if (context.written == 0) return;

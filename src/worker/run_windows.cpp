@@ -43,8 +43,8 @@ bool Run::try_in_window(const detail::Kernel& kernel, const workspace::BlockKey&
                         const std::byte* packed) {
   const auto [slot, block] = key;
   const View* view = launch_->view(slot);
-  if (kernel.in_window == nullptr || context.written != 0 || view == nullptr ||
-      view->array->layout.is_cyclic() || view->find(block) == nullptr)
+  if (kernel.in_window == nullptr || launch_->is_serial() || context.written != 0 ||
+      view == nullptr || view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;
   const detail::WindowCalls& calls = *kernel.in_window;
   const auto [entry, is_new] = windows_.try_emplace(&kernel);

@@ -123,7 +123,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   open.visits = {};
   if (previous) open.launch->keep_copies_of(*previous);
   open.launch->begin();
-  for (std::size_t k = 0; *kernel != nullptr && k < executors_.size(); ++k)
+  for (std::size_t k = 0; k < open.launch->threads(); ++k)
     executors_[k]->start(open.launch, k == 0);
   accept_stand_ins(open.launch, open.launch->message().stand_ins);
   open.launch->reply_to(std::move(done));

@@ -15,10 +15,12 @@ struct Setting {
   int threads = 2;
   const char* memory = "4G";
   const char* disk = "0";
+  bool serial = false;
 };
 
 std::string name_of(const Setting& setting) {
-  return fmt::format("{}_{}x{}_{}", setting.suite, setting.nodes, setting.threads, setting.policy);
+  return fmt::format("{}_{}x{}_{}", setting.suite, setting.nodes, setting.threads,
+                     setting.serial ? "serial" : setting.policy);
 }
 
 void PrintTo(const Setting& setting, std::ostream* stream) { *stream << name_of(setting); }
@@ -32,6 +34,7 @@ TEST_P(Scenarios, Pass) {
   Command command =
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
+  command.environment["TARN_SERIAL"] = setting.serial ? "1" : "0";
   command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
@@ -79,6 +82,9 @@ std::vector<Setting> settings() {
       all.push_back({suite, 4, policy});
   for (const char* policy : {"adaptive", "ship", "fetch", "random"})
     all.push_back({"BeyondMemory", 3, policy, 2, "16M"});
+  for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
+    all.push_back({.suite = suite, .nodes = 4, .policy = "random", .serial = true});
+  all.push_back({.suite = "Serial", .memory = "16M", .serial = true});
   return all;
 }
 

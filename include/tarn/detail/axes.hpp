@@ -8,10 +8,14 @@
 //     it reads, and fetches the others.
 // Both walk the blocks along their rows. That is invisible unless the body writes or fails. Then
 // the loop fails, which writes nothing, and is run again with one iteration for each result.
+//
+// In all of those, an iteration calls the body many times, and out of order. So a body that writes,
+// or must be serial for another reason, runs in a serial loop over the domain itself.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -39,6 +43,10 @@ struct AxisPlan {
   Index homes = 1;  // How many blocks share those slices out.
 
   Index width_of(const Lattice& strip) const { return is_kept.back() ? strip.count.back() : 1; }
+  // An index's position in its line.
+  Index place_in_line(const Point4& index) const;
+  // The same for all of a line's indices, and for no other line that begins before it ends.
+  std::size_t open_line_of(const Point4& index) const;
   // The index of the result that an index of the domain goes to.
   Point4 result_of(const Point4& index) const;
   // The indices that go to a result.
@@ -56,6 +64,8 @@ struct AxisKernels {
   Kernel results;
   Kernel slices;
   Kernel bundles;  // Empty for an ordered reducer.
+  Kernel indices;  // Only calls the body, once in each iteration.
+  Kernel serial;   // Likewise, and keeps the totals in its state.
   // Gives the answers of one of the merged bundles, and an iteration that made it.
   Point4 (*finish)(const std::byte* bundle, std::array<Bits, kStripResults>& answers) = nullptr;
 };
@@ -64,6 +74,9 @@ struct AxisKernels {
 void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
                std::span<const int> reduced, Slot into, const AnyDomain& results,
                const std::vector<std::byte>& packed);
+
+// If the running iteration has written anything, asks for a serial loop and throws.
+void expect_no_writes();
 
 // Makes a member a loop's body.
 template <class State, auto kMember>
@@ -87,9 +100,15 @@ struct AxisReduction {
     std::array<Total, kStripResults> totals;
   };
 
+  struct OpenLine {
+    Total total;
+    std::array<Value, kAxisChunk> values;
+  };
+
   AxisPlan plan;
   AnyReducer reducer;
   BoundBody body;
+  mutable std::deque<OpenLine> open_lines{};  // In a serial loop.
 
   static AxisReduction unpacked(const std::byte*& in) {
     return {unpack<AxisPlan>(in), unpack<AnyReducer>(in), BoundBody::unpacked(in)};
@@ -102,6 +121,26 @@ struct AxisReduction {
     for (Index begin = 0; begin < line.size(); begin += kAxisChunk)
       add_turn(line, begin, values.data(), kAxisChunk, &total);
     write(result, answer_of(total));
+  }
+
+  [[gnu::noinline]] Value value_at(const Point4& index) const { return body(narrow<Rank>(index)); }
+
+  void run_serially(const Point4& index) const {
+    const Value value = value_at(index);
+    const std::size_t number = plan.open_line_of(index);
+    if (number == open_lines.size()) open_lines.emplace_back();
+    OpenLine& open = open_lines[number];
+    const Point4 result = plan.result_of(index);
+    const Lattice line = plan.line_of(result);
+    const Index place = plan.place_in_line(index);
+    const Index count = place % kAxisChunk + 1;
+    const bool ends = place + 1 == line.size();
+    open.values[count - 1] = value;
+    if (ends || count == kAxisChunk)
+      add_to(open.total, open.values.data(), {line, place + 1 - count, count});
+    if (!ends) return;
+    write(result, answer_of(open.total));
+    open.total.reset();
   }
 
   void run_slice(const Point4& iteration) const {
@@ -191,7 +230,6 @@ struct AxisReduction {
       for (const Lattice& strip : strips) {
         add_turn(strip, begin, values.get(), depth(),
                  std::exchange(next, next + plan.width_of(strip)));
-        if (context.written != 0) throw Error("the body writes, so its results must be kept apart");
       }
     }
   }
@@ -204,15 +242,19 @@ struct AxisReduction {
     stretch.lattice.count[kLast] /= width;
     const Index count = stretch.count = std::min(depth, stretch.lattice.size() - begin);
     evaluate(stretch, width, values, depth);
+    if (context.written != 0) expect_no_writes();
     for (Index w = 0; w < width; ++w, ++stretch.lattice.first[kLast]) {
       for (Index done = 0; done < count; done += stretch.count) {
         stretch.begin = begin + done;
         stretch.count = AnyReducer::kOrdered ? std::min(kAxisChunk, count - done) : count;
-        const auto partial = reducer.fold(values + w * depth + done, stretch);
-        totals[w] ? reducer.template merge<Value>(*totals[w], partial)
-                  : void(totals[w].emplace(partial));
+        add_to(totals[w], values + w * depth + done, stretch);
       }
     }
+  }
+
+  void add_to(Total& total, const Value* values, const Stretch& stretch) const {
+    const auto partial = reducer.fold(values, stretch);
+    total ? reducer.template merge<Value>(*total, partial) : void(total.emplace(partial));
   }
 
   // Calls the body on a stretch of `width` neighbouring lines, along the domain's rows.
@@ -250,6 +292,8 @@ struct AxisReduction {
   static constexpr AxisKernels kernels() {
     AxisKernels all{kernel_for<&AxisReduction::run_result>(),
                     kernel_for<&AxisReduction::run_slice>()};
+    all.indices = kernel_for<&AxisReduction::value_at>();
+    all.serial = kernel_for<&AxisReduction::run_serially>();
     if constexpr (!AnyReducer::kOrdered) {
       all.bundles = kernel_for<&AxisReduction::run_bundle, Bundle>();
       all.bundles.value_size = sizeof(Bundle);

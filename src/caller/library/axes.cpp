@@ -3,6 +3,7 @@
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/loops/open_step.hpp"
+#include "worker/run.hpp"
 
 namespace tarn::detail {
 namespace {
@@ -74,24 +75,74 @@ Status write_bundles(loops::OpenStep& step, const loops::KnownArray& into, const
   return step.put(into, {.extents = into.spec.layout.extents}, values);
 }
 
-// Runs a loop with a block for each of the domain's, on the same node.
-void run_by_blocks(const std::string& what, loops::Program& program, catalog::LayoutSpec spec,
-                   const AxisKernels& kernels, AxisPlan plan, const std::vector<std::byte>& rest) {
-  plan.block = spec.block;
-  const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
-  if (!bundles) choose_slices(plan, spec.shares);
-  spec.block = {1, 1, 1, plan.parts};
-  for (int a = 0; a < kMaxRank; ++a)
-    spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
-  const layout::Layout iterations(spec);
-  const loops::Arrays::Pointer into = library::array_in(program, plan.into);
-  library::run(
-      what, program, {},
-      library::loop_over(spec, bundles ? kernels.bundles : kernels.slices, state_of(plan, rest)),
-      &iterations, [&](loops::OpenStep& step, const worker::Outcome& outcome) {
-        return bundles ? write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes)
-                       : Status{};
-      });
+// One reduction, and the ways to run it. One that throws has written nothing.
+struct Ways {
+  std::string what;
+  loops::Program& program;
+  const AxisKernels& kernels;
+  AxisPlan plan;
+  const std::vector<std::byte>& rest;
+
+  bool must_be_serial() const {
+    return Lattice{.count = plan.extents}.size() > 0 &&
+           program.serial_kernels.has(worker::address_of(kernels.serial));
+  }
+
+  loops::Operation loop(const catalog::LayoutSpec& spec, const Kernel& kernel) const {
+    loops::Operation operation = library::loop_over(spec, kernel, state_of(plan, rest));
+    if (&kernel != &kernels.serial)
+      operation.serial_substitute = worker::address_of(kernels.serial);
+    return operation;
+  }
+
+  void run(const loops::Operation& operation, const library::Sequel& sequel = {}) const {
+    const layout::Layout iterations(std::get<loops::Operation::Loop>(operation.kind).layout);
+    if (iterations.size() > 0) library::run(what, program, {}, operation, &iterations, sequel);
+  }
+
+  // A loop with a block for each of the domain's, on the same node.
+  void by_blocks(catalog::LayoutSpec spec) {
+    plan.block = spec.block;
+    const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
+    if (!bundles) choose_slices(plan, spec.shares);
+    spec.block = {1, 1, 1, plan.parts};
+    for (int a = 0; a < kMaxRank; ++a)
+      spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
+    if (!bundles) return run(loop(spec, kernels.slices));
+    const loops::Arrays::Pointer into = library::array_in(program, plan.into);
+    run(loop(spec, kernels.bundles), [&](loops::OpenStep& step, const worker::Outcome& outcome) {
+      return write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes);
+    });
+  }
+
+  // Throws the error of the lowest index at which the body fails, if there is one.
+  void find_failure(const catalog::LayoutSpec& spec) const {
+    bool passed = false;
+    loops::Operation search = loop(spec, kernels.indices);
+    search.conclude = [&](worker::Outcome& outcome) {
+      passed = true;
+      outcome.failure.emplace();  // So that nothing is saved.
+    };
+    try {
+      run(search);
+    } catch (const Error&) {
+      if (!passed && !must_be_serial()) throw;
+    }
+  }
+};
+
+// Gives the error that it throws, unless another way would do no better.
+std::exception_ptr attempt(absl::FunctionRef<void()> way) {
+  try {
+    way();
+    return nullptr;
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (const Conflict&) {
+    throw;
+  } catch (const Error&) {
+    return std::current_exception();
+  }
 }
 
 }  // namespace
@@ -99,22 +150,32 @@ void run_by_blocks(const std::string& what, loops::Program& program, catalog::La
 void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
                std::span<const int> reduced, Slot into, const AnyDomain& results,
                const std::vector<std::byte>& packed) {
-  const AxisPlan plan = plan_axes(domain, reduced, into, results);
   const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
-  loops::Program& program = library::program(what);
-  const auto spec = loops::layout_for(program, domain);
-  if (spec.ok() && spec->distribution != Distribution::cyclic &&
-      Lattice{.count = domain.extents}.size() > 0) {
-    try {
-      return run_by_blocks(what, program, *spec, kernels, plan, packed);
-    } catch (const OutcomeUnknown&) {
-      throw;
-    } catch (const Conflict&) {
-      throw;
-    } catch (const Error&) {  // It has written nothing. The loop below says what is wrong.
-    }
+  Ways ways{what, library::program(what), kernels, plan_axes(domain, reduced, into, results),
+            packed};
+  const auto spec = loops::layout_for(ways.program, domain);
+  const bool has_indices = spec.ok() && Lattice{.count = domain.extents}.size() > 0;
+  if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
+      !attempt([&] { ways.by_blocks(*spec); }))
+    return;
+  if (!ways.must_be_serial()) {
+    const auto by_results = library::checked(what, loops::layout_for(ways.program, results));
+    const auto error = attempt([&] { ways.run(ways.loop(by_results, kernels.results)); });
+    if (!error) return;
+    if (has_indices && !ways.must_be_serial()) ways.find_failure(*spec);
+    if (!ways.must_be_serial()) std::rethrow_exception(error);
   }
-  run_loop("reduce", source, kernels.results, results, state_of(plan, packed));
+  ways.run(ways.loop(library::checked(what, spec), kernels.serial));
+}
+
+void expect_no_writes() {
+  worker::Run& run = worker::Run::current();
+  if (!run.has_written()) return;
+  constexpr const char* kWhy =
+      "it reduces along axes, and its body writes an array. To keep it parallel, make those writes "
+      "in a forall of their own";
+  run.launch().ask_for_serial(kWhy);
+  throw Error(kWhy);
 }
 
 }  // namespace tarn::detail

@@ -101,6 +101,24 @@ Lattice AxisPlan::line_of(const Point4& result) const {
   return line;
 }
 
+Index AxisPlan::place_in_line(const Point4& index) const {
+  Index place = 0;
+  for (int a = 0; a < kMaxRank; ++a)
+    if (!is_kept[a]) place = place * extents[a] + index[a];
+  return place;
+}
+
+// Lines that differ along an axis before the first reduced one follow each other.
+std::size_t AxisPlan::open_line_of(const Point4& index) const {
+  Index number = 0;
+  bool interleaved = false;
+  for (int a = 0; a < kMaxRank; ++a) {
+    interleaved |= !is_kept[a] && extents[a] > 1;
+    if (interleaved && is_kept[a]) number = number * extents[a] + index[a];
+  }
+  return number;
+}
+
 std::vector<Lattice> AxisPlan::slice(const Point4& iteration) const {
   const Point4 at = block_of(*this, iteration);
   const Index part = iteration[kLast] % parts;

@@ -25,7 +25,7 @@ Result<worker::Outcome> run_with_tables(loops::OpenStep& step, loops::Operation 
 }  // namespace
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
-                                 const loops::Reach& reach, const loops::Operation& operation,
+                                 const loops::Reach& reach, loops::Operation operation,
                                  const layout::Layout* iterations, const Sequel& sequel) {
   if (operation.job.packed.size() > worker::kMaxPackedBytes) {
     raise(what,
@@ -33,6 +33,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
                 "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
                 operation.job.packed.size(), worker::kMaxPackedBytes >> 20));
   }
+  operation.what = what;
   const Time start = program.connection->loop().now();
   program.workers.set_activity(describe_activity(what));
   const std::shared_ptr<void> at_end(

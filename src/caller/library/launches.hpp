@@ -21,7 +21,7 @@ using Sequel = std::function<Status(loops::OpenStep&, const worker::Outcome&)>;
 
 // Runs an operation, and returns its partial results. `iterations` is null for a single call.
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
-                                 const loops::Reach& reach, const loops::Operation& operation,
+                                 const loops::Reach& reach, loops::Operation operation,
                                  const layout::Layout* iterations, const Sequel& sequel = {});
 
 }  // namespace tarn::library

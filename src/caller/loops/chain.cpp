@@ -341,6 +341,8 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       }
       program_.workers.forgive_disks();
       return status;
+    case Code::kNeedsSerial:  // The crew has noted it.
+      return {};
     case Code::kBusy:
       break;
     default:

@@ -130,11 +130,30 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
     return write(*writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);
-  const std::shared_ptr<void> turn = program_.workers.wait_for_globals(operation.job.globals);
+  const bool serial =
+      operation.can_be_serial() && program_.serial_kernels.has(operation.job.kernel);
+  if (serial) program_.serial_kernels.announce(operation);
+  Outcome outcome = run_job(operation, step, serial);
+  if (outcome.status.code != Code::kNeedsSerial) return outcome;
+  program_.serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
+                              outcome.status.message);
+  // Their state has been changed by iterations that will run again.
+  program_.workers.stop();
+  if (!operation.can_be_serial())
+    outcome.status =
+        fault(Code::kBodyFailed,
+              "its body would have to run serially, which it can do only in a forall: {}",
+              outcome.status.message);
+  return outcome;
+}
+
+Outcome Crew::run_job(const Operation& operation, std::uint32_t step, bool serial) {
+  const std::shared_ptr<void> turn =
+      program_.workers.wait_for_globals(operation.job.globals, serial);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner = runner_for(*call, operation.job.packed.size());
     program_.queues.begin(runner);
-    Outcome outcome = launch(worker::SingleCall{runner}, {runner}, operation.job, step);
+    Outcome outcome = launch(worker::SingleCall{runner}, {runner}, operation.job, step, serial);
     program_.queues.end(runner, outcome.traffic.queued_ns, outcome.traffic.ran_ns,
                         now_ns(program_));
     return outcome;
@@ -142,10 +161,11 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   const auto& given = std::get<Operation::Loop>(operation.kind);
   worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
   std::set<NodeId> runners;
-  for (const GroupId group : layout::Layout(loop.layout).groups())
-    runners.insert(loop.runners.emplace_back(group, node_for(group)).second);
+  const auto groups = layout::Layout(loop.layout).groups();
+  for (const GroupId group : groups)
+    runners.insert(loop.runners.emplace_back(group, node_for(serial ? groups[0] : group)).second);
   std::ranges::sort(loop.runners);
-  if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step);
+  if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step, serial);
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
        left -= loop.stencil->depth) {
@@ -183,7 +203,7 @@ NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) co
 }
 
 Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                     const worker::Job& job, std::uint32_t step) {
+                     const worker::Job& job, std::uint32_t step, bool serial) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
   Roll enrolled = roll();
@@ -209,7 +229,8 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
       std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
       std::move(kind),
       job,
-      stand_ins_};
+      stand_ins_,
+      serial};
   Outcome outcome =
       single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
   note_writes(outcome);
@@ -251,7 +272,8 @@ worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
   const auto* loop = std::get_if<worker::Loop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
   if (others.empty() || others.size() == message.nodes.size()) return {};
-  Reply all{.can_spare = !needed_.contains(node) && (loop == nullptr || !loop->stencil)};
+  Reply all{.can_spare =
+                !needed_.contains(node) && !message.serial && (loop == nullptr || !loop->stencil)};
   if (!all.can_spare && lately == Duration{}) return all;
   const worker::AskAbout question{{message.workspace, message.turn.launch}, node, lately.count()};
   const Outcome asked = call_each<Reply>(requests_for(others, roll().program, question),

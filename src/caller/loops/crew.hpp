@@ -42,10 +42,11 @@ class Crew {
                        worker::SaveStep::Reply& gathered);
 
  private:
+  worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial);
   NodeId node_for(GroupId group) const;
   NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                         const worker::Job& job, std::uint32_t step);
+                         const worker::Job& job, std::uint32_t step, bool serial = false);
   worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
   worker::Outcome see_through(worker::StartLaunch message);
   worker::AskAbout::Reply ask_about(NodeId node, Duration lately,

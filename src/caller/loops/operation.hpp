@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -36,6 +37,15 @@ struct Operation {
   // The caller's last part in it, which may yet fail it. It is not repeated in a replay.
   std::function<void(worker::Outcome&)> conclude;
 
+  // Set if its iterations are not the body's, so that it can't be serial. If a worker asks for
+  // that, it fails, and this kernel is marked as the one to run instead.
+  std::optional<worker::CodeAddress> serial_substitute;
+  std::string what;  // Such as "forall at main.cpp:12".
+
+  bool can_be_serial() const {
+    const auto* loop = std::get_if<Loop>(&kind);
+    return !serial_substitute && (loop == nullptr || !loop->stencil);
+  }
   // About how much of the caller's memory it takes.
   std::size_t bytes() const;
 };

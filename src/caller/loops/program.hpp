@@ -5,6 +5,7 @@
 
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/connection.hpp"
+#include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/workers.hpp"
 #include "placement/policy.hpp"
 #include "placement/queues.hpp"
@@ -32,6 +33,7 @@ struct Program {
   Vigil vigil;
   Workers workers;
   placement::Queues queues;
+  SerialKernels serial_kernels;
   std::atomic<Time> garbage_gone_at{};
 };
 

@@ -220,9 +220,11 @@ void Workers::probe_suspects() {
   }
 }
 
-std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals) {
+std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals, bool alone) {
   std::unique_lock lock(mutex_);
-  globals_free_.wait(lock, [&] { return globals_users_ == 0 || globals_ == globals; });
+  globals_free_.wait(
+      lock, [&] { return globals_users_ == 0 || (!alone && !is_alone_ && globals_ == globals); });
+  is_alone_ = alone;
   globals_ = globals;
   ++globals_users_;
   return {nullptr, [this](void*) {

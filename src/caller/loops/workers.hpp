@@ -49,7 +49,7 @@ class Workers {
   void ask_progress(std::function<void(std::optional<double>)> done);
 
   // A worker has one set of globals, so launches that need different ones must take turns.
-  std::shared_ptr<void> wait_for_globals(const Buffer& globals);
+  std::shared_ptr<void> wait_for_globals(const Buffer& globals, bool alone);
 
  private:
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
@@ -76,6 +76,7 @@ class Workers {
   std::condition_variable globals_free_;
   Buffer globals_;
   std::size_t globals_users_ = 0;
+  bool is_alone_ = false;  // The one user shares them with no other, as it may change them.
 };
 
 }  // namespace tarn::loops

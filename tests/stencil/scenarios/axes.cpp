@@ -89,13 +89,55 @@ TEST(Axes, MergeFewResults) {
   }
 }
 
-TEST(Axes, KeepOneResultsWritesFromAnother) {
+TEST(Axes, KeepOneIterationsWritesFromAnother) {
   const auto seen = fresh<Index>("seen", Domain{1});
   const auto lasts = fresh<Index>("lasts", Domain{100});
   const auto count = [=](Index, Index) -> Index { return seen(0) += 1, seen(0); };
   step([&] { reduce(Domain{7, 100}, along(lasts, 0), max, count); });
-  EXPECT_THAT(lasts.get(), Each(7));
+  EXPECT_THAT(lasts.get(), Each(1));
   EXPECT_EQ(+seen(0), 700);
+}
+
+TEST(Axes, MayChangeInPlaceWhatTheyReduce) {
+  for (const Distribution distribution : {Distribution::block, Distribution::cyclic}) {
+    const auto rain = fresh<Index>("rain", Domain{10, 100}.distributed(distribution));
+    const auto totals = fresh<Index>("totals", Domain{100});
+    forall(rain.domain(), [=](Index t, Index x) { rain(t, x) = t * t; });
+    reduce(rain.domain(), along(totals, 0), sum, [=](Index t, Index x) {
+      const Index fell = t > 0 ? rain(t, x) - rain(t - 1, x) : 0;
+      rain(t, x) = fell;
+      return fell;
+    });
+    EXPECT_THAT(totals.get(), Each(81));
+    EXPECT_EQ(+rain(9, 50), 17);
+  }
+}
+
+TEST(Axes, LetTheLaterIndexWinAnAssignment) {
+  const auto winner = fresh<Index>("winner", Domain{1});
+  const auto totals = fresh<Index>("totals", Domain{100});
+  reduce(Domain{7, 100}, along(totals, 0), sum, [=](Index y, Index x) {
+    if (y + x == 50) winner(0) = y;
+    return y;
+  });
+  EXPECT_EQ(+winner(0), 6);
+}
+
+TEST(Axes, GiveTheSameBitsWhetherOrNotTheBodyWrites) {
+  const auto calls = fresh<Index>("calls", Domain{1});
+  const auto totals = fresh<float>("totals", Domain{2, 9});
+  const auto totals_if = [&](bool writes) {
+    reduce(
+        Domain{2, 11, 9, 13}, along(totals, 1, 3), [](float a, float b) { return a + b; },
+        [=](Index i, Index j, Index k, Index l) {
+          if (writes) calls(0) += 1;
+          return 1.0F / static_cast<float>(1 + i + 3 * j + 5 * k + 7 * l);
+        });
+    return totals.get();
+  };
+  const std::vector<float> parallel = totals_if(false);
+  EXPECT_EQ(totals_if(true), parallel);
+  EXPECT_EQ(+calls(0), 2 * 11 * 9 * 13);
 }
 
 TEST(Axes, ReadTheOldResults) {
@@ -114,13 +156,13 @@ TEST(Axes, MergeWithinAStepFromTheOldResults) {
   EXPECT_THAT(totals.get(), Each(Index{100'001} * 100'000));
 }
 
-TEST(Axes, NameTheLowestResultThatFailed) {
+TEST(Axes, NameTheLowestIndexThatFailed) {
   const auto totals = fresh<Index>("totals", Domain{100});
   const auto body = [](Index y, Index x) { return x + y > 82 ? throw std::range_error("far") : x; };
   EXPECT_THAT(error_from([&] {
                 reduce(Domain{7, 100}, along(totals, 0), sum, body);
               }),
-              AllOf(HasSubstr("at index (77)"), HasSubstr("far")));
+              AllOf(HasSubstr("at index (0, 83)"), HasSubstr("far")));
   EXPECT_THAT(totals.get(), Each(0));
 }
 
