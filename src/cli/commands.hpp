@@ -6,10 +6,11 @@
 
 #include "base/os/file.hpp"
 #include "base/status.hpp"
+#include "base/version/version.hpp"
 
 namespace tarn::cli {
 
-inline constexpr const char* kVersion = "tarn " TARN_VERSION;
+inline const std::string kVersion = std::string("tarn ") + version::kProtocol;
 inline constexpr std::uint16_t kDefaultPort = 7400;  // For nodes on real machines.
 
 // The whole of `tarn`. Gives its exit code.

@@ -4,6 +4,7 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "base/version/version.hpp"
 #include "net/tcp.hpp"
 #include "net/weakly.hpp"
 
@@ -257,7 +258,7 @@ class Admitting final : public Exchange {
   // The key that the dialler must hold, to be who it says it is.
   Result<Secret> examine(const Greeting& greeting) {
     const Credentials& own = credentials_;
-    if (greeting.version != own.options.version) {
+    if (!version::agree(greeting.version, own.options.version)) {
       return fault(Code::kDenied,
                    "it runs Tarn {}, but the caller was built with Tarn {:.40}; rebuild the "
                    "program with the cluster's version",

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/os/file.hpp"
+#include "base/version/version.hpp"
 #include "net/config/cluster.hpp"
 #include "net/config/keys.hpp"
 #include "net/event_loop.hpp"
@@ -22,8 +23,8 @@ namespace tarn::net {
 inline constexpr std::size_t kMaxPayloadBytes = std::size_t{1} << 30;
 
 struct ConnectionOptions {
-  std::string version = TARN_VERSION;  // Both ends must have the same.
-  bool encrypt_loopback = false;       // Other traffic is always encrypted.
+  std::string version = version::kProtocol;  // The two ends must agree.
+  bool encrypt_loopback = false;             // Other traffic is always encrypted.
 };
 
 // One end of each of the socket pairs between a node and a worker.

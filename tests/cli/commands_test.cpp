@@ -12,12 +12,13 @@ using ::testing::HasSubstr;
 using ::testing::Not;
 
 TEST(CommandsTest, AllHaveHelp) {
-  EXPECT_EQ(tarn({"--version"}).out, "tarn " TARN_VERSION "\n");
+  const std::string version = tarn({"--version"}).out;
+  EXPECT_THAT(version, ::testing::MatchesRegex("tarn " TARN_VERSION "\\+[0-9a-f]{12}\n"));
   for (const std::string command : {"up", "down", "init", "node", "status", "top", "cancel", "user",
                                     "share", "add", "drain", "recover", "c++"}) {
     EXPECT_THAT(tarn({"--help"}).out, HasSubstr("  " + command + " "));
     EXPECT_THAT(tarn({command, "--help"}).out, HasSubstr("Usage: tarn " + command));
-    EXPECT_EQ(tarn({command, "--version"}).out, "tarn " TARN_VERSION "\n");
+    EXPECT_EQ(tarn({command, "--version"}).out, version);
   }
   EXPECT_THAT(tarn({"frobnicate"}), fails_saying("frobnicate"));
 }

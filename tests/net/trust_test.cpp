@@ -81,9 +81,21 @@ TEST_F(TrustTest, AClientsKeyDoesNotMakeANode) {
 }
 
 TEST_F(TrustTest, AnotherVersionIsRefused) {
-  EXPECT_THAT(echo_with(ada, {.version = "0.0.1"}),
-              FailsWith(Code::kDenied,
-                        "runs Tarn " TARN_VERSION ", but the caller was built with Tarn 0.0.1"));
+  EXPECT_THAT(
+      echo_with(ada, {.version = "0.0.1"}),
+      FailsWith(Code::kDenied, fmt::format("runs Tarn {}, but the caller was built with Tarn 0.0.1",
+                                           version::kProtocol)));
+}
+
+TEST_F(TrustTest, AnotherProtocolOfTheSameReleaseIsRefused) {
+  EXPECT_THAT(echo_with(ada, {.version = TARN_VERSION "+000000000000"}),
+              FailsWith(Code::kDenied, "built with Tarn " TARN_VERSION "+000000000000"));
+}
+
+TEST_F(TrustTest, ALaterFixWithTheSameProtocolIsAccepted) {
+  std::string later = version::kProtocol;
+  later.insert(later.find('+'), "9");
+  EXPECT_TRUE(echo_with(ada, {.version = later}).ok());
 }
 
 TEST_F(TrustTest, AnotherClusterIsRefused) {

@@ -1,9 +1,7 @@
 add_executable(tenant programs/tenant.cpp)
 target_link_libraries(tenant PRIVATE tarn::tarn)
 
-add_executable(tenant-of-another-version programs/tenant.cpp
-                                         ${PROJECT_SOURCE_DIR}/src/caller/library/programs/wrap_main.cpp)
-target_compile_definitions(tenant-of-another-version PRIVATE TARN_VERSION="0.0.1")
+add_executable(tenant-of-another-version programs/tenant.cpp programs/another_version.cpp)
 target_link_libraries(tenant-of-another-version PRIVATE tarn::tarn)
 
 tarn_test(sharing tarn_commands tarn_test_support)

@@ -8,9 +8,8 @@ target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
 tarn_runs_on_fibers(tarn PRIVATE)
 set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
-add_library(tarn_main STATIC programs/wrap_main.cpp)
+add_library(tarn_main STATIC programs/wrap_main.cpp $<TARGET_OBJECTS:tarn_program_version>)
 target_link_libraries(tarn_main PUBLIC tarn)
-target_compile_definitions(tarn_main PRIVATE TARN_VERSION="${PROJECT_VERSION}")
 
 # What a user's program links.
 add_library(tarn_program INTERFACE)

@@ -7,6 +7,7 @@
 
 #include <cstdlib>
 
+#include "base/version/version.hpp"
 #include "caller/library/report.hpp"
 #include "tarn/error.hpp"
 #include "worker/globals/globals.hpp"
@@ -75,14 +76,17 @@ loops::Program* connect() {
 
 }  // namespace
 
+void check_version(const char* built_with) {
+  if (version::agree(built_with, version::kInterface)) return;
+  fmt::print(stderr,
+             "{} was built with Tarn {}, but the library that it has loaded is Tarn {}. Nothing "
+             "was run; build it again\n",
+             program_invocation_short_name, built_with, version::kInterface);
+  std::_Exit(EXIT_FAILURE);
+}
+
 void before_main(const char* built_with) {
-  if (std::string_view(built_with) != TARN_VERSION) {
-    fmt::print(stderr,
-               "{} was built with Tarn {}, but the library that it has loaded is Tarn {}. Nothing "
-               "was run; build it again\n",
-               program_invocation_short_name, built_with, TARN_VERSION);
-    std::_Exit(EXIT_FAILURE);
-  }
+  check_version(built_with);
   globals::mark_start();
   worker::serve_if_worker();
   has_own_executable = true;

@@ -7,8 +7,10 @@
 
 namespace tarn::library {
 
+// Programs of every version call these two, so their names and parameters never change.
+// Each ends the process unless `built_with`, from the program, agrees with this library.
+void check_version(const char* built_with);
 // In a worker, serves and never returns.
-// It ends the process unless `built_with`, from the program, is this library's version.
 void before_main(const char* built_with);
 
 // Connects on first use. `what` names the operation, which is refused inside a body.

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
+#include "base/version/version.hpp"
 #include "node/node.hpp"
 #include "node/size_option.hpp"
 
@@ -15,7 +16,7 @@ namespace {
 constexpr std::size_t kLogFileBytes = std::size_t{4} << 20;
 
 void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
-  app.set_version_flag("--version", "tarn " TARN_VERSION);
+  app.set_version_flag("--version", std::string("tarn ") + version::kProtocol);
   app.add_option("--cluster", options.cluster_file, "The cluster's cluster.toml")
       ->envname("TARN_CLUSTER")
       ->type_name("FILE")

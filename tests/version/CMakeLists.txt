@@ -1,0 +1,1 @@
+tarn_python_test(version)
