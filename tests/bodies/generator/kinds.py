@@ -1,0 +1,142 @@
+"""The kinds of case. Each leans towards one way of going wrong."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from . import access, control, loops, numerics
+from .body import Read, Statement, Style
+from .case import Case
+from .loops import LONG, MEDIUM, SHORT
+
+NEAR: dict[Read, float] = {access.own_read: 4, access.near_read: 3, access.row_read: 1}
+FAR: dict[Read, float] = {access.scattered_read: 6, access.own_read: 1}
+ANYWHERE: dict[Read, float] = {**FAR, access.target_read: 2, access.output_read: 1}
+
+READING: dict[Statement, float] = {
+    access.let: 5,
+    access.chain: 2,
+    access.gather: 1.5,
+    control.branch: 2,
+    control.repeat: 1,
+}
+WRITING: dict[Statement, float] = {
+    access.own_write: 3,
+    access.scattered_write: 2,
+    access.increment: 2,
+    access.write_then_read: 2,
+}
+UNWINDING: dict[Statement, float] = {
+    control.destructor: 2,
+    control.try_and_catch: 2,
+    control.helper: 2,
+    control.allocation: 3,
+    control.argument: 1,
+}
+
+DENSE = Style(NEAR, {access.let: 5, control.capture: 0.5}, depth=3, hashed=False)
+READS = Style(FAR, READING, length=(1, 3), opening=access.lookup)
+WRITES = Style(ANYWHERE, {**READING, **WRITING}, length=(2, 5), opening=access.lookup)
+
+Kind = Callable[[Case], None]
+KINDS: dict[str, Kind] = {}
+# How many cases of each kind one seed of a run draws.
+SHARES: dict[str, int] = {}
+
+
+def kind(share: int = 1) -> Callable[[Kind], Kind]:
+    def register(function: Kind) -> Kind:
+        KINDS[function.__name__] = function
+        SHARES[function.__name__] = share
+        return function
+
+    return register
+
+
+def draw(name: str, seed: int) -> Case:
+    case = Case(name, seed)
+    KINDS[name](case)
+    return case
+
+
+def having(style: Style, *required: Statement) -> Style:
+    return replace(style, required=(*style.required, *required))
+
+
+def also(style: Style, more: dict[Statement, float]) -> Style:
+    return replace(style, statements={**style.statements, **more})
+
+
+@kind()
+def dense(case: Case) -> None:
+    """Straight-line arithmetic on neighbours, which is vectorised."""
+    if case.dice.chance(0.5):
+        loops.loop(case, DENSE, case.dice.choice([SHORT, MEDIUM, LONG]))
+        return
+    style = replace(DENSE, reads={**NEAR, access.output_read: 1.5})
+    loops.loop(case, also(style, {access.own_assignment: 3, access.own_write: 1}), MEDIUM)
+
+
+@kind(3)
+def scattered_reads(case: Case) -> None:
+    """Long loops that can be abandoned at any read."""
+    loops.loop(case, READS, LONG)
+
+
+@kind(3)
+def scattered_writes(case: Case) -> None:
+    """Long loops that write before, between and after their scattered reads."""
+    style = having(WRITES, case.dice.choice(list(WRITING)))
+    if case.dice.chance(0.2):
+        loops.forall(case, having(style, control.early_return), loops.domain(case, LONG))
+    else:
+        loops.loop(case, style, LONG)
+
+
+@kind(2)
+def calls(case: Case) -> None:
+    """`on`, alone or among other things, and nested."""
+    if case.dice.chance(0.5):
+        loops.loop(case, replace(having(READS, access.on), length=(0, 1), opening=None), LONG)
+    else:
+        style = replace(also(WRITES, {access.on: 6}), length=(0, 3))
+        loops.loop(case, having(style, access.on), case.dice.choice([MEDIUM, LONG]))
+
+
+@kind(2)
+def failures(case: Case) -> None:
+    """Loops that must report their lowest failing iteration, and write nothing."""
+    style = case.dice.choice([READS, READS, replace(WRITES, length=(1, 3))])
+    ways = case.dice.choices([control.failure, control.late_failure], [1, 2], k=2)
+    loops.loop(case, having(style, *ways[: case.dice.randint(1, 2)]), LONG)
+
+
+@kind(2)
+def unwinding(case: Case) -> None:
+    """Destructors, handlers, noexcept and allocation, around reads that wait."""
+    style = replace(also(WRITES, {**UNWINDING, access.on: 1}), length=(0, 2))
+    loops.loop(case, having(style, case.dice.weighted(UNWINDING)), case.dice.choice([MEDIUM, LONG]))
+
+
+@kind()
+def lanes(case: Case) -> None:
+    style = case.dice.choice([DENSE, also(WRITES, {access.on: 2, numerics.lanes: 2})])
+    loops.loop(case, replace(having(style, numerics.lanes), length=(0, 2)), MEDIUM)
+
+
+@kind()
+def stencils(case: Case) -> None:
+    loops.stencil(case, DENSE, case.dice.choice([SHORT, MEDIUM, MEDIUM]))
+
+
+@kind()
+def axes(case: Case) -> None:
+    """Reductions along axes."""
+    style = case.dice.choice([DENSE, DENSE, READS, having(READS, access.on)])
+    loops.along(case, style, loops.domain(case, case.dice.choice([SHORT, MEDIUM, LONG]), 2))
+
+
+@kind()
+def steps(case: Case) -> None:
+    style = replace(also(WRITES, {access.on: 1}), length=(1, 2), required=(access.scattered_write,))
+    middle = having(style, control.late_failure) if case.dice.chance(0.5) else style
+    loops.step(case, [style, middle, style], case.dice.choice([MEDIUM, LONG]))

@@ -1,0 +1,31 @@
+// Linked into each program on Tarn, once for each VECTOR_BYTES.
+
+#include "harness.hpp"
+
+// An executable's definition comes before the library's, so the workers take this machine for one
+// whose vectors are no wider.
+std::size_t tarn::detail::vector_level() { return VECTOR_BYTES / 32; }
+
+namespace {
+
+void check_vector_width() {
+  const double bytes = tarn::reduce(tarn::Domain(1), tarn::max, [](Index) {
+    return tarn::lanes([](auto one) { return one * static_cast<int>(sizeof one); }, 1.0);
+  });
+  if (bytes != VECTOR_BYTES * tarn::detail::kVectorsInPack)
+    throw std::runtime_error("the workers don't use the vectors that this test asks for");
+}
+
+}  // namespace
+
+// With "--tidy" first, it removes the cases' arrays as it goes.
+int run_cases(int count, char** arguments, const std::map<std::string, void (*)()>& cases) {
+  const bool tidy = std::string(arguments[1]) == "--tidy";
+  for (const std::string name : std::span(arguments, count).subspan(tidy ? 2 : 1)) {
+    run_case(name, cases);
+    if (!tidy) continue;
+    for (const tarn::Description& array : tarn::list(name + "/")) tarn::remove(array.name);
+  }
+  check_vector_width();
+  return 0;
+}
