@@ -2,6 +2,14 @@
 # take them from here.
 add_library(tarn_program_options INTERFACE)
 target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format -Wno-psabi)
+# A large frame touches each of its pages in turn, so it can't jump the guard below a body's stack.
+target_compile_options(tarn_program_options INTERFACE -fstack-clash-protection)
+# These hold against -march: see detail/compiler.hpp. Stencils and lanes choose their own targets.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_compile_options(tarn_program_options INTERFACE -mno-fma -mno-fma4 -mno-avx512f)
+endif()
+# A loop that reads many rows needs a test of each against the rows that it writes, to be vectorised.
+target_compile_options(tarn_program_options INTERFACE --param=vect-max-version-for-alias-checks=100)
 # g++ can't inline a helper into a body once it has split the helper's arguments.
 target_compile_options(tarn_program_options INTERFACE --param=ipa-sra-max-replacements=0)
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)

@@ -1,12 +1,15 @@
 // One element of an array, as named by `a(i, j)`.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <type_traits>
 #include <utility>
 
+#include "tarn/detail/compiler.hpp"
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/dense.hpp"
+#include "tarn/detail/mixed_math.hpp"
 
 namespace tarn {
 
@@ -17,7 +20,7 @@ namespace tarn {
 // An element can be used only where it is named, so `auto t = a(i)` can't become a silent alias: a
 // later use of `t` does not compile. Write `double t = a(i)`.
 template <ElementValue T, int Rank>
-class Element {
+class Element : detail::mixed_math::Operand {
  public:
   using Value = T;
 
@@ -37,22 +40,36 @@ class Element {
   Element(const Element&) = delete;
   ~Element() = default;
 
+  // `c ? a(i) : 0` would convert the element to the other operand's type. Where that is not the
+  // type which two numbers would have, a conversion the other way makes it ambiguous, and so it
+  // does not compile. Write `c ? +a(i) : 0`.
+  template <class Other>
+  requires(!std::is_class_v<Other> && std::is_convertible_v<T, Other> &&
+           !std::is_same_v<std::common_type_t<T, Other>, Other>) Element(Other)
+  = delete;  // NOLINT(google-explicit-constructor)
+
   [[gnu::always_inline]] operator T() && { return read(); }  // NOLINT(google-explicit-constructor)
   operator T() const& = delete;  // Use `double t = a(i)`, not `auto t = a(i)`.
 
   // NOLINTBEGIN(misc-unconventional-assign-operator): an element must not become an lvalue.
   [[gnu::always_inline]] T operator=(T value) && { return assign(value); }
-  // NOLINTNEXTLINE(performance-noexcept-move-constructor): it reads and writes, which may throw.
-  [[gnu::always_inline]] T operator=(Element&& other) && { return assign(other.read()); }
+  // No unnamed element binds to this, so `a(i) = b(j)` takes the one above, and reads first.
+  void operator=(const volatile Element&) = delete;
   // NOLINTEND(misc-unconventional-assign-operator)
 
   // In a loop, increments from all iterations count. Integers wrap, and floats are summed exactly.
-  [[gnu::always_inline]] void operator+=(T increment) && { add(increment); }
-  [[gnu::always_inline]] void operator-=(T decrement) && { add(negated(decrement)); }
+  template <class Increment>
+  [[gnu::always_inline]] void operator+=(Increment&& increment) && {
+    add_number(promoted(std::forward<Increment>(increment)));
+  }
+  template <class Decrement>
+  [[gnu::always_inline]] void operator-=(Decrement&& decrement) && {
+    add_number(negated(promoted(std::forward<Decrement>(decrement))));
+  }
   void operator++() && { add(1); }
   void operator++(int) && { add(1); }
-  void operator--() && { add(negated(1)); }
-  void operator--(int) && { add(negated(1)); }
+  void operator--() && { add(negated(T{1})); }
+  void operator--(int) && { add(negated(T{1})); }
 
   // In a loop, these are a read and an assignment.
   template <class Factor>
@@ -154,9 +171,34 @@ class Element {
     }
   }
 
-  static T negated(T value) {
-    if constexpr (std::is_integral_v<T>) {
-      return static_cast<T>(0 - static_cast<std::uint64_t>(value));
+  // An operand, in the type in which C++ would add it to a T.
+  template <class Number>
+  [[gnu::always_inline]] static auto promoted(Number&& number) {
+    return static_cast<decltype(T{} + std::declval<Number>())>(std::forward<Number>(number));
+  }
+
+  // A wider floating-point number is not rounded before it is added: a body adds it in parts.
+  template <class Number>
+  [[gnu::always_inline]] void add_number(Number number) const {
+    static_assert(std::is_floating_point_v<T> || !std::is_floating_point_v<Number>,
+                  "an integer element can't take a floating-point increment, as the sum would "
+                  "depend on the order. Convert the increment, or write a(i) = a(i) + x");
+    T part = static_cast<T>(number);
+    if constexpr (std::is_floating_point_v<T> && !std::is_same_v<Number, T>) {
+      if (part != number && std::isfinite(part)) {
+        if (!detail::context.in_body)
+          return update([number](T value) { return static_cast<T>(value + number); });
+        for (; part != 0; part = static_cast<T>(number -= part)) add(part);
+        return;
+      }
+    }
+    add(part);
+  }
+
+  template <class Number>
+  static Number negated(Number value) {
+    if constexpr (std::is_integral_v<Number>) {
+      return static_cast<Number>(0 - static_cast<std::uint64_t>(value));
     } else {
       return -value;
     }

@@ -210,7 +210,7 @@ struct InLanes {
   }
 
   static constexpr LaneKernel kKernel{kArgumentSize, sizeof(Result),
-                                      Versions<InLanes, const LaneCalls&>::kAll.data()};
+                                      Versions<InLanes, const LaneCalls&>::kForVectorTypes.data()};
 };
 
 }  // namespace detail

@@ -13,6 +13,7 @@
 #include <optional>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 
 #include "tarn/detail/exact_sum.hpp"
 #include "tarn/detail/kernel.hpp"
@@ -61,6 +62,10 @@ bool is_nan(T value) {
 Index add_numbers(ExactSum& sum, const double* values, Index count);
 Index add_numbers(ExactSum& sum, const float* values, Index count);
 
+// A sum of narrow integers would soon pass their own range.
+template <class T>
+using SumOf = std::conditional_t<std::is_integral_v<T> && sizeof(T) < 8, std::int64_t, T>;
+
 enum class Total { kSum, kMean, kCount };
 
 template <Total kWanted, bool kSkipNan>
@@ -106,7 +111,7 @@ struct Totals : Reducer {
       return partial.count == 0 ? std::numeric_limits<double>::quiet_NaN()
                                 : rounded<double>(partial.sum) / static_cast<double>(partial.count);
     } else {
-      return rounded<T>(partial.sum);
+      return rounded<SumOf<T>>(partial.sum);
     }
   }
 
@@ -180,24 +185,34 @@ struct Custom : Reducer {
   static constexpr bool kOrdered = true;
   Operator combine;
 
+  // An operator that gives a wider number than the body does is not cut down to the body's type.
   template <class T>
-  using Partial = T;
+  static auto widened() {
+    using Given = std::remove_cvref_t<std::invoke_result_t<const Operator&, const T&, const T&>>;
+    if constexpr (std::is_arithmetic_v<T> && std::is_arithmetic_v<Given>) {
+      return std::common_type<T, Given>{};
+    } else {
+      return std::type_identity<T>{};
+    }
+  }
+  template <class T>
+  using Partial = typename decltype(widened<T>())::type;
 
   template <class T>
-  T fold(const T* values, const Stretch& stretch) const {
+  Partial<T> fold(const T* values, const Stretch& stretch) const {
     static_assert(Plain<T>, "the body must return numbers, or a plain struct of them");
-    T partial = values[0];
-    for (Index k = 1; k < stretch.count; ++k) merge(partial, values[k]);
+    Partial<T> partial = values[0];
+    for (Index k = 1; k < stretch.count; ++k) merge<T>(partial, values[k]);
     return partial;
   }
 
   template <class T>
-  void merge(T& partial, const T& next) const {
-    partial = combine(static_cast<const T&>(partial), next);
+  void merge(Partial<T>& partial, const Partial<T>& next) const {
+    partial = combine(std::as_const(partial), next);
   }
 
   template <class T, int Rank>
-  static T finish(const T& partial) {
+  static Partial<T> finish(const Partial<T>& partial) {
     return partial;
   }
 };
@@ -301,8 +316,8 @@ auto reducer_for(const Operator& given) {
 
 }  // namespace detail
 
-// A sum has the body's type. Integers wrap, and a floating-point sum is exact, rounded once. A mean
-// is a double: that sum divided by the count. Any NaN among the values makes the answer NaN.
+// A sum of integers has 64 bits. A floating-point sum has the body's type, and is exact, rounded
+// once. A mean is a double: the exact sum divided by the count. Any NaN makes the answer NaN.
 inline constexpr detail::Totals<detail::Total::kSum, false> sum;
 inline constexpr detail::Totals<detail::Total::kMean, false> mean;
 inline constexpr detail::Extreme<false, false, false> min;

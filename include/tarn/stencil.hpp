@@ -4,12 +4,14 @@
 #include <algorithm>
 #include <concepts>
 #include <cstdint>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "tarn/array.hpp"
 #include "tarn/detail/kernel.hpp"
 #include "tarn/detail/vectors.hpp"
+#include "tarn/error.hpp"
 
 namespace tarn {
 
@@ -23,16 +25,42 @@ enum class Edge : std::uint8_t {
 
 inline constexpr Index kLargestRadius = 64;
 
+namespace detail {
+
+// A list with one value for each axis. A std::array would fill a short list with zeros. An empty
+// one leaves them to be set later.
+template <class T, int Rank>
+struct PerAxis {
+  static constexpr T kUnset = static_cast<T>(-1);
+
+  PerAxis() { values.fill(kUnset); }
+  // NOLINTBEGIN(google-explicit-constructor)
+  template <std::convertible_to<T>... Values>
+  PerAxis(Values... given) : PerAxis(std::array<T, sizeof...(Values)>{static_cast<T>(given)...}) {}
+  template <std::size_t Count>
+  PerAxis(const T (&given)[Count]) : PerAxis(std::to_array(given)) {}
+  template <std::size_t Count>
+  PerAxis(const std::array<T, Count>& given) {
+    static_assert(Count == Rank, "a stencil's list of edges or radii needs one for each axis");
+    std::ranges::copy(given, values.begin());
+  }
+  // NOLINTEND(google-explicit-constructor)
+
+  std::array<T, Rank> values{};
+};
+
+}  // namespace detail
+
 template <int Rank>
 struct Stencil {
   // The same radius along every axis.
-  Stencil(Index radius, const std::array<Edge, Rank>& edges, Index sweeps = 1)
-      : edges(edges), sweeps(sweeps) {
+  Stencil(Index radius, const detail::PerAxis<Edge, Rank>& edges, Index sweeps = 1)
+      : edges(edges.values), sweeps(sweeps) {
     this->radius.fill(radius);
   }
-  Stencil(const Point<Rank>& radius, const std::array<Edge, Rank>& edges,
+  Stencil(const detail::PerAxis<Index, Rank>& radius, const detail::PerAxis<Edge, Rank>& edges,
           Index sweeps = 1) requires(Rank > 1)
-      : radius(radius), edges(edges), sweeps(sweeps) {}
+      : radius(radius.values), edges(edges.values), sweeps(sweeps) {}
 
   Point<Rank> radius{};
   std::array<Edge, Rank> edges;
@@ -128,11 +156,11 @@ class Sweeper {
 
   // Returns how far the body reached.
   template <Index kWidth>
-  Point4 run() {
+  Point4 run(T* out) {
     for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
       for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
-        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k) sweep_row<kWidth>(i, j, k);
-    for (int a = 0; a < kMaxRank; ++a) reach_[a] = std::max(reach_[a], constant_reach_[a]);
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k) sweep_row<kWidth>(out, i, j, k);
+    note_constants(std::make_integer_sequence<Index, kLargestRadius + 1>{});
     return reach_;
   }
 
@@ -140,14 +168,10 @@ class Sweeper {
   // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
   // is partial.
   template <Index kWidth>
-  void sweep_row(Index i, Index j, Index k) {
+  void sweep_row(T* values, Index i, Index j, Index k) {
     const auto& places = box_.out.places;
-    T* const __restrict out =
-        reinterpret_cast<T*>(box_.out.values) + places[0][i] + places[1][j] + places[2][k];
+    T* const out = values + places[0][i] + places[1][j] + places[2][k];
     const auto sweep = [&](Index first, Index count) {
-#ifndef __clang__
-#pragma GCC ivdep
-#endif
 #pragma GCC unroll 1
       for (Index x = 0; x < count; ++x) out[first + x] = value_at({i, j, k, first + x}, kInputs);
     };
@@ -175,14 +199,27 @@ class Sweeper {
     return value;
   }
 
-  // The compiler would take the maximum even of a constant within the loop.
+  // The compiler would take the maximum even of a constant within the loop. It may also copy this
+  // into each of a body's branches, so one constant must not overwrite another.
   template <int kAxis>
   void note(Index distance) {
-    if (__builtin_constant_p(distance)) {
-      constant_reach_[kAxis] = distance;
+    if (__builtin_constant_p(distance) && distance <= kLargestRadius) {
+      reached_[distance][kAxis] = true;
     } else {
       reach_[kAxis] = distance > reach_[kAxis] ? distance : reach_[kAxis];
     }
+  }
+
+  // Without a loop, so that the compiler keeps only the flags that the body can set.
+  template <Index... Distance>
+  void note_constants(std::integer_sequence<Index, Distance...> /*distances*/) {
+    const auto largest = [&]<int kAxis>() {
+      Index found = 0;
+      ((found = reached_[Distance][kAxis] ? Distance : found), ...);
+      return std::max(found, reach_[kAxis]);
+    };
+    reach_ = {largest.template operator()<0>(), largest.template operator()<1>(),
+              largest.template operator()<2>(), largest.template operator()<3>()};
   }
 
   static constexpr std::index_sequence_for<Inputs...> kInputs{};
@@ -190,7 +227,7 @@ class Sweeper {
   const SweepBox box_;
   std::array<SweptRows, 1 + sizeof...(Inputs)> inputs_;
   Point4 reach_{};
-  Point4 constant_reach_{};
+  bool reached_[kLargestRadius + 1][kMaxRank]{};
 };
 
 template <int Rank, class Body, class T, class... Inputs>
@@ -201,13 +238,19 @@ struct Sweep {
 
   template <int Bytes>
   static void run(SweepBox& box) {
+    sweep<Bytes>(box, reinterpret_cast<T*>(box.out.values));
+  }
+
+  // A sweep reads no element that it writes.
+  template <int Bytes>
+  [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict out) {
     box.reach = Sweeper<Rank, Body, T, Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
-                    .template run<Bytes / static_cast<Index>(sizeof(T))>();
+                    .template run<Bytes / static_cast<Index>(sizeof(T))>(out);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,
                                   .unload = unload<Sweep>,
-                                  .sweep = Versions<Sweep, SweepBox&>::kAll.data()};
+                                  .sweep = Versions<Sweep, SweepBox&>::kForPlainLoops.data()};
 };
 
 // A stencil, and the line that runs it.
@@ -237,7 +280,14 @@ void stencil(const Array<T, Rank>& array,
                             detail::widen<Rank>(shape.stencil.radius, 0),
                             {},
                             shape.stencil.sweeps};
-  std::copy(shape.stencil.edges.begin(), shape.stencil.edges.end(), erased.edges.end() - Rank);
+  for (int a = 0; a < Rank; ++a) {
+    if (shape.stencil.edges[a] != detail::PerAxis<Edge, Rank>::kUnset) {
+      erased.edges[kMaxRank - Rank + a] = shape.stencil.edges[a];
+    } else if (shape.stencil.radius[a] > 0) {
+      throw Error("the stencil has no edge for axis " + std::to_string(a) +
+                  ". Nothing was written; give it one for each axis");
+    }
+  }
   detail::run_stencil(shape.source, detail::Sweep<Rank, Body, T, Inputs...>::kKernel, erased,
                       detail::packed(body));
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
@@ -23,32 +24,33 @@ Runs the compiler ($TARN_CXX, or else g++) with Tarn's options, and then with yo
 With -c it only compiles. With --show it prints the command instead of running it.
 )";
 
-constexpr std::array kInexactFlags = {"-ffast-math",        "-Ofast",
-                                      "-ffp-contract=fast", "-funsafe-math-optimizations",
-                                      "-ffp-contract=on",   "-fassociative-math",
-                                      "-freciprocal-math",  "-ffinite-math-only",
-                                      "-fno-signed-zeros",  "-ffp-model=fast"};
+// Flags are globs.
+struct Unsafe {
+  const char* flags;
+  const char* why;
+};
+constexpr std::array<Unsafe, 5> kUnsafe{{
+    {"-ffast-math -Ofast -ffp-contract=fast* -ffp-contract=on -funsafe-math-optimizations "
+     "-fassociative-math -freciprocal-math -ffinite-math-only -fno-signed-zeros -ffp-model=fast "
+     "-ffp-model=precise -ffp-model=aggressive -fapprox-func -fno-honor-* -mveclibabi=* "
+     "-fveclib=[!n]* -mfpmath=*387* -mfpmath=both",
+     "lets the compiler change floating-point results, so a loop could give other bits on another "
+     "machine or layout"},
+    {"-fno-stack-clash-protection -fsplit-stack",
+     "lets a large local array pass the end of a body's stack unnoticed"},
+    {"-fno-threadsafe-statics -fallow-store-data-races -fno-automatic -fno-recursive "
+     "-fmax-stack-var-size=*",
+     "makes code that is wrong in several threads at once, which is how bodies run"},
+    {"-fshort-enums -fpack-struct*", "lays out types otherwise than libtarn.so does"},
+    {"-static -static-pie",
+     "links the program statically, but its workers must load each node's own libtarn.so"},
+}};
 constexpr std::array kCompileOnlyFlags = {"-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"};
+constexpr const char* kFortranFiles = "[!-]*.[fF] [!-]*.[fF][09][0-9] [!-]*.for [!-]*.FOR";
+constexpr const char* kCxxFiles = "*.cpp *.cc *.cxx *.c++ *.C *.c";
 
 bool has(const Arguments& arguments, std::string_view flag) {
   return std::ranges::find(arguments, flag) != arguments.end();
-}
-
-Status check(const Arguments& given) {
-  if (given.empty()) return fault(Code::kInvalid, "name a file: tarn c++ FILE... -o PROGRAM");
-  for (const char* flag : kInexactFlags) {
-    if (!has(given, flag)) continue;
-    return fault(Code::kInvalid,
-                 "{} lets the compiler change floating-point results, so a loop could give other "
-                 "bits on another machine or layout. Nothing was built; leave it out",
-                 flag);
-  }
-  if (has(given, "-static") || has(given, "-static-pie")) {
-    return fault(Code::kInvalid,
-                 "a program can't be linked statically, as its workers load each node's own "
-                 "libtarn.so. Nothing was built; leave -static out");
-  }
-  return {};
 }
 
 void append(Arguments& command, const Arguments& more) {
@@ -57,16 +59,43 @@ void append(Arguments& command, const Arguments& more) {
 
 Arguments words(const std::string& text) { return absl::StrSplit(text, ' ', absl::SkipEmpty()); }
 
+// The first argument that fits one of the globs, or null.
+const std::string* find(const Arguments& arguments, const std::string& globs) {
+  for (const std::string& glob : words(globs)) {
+    for (const std::string& argument : arguments)
+      if (fnmatch(glob.c_str(), argument.c_str(), 0) == 0) return &argument;
+  }
+  return nullptr;
+}
+
+// What only the compiler itself can tell is checked in tarn/detail/compiler.hpp.
+Status check(const Arguments& command) {
+  for (const auto& [flags, why] : kUnsafe) {
+    if (const std::string* flag = find(command, flags))
+      return fault(Code::kInvalid, "{} {}. Nothing was built; leave it out", *flag, why);
+  }
+  return {};
+}
+
 Arguments command_for(const Arguments& given) {
   const os::Path prefix = os::install_prefix();
   const os::Path libraries = prefix / "lib";
   const char* compiler = std::getenv("TARN_CXX");
   Arguments command = words(compiler != nullptr ? compiler : "");
   if (command.empty()) command = {"g++"};
-  append(command, {"-std=c++20", "-O3", "-I", prefix / "include"});
+  const bool has_fortran = find(given, kFortranFiles) != nullptr;
+  append(command, {"-O3", "-I", prefix / "include"});
   append(command, words(TARN_COMPILE_OPTIONS));
+  if (!has_fortran || find(given, kCxxFiles) != nullptr) {
+    command.emplace_back("-std=c++20");
+  } else {
+    std::erase(command, "-Werror=format");
+  }
+  // Otherwise a large local array is static, and so is shared by a worker's threads.
+  if (has_fortran) command.emplace_back("-frecursive");
   append(command, given);
   if (std::ranges::none_of(kCompileOnlyFlags, [&](const char* flag) { return has(given, flag); })) {
+    if (has_fortran) command.emplace_back("-lgfortran");
     append(command, words(absl::StrReplaceAll(TARN_LINK_OPTIONS, {{"LINKER:", "-Wl,"}})));
     // Only a program that uses files loads their libraries.
     append(command,
@@ -86,9 +115,10 @@ Status compile(Arguments given) {
     fmt::print("{}", kUsage);
     return {};
   }
-  if (Status checked = check(given); !checked.ok()) return checked;
+  if (given.empty()) return fault(Code::kInvalid, "name a file: tarn c++ FILE... -o PROGRAM");
   const bool only_show = std::erase(given, "--show") > 0;
   const Arguments command = command_for(given);
+  if (Status checked = check(command); !checked.ok()) return checked;
   if (!only_show) return os::become(command);
   fmt::print("{}\n", fmt::join(command, " "));
   return {};

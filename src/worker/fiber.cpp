@@ -3,10 +3,12 @@
 #include <execinfo.h>
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/context/detail/fcontext.hpp>
 #include <csignal>
 #include <cstdlib>
@@ -32,8 +34,18 @@ using boost::context::detail::transfer_t;
 
 // One mapping holds, from the bottom: the signal handler's stack, a guard, and the fibers' stack.
 constexpr std::size_t kSignalStackBytes = std::size_t{256} << 10;
-constexpr std::size_t kGuardBytes = std::size_t{64} << 20;
-constexpr std::size_t kMappingBytes = kSignalStackBytes + kGuardBytes + kBodyStackBytes;
+
+// A program's own frames touch each page, and so meet any guard. A library's may not, so the guard
+// is larger than any local array that could be of use. It takes addresses, but no memory.
+std::size_t mapping_bytes() {
+  static const std::size_t kGuardBytes = [] {
+    rlimit addresses{};
+    getrlimit(RLIMIT_AS, &addresses);
+    return std::bit_floor(
+        std::clamp<rlim_t>(addresses.rlim_cur / 1024, 64 << 20, rlim_t{16} << 30));
+  }();
+  return kSignalStackBytes + kGuardBytes + kBodyStackBytes;
+}
 
 constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
 constexpr std::size_t kHeaderBytes = 16;  // Holds a parked stack's size, and keeps it aligned.
@@ -137,9 +149,9 @@ struct Fibers::Switch {
 };
 
 Fibers::Fibers()
-    : mapping_(static_cast<std::byte*>(mmap(nullptr, kMappingBytes, PROT_NONE,
+    : mapping_(static_cast<std::byte*>(mmap(nullptr, mapping_bytes(), PROT_NONE,
                                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
-      top_(mapping_ + kMappingBytes) {
+      top_(mapping_ + mapping_bytes()) {
   TARN_CHECK(mapping_ != MAP_FAILED);
   TARN_CHECK(mprotect(mapping_, kSignalStackBytes, PROT_READ | PROT_WRITE) == 0);
   TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes, PROT_READ | PROT_WRITE) == 0);
@@ -153,7 +165,7 @@ Fibers::~Fibers() {
   Switch::current = nullptr;
   const stack_t none{.ss_sp = nullptr, .ss_flags = SS_DISABLE, .ss_size = 0};
   sigaltstack(&none, nullptr);
-  munmap(mapping_, kMappingBytes);
+  munmap(mapping_, mapping_bytes());
 }
 
 std::size_t Fibers::parked_bytes() { return Parked::Chunk::bytes_in_use; }

@@ -4,6 +4,7 @@
 
 #include "support/process.hpp"
 #include "support/scratch.hpp"
+#include "tarn/detail/compiler.hpp"
 
 namespace tarn::testing {
 namespace {
@@ -43,6 +44,7 @@ TEST_P(Compiler, Refuses) {
 
 constexpr const char* kCapture = "as arguments after the body";
 constexpr const char* kTravel = "an argument or result travels to another machine";
+constexpr const char* kChoice = "each type can be converted to the other";
 constexpr const char* kAuto = "Use `double t = a(i)`";
 
 INSTANTIATE_TEST_SUITE_P(
@@ -71,6 +73,12 @@ INSTANTIATE_TEST_SUITE_P(
         {"AutoAssigned", "auto t = a(0); t = 1.0;", "error"},
         {"AutoIncremented", "auto&& t = a(0); t += 1.0;", "error"},
         {"ElementInPrintf", "std::printf(\"%f\", a(0));", "-Werror=format"},
+        {"ElementOrInteger", "a(0) = v[0] > 0 ? a(1) : 0;", kChoice},
+        {"FloatOrElement", "a(0) = v[0] > 0 ? NAN : a(1);", kChoice},
+        {"FractionalIncrement", "tarn::Array<int, 1> n; n(0) += -0.5;", "floating-point increment"},
+        {"TooFewEdges", "tarn::Stencil<2>(1, {tarn::Edge::clamp});", "one for each axis"},
+        {"TooFewRadii", "tarn::Stencil<3>({1, 2}, std::array<tarn::Edge, 3>{});",
+         "one for each axis"},
         {"FractionalIndex", "a(0.5) = 1;", "an index must be an integer"},
         {"FiveAxes", "tarn::Domain big{1, 2, 3, 4, 5};", "from 1 to 4 axes"},
     }));
@@ -96,10 +104,38 @@ TEST(Compiling, RefusesPointersInsideArraysAtAnyLevel) {
 TEST(Compiling, RefusesInexactArithmeticInTheHeaderToo) {
   const Scratch scratch;
   write_text(scratch.path() / "program.cpp", "#include <tarn/tarn.hpp>");
-  const Outcome outcome = run({.arguments = {"/usr/bin/env", "g++", "-std=c++20", "-Ofast", "-MM",
-                                             "-I", built("../include"), "program.cpp"},
-                               .folder = scratch.path()});
-  EXPECT_THAT(outcome.err, ::testing::HasSubstr("other bits on another machine"));
+  const auto errors = [&](const char* flag) {
+    return run({.arguments = {"/usr/bin/env", "g++", "-std=c++20", flag, "-MM", "-I",
+                              built("../include"), "program.cpp"},
+                .folder = scratch.path()})
+        .err;
+  };
+  EXPECT_THAT(errors("-Ofast"), ::testing::HasSubstr("other bits on another machine"));
+#ifdef __x86_64__
+  EXPECT_THAT(errors("-mfpmath=387"), ::testing::HasSubstr("stays in registers"));
+  EXPECT_EQ(errors("-mfma").find("fuses") != std::string::npos, TARN_VECTORISER_FUSES == 1);
+#endif
+}
+
+TEST(Compiling, RefusesUnsafeFlagsWhereverTheyAreGiven) {
+  for (const std::string flag : {"-mveclibabi=svml", "-fno-stack-clash-protection",
+                                 "-fno-threadsafe-statics", "-fno-automatic", "-fpack-struct=2"}) {
+    const auto refusal =
+        ::testing::AllOf(::testing::HasSubstr(flag), ::testing::HasSubstr("leave it out"));
+    EXPECT_THAT(compile("", flag).err, refusal);
+    EXPECT_THAT(run({.arguments = {built("tarn"), "c++", "a.cpp"},
+                     .environment = {{"TARN_CXX", "g++ " + flag}}})
+                    .err,
+                refusal);
+  }
+}
+
+TEST(Compiling, KeepsFortransLocalArraysOnTheStack) {
+  const auto command = [](const char* file) {
+    return run({.arguments = {built("tarn"), "c++", "-c", file, "--show"}}).out;
+  };
+  EXPECT_THAT(command("column.f90"), ::testing::HasSubstr(" -frecursive "));
+  EXPECT_THAT(command("column.cpp"), ::testing::Not(::testing::HasSubstr("-frecursive")));
 }
 
 // Shows that the others fail for their own reasons.

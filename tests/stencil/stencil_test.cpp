@@ -1,4 +1,4 @@
-// Runs each suite of scenarios/ and compiled/ on real clusters.
+// Runs each suite of scenarios/, compiled/ and numbers/ on real clusters.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -52,6 +52,8 @@ std::vector<Setting> settings() {
                            {"scenarios", "LargeStencils", 3, 1},
                            {"scenarios", "LargeStencils", 6, 4},
                            {"scenarios", "FailingStencils", 4, 2},
+                           {"numbers", "Numbers", 3, 2, "ship"},
+                           {"native", "Numbers", 3, 2, "fetch"},
                            {"scenarios", "Axes", 3, 1},
                            {"scenarios", "Axes", 8, 2, "random"}};
   for (const char* level : {"O0", "O2", "O3"}) {

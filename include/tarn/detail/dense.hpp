@@ -182,9 +182,7 @@ run_row(const void* state, Index count, void* __restrict space) {
     forget();
     if (stage >= kFarEnough) break;
   }
-#ifndef __clang__
-#pragma GCC ivdep
-#endif
+  // The compiler vectorises this behind its own test that the rows read and written don't overlap.
   for (; done < count; ++done) {
     iterate<Rank>(bound, row, done, results);
     forget();

@@ -100,6 +100,22 @@ TEST(FailingBodies, OverflowTheirStack) {
   expect_failure([](Line a) { a(0) = recurse(a(1) * 0); }, "overflowed its stack");
 }
 
+[[gnu::noinline]] void use_start_of_local_array(Index bytes) {
+  *static_cast<volatile char*>(alloca(bytes)) = 1;
+}
+
+// As in a library that was built without Tarn's options.
+[[gnu::noinline, gnu::optimize("no-stack-clash-protection")]] void use_start_unprobed(Index bytes) {
+  *static_cast<volatile char*>(alloca(bytes)) = 1;
+}
+
+TEST(FailingBodies, CannotJumpOverTheEndOfTheirStack) {
+  for (const Index bytes : {Index{90} << 20, Index{3} << 30}) {
+    expect_failure([=](Line) { use_start_of_local_array(bytes << 6); }, "overflowed its stack");
+    expect_failure([=](Line) { use_start_unprobed(bytes); }, "overflowed its stack");
+  }
+}
+
 TEST(FailingBodies, CallExit) {
   expect_failure([](Line) { std::exit(3); }, "exit(3)");
 }

@@ -37,8 +37,8 @@ TEST(Reductions, SumFloatsExactlyAndRoundOnce) {
   EXPECT_THAT(reduce_values(sum, {HUGE_VAL, 1, -HUGE_VAL}), IsNan());
 }
 
-TEST(Reductions, SumIntegersInTheBodysType) {
-  EXPECT_EQ(reduce(spread(1000), sum, [](Index) { return std::int8_t{1}; }), -24);
+TEST(Reductions, SumIntegersInSixtyFourBits) {
+  EXPECT_EQ(reduce(spread(1000), sum, [](Index) { return std::int8_t{1}; }), 1000);
   EXPECT_EQ(reduce(spread(1000), mean, [](Index) { return INT64_MIN; }), -0x1p63);
 }
 

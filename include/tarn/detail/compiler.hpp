@@ -1,0 +1,28 @@
+// Refuses the compilers and options that are known to change a program's numbers.
+#pragma once
+
+#if defined(__ASSOCIATIVE_MATH__) || defined(__RECIPROCAL_MATH__) || \
+    defined(__NO_SIGNED_ZEROS__) || __FINITE_MATH_ONLY__
+#error "With -ffast-math or its like, a loop could give other bits on another machine. Leave it out"
+#endif
+
+#if __FLT_EVAL_METHOD__ > 0 || (defined(__x86_64__) && __FLT_EVAL_METHOD__ < 0)
+#error "With -mfpmath=387, a loop's bits depend on what stays in registers. Leave it out"
+#endif
+
+#if defined(__INTEL_COMPILER) || defined(__INTEL_LLVM_COMPILER) || defined(__NVCOMPILER)
+#error "This compiler's vector mathematics rounds by vector width. Use g++ 12 or later, or clang"
+#elif !defined(__clang__) && __GNUC__ < 12
+#error "Tarn's loops are not known to be compiled correctly by this g++. Use version 12 or later"
+#endif
+
+// Before 12.3, g++'s vectoriser fuses a pair such as a * b - c and a * b + c wherever the target
+// can, despite -ffp-contract=off (GCC bug 107647).
+#if !defined(__clang__) && __GNUC__ == 12 && __GNUC_MINOR__ < 3
+#define TARN_VECTORISER_FUSES 1
+#if defined(__FMA__) || defined(__FMA4__) || defined(__AVX512F__) || defined(__ARM_FEATURE_COMPLEX)
+#error "This g++ fuses multiplies and adds unasked. Leave out -mfma and -mavx512, or use g++ 12.3"
+#endif
+#else
+#define TARN_VECTORISER_FUSES 0
+#endif

@@ -1,0 +1,90 @@
+// The functions of <cmath> with several arguments, for elements of mixed types.
+//
+// For numbers, std::pow(1.1F, 3) is worked out in double, by a template that takes no class. An
+// element would fall to pow(float, float) instead, so these overloads stand in for that template.
+#pragma once
+
+#include <cmath>
+#include <concepts>
+#include <type_traits>
+#include <utility>
+
+namespace tarn::detail::mixed_math {
+
+// An element's base, which leads unqualified calls here.
+struct Operand {};
+
+template <class T>
+concept IsElement = std::is_base_of_v<Operand, std::remove_cvref_t<T>>;
+
+// The type of the number that an operand stands for.
+template <class T>
+struct NumberOf : std::remove_cvref<T> {};
+template <IsElement T>
+struct NumberOf<T> : std::type_identity<typename std::remove_cvref_t<T>::Value> {};
+template <class T>
+using Number = typename NumberOf<T>::type;
+
+template <class T>
+concept FitsDouble = std::is_arithmetic_v<Number<T>> && !std::same_as<Number<T>, long double>;
+
+template <class... T>
+concept InDouble = sizeof...(T) > 1 && (IsElement<T> || ...) && (FitsDouble<T> && ...) &&
+                   !(std::same_as<Number<T>, float> && ...);
+
+}  // namespace tarn::detail::mixed_math
+
+// A qualified call looks only in the namespace that it names, so each is declared there too.
+// NOLINTBEGIN(cert-dcl58-cpp,misc-unused-using-decls,bugprone-macro-parentheses)
+#define TARN_MIXED_MATH(name)                                     \
+  namespace tarn::detail::mixed_math {                            \
+  template <class... T>                                           \
+  requires InDouble<T...>                                         \
+  [[gnu::always_inline]] inline auto name(T&&... x) {             \
+    return std::name(static_cast<double>(std::forward<T>(x))...); \
+  }                                                               \
+  }                                                               \
+  namespace std {                                                 \
+  using tarn::detail::mixed_math::name;                           \
+  }                                                               \
+  using tarn::detail::mixed_math::name;
+TARN_MIXED_MATH(atan2)
+TARN_MIXED_MATH(copysign)
+TARN_MIXED_MATH(fdim)
+TARN_MIXED_MATH(fma)
+TARN_MIXED_MATH(fmax)
+TARN_MIXED_MATH(fmin)
+TARN_MIXED_MATH(fmod)
+TARN_MIXED_MATH(hypot)
+TARN_MIXED_MATH(isgreater)
+TARN_MIXED_MATH(isgreaterequal)
+TARN_MIXED_MATH(isless)
+TARN_MIXED_MATH(islessequal)
+TARN_MIXED_MATH(islessgreater)
+TARN_MIXED_MATH(nextafter)
+TARN_MIXED_MATH(pow)
+TARN_MIXED_MATH(remainder)
+#undef TARN_MIXED_MATH
+
+namespace tarn::detail::mixed_math {
+template <class X, class Y>
+requires InDouble<X, Y>
+double remquo(X&& x, Y&& y, int* quotient) {
+  return std::remquo(static_cast<double>(std::forward<X>(x)),
+                     static_cast<double>(std::forward<Y>(y)), quotient);
+}
+
+// C has no lerp, and a program may have its own, which unqualified calls must go on finding.
+namespace qualified {
+template <class... T>
+requires InDouble<T...>
+double lerp(T&&... x) { return std::lerp(static_cast<double>(std::forward<T>(x))...); }
+}  // namespace qualified
+}  // namespace tarn::detail::mixed_math
+
+namespace std {
+using tarn::detail::mixed_math::remquo;
+using tarn::detail::mixed_math::qualified::lerp;
+}  // namespace std
+using tarn::detail::mixed_math::remquo;
+// NOLINTEND(cert-dcl58-cpp,misc-unused-using-decls,bugprone-macro-parentheses)
