@@ -5,6 +5,7 @@ from .case import Array, Layout
 from .numbers import F64, I32, I64, U32, U64, Number, assignable, cast, number
 
 MARGIN = 3
+TABLE_SIZES = {3000: 1, 100_000: 1, 600_000: 4, 1_200_000: 3}
 
 
 def table(body: Body) -> Array:
@@ -12,11 +13,11 @@ def table(body: Body) -> Array:
     case, dice = body.case, body.dice
 
     def make() -> Array:
-        size = dice.weighted({3000: 1, 100_000: 1, 600_000: 4, 1_200_000: 3})
+        size = body.style.table_size or dice.weighted(TABLE_SIZES)
         shape = dice.shape(size, dice.weighted({1: 4, 2: 2, 3: 1, 4: 0.3}))
-        return case.input(case.layout(shape), dice.choice([F64, I64, dice.type()]))
+        return case.input(case.layout(shape), F64 if dice.chance(0.5) else dice.type())
 
-    return case.array_for("table", make)
+    return case.array_for("table", make, most=1 if body.style.table_size else 2)
 
 
 def target(body: Body) -> Array:
@@ -127,7 +128,7 @@ def chain(body: Body) -> None:
     array = links(body, Layout((size,), "block", (size // 23,)), size)
     at = body.case.new_name("at")
     body.add(f"Index {at} = {anywhere(body, array)[0]};")
-    hops = body.dice.choice(["2", "3", "5", "9", f"{body.word(0)} % 7"])
+    hops = body.dice.choice(["2", "3", "5", "9", "25", f"{body.word(0)} % 7"])
     stop = body.dice.choice(["", f" && {at} % 5 != 0"])
     body.add(f"for (u64 hop = 0; hop < {hops}{stop}; ++hop) {at} = {array.at([at])};")
     body.keep(Number(at, I64, size))
@@ -158,7 +159,11 @@ def change(body: Body, array: Array, index: list[str], operators: dict[str, floa
     elif operator in ("++", "--"):
         body.add(f"{element}{operator};")
     elif operator in ("+=", "-="):
-        body.add(f"{element} {operator} {cast(body.expression(), array.type)};")
+        increment = body.expression()
+        # A float takes a double unrounded. Other mixtures are converted first, as in plain C++.
+        if not (array.type.is_float and increment.type.is_float):
+            increment = cast(increment, array.type)
+        body.add(f"{element} {operator} {increment};")
     else:
         body.add(f"{element} {operator} {'0.3' if array.type.is_float else '3UL'};")
 

@@ -31,10 +31,11 @@ class Style:
     # Whether every value goes into a hash, on which later statements may depend. Otherwise the
     # values are added up at the end, which leaves the body easy to vectorise.
     hashed: bool = True
-    # Whether elements and other numbers meet in ?: and library calls with no conversion.
+    # Whether elements and other numbers meet in ?: with no conversion.
     mixed: bool = False
     # Each is used once, somewhere among the others.
     required: tuple[Statement, ...] = ()
+    table_size: int | None = None
     # Often comes first.
     opening: Statement | None = None
 
@@ -134,23 +135,29 @@ class Body:
         b = self.leaf() if self.dice.chance(0.6) else self.expression(depth - 1)
         form = self.dice.weighted({"sum": 4, "choice": 3 if self.style.mixed else 1, "call": 1.5})
         if form == "call":
-            return self._call(a)
+            return self._call(a, b)
         if form == "choice" and self.dice.chance(0.1):
             b = number("NAN", F32)
-        if form == "choice" and not self.style.mixed:
-            a, b = (cast(each, common(a.type, b.type)) for each in (a, b))
         if self.dice.chance(0.4):
             a, b = b, a
         if form == "choice":
-            return ternary(self.condition(), a, b)
+            return self._choice(a, b)
         return arithmetic(a, self.dice.choice("++--**/"), b)
 
-    def _call(self, a: Number) -> Number:
-        a = a if self.style.mixed else cast(a, a.type)
+    def _choice(self, a: Number, b: Number) -> Number:
+        type = common(a.type, b.type)
+        if not self.style.mixed:
+            return ternary(self.condition(), cast(a, type), cast(b, type))
+        operands = f"[&] {{ return {a}; }}, [&] {{ return {b}; }}"
+        return number(f"choose<{type}>({self.condition()}, {operands})", type)
+
+    def _call(self, a: Number, b: Number) -> Number:
         type = promoted(a.type)
         real = type if type.is_float else F64
-        forms = [number(f"std::pow({a}, 3)", F64), number(f"std::floor({a})", real)]
+        forms = [number(f"std::pow({a}, 3)", F64), number(f"std::floor(+{a})", real)]
         forms.append(number(f"std::max<{real}>({a}, 1)", real))
+        both = F32 if a.type == b.type == F32 else F64
+        forms += [number(f"std::{name}({a}, {b})", both) for name in ("fmod", "fdim")]
         if type.is_float or (type.is_signed and a.bound < type.bound):
             forms += [Number(f"{call}({a})", type, a.bound) for call in ("-", "std::abs")]
             forms.append(number(f"std::sqrt(std::abs({a}))", real))

@@ -10,6 +10,7 @@ from .numbers import F32, F64, TYPES, Number, Type, number
 
 T = TypeVar("T")
 Shape = tuple[int, ...]
+LARGEST_BLOCK = 1 << 18
 
 
 class Dice(random.Random):
@@ -103,6 +104,8 @@ class Case:
             return Layout(shape, kind)
         cuts = dice.shape(dice.choice([6, 12, 30, 100]), len(shape))
         block = [-(-extent // cut) for extent, cut in zip(shape, dice.sample(cuts, len(cuts)))]
+        while math.prod(block) > LARGEST_BLOCK:
+            block[block.index(max(block))] //= 2
         return Layout(shape, kind, tuple(block))
 
     def noise(self, type: Type) -> str:

@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import access, control, loops, numerics
-from .body import Read, Statement, Style
+from . import access, control, loops, numerics, state
+from .body import Body, Read, Statement, Style
 from .case import Case
 from .loops import LONG, MEDIUM, SHORT
+from .numbers import F64, I32, NARROW, U32, number
 
 NEAR: dict[Read, float] = {access.own_read: 4, access.near_read: 3, access.row_read: 1}
 FAR: dict[Read, float] = {access.scattered_read: 6, access.own_read: 1}
@@ -118,6 +119,14 @@ def unwinding(case: Case) -> None:
 
 
 @kind()
+def beyond_memory(case: Case) -> None:
+    """A table that the cramped cluster has to page."""
+    style = case.dice.choice([READS, also(WRITES, {access.on: 3})])
+    style = replace(having(style, access.lookup), length=(0, 2), table_size=10_000_000)
+    loops.loop(case, style, LONG)
+
+
+@kind()
 def lanes(case: Case) -> None:
     style = case.dice.choice([DENSE, also(WRITES, {access.on: 2, numerics.lanes: 2})])
     loops.loop(case, replace(having(style, numerics.lanes), length=(0, 2)), MEDIUM)
@@ -140,3 +149,117 @@ def steps(case: Case) -> None:
     style = replace(also(WRITES, {access.on: 1}), length=(1, 2), required=(access.scattered_write,))
     middle = having(style, control.late_failure) if case.dice.chance(0.5) else style
     loops.step(case, [style, middle, style], case.dice.choice([MEDIUM, LONG]))
+
+
+def vectorised(case: Case, style: Style) -> None:
+    if case.dice.chance(0.5):
+        loops.stencil(case, style, MEDIUM)
+    else:
+        loops.loop(case, style, MEDIUM)
+
+
+@kind(2)
+def elements(case: Case) -> None:
+    """Elements of any type meet other numbers, in ?: above all."""
+    loops.loop(case, replace(DENSE, mixed=True, depth=2, length=(3, 6), hashed=True), SHORT)
+
+
+@kind()
+def narrow_sums(case: Case) -> None:
+    """Totals that don't fit the type of their terms."""
+    form = loops.along if case.dice.chance(0.5) else loops.reduce
+    form(case, replace(DENSE, depth=0), loops.domain(case, MEDIUM, 2), [*NARROW, I32, U32])
+
+
+@kind(2)
+def scratch_arrays(case: Case) -> None:
+    vectorised(case, replace(having(DENSE, numerics.scratch_array), length=(0, 1), depth=1))
+
+
+@kind(2)
+def multiply_adds(case: Case) -> None:
+    vectorised(case, replace(having(DENSE, numerics.multiply_add), length=(0, 1), depth=1))
+
+
+def stateful(case: Case, *choices: Statement, sizes: loops.Sizes = MEDIUM, count: int = 1) -> None:
+    """One or two loops, among whose statements are some of these."""
+    base = case.dice.choice([READS, READS, WRITES, replace(DENSE, hashed=True, depth=1)])
+    style = replace(having(base, *case.dice.choices(choices, k=count)), length=(0, 1))
+    loops.loop(case, style, sizes)
+    if case.dice.chance(0.5):
+        case.statements.append(case.statements.pop().replace("attempt(", "attempt_twice(", 1))
+
+
+@kind()
+def globals(case: Case) -> None:
+    stateful(case, state.global_value, state.constant_static, count=4)
+
+
+@kind()
+def globals_like_pointers(case: Case) -> None:
+    stateful(case, state.global_like_pointer, sizes=SHORT, count=4)
+
+
+@kind(2)
+def statics(case: Case) -> None:
+    """Memo tables and scratch space."""
+    stateful(case, state.written_static, state.written_static, state.static_held)
+
+
+@kind(2)
+def thread_locals(case: Case) -> None:
+    """Those that an iteration leaves as it found them, or sets before it reads."""
+    choices = [state.thread_local_held, state.thread_local_cleared, state.thread_local_table]
+    choices += [state.thread_local_vector, state.thread_local_scratch]
+    stateful(case, *choices, sizes=case.dice.choice([MEDIUM, LONG]))
+
+
+@kind()
+def thread_state(case: Case) -> None:
+    """errno and the floating-point environment, across reads that wait."""
+    stateful(case, state.error_number, state.rounding, state.exception_flags, sizes=LONG, count=2)
+
+
+@kind()
+def rounding_in_main(case: Case) -> None:
+    def divide(body: Body) -> None:
+        access.lookup(body)
+        body.keep(number(f"quotient(i32({body.hash}), 7)", F64))
+        if body.dice.chance(0.5):
+            state.rounded_call(body)
+
+    layout = loops.domain(case, case.dice.choice([MEDIUM, LONG]))
+    case.statements.append(f"std::fesetround({case.dice.choice(state.MODES)});")
+    loops.forall(case, Style(FAR, {divide: 1}, length=(1, 2)), layout)
+    case.statements.append("std::fesetround(FE_TONEAREST);")
+
+
+@kind()
+def state_in_calls(case: Case) -> None:
+    case.may_be_refused = True
+    stateful(case, state.thread_local_in_call, state.error_number_in_call, state.rounding_in_call)
+
+
+@kind()
+def carried_state(case: Case) -> None:
+    """One iteration leaves something for the next."""
+    case.may_be_refused = True
+    stateful(case, state.carried)
+
+
+@kind()
+def process_state(case: Case) -> None:
+    case.may_be_refused = True
+    stateful(case, state.set_by_main, sizes=SHORT)
+
+
+@kind()
+def inner_steps(case: Case) -> None:
+    style = replace(WRITES, length=(0, 1), required=(access.scattered_write,))
+    loops.step(case, [style] * 3, MEDIUM, inner_steps=True)
+
+
+@kind()
+def axes_with_writes(case: Case) -> None:
+    style = replace(WRITES, reads={**NEAR, access.output_read: 6}, length=(1, 2), opening=None)
+    loops.along(case, having(style, access.let, access.own_write), loops.domain(case, MEDIUM, 2))

@@ -82,5 +82,4 @@ def arithmetic(a: Number, operator: str, b: Number) -> Number:
 
 def ternary(condition: str, a: Number, b: Number) -> Number:
     type = a.type if a.type == b.type else common(a.type, b.type)
-    bound = max(a.bound, b.bound) if type.is_signed else type.bound
-    return Number(f"({condition} ? {a} : {b})", type, bound)
+    return number(f"({condition} ? {a} : {b})", type)

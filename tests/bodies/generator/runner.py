@@ -83,7 +83,7 @@ class CompileError(Exception):
 def build(*command: object) -> None:
     done = subprocess.run([str(word) for word in command], capture_output=True, text=True)
     if done.returncode != 0:
-        errors = [line for line in done.stderr.splitlines() if "error" in line]
+        errors = [line for line in done.stderr.splitlines() if re.search("error|undefined", line)]
         raise CompileError("\n".join(errors[:3]) or done.stderr)
 
 

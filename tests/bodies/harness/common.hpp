@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -55,6 +56,16 @@ u64 bits(T value) {
 // A conversion to int that is defined for every value.
 inline i32 whole(f64 value) { return value > -1e9 && value < 1e9 ? static_cast<i32>(value) : 0; }
 
+// `condition ? a() : b()`, with the operands just as they are unless that doesn't compile.
+template <class T>
+T choose(bool condition, const auto& a, const auto& b) {
+  if constexpr (requires { condition ? a() : b(); }) {
+    return static_cast<T>(condition ? a() : b());
+  } else {
+    return condition ? +a() : +b();
+  }
+}
+
 // The compiler takes the default rounding mode for granted, so other modes apply only in these.
 [[gnu::noinline]] inline f64 quotient(f64 a, f64 b) {
   const volatile f64 result = a / b;
@@ -63,6 +74,12 @@ inline i32 whole(f64 value) { return value > -1e9 && value < 1e9 ? static_cast<i
 [[gnu::noinline]] inline f64 logarithm(f64 a) {
   const volatile f64 result = std::log(a);
   return result;
+}
+
+inline int local_hour(std::time_t time) {
+  std::tm local{};
+  localtime_r(&time, &local);
+  return local.tm_hour;
 }
 
 [[noreturn, gnu::noinline]] inline void fail(Index position) {
@@ -163,6 +180,12 @@ void attempt(Function function) {
     error = thrown.what();
   }
   record_text("error", error);
+}
+
+template <class Function>
+void attempt_twice(Function function) {
+  attempt(function);
+  attempt(function);
 }
 
 // Runs the case that has this name.

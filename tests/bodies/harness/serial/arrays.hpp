@@ -53,6 +53,9 @@ class AnyStore {
 };
 
 template <class T>
+using Increment = std::conditional_t<std::is_integral_v<T>, T, f64>;
+
+template <class T>
 class Store : public AnyStore {
  public:
   explicit Store(std::vector<T> values) : values_(std::move(values)) {}
@@ -66,7 +69,7 @@ class Store : public AnyStore {
     own_[position] = {value, {}};
     end_write();
   }
-  void add(Index position, T increment) {
+  void add(Index position, Increment<T> increment) {
     own_[position].increments.push_back(increment);
     end_write();
   }
@@ -93,13 +96,13 @@ class Store : public AnyStore {
  private:
   struct Write {
     std::optional<T> assigned;
-    std::vector<T> increments;
+    std::vector<Increment<T>> increments;
 
     T on_top_of(T old) const {
       if (increments.empty()) return assigned.value_or(old);
-      std::vector<T> terms = increments;
+      auto terms = increments;
       terms.push_back(assigned.value_or(old));
-      return static_cast<T>(exact_sum(terms));
+      return static_cast<T>(exact_sum<T>(terms));
     }
   };
 
@@ -120,8 +123,8 @@ struct Written {
   Index position;
 
   void operator=(T value) { store->assign(position, value); }
-  void operator+=(T increment) { store->add(position, increment); }
-  void operator-=(T decrement) {
+  void operator+=(Increment<T> increment) { store->add(position, increment); }
+  void operator-=(Increment<T> decrement) {
     if constexpr (std::is_integral_v<T>) {
       *this += static_cast<T>(0 - static_cast<u64>(decrement));
     } else {

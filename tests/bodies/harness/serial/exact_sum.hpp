@@ -6,20 +6,20 @@
 namespace serial {
 
 // Adds in fixed point, with digits of 32 bits that start below the least subnormal.
-template <std::floating_point T>
-T exact_sum(const std::vector<T>& terms) {
+template <std::floating_point T, class Term>
+T exact_sum(const std::vector<Term>& terms) {
   constexpr int kLowest = -1152;
   std::array<__int128_t, 72> digits{};
   T special = 0;
   bool all_minus_zero = !terms.empty();
-  for (const T term : terms) {
+  for (const f64 term : terms) {
     all_minus_zero &= term == 0 && std::signbit(term);
     if (!std::isfinite(term)) {
       special += term;
       continue;
     }
     int exponent = 0;
-    const auto mantissa = static_cast<i64>(std::ldexp(std::frexp(f64{term}, &exponent), 53));
+    const auto mantissa = static_cast<i64>(std::ldexp(std::frexp(term, &exponent), 53));
     const int place = exponent - 53 - kLowest;
     digits.at(place / 32) += static_cast<__int128_t>(mantissa) << place % 32;
   }

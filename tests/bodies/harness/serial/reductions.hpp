@@ -50,9 +50,11 @@ inline constexpr Extreme<true, true, false> nanmax;
 inline constexpr Extreme<false, false, true> minloc;
 inline constexpr Extreme<true, true, true> nanmaxloc;
 
-inline constexpr auto sum = [](const auto& values, const auto&) { return exact_sum(values); };
-inline constexpr auto nansum = [](const auto& values, const auto&) {
-  return exact_sum(numbers(values));
+inline constexpr auto sum = []<class T>(const std::vector<T>& values, const auto&) {
+  return exact_sum<T>(values);
+};
+inline constexpr auto nansum = [](const auto& values, const auto& domain) {
+  return sum(numbers(values), domain);
 };
 inline constexpr auto nancount = [](const auto& values, const auto&) {
   return std::ssize(numbers(values));
@@ -62,7 +64,7 @@ inline constexpr auto mean = []<class T>(const std::vector<T>& values, const aut
     return static_cast<f64>(std::accumulate(values.begin(), values.end(), __int128_t{})) /
            values.size();
   } else {
-    return exact_sum(std::vector<f64>(values.begin(), values.end())) / values.size();
+    return exact_sum<f64>(values) / values.size();
   }
 };
 inline constexpr auto nanmean = [](const auto& values, const auto& domain) {
