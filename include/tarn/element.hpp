@@ -43,10 +43,10 @@ class Element : detail::mixed_math::Operand {
   // `c ? a(i) : 0` would convert the element to the other operand's type. Where that is not the
   // type which two numbers would have, a conversion the other way makes it ambiguous, and so it
   // does not compile. Write `c ? +a(i) : 0`.
-  template <class Other>
-  requires(!std::is_class_v<Other> && std::is_convertible_v<T, Other> &&
-           !std::is_same_v<std::common_type_t<T, Other>, Other>) Element(Other)
-  = delete;  // NOLINT(google-explicit-constructor)
+  template <detail::mixed_math::Narrows<T> Other>
+  Element(Other /*number*/) {  // NOLINT(google-explicit-constructor)
+    static_assert(std::is_class_v<Other>, "only an array makes elements");  // clang skips `delete`.
+  }
 
   [[gnu::always_inline]] operator T() && { return read(); }  // NOLINT(google-explicit-constructor)
   operator T() const& = delete;  // Use `double t = a(i)`, not `auto t = a(i)`.

@@ -105,14 +105,17 @@ struct Pack {
   }
   friend Pack min(const Pack& a, const Pack& b) { return where(b < a, b, a); }
   friend Pack max(const Pack& a, const Pack& b) { return where(a < b, b, a); }
-  friend Pack abs(const Pack& a) {
+  // See lane_math for floats.
+  friend Pack sqrt(const Pack& a) requires std::same_as<T, double> { return a.root(); }
+
+  Pack magnitude() const {
     const Pack sign = -T{0};
     Pack result;
-    each([&](int k) { result.parts[k] = Vector(Bits(a.parts[k]) & ~Bits(sign.parts[k])); });
+    each([&](int k) { result.parts[k] = Vector(Bits(parts[k]) & ~Bits(sign.parts[k])); });
     return result;
   }
-  friend Pack sqrt(const Pack& a) {
-    return a.map([](T value) { return std::sqrt(value); });
+  Pack root() const {
+    return map([](T value) { return std::sqrt(value); });
   }
 
   template <class Function>
@@ -126,6 +129,19 @@ struct Pack {
 
   Vector parts[kVectorsInPack];
 };
+
+// For a lone number, these names without `using std::` are C's functions of an int and of a double.
+// So a pack's are found only through std, and a function that would differ does not compile.
+namespace lane_math {
+template <class T, int Bytes>
+Pack<T, Bytes> abs(const Pack<T, Bytes>& a) {
+  return a.magnitude();
+}
+template <class T, int Bytes>
+Pack<T, Bytes> sqrt(const Pack<T, Bytes>& a) {
+  return a.root();
+}
+}  // namespace lane_math
 
 // An argument or result: a number, or a std::array of them.
 template <class Value>
@@ -242,3 +258,8 @@ auto lanes(Function function, const Arguments&... arguments) {
 }
 
 }  // namespace tarn
+
+namespace std {                       // NOLINT(cert-dcl58-cpp)
+using tarn::detail::lane_math::abs;   // NOLINT(misc-unused-using-decls)
+using tarn::detail::lane_math::sqrt;  // NOLINT(misc-unused-using-decls)
+}  // namespace std

@@ -89,7 +89,7 @@ Arguments command_for(const Arguments& given) {
   if (!has_fortran || find(given, kCxxFiles) != nullptr) {
     command.emplace_back("-std=c++20");
   } else {
-    std::erase(command, "-Werror=format");
+    std::erase_if(command, [](const std::string& flag) { return flag.starts_with("-W"); });
   }
   // Otherwise a large local array is static, and so is shared by a worker's threads.
   if (has_fortran) command.emplace_back("-frecursive");

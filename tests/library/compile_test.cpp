@@ -79,6 +79,8 @@ INSTANTIATE_TEST_SUITE_P(
         {"TooFewEdges", "tarn::Stencil<2>(1, {tarn::Edge::clamp});", "one for each axis"},
         {"TooFewRadii", "tarn::Stencil<3>({1, 2}, std::array<tarn::Edge, 3>{});",
          "one for each axis"},
+        {"LanesWithCsRoot", "tarn::lanes([](auto x) -> decltype(x) { return sqrt(x) * x; }, 2.F);",
+         "Pack<float"},
         {"FractionalIndex", "a(0.5) = 1;", "an index must be an integer"},
         {"FiveAxes", "tarn::Domain big{1, 2, 3, 4, 5};", "from 1 to 4 axes"},
     }));

@@ -17,6 +17,11 @@ struct Operand {};
 template <class T>
 concept IsElement = std::is_base_of_v<Operand, std::remove_cvref_t<T>>;
 
+// Whether a T converts to an Other, though the two would meet in another type.
+template <class Other, class T>
+concept Narrows = !std::is_class_v<Other> && std::is_convertible_v<T, Other> &&
+                  !std::same_as<std::common_type_t<T, Other>, Other>;
+
 // The type of the number that an operand stands for.
 template <class T>
 struct NumberOf : std::remove_cvref<T> {};
@@ -31,6 +36,12 @@ concept FitsDouble = std::is_arithmetic_v<Number<T>> && !std::same_as<Number<T>,
 template <class... T>
 concept InDouble = sizeof...(T) > 1 && (IsElement<T> || ...) && (FitsDouble<T> && ...) &&
                    !(std::same_as<Number<T>, float> && ...);
+
+// Otherwise a complex number's exponent would be cut to an int.
+template <template <class> class Complex, std::floating_point Real, IsElement Exponent>
+auto pow(const Complex<Real>& base, Exponent&& exponent) {
+  return pow(base, static_cast<Number<Exponent>>(std::forward<Exponent>(exponent)));
+}
 
 }  // namespace tarn::detail::mixed_math
 

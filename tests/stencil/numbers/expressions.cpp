@@ -1,6 +1,6 @@
 // An element among numbers of other types gives what a number of its own type would.
 #include <cmath>
-#include <numeric>
+#include <complex>
 
 #include "../serial.hpp"
 
@@ -71,6 +71,7 @@ TEST(Numbers, MeetOtherTypesInMathematics) {
   EXPECT_AS_IN_SERIAL(std::pow(f(i), 3));
   EXPECT_AS_IN_SERIAL(std::pow(f(i), 0.3F));
   EXPECT_AS_IN_SERIAL(std::pow(f(i), 0.3));
+  EXPECT_AS_IN_SERIAL(std::pow(std::complex<double>(1, i * 1e-3), d(i)).real());
   EXPECT_AS_IN_SERIAL(std::atan2(1, f(i)));
   EXPECT_AS_IN_SERIAL(std::fmax(n(i), 1.F));
   EXPECT_AS_IN_SERIAL(std::hypot(f(i), n(i), 2));
