@@ -5,6 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
+#include "cli/troubles.hpp"
 #include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
@@ -43,6 +44,7 @@ std::uint64_t blobs_missing(const node::NodeStatus& status) {
 const char* state_of(const Result<node::NodeStatus>& status) {
   if (!status.ok()) return status.code() == Code::kBusy ? "starting" : "down";
   if (!status->store.log_health.ok()) return "failing";
+  if (status->cut_off) return "cut off";
   return count_role(*status, Role::kRecovering) > 0 ? "recovering" : "up";
 }
 
@@ -68,11 +70,15 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
                {"blobs_pending", blobs.copies_pending},
                {"blobs_missing", blobs_missing(*status)},
                {"blobs_found_corrupt", blobs.corrupt_found},
+               {"unreachable", Json::array()},
                {"workers", Json::array()}});
+  for (const auto& [peer, detour] : status->unreachable)
+    json["unreachable"].push_back({{"node", peer}, {"through", detour ? Json(*detour) : Json()}});
   for (const node::WorkerStatus& worker : status->workers) {
     json["workers"].push_back({{"program", cli::name_of(worker.program)},
                                {"pid", worker.pid},
-                               {"memory_bytes", worker.memory_bytes}});
+                               {"memory_bytes", worker.memory_bytes},
+                               {"stalled", worker.stalled}});
   }
   return json;
 }
@@ -182,6 +188,7 @@ Status show(const StatusOptions& options) {
   } else {
     print_nodes(*state);
     print_groups(*state);
+    for (const std::string& line : describe_troubles(state->nodes)) fmt::print("{}\n", line);
     print_programs(*state);
   }
   return {};

@@ -1,5 +1,6 @@
 // tarn top
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
+#include "cli/troubles.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -37,7 +39,8 @@ struct ProgramLoad {
 class Frame {
  public:
   Frame(const Sample& before, const Sample& after)
-      : seconds_(std::chrono::duration<double>(after.taken - before.taken).count()) {
+      : seconds_(std::chrono::duration<double>(after.taken - before.taken).count()),
+        troubles_(describe_troubles(after.nodes)) {
     for (const auto& [id, status] : after.nodes) {
       const auto earlier = before.nodes.find(id);
       if (!status.ok()) {
@@ -51,6 +54,7 @@ class Frame {
 
   void print(const ArrayNames& names, std::size_t rows) const {
     if (!silent_.empty()) fmt::print("No answer from {}.\n\n", name_of(silent_));
+    if (!troubles_.empty()) fmt::print("{}\n\n", fmt::join(troubles_, "\n"));
     print_table(fmt::format(kNodeRow, "NODE", "NODE CPU", "BODY CPU", "THREADS", "MEMORY",
                             "WRITTEN/S", "DATA"),
                 nodes_, rows);
@@ -142,6 +146,7 @@ class Frame {
   }
 
   double seconds_;
+  std::vector<std::string> troubles_;
   std::vector<NodeId> silent_;
   Table nodes_;
   std::map<ProgramId, ProgramLoad> programs_;

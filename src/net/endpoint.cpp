@@ -143,7 +143,8 @@ void Endpoint::refuse(CallNumber call, Status cause) {
 void Endpoint::forward(Link& link, CallNumber call, Envelope envelope) {
   if (call == kOneWay) return start(std::move(envelope), kUnwatched, nullptr);
   const Method method = envelope.request.method;
-  start(std::move(envelope), method == kPing || method == kDirectPing ? kForwardedPing : kUnwatched,
+  const bool is_ping = method == kPing || method == kDirectPing || method == kDetourPing;
+  start(std::move(envelope), is_ping ? kForwardedPing : kUnwatched,
         [link = link.weak_from_this(), call](Result<Buffer> result) {
           const auto held = link.lock();
           if (!held) return;
@@ -152,12 +153,21 @@ void Endpoint::forward(Link& link, CallNumber call, Envelope envelope) {
         });
 }
 
+void Endpoint::close_links_to(NodeId node, Caller::Role role) {
+  for (const auto& [link, owned] : links_) {
+    const Caller& peer = link->peer().caller;
+    if (peer.role == role && peer.address.node == node)
+      link->close({Code::kUnreachable, "the link to it is cut"});
+  }
+}
+
 void Endpoint::ping(const Path& path, CallOptions options, Done<Buffer> done) {
   start({self_, {path.to, path.direct ? kDirectPing : kPing}}, options, std::move(done));
 }
 
 void Endpoint::on_frame(Link& link, Frame frame) {
   const Header header = frame.header;
+  note_frame(link, header);
   if (header.kind != FrameKind::kRequest) {
     return calls_.answer(header.call, &link, result_in(std::move(frame)));
   }

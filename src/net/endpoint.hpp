@@ -29,6 +29,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   virtual void receive(Link& link, CallNumber call, Envelope envelope);
   // Is told that `link` has closed, and gives the fault for the calls that were on it.
   virtual Status link_closed(Link& link, const Status& cause);
+  // Is told of each frame, before it is acted on.
+  virtual void note_frame(const Link& /*link*/, const Header& /*header*/) {}
   // Runs every few seconds.
   virtual void tidy();
 
@@ -47,6 +49,9 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   static Responder responder_for(Link& link, CallNumber call);
   // Passes on a request that came over `link`, and passes its answer back.
   void forward(Link& link, CallNumber call, Envelope envelope);
+
+  // Closes the connections to `node`, or to its workers, as having been cut.
+  void close_links_to(NodeId node, Caller::Role role);
 
   void ping(const Path& path, CallOptions options, Done<Buffer> done) override;
 

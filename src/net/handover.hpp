@@ -27,6 +27,14 @@ struct ShortcutClosed {
   TARN_FIELDS()
 };
 
+// From a node to its own workers: the link to `node` is cut, so go through the nodes.
+struct CloseShortcuts {
+  static constexpr Method kMethod = kCloseShortcuts;
+  static constexpr Lane kLane = Lane::kControl;
+  NodeId node{};
+  TARN_FIELDS(node)
+};
+
 // Sends `connection` over the node's end of a worker's handover socket. Never blocks.
 Status hand_over(int socket, Connection connection);
 

@@ -6,6 +6,7 @@
 #include "net/intake.hpp"
 #include "net/listener.hpp"
 #include "net/peers.hpp"
+#include "net/reachability.hpp"
 #include "net/sockets.hpp"
 #include "net/tcp.hpp"
 #include "net/workers.hpp"
@@ -13,12 +14,6 @@
 namespace tarn::net {
 namespace {
 
-// Well within a caller's usual patience, so that a request still arrives in time by another way.
-constexpr Duration kLeastRelayPatience = std::chrono::milliseconds(400);
-// A relay that is heard again this soon was only busy, and sending its calls again made that worse.
-constexpr Duration kFalseAlarmTime = std::chrono::seconds(2);
-constexpr Duration kMostRelayPatience = 4 * kLeastRelayPatience;
-constexpr Duration kRelayCheckInterval = std::chrono::seconds(1);
 // After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
 constexpr std::uint8_t kMaxDetours = 6;
 
@@ -27,7 +22,7 @@ constexpr std::size_t kMaxConnections = 96;
 constexpr std::size_t kConnectionsOffTheGrid = 14;
 constexpr std::size_t kMaxShortcutsWithoutGrid = 1024;
 
-class NodeEndpoint final : public EndpointAs<NodeTransport> {
+class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner {
  public:
   NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket,
                std::uint64_t memory_bytes)
@@ -50,13 +45,20 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     net::receive<ShortcutClosed>(*this, [this](const Caller& caller, ShortcutClosed /*message*/) {
       if (is_own_worker(caller)) workers_.shortcut_closed(caller.address.program);
     });
+    serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
+      if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
+      respond(Payload{});
+    });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
+      if (is_cut_off()) return respond(fault(Code::kUnreachable, "it is cut off from its peers"));
       serve_branch(loop, calling_as(caller), std::move(payload), std::move(respond));
     });
   }
 
   void set_nodes(std::vector<config::Node> nodes) override {
     grid_ = Grid(nodes.size());
+    has_several_machines_ = std::ranges::adjacent_find(nodes, std::not_equal_to(),
+                                                       &config::Node::machine) != nodes.end();
     peers_.set_nodes(std::move(nodes));
   }
 
@@ -70,6 +72,9 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     workers_.detach(program, std::move(reason));
   }
 
+  std::vector<Unreachable> unreachable() const override { return reachability_.unreachable(); }
+  bool is_cut_off() const override { return reachability_.is_cut_off(); }
+
   std::size_t clients() const override { return client_links_.size(); }
 
   void on_client_closed(std::function<void(const Caller&)> hook) override {
@@ -82,12 +87,6 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   }
 
  private:
-  struct Relay {
-    bool silent = false;
-    Time fell_silent;
-    Time checked;
-  };
-
   void welcome(Connection connection) {
     if (connection.program != ProgramId{}) {
       // Its dialler sees it close, and goes through the nodes.
@@ -121,6 +120,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
       return done(fault(Code::kInvalid, "only a node's own worker may ask it for a shortcut"));
     }
     if (!has_room_for_shortcut()) return done(fault(Code::kLimit, "no shortcut is left"));
+    if (reachability_.is_silent(wanted.node))
+      return done(fault(Code::kUnreachable, "{} is silent", name_of({wanted.node})));
     peers_.dial_shortcut(wanted.node, wanted.lane, {caller.address.program, caller.user},
                          [this, done = std::move(done)](Result<Connection> connection) {
                            const Status status = connection.ok()
@@ -158,14 +159,34 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     handle(std::move(envelope), std::move(respond));
   }
 
+  void note_frame(const Link& link, const Header& header) override {
+    const Caller& peer = link.peer().caller;
+    if (peer.role == Caller::Role::kNode)
+      reachability_.heard(peer.address.node, header.kind != FrameKind::kRequest);
+  }
+
   void route(CallNumber call, Envelope envelope) override {
     const Address to = envelope.request.to;
     if (to == self().address) return deliver(call, std::move(envelope));
-    const NodeId next = to.node == id_ ? id_ : next_node(envelope);
-    if (next != to.node) return relay(next, call, std::move(envelope));
-    const auto link =
-        next == id_ ? workers_.link_for(envelope) : peers_.link_to(next, envelope.request.lane);
-    link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
+    if (to.node == id_) {
+      const auto link = workers_.link_for(envelope);
+      return link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
+    }
+    const NodeId next = next_node(envelope);
+    const std::optional<NodeId> detour = reachability_.detour_to(next);
+    const std::uint8_t detours = envelope.detours;
+    if (next != to.node) return relay(next, detours + 1, call, std::move(envelope));
+    if (!detour) return transmit_to(next, call, std::move(envelope));
+    reachability_.sent(next, false);
+    if (detours < kMaxDetours) return relay(*detour, kMaxDetours, call, std::move(envelope));
+    refuse(call, fault(Code::kUnreachable, "the link to {} is cut", name_of({next})));
+  }
+
+  void transmit_to(NodeId node, CallNumber call, Envelope envelope) {
+    const auto link = peers_.link_to(node, envelope.request.lane);
+    if (!link.ok()) return refuse(call, link.status());
+    reachability_.sent(node, call != kOneWay);
+    transmit(**link, call, std::move(envelope));
   }
 
   // The first step through the grid that is not silent; or else the destination itself.
@@ -180,56 +201,51 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
     if (!from || !to) return destination;
     for (const std::size_t step : grid_.steps(*from, *to)) {
       const NodeId node = peers_.nodes()[step].id;
-      if (node == destination || !relays_[node].silent) return node;
-      check(node);
+      if (node == destination || !reachability_.is_silent(node)) return node;
     }
     return destination;
   }
 
   // The request is kept until it is answered, to be sent another way if the relay is lost.
-  void relay(NodeId node, CallNumber call, Envelope envelope) {
-    ++envelope.detours;
-    Link& link = **peers_.link_to(node, envelope.request.lane);
+  void relay(NodeId node, std::uint8_t detours, CallNumber call, Envelope envelope) {
+    CallNumber leg = kOneWay;
     if (call == kOneWay) {
-      check(node);  // No missing reply would show that the relay is silent.
-      return transmit(link, kOneWay, std::move(envelope));
+      reachability_.check(node);  // No missing reply would show that the relay is silent.
+    } else {
+      leg = calls().add(
+          {{node}, true}, {reachability_.patience()},
+          [this, call](Result<Buffer> result) { calls().answer(call, nullptr, std::move(result)); },
+          [this, node, call, envelope] {
+            reachability_.note_silence(node);
+            if (calls().contains(call)) route(call, envelope);
+          });
     }
-    const CallNumber leg = calls().add(
-        {{node}, true}, {relay_patience_},
-        [this, call](Result<Buffer> result) { calls().answer(call, nullptr, std::move(result)); },
-        [this, node, call, envelope] {
-          note_silence(node);
-          if (calls().contains(call)) route(call, envelope);
-        });
-    transmit(link, leg, std::move(envelope));
+    envelope.detours = detours;
+    transmit_to(node, leg, std::move(envelope));
   }
 
-  void check(NodeId node) {
-    const Time now = loop().now();
-    if (now - relays_[node].checked < kRelayCheckInterval) return;
-    relays_[node].checked = now;
-    ping({{node}, true}, {relay_patience_}, [this, node](const Result<Buffer>& pong) {
-      pong.ok() ? note_answer(node) : note_silence(node);
-    });
+  void ping_through(NodeId first, NodeId to, Method method, Duration patience,
+                    Done<Buffer> done) override {
+    const CallNumber call =
+        calls().add({{to}, true}, {kUnwatched.patience, patience}, std::move(done));
+    const auto link = peers_.link_to(first, Lane::kControl);
+    if (!link.ok()) return refuse(call, link.status());
+    transmit(**link, call, {self(), {{to}, method}, kMaxDetours});
   }
 
-  void note_silence(NodeId node) {
-    Relay& relay = relays_[node];
-    if (!std::exchange(relay.silent, true)) relay.fell_silent = loop().now();
+  void abandon_links(NodeId node) override {
+    close_links_to(node, Caller::Role::kNode);
+    for (const ProgramId program : workers_.programs())
+      send(request({id_, program}, CloseShortcuts{node}));
   }
 
-  void note_answer(NodeId node) {
-    Relay& relay = relays_[node];
-    if (std::exchange(relay.silent, false) && loop().now() - relay.fell_silent < kFalseAlarmTime) {
-      relay_patience_ = std::min(2 * relay_patience_, kMostRelayPatience);
-    }
-  }
+  const std::vector<config::Node>& members() const override { return peers_.nodes(); }
+  bool has_several_machines() const override { return has_several_machines_; }
 
   // In a large cluster, connections that a burst of direct traffic made must not add up.
   void tidy() override {
     Endpoint::tidy();
     if (!grid_.has_relays()) return;
-    relay_patience_ = std::max(relay_patience_ * 3 / 4, kLeastRelayPatience);
     for (const auto& [link, owned] : links()) {
       const Caller& peer = link->peer().caller;
       if (peer.role == Caller::Role::kNode && link->was_idle() &&
@@ -252,8 +268,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport> {
   Workers workers_;
   Intake intake_;
   Grid grid_{0};
-  absl::flat_hash_map<NodeId, Relay> relays_;
-  Duration relay_patience_ = kLeastRelayPatience;
+  bool has_several_machines_ = false;
+  Reachability reachability_{loop(), *this, id_};
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;
   KeyCheck check_key_ = [](const std::string&, std::uint32_t) { return Status{}; };

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,13 @@ struct WorkerSockets {
 // The node's ends, and the worker's.
 Result<std::pair<WorkerSockets, WorkerSockets>> make_worker_sockets();
 
+// A peer that doesn't answer a node directly.
+struct Unreachable {
+  NodeId node{};
+  std::optional<NodeId> detour;  // The node through which it does.
+  TARN_FIELDS(node, detour)
+};
+
 class ClientTransport : public Transport {
  public:
   // Replaces the list of nodes. Calls to a node that left it, or moved, fail with kUnreachable.
@@ -58,6 +66,11 @@ class NodeTransport : public Transport {
   // When a worker's sockets close, its calls wait half a second for this before they fail with a
   // vaguer reason.
   virtual void detach_worker(ProgramId program, std::string reason) = 0;
+
+  // Of the peers that it has had need of in the last few seconds.
+  virtual std::vector<Unreachable> unreachable() const = 0;
+  // Whether it reaches no node on another machine, although clients may still reach it.
+  virtual bool is_cut_off() const = 0;
 
   // How many clients are connected. A client never closes a connection for being idle.
   virtual std::size_t clients() const = 0;

@@ -19,7 +19,11 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
         shortcuts_([this](Address to, Lane lane) { ask_for_shortcut(to.node, lane); }),
         handovers_(loop, std::move(sockets.handover),
                    [this](Result<Connection> connection) { take(std::move(connection)); }),
-        on_node_lost_(std::move(on_node_lost)) {}
+        on_node_lost_(std::move(on_node_lost)) {
+    net::receive<CloseShortcuts>(*this, [this](const Caller& caller, CloseShortcuts message) {
+      if (caller.role == Caller::Role::kNode) close_links_to(message.node, Caller::Role::kWorker);
+    });
+  }
 
  private:
   std::shared_ptr<Link> open_lane(Lane lane, os::Descriptor socket) {

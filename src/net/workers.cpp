@@ -37,6 +37,13 @@ void Workers::detach(ProgramId program, std::string reason) {
   if (endings_.size() > kRememberedEndings) endings_.pop_back();
 }
 
+std::vector<ProgramId> Workers::programs() const {
+  std::vector<ProgramId> all;
+  all.reserve(workers_.size());
+  for (const auto& [program, worker] : workers_) all.push_back(program);
+  return all;
+}
+
 Result<Link*> Workers::link_for(const Envelope& envelope) const {
   const auto worker = workers_.find(envelope.request.to.program);
   if (worker == workers_.end()) return absence_of(envelope.request.to.program);

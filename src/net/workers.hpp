@@ -19,6 +19,8 @@ class Workers {
   void attach(ProgramId program, const std::string& user, WorkerSockets sockets);
   void detach(ProgramId program, std::string reason);
 
+  std::vector<ProgramId> programs() const;
+
   // Fails with kNoWorker, or with kDenied if the worker is another user's.
   Result<Link*> link_for(const Envelope& envelope) const;
 

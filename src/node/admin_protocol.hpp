@@ -19,7 +19,8 @@ struct WorkerStatus {
   std::int32_t pid = 0;
   std::uint64_t memory_bytes = 0;
   double processor_seconds = 0;
-  TARN_FIELDS(program, label, user, activity, pid, memory_bytes, processor_seconds)
+  bool stalled = false;  // It neither answers its node nor tries to run.
+  TARN_FIELDS(program, label, user, activity, pid, memory_bytes, processor_seconds, stalled)
 };
 
 struct NodeStatus {
@@ -30,7 +31,10 @@ struct NodeStatus {
   std::vector<WorkerStatus> workers;
   server::NodeStatus store;
   double processor_seconds = 0;  // Its own, without its workers'.
-  TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds)
+  std::vector<net::Unreachable> unreachable;
+  bool cut_off = false;  // From all its peers.
+  TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds,
+              unreachable, cut_off)
 };
 
 // Fails with kBusy while the node is reading its disk.

@@ -68,6 +68,7 @@ void add_worker(Figures& figures, const WorkerStatus& worker) {
   figures.gauge("tarn_worker_memory_bytes", "A worker's own memory", worker.memory_bytes, labels);
   figures.counter("tarn_worker_cpu_seconds_total", "A worker's processor time",
                   worker.processor_seconds, labels);
+  figures.gauge("tarn_worker_stalled", "Whether a worker has stopped", worker.stalled, labels);
   const Activity& calls = worker.activity;
   for (const auto& [place, count] :
        {std::pair("local", calls.local), {"fetched", calls.fetched}, {"shipped", calls.shipped}}) {
@@ -91,6 +92,12 @@ class Source final : public prometheus::Collectable {
     figures.gauge("tarn_uptime_seconds", "Time since the node started", status->uptime_s);
     figures.counter("tarn_cpu_seconds_total", "The node's processor time, without its workers'",
                     status->processor_seconds);
+    figures.gauge("tarn_cut_off", "Whether the node has lost all its peers", status->cut_off);
+    for (const auto& [peer, detour] : status->unreachable) {
+      figures.gauge("tarn_peer_unreachable", "A peer that doesn't answer the node directly", 1,
+                    {{"peer", std::to_string(number(peer))},
+                     {"through", detour ? std::to_string(number(*detour)) : ""}});
+    }
     add_store(figures, status->store);
     for (const WorkerStatus& worker : status->workers) add_worker(figures, worker);
     return figures.all();

@@ -209,7 +209,9 @@ class Node {
                       .confines_workers = confinement_.ok(),
                       .workers = supervisor_->status(caller),
                       .store = server_->status(),
-                      .processor_seconds = os::processor_seconds(::getpid())};
+                      .processor_seconds = os::processor_seconds(::getpid()),
+                      .unreachable = transport_->unreachable(),
+                      .cut_off = transport_->is_cut_off()};
   }
 
   NodeOptions options_;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "net/frame.hpp"
+
 namespace tarn::node {
 namespace {
 
@@ -52,7 +54,7 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
     start(caller, std::move(message), std::move(done));
   });
   net::serve<KeepWorker>(transport, [this](const Caller& caller, KeepWorker message, auto done) {
-    reply(done, keep(caller, message));
+    done(keep(caller, message));
   });
   net::serve<StopWorker>(transport, [this](const Caller& caller, StopWorker message, auto done) {
     reply(done, stop(caller, message.program));
@@ -68,7 +70,8 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   for (const auto& [program, worker] : workers_) {
     if (worker->pid == 0) continue;
     all.push_back({program, worker->label, worker->owner.user, worker->activity, worker->pid,
-                   os::private_memory(worker->pid), os::processor_seconds(worker->pid)});
+                   os::private_memory(worker->pid), os::processor_seconds(worker->pid),
+                   worker->is_stalled()});
     if (!may_control(caller, worker->owner)) all.back().activity.text.clear();
   }
   return all;
@@ -109,13 +112,13 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
                    });
 }
 
-Status Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
+Result<bool> Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
   const auto worker = find(caller, message.program);
   if (!worker.ok()) return worker.status();
   (*worker)->silent_ticks = 0;
   (*worker)->activity = message.activity;
   (*worker)->activity.text = printable(message.activity.text, kMaxActivityBytes);
-  return {};
+  return !(*worker)->is_stalled() && !transport_.is_cut_off();
 }
 
 Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
@@ -227,6 +230,7 @@ void Supervisor::schedule_tick() {
 void Supervisor::tick() {
   for (const WorkerHandle& worker : all()) {
     if (worker->pid == 0) continue;
+    ping(worker);
     if (options_.memory_bytes != 0) worker->memory.resident = os::private_memory(worker->pid);
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
@@ -239,6 +243,19 @@ void Supervisor::tick() {
   share_memory();
   ticking_ = false;
   schedule_tick();
+}
+
+// Load can delay an answer for any time, but leaves the worker waiting for a core.
+void Supervisor::ping(const WorkerHandle& worker) {
+  if (std::exchange(worker->is_pinged, true)) {
+    worker->idle_ticks = os::is_runnable(worker->pid) ? 0 : worker->idle_ticks + 1;
+    return;
+  }
+  transport_.call({{self_, worker->program}, net::kPing}, {.patience = Duration::max()},
+                  [worker](const Result<Buffer>&) {
+                    worker->is_pinged = false;
+                    worker->idle_ticks = 0;
+                  });
 }
 
 void Supervisor::share_memory() {

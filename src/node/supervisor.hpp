@@ -39,11 +39,15 @@ class Supervisor {
     pid_t pid = 0;  // 0 unless the process exists.
     int silent_ticks = 0;
     MemoryUse memory;
+    bool is_pinged = false;
+    int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
+
+    bool is_stalled() const { return idle_ticks >= 2; }
   };
   using WorkerHandle = std::shared_ptr<Worker>;
 
   void start(const net::Caller& caller, StartWorker message, Done<> done);
-  Status keep(const net::Caller& caller, const KeepWorker& message);
+  Result<bool> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
   Status cancel(const net::Caller& caller, ProgramId program);
 
@@ -59,6 +63,7 @@ class Supervisor {
   void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending);
   void tick();
+  void ping(const WorkerHandle& worker);
   void schedule_tick();
   void share_memory();
 

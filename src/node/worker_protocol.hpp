@@ -61,14 +61,15 @@ struct Activity {
 };
 
 // Sent twice a second. A node ends a worker that goes three seconds without one. Fails with
-// kNoWorker, saying how it ended, if there is no worker.
+// kNoWorker, saying how it ended, if there is no worker. The reply is whether the worker is of use:
+// it is not while it is stalled, or its node is cut off from the others.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
   static constexpr net::Lane kLane = net::Lane::kControl;
   ProgramId program{};
   Activity activity;
   TARN_FIELDS(program, activity)
-  using Reply = Nothing;
+  using Reply = bool;
 };
 
 // From a node to its worker: the share of the node's memory that the process is to keep within.

@@ -64,6 +64,8 @@ Rig::Rig(RigOptions options)
   for (int node = 0; node < founders(); ++node) {
     proxy_.add_node(node < kMostCarried);
     cluster.nodes.push_back({static_cast<NodeId>(node), kHost, proxy_.front_port(node)});
+    if (options_.machines > 1)
+      cluster.nodes.back().machine = fmt::format("m{}", node * options_.machines / founders());
   }
   cluster_ =
       value_of(config::create_cluster(made(options_.folder / "setup") / "cluster.toml", cluster));
@@ -78,6 +80,15 @@ std::vector<int> Rig::members() const {
   std::ranges::transform(cluster_.nodes, members.begin(),
                          [](const config::Node& node) { return number(node.id); });
   return members;
+}
+
+std::vector<int> Rig::machine_mates(int node) const {
+  const auto machine_of = [&](int one) {
+    return std::ranges::find(cluster_.nodes, static_cast<NodeId>(one), &config::Node::id)->machine;
+  };
+  std::vector<int> mates = members();
+  std::erase_if(mates, [&](int other) { return machine_of(other) != machine_of(node); });
+  return mates;
 }
 
 std::filesystem::path Rig::node_folder(int node) const {

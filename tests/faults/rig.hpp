@@ -18,7 +18,8 @@ struct RigOptions {
   int nodes = 5;
   std::uint32_t threads = 1;
   std::uint64_t memory_bytes = std::uint64_t{2} << 30;
-  int scale = 1;  // Of the callers' models.
+  int scale = 1;     // Of the callers' models.
+  int machines = 1;  // The founders are said to be on so many, in runs of neighbours.
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should
@@ -36,6 +37,8 @@ class Rig {
   std::vector<int> members() const;
   int size() const { return static_cast<int>(cluster_.nodes.size()); }
   int founders() const { return options_.nodes; }
+  // The nodes of one machine.
+  std::vector<int> machine_mates(int node) const;
   std::uint64_t seed() const { return options_.seed; }
   Proxy& proxy() { return proxy_; }
   std::filesystem::path record_folder() const { return options_.folder / "record"; }

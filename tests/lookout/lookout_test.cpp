@@ -29,13 +29,14 @@ class Watched {
     world.on_request = [this](sim::Process& sender, const net::Request& request) {
       if (&sender == &program) called.insert(request.to.node);
     };
-    program.make<Lookout>(program).watch(1, nodes,
-                                         [this](NodeId node, Duration) { silent.insert(node); });
+    lookout = &program.make<Lookout>(program);
+    lookout->watch(1, nodes, [this](NodeId node, Duration) { silent.insert(node); });
     world.run_for(1s);
   }
 
   sim::World world{1};
   sim::Process& program = world.start_client();
+  Lookout* lookout = nullptr;
   Duration longest_delay{};
   std::set<NodeId> silent;
   std::set<NodeId> called;
@@ -57,6 +58,15 @@ TEST(Lookout, FindsAPausedDeputy) {
   cluster.world.node(NodeId{0})->pause();
   cluster.world.run_for(275ms);
   EXPECT_THAT(cluster.silent, ElementsAre(NodeId{0}));
+}
+
+TEST(Lookout, TakesNoLostMachineForLoad) {
+  Watched cluster(3);
+  cluster.lookout->set_machines({{NodeId{0}, 0}, {NodeId{1}, 0}, {NodeId{2}, 1}});
+  cluster.world.node(NodeId{0})->pause();
+  cluster.world.node(NodeId{1})->pause();
+  cluster.world.run_for(275ms);
+  EXPECT_THAT(cluster.silent, ElementsAre(NodeId{0}, NodeId{1}));
 }
 
 TEST(Lookout, TakesNoNodeForSilentUnderASuddenLoad) {

@@ -143,6 +143,18 @@ double processor_seconds(pid_t process) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
 }
 
+bool is_runnable(pid_t process) {
+  std::error_code error;
+  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
+  for (; thread != end(thread); thread.increment(error)) {
+    std::string facts;
+    std::getline(std::ifstream(thread->path() / "stat"), facts, '\0');
+    const std::size_t name_end = facts.rfind(')');
+    if (name_end != std::string::npos && facts.compare(name_end, 3, ") R") == 0) return true;
+  }
+  return false;
+}
+
 void allow_many_files() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

@@ -51,6 +51,9 @@ std::uint64_t private_memory(pid_t process);
 // The processor time that all its threads have used, or 0 if it is gone.
 double processor_seconds(pid_t process);
 
+// Whether any of its threads is running, or waiting for a core.
+bool is_runnable(pid_t process);
+
 // Raises the limit on open files as far as it goes.
 void allow_many_files();
 

@@ -2,6 +2,9 @@
 
 #include <map>
 
+#include "net/frame.hpp"
+#include "store/catalog/placement.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -53,6 +56,7 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
                                             take(position, std::move(reply)) ? wait->left - 1 : 0;
                                         wait->review();
                                       });
+    follow_members();
     lookout_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
       wait->silences[node] = silence;
       wait->review();
@@ -75,6 +79,38 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
     limit_ = lookout_.limit();
   });
   return overdue;
+}
+
+void Vigil::follow_members() {
+  const auto map = connection_.map();
+  if (std::exchange(map_version_, map->version) == map->version) return;
+  std::map<std::string_view, std::size_t> numbers;
+  std::map<NodeId, std::size_t> machines;
+  for (const catalog::Member& member : map->members)
+    machines[member.id] = numbers.emplace(member.machine, numbers.size()).first->second;
+  if (numbers.size() == 1) machines.clear();
+  lookout_.set_machines(std::move(machines));
+}
+
+std::vector<NodeId> Vigil::silent_mates_of(NodeId node) {
+  const auto map = connection_.map();
+  const catalog::Member* silent = catalog::find_member(*map, node);
+  if (silent == nullptr || catalog::on_one_machine(*map)) return {};
+  std::vector<NodeId> mates;
+  for (const catalog::Member& member : map->members)
+    if (member.machine == silent->machine && member.id != node) mates.push_back(member.id);
+  if (mates.empty()) return {};
+  return *connection_.ask<std::vector<NodeId>>([&](store::Client&, auto done) {
+    const auto replies = std::make_shared<std::pair<std::size_t, std::vector<NodeId>>>();
+    for (const NodeId mate : mates) {
+      connection_.transport().call({{mate}, net::kDirectPing}, {.timeout = lookout_.limit()},
+                                   [=, asked = mates.size()](const Result<Buffer>& reply) {
+                                     auto& [count, lost] = *replies;
+                                     if (!reply.ok()) lost.push_back(mate);
+                                     if (++count == asked) done(std::move(lost));
+                                   });
+    }
+  });
 }
 
 Duration Vigil::patience() const {

@@ -31,15 +31,23 @@ class Vigil {
   std::optional<NodeId> call_each(std::vector<net::Request> requests, const Terms& terms,
                                   const Take& take);
 
-  // The lookout finds stopped nodes. A call's own patience is left to find a stopped worker, or a
-  // cut between two nodes, and its pings wait behind the worker's traffic. So it is long.
+  // Only on the loop. See Lookout::set_useless.
+  void set_useless(NodeId node, bool useless) { lookout_.set_useless(node, useless); }
+  // The other nodes of a silent node's machine that don't answer either.
+  std::vector<NodeId> silent_mates_of(NodeId node);
+
+  // A call's own patience is the last resort, and its pings wait behind the worker's traffic. So it
+  // is long.
   Duration patience() const;
 
  private:
   struct Wait;
 
+  void follow_members();
+
   Connection& connection_;
   lookout::Lookout lookout_;
+  std::uint64_t map_version_ = 0;  // Of the lookout's machines.
   std::atomic<Duration> limit_{};  // The lookout's, when the last wait ended.
   std::atomic<std::uint64_t> waits_ = 0;
 };

@@ -136,8 +136,10 @@ void Workers::note_fault(const Status& status, NodeId node) {
 }
 
 worker::Outcome Workers::note_silence(NodeId node) {
+  std::vector<NodeId> silent = vigil_.silent_mates_of(node);
+  silent.push_back(node);
   const std::lock_guard lock(mutex_);
-  suspected_.try_emplace(node, connection_.loop().now());
+  for (const NodeId lost : silent) suspected_.try_emplace(lost, connection_.loop().now());
   return {.status = fault(Code::kUnreachable, "node {} has fallen silent", number(node)),
           .suspect = node};
 }
@@ -155,7 +157,7 @@ void Workers::forgive_disks() {
 bool Workers::is_suspect(NodeId node) const {
   const std::lock_guard lock(mutex_);
   const auto bad = bad_disks_.find(node);
-  return suspected_.contains(node) ||
+  return suspected_.contains(node) || useless_.contains(node) ||
          (bad != bad_disks_.end() && connection_.loop().now() < bad->second);
 }
 
@@ -195,6 +197,8 @@ void Workers::keep_alive() {
   connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
   const std::lock_guard lock(mutex_);
   probe_suspects();
+  for (const NodeId node : std::set(useless_))
+    if (!running_.contains(node)) set_useless(node, false);
   if (running_.empty()) return;
   const std::vector<NodeId> nodes = nodes_in(running_);
   connection_.transport().call_each(
@@ -204,7 +208,14 @@ void Workers::keep_alive() {
         const auto found = running_.find(nodes[position]);
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
+        if (const auto is_of_use = net::parse<node::KeepWorker::Reply>(reply); is_of_use.ok())
+          set_useless(nodes[position], !*is_of_use);
       });
+}
+
+void Workers::set_useless(NodeId node, bool useless) {
+  if (useless ? useless_.insert(node).second : useless_.erase(node) > 0)
+    vigil_.set_useless(node, useless);
 }
 
 // Finding out by a launch would stall that launch for the whole of its patience.

@@ -34,7 +34,7 @@ class Workers {
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
-  // Passes over a node that the vigil gave up, until it answers again.
+  // Passes over a node that the vigil gave up, and any that fell with it, until they answer again.
   worker::Outcome note_silence(NodeId node);
   // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
   void note_bad_disk(NodeId node);
@@ -55,6 +55,7 @@ class Workers {
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
   Status read_executable();
   void keep_alive();
+  void set_useless(NodeId node, bool useless);
   void probe_suspects();
 
   Connection& connection_;
@@ -70,6 +71,7 @@ class Workers {
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
   std::map<NodeId, Time> suspected_;  // With when to begin asking whether it is back.
+  std::set<NodeId> useless_;          // By their own word: see node::KeepWorker.
   std::map<NodeId, Time> bad_disks_;  // With when to try them again.
   node::Activity activity_;
 

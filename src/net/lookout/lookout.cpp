@@ -13,6 +13,7 @@ constexpr std::size_t kMostWatches = 4096;
 constexpr std::size_t kMostNodesInWatch = 1024;
 constexpr Duration kLongestWatch = 500ms;
 constexpr int kTicksNamed = 8;
+constexpr Duration kTimeToLearnOfNoUse = 1s;
 
 template <class Watches, class NodesOf>
 std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
@@ -36,7 +37,8 @@ Deputy::Deputy(net::Transport& transport) : loop_(transport.scheduler()), pulses
 
 // Naming a node costs only a few pings, so it is done at half the limit.
 void Deputy::tick() {
-  pulses_.tick(all_nodes(watches_, [](const Watch& watch) { return watch.nodes; }));
+  const auto nodes = all_nodes(watches_, [](const Watch& watch) { return watch.nodes; });
+  pulses_.tick(nodes, nodes);
   watches_.remove_if([&](Watch& watch) {
     std::vector<NodeId> late;
     std::ranges::copy_if(watch.nodes, std::back_inserter(late),
@@ -68,12 +70,33 @@ void Lookout::tick() {
   });
   for (auto& [node, ticks] : named_) ticks = std::max(0, ticks - 1);
   const std::vector<NodeId> pinged = delegate(nodes);
-  pulses_.tick(pinged);
-  for (const NodeId node : pinged) {
-    if (!is_silent(node)) continue;
-    for (const auto& [name, watch] : watches_)
-      if (std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, pulses_.silence(node));
+  pulses_.tick(pinged, jury_among(pinged));
+  for (const NodeId node : pinged)
+    if (is_silent(node)) raise_alarm(node, pulses_.silence(node));
+  for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
+}
+
+void Lookout::set_useless(NodeId node, bool useless) {
+  if (useless) {
+    useless_.try_emplace(node, kTimeToLearnOfNoUse);
+  } else {
+    useless_.erase(node);
   }
+}
+
+void Lookout::raise_alarm(NodeId node, Duration silence) const {
+  for (const auto& [name, watch] : watches_)
+    if (std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
+}
+
+// A machine's nodes fall silent together, which must not pass for load.
+std::vector<NodeId> Lookout::jury_among(std::vector<NodeId> nodes) const {
+  std::set<std::size_t> seen;
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto machine = machines_.find(node);
+    return machine != machines_.end() && !seen.insert(machine->second).second;
+  });
+  return nodes;
 }
 
 // Neighbours share a deputy, as most of them have a connection to it already.

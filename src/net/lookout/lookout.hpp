@@ -55,6 +55,11 @@ class Lookout {
   void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm);
   void end(std::uint64_t name) { watches_.erase(name); }
 
+  // A node that answers, but says that it is of no use, counts as silent.
+  void set_useless(NodeId node, bool useless);
+  // A number for the machine of each node, or nothing if there is only one machine.
+  void set_machines(std::map<NodeId, std::size_t> machines) { machines_ = std::move(machines); }
+
   Duration limit() const { return pulses_.limit(); }
 
  private:
@@ -67,13 +72,17 @@ class Lookout {
   // Gives those that the program must ping itself.
   std::vector<NodeId> delegate(std::span<const NodeId> nodes);
   void ask(NodeId deputy, std::span<const NodeId> nodes);
+  std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
+  void raise_alarm(NodeId node, Duration silence) const;
   bool is_silent(NodeId node) const { return pulses_.silence(node) >= pulses_.limit(); }
 
   net::Transport& transport_;
   Pulses pulses_;
   std::map<std::uint64_t, Watch> watches_;
   std::set<NodeId> asked_;
-  std::map<NodeId, int> named_;  // For how many more ticks, unless it stays silent.
+  std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
+  std::map<NodeId, Duration> useless_;  // With how long they have been so.
+  std::map<NodeId, std::size_t> machines_;
   bool ticking_ = false;
   net::Lifetime lifetime_;
 };

@@ -17,7 +17,7 @@ constexpr Duration kForgottenAfter = 1s;
 
 }  // namespace
 
-void Pulses::tick(std::span<const NodeId> nodes) {
+void Pulses::tick(std::span<const NodeId> nodes, std::span<const NodeId> jury) {
   const Time now = transport_.scheduler().now();
   for (const NodeId node : nodes) {
     Pulse& pulse = pulses_[node];
@@ -26,7 +26,7 @@ void Pulses::tick(std::span<const NodeId> nodes) {
     (pulse.unanswered ? pulse.silence : pulse.rest) += kTick;
     if (!pulse.asked && pulse.rest * kPingsWithinLimit >= limit_) ping(node);
   }
-  review_limit(nodes);
+  review_limit(jury);
 }
 
 Duration Pulses::silence(NodeId node) const {

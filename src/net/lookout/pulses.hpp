@@ -21,7 +21,8 @@ class Pulses {
   explicit Pulses(net::Transport& transport) : transport_(transport) {}
 
   // Call it every kTick while there is anything to watch.
-  void tick(std::span<const NodeId> nodes);
+  // The silences of `jury`, which are among `nodes`, show what load explains.
+  void tick(std::span<const NodeId> nodes, std::span<const NodeId> jury);
 
   // How long the node has left a ping unanswered.
   Duration silence(NodeId node) const;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "faults/lasting_faults.hpp"
 #include "faults/nemesis.hpp"
 
 namespace tarn::faults {
@@ -45,15 +46,65 @@ int inflict_faults(const RigOptions& options, const Course& course) {
   return report(rig);
 }
 
-// The longest that a probe's write waited, of those in flight between two instants.
-double longest_wait(const Record& record, Instant from, Instant to) {
-  Instant longest = 0;
+// In seconds, for each kind of operation, of those in flight between two instants.
+std::map<std::string, double> longest_waits(const Record& record, Instant from, Instant to) {
+  std::map<std::string, double> longest;
   for (const Attempt& attempt : record.attempts) {
     const history::Operation& operation = attempt.operation;
-    if (operation.label != "fetch_add" || operation.ended < from || operation.began > to) continue;
-    longest = std::max(longest, operation.ended - operation.began);
+    if (operation.ended < from || operation.began > to) continue;
+    double& wait = longest[operation.label];
+    wait = std::max(wait, static_cast<double>(operation.ended - operation.began) / 1e9);
   }
-  return static_cast<double>(longest) / 1e9;
+  return longest;
+}
+
+int time_lasting_fault(RigOptions options, const LastingFault& fault, int rounds, int seconds) {
+  options.folder /= fault.name;
+  options.nodes = fault.nodes;
+  options.machines = fault.machines;
+  Rig rig(options);
+  start_mixed_load(rig);
+  std::this_thread::sleep_for(2s);
+  std::vector<std::tuple<std::string, Instant, Instant>> spells{{"no fault", now(), 0}};
+  std::this_thread::sleep_for(1s * seconds);
+  std::get<2>(spells.back()) = now();
+  std::this_thread::sleep_for(1s);  // So that no wait counts twice.
+  bool shown = true;
+  for (int round = 0; round < rounds; ++round) {
+    const Inflicted inflicted = fault.inflict(rig, round);
+    const Instant from = now();
+    std::this_thread::sleep_for(1s * seconds);
+    spells.emplace_back(fault.name, from, now());
+    shown &= inflicted.is_shown(rig.status());
+    inflicted.lift();
+    rig.await_health();
+    std::this_thread::sleep_for(3s);  // Leaders go back to their first nodes.
+  }
+  const testing::Outcome verdict = rig.finish();
+  if (verdict.exit_code != 0) fmt::print("{}{}", verdict.out, verdict.err);
+  if (!shown) fmt::print("VIOLATION: `tarn status` did not show {}\n", fault.name);
+  const Record record = read_record(rig.record_folder());
+  for (const auto& [name, from, to] : spells) {
+    auto waits = longest_waits(record, from, to);
+    const auto [label, longest] =
+        *std::ranges::max_element(waits, {}, [](const auto& wait) { return wait.second; });
+    fmt::print("{:<14} {:>9.2f} {:>6.2f} {:>6.2f} {:>6.2f} {:>6.2f}  {}\n", name,
+               waits["fetch_add"], waits["on"], waits["remove"], waits["forall"], longest, label);
+  }
+  std::fflush(stdout);
+  return verdict.exit_code != 0 || !shown ? 1 : 0;
+}
+
+int time_lasting_faults(const RigOptions& options, const std::vector<std::string>& names,
+                        int rounds, int seconds) {
+  fmt::print("The longest waits in each round, in seconds:\n{:<14} {:>9} {:>6} {:>6} {:>6} {:>6}\n",
+             "", "fetch_add", "on", "remove", "forall", "any");
+  int verdict = 0;
+  for (const LastingFault& fault : lasting_faults()) {
+    if (names.empty() || std::ranges::count(names, fault.name) > 0)
+      verdict |= time_lasting_fault(options, fault, rounds, seconds);
+  }
+  return verdict;
 }
 
 int time_failovers(const RigOptions& options, int rounds) {
@@ -87,7 +138,8 @@ int time_failovers(const RigOptions& options, int rounds) {
   fmt::print("\nThe longest wait of a write to any group, in seconds, in each round:\n");
   for (const auto& [kind, times] : spells) {
     fmt::print("{:<9}", kind);
-    for (const auto& [from, to] : times) fmt::print(" {:.2f}", longest_wait(record, from, to));
+    for (const auto& [from, to] : times)
+      fmt::print(" {:.2f}", longest_waits(record, from, to)["fetch_add"]);
     fmt::print("\n");
   }
   return verdict;
@@ -97,6 +149,8 @@ int run(int argc, char** argv) {
   RigOptions options;
   Course course;
   int rounds = 5;
+  int seconds = 10;
+  std::vector<std::string> names;
   CLI::App app("Inflict faults on real processes under load, and check what callers were told");
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
   app.add_option("--dir", options.folder, "A new folder for the nodes, their logs and the record")
@@ -117,9 +171,16 @@ int run(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_subcommand("failover", "Time the loss of a leader at peak load")
       ->add_option("--rounds", rounds);
+  CLI::App* lasting = app.add_subcommand("lasting", "Time the waits under faults that last");
+  std::vector<std::string> known;
+  for (const LastingFault& fault : lasting_faults()) known.emplace_back(fault.name);
+  lasting->add_option("faults", names, "By default all")->check(CLI::IsMember(known));
+  lasting->add_option("--rounds", rounds);
+  lasting->add_option("--seconds", seconds, "How long each lasts");
   CLI11_PARSE(app, argc, argv);
   options.folder = std::filesystem::absolute(options.folder);
   try {
+    if (lasting->parsed()) return time_lasting_faults(options, names, rounds, seconds);
     return app.got_subcommand("faults") ? inflict_faults(options, course)
                                         : time_failovers(options, rounds);
   } catch (const std::exception& error) {

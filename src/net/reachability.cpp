@@ -1,0 +1,217 @@
+#include "net/reachability.hpp"
+
+#include <algorithm>
+
+namespace tarn::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 200ms;
+// From the tick before a frame was sent. Resting replicas exchange heartbeats every 300 ms.
+constexpr Duration kQuietFor = 500ms;
+constexpr Duration kCheckEvery = 500ms;
+constexpr Duration kForgottenAfter = 5s;
+// A peer that is heard again this soon was only busy, and going round it made that worse.
+constexpr Duration kFalseAlarmTime = 2s;
+constexpr int kMostPatience = 4;
+constexpr int kTicksToCalm = 100;
+// A paused peer that wakes answers both ways at once, so a detour must win by a margin.
+constexpr Duration kLeastMargin = 100ms;
+constexpr int kMarginInRoundTrips = 4;
+constexpr std::size_t kThirdNodesTried = 2;
+constexpr int kMostSearchesInTick = 8;
+
+}  // namespace
+
+Reachability::Peer& Reachability::need(NodeId node) {
+  if (!std::exchange(ticking_, true)) {
+    now_ = loop_.now();
+    loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+  }
+  Peer& peer = peers_[node];
+  peer.needed = now_;
+  return peer;
+}
+
+void Reachability::sent(NodeId node, bool is_call) {
+  Peer& peer = need(node);
+  std::optional<Time>& since = is_call ? peer.called_since : peer.awaited_since;
+  if (!since) since = now_;
+}
+
+void Reachability::heard(NodeId node, bool is_reply) {
+  const auto found = peers_.find(node);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.heard = now_;
+  peer.awaited_since.reset();
+  if (is_reply) return note_answer(node);
+  if (peer.silent_since && !peer.is_pinged) ping(node);
+}
+
+void Reachability::check(NodeId node) {
+  const Peer& peer = need(node);
+  if (!peer.is_pinged && now_ - peer.pinged >= kCheckEvery) ping(node);
+}
+
+void Reachability::note_silence(NodeId node) {
+  Peer& peer = need(node);
+  if (!peer.silent_since) peer.silent_since = now_;
+  for (auto& [other, state] : peers_)
+    if (state.detour == node) state.detour.reset();
+}
+
+void Reachability::note_answer(NodeId node) {
+  Peer& peer = peers_.at(node);
+  ++peer.answers;
+  peer.called_since.reset();
+  peer.detour.reset();
+  const std::optional<Time> since = std::exchange(peer.silent_since, std::nullopt);
+  if (since && now_ - *since < kFalseAlarmTime)
+    patience_ = std::min(2 * patience_, kMostPatience * kLeastPatience);
+}
+
+bool Reachability::is_silent(NodeId node) {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.silent_since && need(node).silent_since;
+}
+
+std::optional<NodeId> Reachability::detour_to(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found == peers_.end() ? std::nullopt : found->second.detour;
+}
+
+void Reachability::tick() {
+  now_ = loop_.now();
+  patience_ = std::max(patience_ - patience_ / kTicksToCalm, kLeastPatience);
+  absl::erase_if(peers_, [&](const auto& entry) {
+    return !entry.second.is_pinged && now_ - entry.second.needed > kForgottenAfter;
+  });
+  ticking_ = !peers_.empty();
+  if (ticking_) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+
+  const auto is_late = [&](const Peer& peer) {
+    return peer.silent_since ||
+           now_ - std::min(peer.awaited_since.value_or(now_), peer.called_since.value_or(now_)) >=
+               kQuietFor;
+  };
+  // If nobody has been heard, it may be this node that is cut off, and all the others show that.
+  const bool all_quiet =
+      std::ranges::any_of(peers_, [&](const auto& entry) { return is_late(entry.second); }) &&
+      std::ranges::all_of(peers_, [&](const auto& entry) {
+        return now_ - entry.second.heard >= kQuietFor || is_late(entry.second) ||
+               share_machine(self_, entry.first);
+      });
+  std::vector<NodeId> to_ping;
+  std::vector<NodeId> to_search;
+  for (const auto& [node, peer] : peers_) {
+    if ((all_quiet || is_late(peer)) && !peer.is_pinged && now_ - peer.pinged >= kCheckEvery)
+      to_ping.push_back(node);
+    if (peer.silent_since && now_ - peer.searched >= 2 * kCheckEvery) to_search.push_back(node);
+  }
+  for (const NodeId node : to_ping) ping(node);
+  to_search.resize(std::min<std::size_t>(to_search.size(), kMostSearchesInTick));
+  for (const NodeId node : to_search) search(node);
+}
+
+// Its reply comes by way of heard().
+void Reachability::ping(NodeId node) {
+  Peer& peer = peers_.at(node);
+  peer.is_pinged = true;
+  peer.pinged = now_;
+  owner_.ping_through(node, node, kDirectPing, patience_,
+                      [this, node, answers = peer.answers](const Result<Buffer>&) {
+                        Peer& pinged = peers_.at(node);
+                        pinged.is_pinged = false;
+                        if (pinged.answers != answers || pinged.silent_since) return;
+                        pinged.silent_since = now_;
+                        search(node);
+                      });
+}
+
+void Reachability::search(NodeId node) {
+  Peer& peer = peers_.at(node);
+  peer.searched = now_;
+  if (peer.detour) return check_detour(node, *peer.detour);
+  const std::uint64_t answers = peer.answers;
+  for (const NodeId through : third_nodes(node)) {
+    owner_.ping_through(through, node, kDirectPing, patience_,
+                        [=, this, began = loop_.now()](const Result<Buffer>& reply) {
+                          if (!reply.ok()) return;
+                          // A connection that was refused a moment ago may be accepted now.
+                          if (!need(node).is_pinged) ping(node);
+                          loop_.after(
+                              std::max(kLeastMargin, kMarginInRoundTrips * (loop_.now() - began)),
+                              lifetime_.guard([=, this] { take_detour(node, through, answers); }));
+                        });
+  }
+}
+
+void Reachability::take_detour(NodeId node, NodeId through, std::uint64_t answers) {
+  Peer& peer = need(node);
+  if (peer.answers != answers || !peer.silent_since || peer.detour) return;
+  peer.detour = through;
+  owner_.abandon_links(node);
+  check_detour(node, through);
+}
+
+// It also makes `node` check its own way back.
+void Reachability::check_detour(NodeId node, NodeId through) {
+  owner_.ping_through(through, node, kDetourPing, 2 * patience_,
+                      [this, node, through](const Result<Buffer>& reply) {
+                        if (reply.ok() || detour_to(node) != through) return;
+                        peers_.at(node).detour.reset();
+                        search(node);
+                      });
+}
+
+// Those that this node has just heard are best, and those on a machine of either end are worst.
+std::vector<NodeId> Reachability::third_nodes(NodeId node) {
+  std::vector<std::pair<std::tuple<bool, bool, std::uint64_t>, NodeId>> ranked;
+  for (const config::Node& member : owner_.members()) {
+    const auto known = peers_.find(member.id);
+    if (member.id == self_ || member.id == node) continue;
+    if (known != peers_.end() && known->second.silent_since) continue;
+    ranked.push_back({{share_machine(member.id, self_) || share_machine(member.id, node),
+                       known == peers_.end(), loop_.random()},
+                      member.id});
+  }
+  const auto end = ranked.begin() + std::min<std::ptrdiff_t>(std::ssize(ranked), kThirdNodesTried);
+  std::partial_sort(ranked.begin(), end, ranked.end());
+  std::vector<NodeId> nodes;
+  for (auto next = ranked.begin(); next != end; ++next) nodes.push_back(next->second);
+  return nodes;
+}
+
+// On one machine, each node stands for a machine.
+bool Reachability::share_machine(NodeId one, NodeId other) const {
+  const std::vector<config::Node>& members = owner_.members();
+  const auto first = std::ranges::lower_bound(members, one, {}, &config::Node::id);
+  const auto second = std::ranges::lower_bound(members, other, {}, &config::Node::id);
+  return owner_.has_several_machines() && first != members.end() && second != members.end() &&
+         first->machine == second->machine;
+}
+
+std::vector<Unreachable> Reachability::unreachable() const {
+  std::vector<Unreachable> all;
+  for (const auto& [node, peer] : peers_)
+    if (peer.silent_since) all.push_back({node, peer.detour});
+  std::ranges::sort(all, {}, &Unreachable::node);
+  return all;
+}
+
+// One that is still heard may be only behind a full link, and is given longer.
+bool Reachability::is_cut_off() const {
+  int lost = 0;
+  for (const auto& [node, peer] : peers_) {
+    const bool is_lost =
+        peer.silent_since && !peer.detour &&
+        (peer.heard < *peer.silent_since || now_ - *peer.silent_since >= kFalseAlarmTime);
+    if (!is_lost && !share_machine(self_, node)) return false;
+    lost += is_lost ? 1 : 0;
+  }
+  return lost >= 2;
+}
+
+}  // namespace tarn::net

@@ -1,0 +1,90 @@
+// Which peers a node can't reach directly, and through which third node it can reach them.
+//
+// It pings only a peer that has been sent something and has gone quiet, so it costs nothing while
+// all is well. It has no I/O of its own.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "net/frame.hpp"
+#include "net/sockets.hpp"
+#include "net/weakly.hpp"
+
+namespace tarn::net {
+
+class Reachability {
+ public:
+  class Owner {
+   public:
+    // Calls `to` over the connection to `first`, which may be `to` itself.
+    virtual void ping_through(NodeId first, NodeId to, Method method, Duration patience,
+                              Done<Buffer> done) = 0;
+    // What is waiting on connections to `node` will never be answered.
+    virtual void abandon_links(NodeId node) = 0;
+    virtual const std::vector<config::Node>& members() const = 0;  // In order of id.
+    virtual bool has_several_machines() const = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Reachability(Scheduler& loop, Owner& owner, NodeId self)
+      : loop_(loop), owner_(owner), self_(self) {}
+
+  // Something was meant for `node`, or came from it. Only a reply shows that it hears this node.
+  void sent(NodeId node, bool is_call);
+  void heard(NodeId node, bool is_reply);
+  // Pings it, unless that has just been done.
+  void check(NodeId node);
+  void note_silence(NodeId node);
+
+  // Asking keeps a silent peer under watch.
+  bool is_silent(NodeId node);
+  std::optional<NodeId> detour_to(NodeId node) const;
+  // How long a peer may be silent. It grows when one turns out to have been only busy.
+  Duration patience() const { return patience_; }
+
+  std::vector<Unreachable> unreachable() const;
+  // Whether it has lost every peer on another machine, and there are several.
+  bool is_cut_off() const;
+
+ private:
+  struct Peer {
+    Time needed;
+    std::optional<Time> awaited_since;  // Of any frame.
+    std::optional<Time> called_since;
+    Time pinged;
+    Time searched;
+    std::optional<Time> silent_since;
+    Time heard;
+    bool is_pinged = false;
+    std::uint64_t answers = 0;
+    std::optional<NodeId> detour;
+  };
+
+  Peer& need(NodeId node);
+  void tick();
+  void ping(NodeId node);
+  void note_answer(NodeId node);
+  void search(NodeId node);
+  void take_detour(NodeId node, NodeId through, std::uint64_t answers);
+  void check_detour(NodeId node, NodeId through);
+  std::vector<NodeId> third_nodes(NodeId node);
+  bool share_machine(NodeId one, NodeId other) const;
+
+  static constexpr Duration kLeastPatience = std::chrono::milliseconds(400);
+
+  Scheduler& loop_;
+  Owner& owner_;
+  const NodeId self_;
+  absl::flat_hash_map<NodeId, Peer> peers_;
+  Duration patience_ = kLeastPatience;
+  Time now_ = loop_.now();  // Of the last tick, which is exact enough for each frame.
+  bool ticking_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tarn::net

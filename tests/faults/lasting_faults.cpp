@@ -1,0 +1,97 @@
+#include "faults/lasting_faults.hpp"
+
+#include <csignal>
+
+#include "support/scratch.hpp"
+
+namespace tarn::faults {
+namespace {
+
+using Json = nlohmann::json;
+
+int victim_in(const Rig& rig, int turn) {
+  const int leader = rig.await_health().at("groups").at(0).at("leader");
+  return (leader + turn) % rig.size();
+}
+
+const Json& node_in(const Json& status, int node) { return status.at("nodes").at(node); }
+
+// A caller or node that is ending may have ended its worker.
+void signal_workers(const std::vector<pid_t>& workers, int signal) {
+  for (const pid_t worker : workers) ::kill(worker, signal);
+}
+
+Inflicted cut_from_peers(Rig& rig, int turn) {
+  const int node = victim_in(rig, turn);
+  rig.proxy().set_cut([victim = Party::node(node)](Party from, Party to) {
+    return from.is_node() && to.is_node() && (from == victim || to == victim);
+  });
+  return {[&rig] { rig.proxy().set_cut(nullptr); },
+          [node](const Json& status) { return node_in(status, node).at("state") == "cut off"; }};
+}
+
+Inflicted cut_link(Rig& rig, int turn, bool both_ways) {
+  const int one = victim_in(rig, turn / 2);
+  const int other = (one + 1 + turn % 2) % rig.size();
+  rig.proxy().set_cut([=, a = Party::node(one), b = Party::node(other)](Party from, Party to) {
+    return (from == a && to == b) || (both_ways && from == b && to == a);
+  });
+  return {[&rig] { rig.proxy().set_cut(nullptr); },
+          [one, other](const Json& status) {
+            return std::ranges::any_of(node_in(status, one).value("unreachable", Json::array()),
+                                       [&](const Json& peer) { return peer.at("node") == other; });
+          }};
+}
+
+Inflicted pause_workers(Rig& rig, int turn) {
+  const int node = victim_in(rig, turn);
+  std::vector<pid_t> workers;
+  testing::eventually([&] {
+    workers = rig.workers(node);
+    return workers.size() >= rig.working_callers().size();
+  });
+  signal_workers(workers, SIGSTOP);
+  return {[workers] { signal_workers(workers, SIGCONT); },
+          [node](const Json& status) {
+            return std::ranges::any_of(
+                node_in(status, node).value("workers", Json::array()),
+                [](const Json& worker) { return worker.value("stalled", false); });
+          }};
+}
+
+// A machine that loses power closes no connection, so its processes are stopped and not killed.
+Inflicted lose_machine(Rig& rig, int turn) {
+  const std::vector<int> nodes =
+      rig.machine_mates(victim_in(rig, turn * static_cast<int>(rig.machine_mates(0).size())));
+  for (const int node : nodes) rig.signal_node(node, SIGSTOP);
+  for (const int node : nodes) signal_workers(rig.workers(node), SIGSTOP);
+  return {[&rig, nodes] {
+            for (const int node : nodes) rig.kill_node(node);
+            for (const int node : nodes) rig.start_node(node);
+          },
+          [nodes](const Json& status) {
+            return std::ranges::all_of(
+                nodes, [&](int node) { return node_in(status, node).at("state") == "down"; });
+          }};
+}
+
+constexpr std::array<LastingFault, 5> kFaults{{
+    {"CutFromPeers", 5, 1, cut_from_peers},
+    {"CutLink", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, true); }},
+    {"CutLinkOneWay", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, false); }},
+    {"PausedWorkers", 5, 1, pause_workers},
+    {"LostMachine", 40, 5, lose_machine},
+}};
+
+}  // namespace
+
+std::span<const LastingFault> lasting_faults() { return kFaults; }
+
+void start_mixed_load(Rig& rig) {
+  rig.start_caller("probe");
+  rig.start_caller("mix", "adaptive");
+  rig.start_caller("mix", "fetch");
+  rig.start_caller("model", "ship");
+}
+
+}  // namespace tarn::faults

@@ -1,0 +1,61 @@
+// Each fault stays until the callers have got past it, so none can pass by waiting for its end.
+// `./run bench lasting-faults` times the waits.
+#include <gmock/gmock.h>
+
+#include "faults/lasting_faults.hpp"
+#include "support/scratch.hpp"
+
+namespace tarn::faults {
+
+// NOLINTNEXTLINE(readability-identifier-naming): GoogleTest looks for this name.
+void PrintTo(const LastingFault& fault, std::ostream* out) { *out << fault.name; }
+
+namespace {
+
+// Whether each of several kinds of operation has begun since `from` and succeeded, and none that
+// began before the last of those is still waiting.
+bool has_got_past(const Record& record, Instant from) {
+  Instant last = from;
+  for (const char* label : {"fetch_add", "on", "forall", "reduce", "remove", "model read back"}) {
+    Instant first = std::numeric_limits<Instant>::max();
+    for (const Attempt& attempt : record.attempts) {
+      const history::Operation& operation = attempt.operation;
+      if (operation.label == label && operation.began > from && operation.ended != 0 &&
+          operation.outcome == history::Outcome::kDone) {
+        first = std::min(first, operation.began);
+      }
+    }
+    last = std::max(last, first);
+  }
+  return last < now() && std::ranges::none_of(record.attempts, [&](const Attempt& attempt) {
+           return attempt.operation.ended == 0 && attempt.operation.began <= last;
+         });
+}
+
+class Lasting : public ::testing::TestWithParam<LastingFault> {};
+
+TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
+  const LastingFault& fault = GetParam();
+  const testing::Scratch scratch;
+  Rig rig({.folder = scratch.path() / "rig", .nodes = fault.nodes, .machines = fault.machines});
+  start_mixed_load(rig);
+  const auto callers_get_on = [&] {
+    return testing::eventually(
+        [&, from = now()] { return has_got_past(read_record(rig.record_folder()), from); });
+  };
+  ASSERT_TRUE(callers_get_on());
+  const Inflicted inflicted = fault.inflict(rig, 0);
+  EXPECT_TRUE(callers_get_on());
+  EXPECT_TRUE(testing::eventually([&] { return inflicted.is_shown(rig.status()); }));
+  inflicted.lift();
+  EXPECT_TRUE(testing::eventually([&] { return !inflicted.is_shown(rig.status()); }));
+  const testing::Outcome verdict = rig.finish();
+  EXPECT_EQ(verdict.exit_code, 0) << verdict;
+}
+
+INSTANTIATE_TEST_SUITE_P(Fault, Lasting,
+                         ::testing::ValuesIn(lasting_faults().begin(), lasting_faults().end()),
+                         ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tarn::faults
