@@ -1,0 +1,69 @@
+# Keeping a body's arithmetic to its serial value
+
+## Problem
+
+Small programs gave other numbers than the same C++ in a serial loop, with no error. `i > 0 ? a(i - 1) : 0` cut a
+double to an int, 1,000 ones in a `uint8` summed to 232, a two-element scratch array came out wrong once vectorised,
+and a stencil's bits depended on whether the machine had AVX-512.
+
+## An element is a class
+
+`a(i)` can't be a `T&`, because `+=` must be told from `=`. In `c ? a(i) : 0`, the language first tries to convert each
+operand to the other's type, and only if neither converts does it use the rules for numbers.
+
+| option | verdict |
+|---|---|
+| forbid narrowing conversions, so that the rules for numbers apply | reasoned only. `float x = a(i)` is the same conversion, and a template conversion is invisible to built-in operators and makes `std::sqrt(a(i))` ambiguous |
+| a deleted constructor from the narrower type, so that both convert | refused by g++, but clang 14 overlooks it and still gave the wrong number |
+| **the same constructor, with a `static_assert` in its body** | chosen. Only the pairs of types that were wrong stop compiling. The message is the compiler's own, so the manual quotes it |
+
+`std::pow(float, int)` is a template that takes no class, so an element fell to `pow(float, float)`, and a complex
+number's exponent to `int`. A qualified call sees only `std`, so the overloads are declared there. The standard does not
+allow that, but the other way was to specialise libstdc++'s private traits, whose names change between versions.
+
+`float += double` rounded the increment first, which turns `1e8F - (1e8 - 0.1)` into 0. A body now adds up to three floats
+whose sum is the double. `int += -0.5` truncates after each addition, so it has no answer that is free of order, and is
+refused.
+
+## The vectoriser
+
+`#pragma GCC ivdep` spoke for the whole body, scratch arrays included. Stencils now take their output as a `restrict`
+parameter, and dense rows let the compiler test for overlap. The same seven trial loops vectorise as before.
+
+g++ 12.2 makes `vfmaddsub` despite `-ffp-contract=off`. We found no option that stops just that pattern, and AVX-512
+can't be had without the instruction.
+
+| option | verdict |
+|---|---|
+| search the compiled kernel for the instruction, or redefine it as an assembler macro | reasoned only. It keeps the speed, but rests on reading machine code |
+| **with that compiler, no vectoriser on a target that can fuse** | chosen. Stencils use AVX2. Lanes, whose vectors are written out, keep AVX-512 with the vectoriser off |
+
+Millions of updates in a second of one core's processor time, on a tile in cache, in three alternated runs:
+
+| stencil | `ivdep`, AVX-512 | `ivdep`, AVX2 | `restrict`, AVX2 |
+|---|---|---|---|
+| 5 points, double | 5,786 to 6,711 | 4,782 to 4,829 | 4,675 to 4,823 |
+| 5 points, float | 12,545 to 13,567 | 9,620 to 9,960 | 9,213 to 9,459 |
+| radius 2 | 3,288 to 3,313 | 2,122 to 2,143 | 2,464 to 2,494 |
+| 9 points | 3,356 to 3,387 | 2,262 to 2,278 | 2,233 to 2,286 |
+
+So the pragma was worth little, and the narrower vectors cost a quarter to a third. The large cases of `./run bench kernels`,
+on 3 nodes of a busy machine, in three alternated runs:
+
+| case | before | after |
+|---|---|---|
+| `float32` | 3,614, 3,935, 3,859 | 3,177, 4,069, 3,857 |
+| `radius2` | 2,020, 2,155, 2,198 | 1,758, 1,935, 1,902 |
+| `diagonals` | 1,925, 2,028, 1,946 | 1,453, 1,488, 1,558 |
+| `forall-fixed` | 288, 319, 261 | 266, 317, 301 |
+| `map` | 837, 1,186, 1,134 | 935, 1,011, 995 |
+| `chains` | 4.4, 5.8, 4.4 | 4.3, 6.1, 6.1 |
+
+## What is left
+
+- An element passed to a variadic function that has no `format` attribute arrives as an address.
+  `-Werror=conditionally-supported` would refuse that, but also the cast that every use of `dlsym` needs.
+- A user's own overloads may choose differently for a class than for a number, as `std::pow` did.
+- g++ folds a mathematical function of constants with correct rounding, which the C library may miss by one bit:
+  `log(complex(1, 0.1))` does. Whether it folds depends on inlining, in serial code too. `-frounding-math` should stop
+  it, but would then differ from the same program compiled plainly. It was not tried.
