@@ -6,6 +6,7 @@
 #include "tarn/error.hpp"
 #include "tarn/lanes.hpp"
 #include "tarn/loops.hpp"
+#include "tarn/random.hpp"
 #include "tarn/reduce.hpp"
 #include "tarn/stencil.hpp"
 #include "tarn/step.hpp"

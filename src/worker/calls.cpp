@@ -27,7 +27,7 @@ std::byte* Calls::place(const detail::Kernel& kernel, const detail::Anchor& anch
                return_address);
   Reads::Route& route = run_.reads().route(view, block);
   Site& site = site_of(kernel, anchor.source, size);
-  if (run_.launch().is_serial()) {
+  if (!run_.ambient().may_move()) {
     count(site, {Kind::kHere}, size);
     run_.begin_call(*site.estimates);
     return nullptr;

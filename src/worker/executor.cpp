@@ -38,7 +38,7 @@ void Executor::enqueue(Task task) {
 }
 
 void Executor::work() {
-  pthread_setname_np(pthread_self(), "tarn-bodies");
+  pthread_setname_np(pthread_self(), ambient::kThreadName);
   Hand::take_seat();
   Fibers fibers;
   fibers_ = &fibers;

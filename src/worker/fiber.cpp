@@ -16,6 +16,7 @@
 #include <new>
 
 #include "base/check.hpp"
+#include "worker/ambient/ambient.hpp"
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.
@@ -125,6 +126,7 @@ struct Fibers::Switch {
 
   // A crash in a body ends only its fiber. Any other is the runtime's, and ends the process.
   static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+    if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
     Fibers* fibers = current;
     if (fibers == nullptr || fibers->scheduler_ == nullptr) {
       std::signal(signal, SIG_DFL);

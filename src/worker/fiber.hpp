@@ -3,7 +3,6 @@
 // memory order.
 #pragma once
 
-#include <cerrno>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -11,17 +10,6 @@
 #include <utility>
 
 namespace tarn::worker {
-
-// Hides from a body what the runtime does to errno. Any lock may change it, so each way in has one.
-class KeptErrno {
- public:
-  KeptErrno() = default;
-  KeptErrno(const KeptErrno&) = delete;
-  ~KeptErrno() { errno = value_; }
-
- private:
-  const int value_ = errno;
-};
 
 inline constexpr std::size_t kBodyStackBytes = std::size_t{8} << 20;
 

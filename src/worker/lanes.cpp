@@ -24,6 +24,7 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
 const std::byte* Lanes::join() {
   Batch& batch = *joining_;
   if (run_.launch().is_serial()) return (result_in_place_ = compute(batch, 1)).data();
+  run_.ambient().note_move();
   if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
   const void* result = run_.suspend(batch.fibers);
   run_.note_shared_work(batch.ns_per_call);

@@ -9,6 +9,7 @@
 
 #include "net/transport.hpp"
 #include "placement/policy.hpp"
+#include "worker/ambient/settings.hpp"
 #include "worker/code_address.hpp"
 #include "worker/stencil/plan.hpp"
 #include "worker/workspace/workspace.hpp"
@@ -54,7 +55,8 @@ struct Job {
   Buffer packed;
   Buffer globals;
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
-  TARN_FIELDS(kernel, packed, globals, mathematics)
+  ambient::Settings ambient;
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient)
 };
 
 struct Failure {

@@ -27,8 +27,10 @@ void merge_and_reply(Host& host, const Job& job, Outcome outcome, Done<Outcome> 
 }  // namespace
 
 std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& launch) {
+  // A relay merges on a thread that has none of the caller's settings. Without a job it doesn't.
+  const Job& job = launch.job;
   RelayLaunch branch{.patience_ms = launch.patience_ms,
-                     .job = {launch.job.kernel, launch.job.packed},
+                     .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
                      .launch = wire::encode_flat(launch)};
   std::vector<net::Request> requests;
   std::span<const NodeId> nodes = launch.nodes;

@@ -2,7 +2,6 @@
 
 #include <cxxabi.h>
 
-#include <cerrno>
 #include <random>
 
 namespace tarn::worker {
@@ -34,11 +33,12 @@ Run::Run(Executor& executor, std::shared_ptr<Launch> launch, bool first)
               launch_->host().threads},
              executor.links(), random_id()),
       no_targets_(std::nullopt, launch_->message().slots),
-      errno_(&errno),
       exceptions_(abi::__cxa_get_globals()),
       cursor_(*launch_),
       partials_(launch_->kernel(), launch_->state()),
       message_id_(random_id()) {
+  if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
+    launch_->give_up(std::move(status));
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
   if (first && single != nullptr && single->runner == launch_->host().self.node)
     start_single_call();
@@ -73,6 +73,7 @@ void Run::start_single_call() {
 
 bool Run::advance() {
   running = this;
+  const ambient::Ambient::Turn turn(ambient_);
   detail::context.tables = launch_->tables();
   detail::context.in_body = true;
   detail::context.window = {};
@@ -156,8 +157,7 @@ bool Run::start_calls() {
 bool Run::has_room_to_wait() {
   const std::size_t room = launch_->working_bytes();
   if (outbox_.is_full(launch_->is_paging() ? room / 4 : room)) deliver_writes();
-  return (suspended_ == 0 || Fibers::parked_bytes() + thread_locals_.bytes_held() <
-                                 std::min(kMostParkedBytes, room / 2)) &&
+  return (suspended_ == 0 || Fibers::parked_bytes() < std::min(kMostParkedBytes, room / 2)) &&
          !reads_.is_crowded() && bytes_awaited_ <= std::min(kMostBytesAwaited, room / 2) &&
          deliveries_ < kMostDeliveries && !calls_.has_enough_under_way();
 }

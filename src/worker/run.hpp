@@ -11,6 +11,7 @@
 #include <list>
 #include <memory>
 
+#include "worker/ambient/ambient.hpp"
 #include "worker/calls.hpp"
 #include "worker/cursor.hpp"
 #include "worker/dense_rows.hpp"
@@ -22,7 +23,6 @@
 #include "worker/parts.hpp"
 #include "worker/reads.hpp"
 #include "worker/relief.hpp"
-#include "worker/thread_locals.hpp"
 #include "worker/visits.hpp"
 #include "worker/workspace/outbox.hpp"
 
@@ -66,6 +66,7 @@ class Run {
   Launch& launch() const { return *launch_; }
   placement::Model& model() { return model_; }
   Traffic& traffic() { return outcome_.traffic; }
+  ambient::Ambient& ambient() { return ambient_; }
   Reads& reads() { return reads_; }
   Calls& calls() { return calls_; }
   Replays& replays() { return replays_; }
@@ -266,6 +267,7 @@ class Run {
   void run_fold();
   void run_tile();
   void stopped(Fibers::Ending ending);
+  void heed_objection();
   void end_strand();
   void drop_sample();
   void fail(std::string cause, bool crashed);
@@ -313,12 +315,11 @@ class Run {
 
   Executor& executor_;
   Fibers& fibers_;
-  ThreadLocals thread_locals_;
   const std::shared_ptr<Launch> launch_;
+  ambient::Ambient ambient_{launch_->message().job.ambient, launch_->is_serial()};
   placement::Model model_;
   const BlockTargets no_targets_;
   const std::size_t most_own_writes_ = launch_->workspace().most_own_writes();
-  int* const errno_;
   void* const exceptions_;  // This thread's C++ exception state.
 
   Strand strand_;

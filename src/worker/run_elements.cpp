@@ -59,7 +59,8 @@ Bits Run::read(Slot slot, Index i, Index j, Index k, Index l) {
   if (const Bits* known = replays_.find(key)) return *known;
   Reads::Batch* batch = reads_.batch_for(*view, block, route);
   if (batch == nullptr) return reads_.read_whole(*view, place);
-  if (strand_.kind >= Strand::Kind::kIteration || !replays_.may_abandon(key, return_address))
+  if (strand_.kind >= Strand::Kind::kIteration || !replays_.may_abandon(key, return_address) ||
+      !ambient_.may_move())
     return reads_.await(*batch, place);
   Abandoned& waiting = reads_.await_replay(*batch, place);
   if (strand_.kind == Strand::Kind::kVisits && launch_->is_paging()) [[unlikely]]

@@ -82,27 +82,31 @@ void Run::run_rows() { drive(*this); }
 [[gnu::noipa]] void Run::drive(Run& run) {
   __builtin_setjmp(run.replays_.exit());
   if (run.reads_.has_full()) run.reads_.send_full();
-  const auto run_row = run.launch_->kernel().run_row;
-  const void* state = run.launch_->state();
+  const auto run_row = [&run, call = run.launch_->kernel().run_row, state = run.launch_->state() ](
+      const detail::Row& row) __attribute__((always_inline)) {
+    run.ambient_.begin();
+    call(state, row);
+    run.ambient_.end();
+  };
   while (run.strand_.kind == Strand::Kind::kRows && run.cursor_.find_row()) {
     const Index whole = run.cursor_.row().count;
     const Index count = run.dense_rows_.skips(whole) ? whole : run.run_dense();
     detail::Row row = run.cursor_.row();
     row.count = count;
     run.replays_.begin_row();
-    if (count > 0) run_row(state, row);
+    if (count > 0) run_row(row);
     run.cursor_.skip(count);
     run.dense_rows_.note_general(count);
   }
   while (run.strand_.kind == Strand::Kind::kReplays && run.replays_.has_ready()) {
     const auto [piece, position] = run.replays_.take();
-    run_row(state, run.take_up(*piece, position));
+    run_row(run.take_up(*piece, position));
     run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
   }
   while (run.strand_.kind == Strand::Kind::kVisits && run.guests_.has_next()) {
     const auto [party, position] = run.guests_.take();
     const detail::Row row = run.take_up(party->piece(), position);
-    if (!run.cursor_.follows_failure()) run_row(state, row);
+    if (!run.cursor_.follows_failure()) run_row(row);
     run.cursor_.release(*std::exchange(run.strand_.piece, nullptr));
   }
 }
@@ -121,8 +125,10 @@ void Run::run_call() {
   import_writes(call);
   if (call.header.copies != 0) reads_.copy(*launch_->view(call.header.slot), call.header.block);
   begin_call(site_of(batch));
+  ambient_.begin();
   if (!try_in_window(batch.kernel(), {call.header.slot, call.header.block}, call.bytes))
     batch.kernel().call(call.bytes);
+  ambient_.end();
   end_call();
   export_writes(batch.results());
 }
@@ -142,10 +148,14 @@ void Run::run_tile() {
   context.written = ~std::uint64_t{0};
   if (launch_->sweeps()->sweep(*strand_.tile) == Sweeps::Result::kBeyondRadius)
     fail("the body reached beyond the stencil's radius", false);
+  ambient_.end();
 }
 
 void Run::end_iteration() {
-  context.attention = false;
+  ambient_.end_iteration();
+  if (ambient_.has_objection()) [[unlikely]]
+    fibers_.finish();
+  const ambient::Kept kept;
   if (is_sample()) [[unlikely]] {
     drop_writes();
   } else if (strand_.writes != nullptr) {
@@ -175,18 +185,12 @@ const void* Run::suspend(Parked& into) {
     std::uint64_t written;
     void* caught;
     unsigned uncaught;
-    int error;
-  } saved{strand_,
-          context.index,
-          context.written,
-          std::exchange(exceptions.caught, nullptr),
-          std::exchange(exceptions.uncaught, 0),
-          *errno_};
-  ThreadLocals::Set* locals = thread_locals_.exist() ? thread_locals_.take() : nullptr;
+  } saved{strand_, context.index, context.written, std::exchange(exceptions.caught, nullptr),
+          std::exchange(exceptions.uncaught, 0)};
+  ambient_.note_suspension();
 
   const void* value = fibers_.suspend(into);
 
-  if (locals != nullptr) thread_locals_.put_back(locals);
   strand_ = saved.strand;
   context.index = saved.index;
   context.written = saved.written;
@@ -195,7 +199,6 @@ const void* Run::suspend(Parked& into) {
   context.targets = (has_targets ? *strand_.piece->targets : no_targets_).inlined.data();
   open_increments();
   exceptions = {saved.caught, saved.uncaught};
-  *errno_ = saved.error;
   if (strand_.kind == Strand::Kind::kIteration && strand_.piece->party != nullptr)
     strand_.piece->party->enter(strand_.position);
   if (strand_.sample != nullptr && !strand_.sample->part) [[unlikely]]
@@ -211,6 +214,9 @@ Bits Run::await_bits(Parked& into) {
 
 void Run::stopped(Fibers::Ending ending) {
   replays_.forget();
+  ambient_.note_stop();
+  if (ambient_.has_objection()) [[unlikely]]
+    heed_objection();
   context.tables = launch_->tables();
   if (is_in_shipped_call()) drop_increments();  // It has failed, if it has any left.
   context.increments.own = 0;
@@ -233,6 +239,13 @@ void Run::stopped(Fibers::Ending ending) {
     alarm(0);
   }
   if (!launch_->is_over()) end_strand();
+}
+
+void Run::heed_objection() {
+  std::optional<ambient::Objection> objection = ambient_.take_objection();
+  if (!objection) return;
+  if (objection->allows_serial) return launch_->ask_for_serial(std::move(objection->cause));
+  fail(std::move(objection->cause), true);
 }
 
 // Fibers that ran rows end at their piece's end, or at a failure, which makes the rest needless.

@@ -21,7 +21,7 @@ void Run::run_sample(const std::shared_ptr<Party>& sample) {
 }
 
 void Run::scout(Errand errand, BlockNumber block, std::uint64_t place, const void* return_address) {
-  if (replays_.may_leave(return_address)) [[likely]] {
+  if (replays_.may_leave(return_address) && ambient_.may_move()) [[likely]] {
     if (strand_.kind == Strand::Kind::kRows) {
       if (visits_.note(errand, block, place, cursor_.running_position())) [[likely]] {
         cursor_.finish_iteration();

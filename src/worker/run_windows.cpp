@@ -43,7 +43,7 @@ bool Run::try_in_window(const detail::Kernel& kernel, const workspace::BlockKey&
                         const std::byte* packed) {
   const auto [slot, block] = key;
   const View* view = launch_->view(slot);
-  if (kernel.in_window == nullptr || launch_->is_serial() || context.written != 0 ||
+  if (kernel.in_window == nullptr || !ambient_.may_move() || context.written != 0 ||
       view == nullptr || view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;
   const detail::WindowCalls& calls = *kernel.in_window;
@@ -68,6 +68,7 @@ bool Run::try_in_window(const detail::Kernel& kernel, const workspace::BlockKey&
   if (use.is_traceable && try_unchecked(calls, use, packed)) return true;
   if (!use.is_traceable && run_version(Version::kWindowed, calls.windowed, packed)) return true;
 
+  ambient_.note_move();
   drop_writes();
   drop_increments();
   if (!is_in_shipped_call()) strand_.piece->party->forget_own_elements(strand_.position);

@@ -77,7 +77,7 @@ std::vector<Setting> settings() {
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
   all.push_back({"CorruptHeaps"});
 #endif
-  for (const char* suite : {"Loops", "Calls", "FailingBodies"})
+  for (const char* suite : {"Loops", "Calls", "Ambient", "FailingBodies"})
     for (const char* policy : {"adaptive", "ship", "fetch", "random"})
       all.push_back({suite, 4, policy});
   for (const char* policy : {"adaptive", "ship", "fetch", "random"})

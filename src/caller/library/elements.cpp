@@ -52,24 +52,24 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
 }  // namespace
 
 Bits read(Slot slot, Index i, Index j, Index k, Index l) {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   return context.in_body ? worker::Run::current().read(slot, i, j, k, l)
                          : read_in_caller(slot, i, j, k, l);
 }
 
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   return worker::Run::current().read_absent(slot, block, place, __builtin_return_address(0));
 }
 
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   if (context.in_body) return worker::Run::current().assign(slot, {i, j, k, l}, value);
   in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
 }
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   if (context.in_body) return worker::Run::current().add(slot, {i, j, k, l}, increment);
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
             false);

@@ -70,8 +70,9 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
 }
 
 worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {
+  ambient::Settings settings = capture_settings();
   return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), capture_globals(),
-          worker::mathematics_fingerprint()};
+          worker::mathematics_fingerprint(), std::move(settings)};
 }
 
 }  // namespace tarn::library

@@ -37,12 +37,12 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   return worker::Run::current().calls().place(kernel, anchor, packed_size,
                                               __builtin_return_address(0));
 }
 const std::byte* ship_call() {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   return worker::Run::current().calls().ship();
 }
 Version version() noexcept { return worker::Run::version(); }
@@ -51,7 +51,7 @@ bool effects_remain() noexcept { leave_window(); }
 void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
 void leave_window() { worker::Run::current().leave_window(); }
 void end_call() {
-  const worker::KeptErrno kept;
+  const ambient::Kept kept;
   worker::Run::current().end_call();
 }
 void fail_call() { worker::Run::current().fail_with_current_exception(); }

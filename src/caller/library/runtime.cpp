@@ -98,6 +98,14 @@ loops::Program& program(std::string_view what) {
         fmt::format("{} can't be used inside a body. A body may read, assign and += elements, and "
                     "call tarn::on",
                     what));
+  if (!has_own_executable && ambient::is_bodys_thread()) {
+    const std::string cause = fmt::format(
+        "{} can't be made by a thread that a body has started. Only the body's own thread can use "
+        "arrays, so read and write them there",
+        what);
+    ambient::refuse_from_bodys_thread(cause);
+    throw Error(cause);
+  }
   if (is_forked)
     throw Error(
         fmt::format("{} can't be used in a process that was forked after its parent had "
@@ -115,6 +123,10 @@ void fail_at_exit(const std::string& message) {
 }
 
 Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
+
+ambient::Settings capture_settings() {
+  return has_own_executable ? ambient::Settings::capture() : ambient::Settings{};
+}
 
 void raise(std::string_view what, const Status& status) {
   const std::string message = fmt::format("{} failed: {}", what, status.message);

@@ -24,6 +24,7 @@ void fail_at_exit(const std::string& message);
 
 // The program's globals, for its workers.
 Buffer capture_globals();
+ambient::Settings capture_settings();
 
 // Throws the Error, Conflict or OutcomeUnknown that suits the fault, as "`what` failed: ...".
 [[noreturn]] void raise(std::string_view what, const Status& status);

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <netdb.h>
 
 #include <bit>
 #include <functional>
@@ -48,6 +49,10 @@ void in_threads(int count, const std::function<void(int)>& role);
 inline void from_outside(const std::function<void()>& action) {
   in_threads(1, [&](int) { action(); });
 }
+
+// A counter for each of a worker's threads. It is the C library's, so unlike one of the program's
+// it doesn't make a loop serial, and shows what the runtime does with a parallel one.
+inline volatile int& unwatched() { return h_errno; }
 
 inline std::uint64_t mix(std::uint64_t a, std::uint64_t b) {
   std::uint64_t x = (a ^ std::rotl(b, 29)) * 0xd6e8feb86659fd93 + b + 1;

@@ -172,8 +172,9 @@ TEST_F(Visits, ACallWithStateOfItsOwnIsNotTraced) {
   forall(out_.domain(), [table = table_, out = out_](Index k) {
     const Spot at = spot(k);
     out(k) = on(table(at.y, at.x), [=] {
-      thread_local Index turn = 0;
-      const Index y = (at.y + (++turn % 2 == 0 ? kRows / 2 : 0)) % kRows;
+      const int turn = unwatched() + 1;
+      unwatched() = turn;
+      const Index y = (at.y + (turn % 2 == 0 ? kRows / 2 : 0)) % kRows;
       return table(y, at.x) - entry(y, at.x) + 1;
     });
   });

@@ -4,13 +4,11 @@
 namespace tarn::scenario {
 namespace {
 
-// How many things this worker's bodies have begun and not ended.
-thread_local volatile Index unfinished = 0;
-
+// Counts the things that this worker's bodies have begun and not ended.
 struct Guard {
-  Guard() { unfinished = unfinished + 1; }
+  Guard() { unwatched() = unwatched() + 1; }
   Guard(const Guard&) = delete;
-  ~Guard() { unfinished = unfinished - 1; }
+  ~Guard() { unwatched() = unwatched() - 1; }
 };
 
 constexpr Index kRows = 37;
@@ -50,19 +48,13 @@ constexpr auto kEverywhere = [](Index, Index) { return true; };
 
 // A sanitizer's checks are calls that the compiler can't see into.
 #if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-thread_local volatile Index repeats = 0;
-thread_local volatile Index latest = -1;
-
-// The dense version rules itself out silently. It shows by running a row's first iteration twice.
+// The dense version rules itself out silently.
 TEST(DenseRows, AreUsedForAPlainBody) {
   const Twin<double, 2> twin("a", grid());
   forall(grid(), [a = twin.array](Index y, Index x) {
-    if (x > 0) a(y, x) = a(y, x) - a(y, x - 1);
-    repeats = repeats + (latest == x ? 1 : 0);
-    latest = x;
+    if (x > 0) a(y, x) = detail::dense::is_on() ? 1e300 : a(y, x) - a(y, x - 1);
   });
-  const Index most = reduce(spread(4096), max, [](Index) -> Index { return repeats; });
-  EXPECT_GT(most, 0);
+  EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2);
 }
 #endif
 
@@ -109,7 +101,7 @@ TEST(DenseRows, SkipNoDestructor) {
                          const Guard guard;
                          return a(y, x - 1) + a(kRows - 1 - y, x);
                        });
-  EXPECT_EQ(reduce(spread(4096), max, [](Index) -> Index { return unfinished; }), 0);
+  EXPECT_EQ(reduce(spread(4096), max, [](Index) -> Index { return unwatched(); }), 0);
 }
 
 [[gnu::noinline, noreturn]] void complain(const Array<double, 2>& a, Index x) {

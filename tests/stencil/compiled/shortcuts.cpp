@@ -12,13 +12,11 @@ constexpr Index kSize = 1 << 21;  // Far more than the reads, so that few blocks
 constexpr Index kBlock = 1 << 14;
 constexpr Index kIterations = 6000;
 
-// How many things this worker's bodies have begun and not ended.
-thread_local volatile Index unfinished = 0;
-
+// Counts the things that this worker's bodies have begun and not ended.
 struct Guard {
-  Guard() { unfinished = unfinished + 1; }
+  Guard() { unwatched() = unwatched() + 1; }
   Guard(const Guard&) = delete;
-  ~Guard() { unfinished = unfinished - 1; }
+  ~Guard() { unwatched() = unwatched() - 1; }
 };
 
 Word value_at(Index index) { return mix(index, 7); }
@@ -45,7 +43,7 @@ class Shortcuts : public ::testing::Test {
   }
 
   static Index most_unfinished() {
-    return reduce(spread(4096), max, [](Index) -> Index { return std::exchange(unfinished, 0); });
+    return reduce(spread(4096), max, [](Index) -> Index { return std::exchange(unwatched(), 0); });
   }
 
   // Runs `work(read, k, strays)` as an iteration and as a call. The caller's answer is the model.
@@ -135,11 +133,11 @@ TEST_F(Shortcuts, FreeWhatTheyAllocated) {
   expect_right(
       [](const auto& read, Index k, bool strays) {
         auto* volatile held = static_cast<Word*>(std::malloc(sizeof(Word)));
-        unfinished = unfinished + 1;
+        unwatched() = unwatched() + 1;
         *held = chain(read, k, 3, strays);
         const Word hash = *held;
         std::free(held);
-        unfinished = unfinished - 1;
+        unwatched() = unwatched() - 1;
         return hash;
       },
       1);

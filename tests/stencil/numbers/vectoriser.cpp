@@ -36,12 +36,13 @@ TEST(Numbers, PassThroughScratchArrays) {
         return gap(scratch, x, y);
       },
       distance);
-  expect_same(
-      [](double x, double y) {
-        thread_local double scratch[2];
-        return gap(scratch, x, y);
-      },
-      distance);
+  // The forall then runs serially, and is checked. The stencil can't.
+  const auto shared = [](double x, double y) {
+    thread_local double scratch[2];
+    return gap(scratch, x, y);
+  };
+  EXPECT_THAT(error_from([&] { expect_same(shared, distance); }),
+              AllOf(HasSubstr("stencil at"), HasSubstr("thread_local")));
 }
 
 // Rotates the wind on some levels, and sums the momentum flux.

@@ -20,6 +20,10 @@ void mark_load();
   tarn::library::check_version(tarn::version::kOfProgram);
 }
 
+// The linker puts this after the executable's thread_local variables. They then have whole pages to
+// themselves, which a worker can write-protect.
+asm(".tls_common tarn_last_thread_local, 4096, 4096");
+
 extern "C" {
 
 int __real_main(int count, char** arguments, char** environment);

@@ -1,0 +1,1 @@
+tarn_part(ambient tarn_globals)

@@ -1,0 +1,162 @@
+#include "worker/ambient/ambient.hpp"
+
+#include <sys/prctl.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+// Null unless the program uses OpenMP.
+extern "C" {
+[[gnu::weak]] int omp_get_level();
+[[gnu::weak]] void omp_set_max_active_levels(int levels);
+}
+
+namespace tarn::ambient {
+
+constinit thread_local Held held;
+
+namespace {
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local Ambient* turn_taker = nullptr;
+// The one whose values the thread_local variables have.
+[[gnu::tls_model("initial-exec")]] constinit thread_local const Ambient* loaded = nullptr;
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
+
+std::atomic<std::string*> refusal_by_a_thread = nullptr;
+
+}  // namespace
+
+Ambient::Ambient(const Settings& settings, bool is_serial)
+    : settings_(settings),
+      is_serial_(is_serial),
+      is_watchful_(is_serial || thread_locals_.compares() || program_sets_modes_inline() ||
+                   omp_get_level != nullptr) {
+  runs_bodies = true;
+  // Every core has a body to run already, and only this thread can use arrays.
+  if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
+}
+
+Ambient::~Ambient() {
+  if (loaded == this) loaded = nullptr;
+}
+
+Ambient* Ambient::current() { return turn_taker; }
+
+Ambient::Turn::Turn(Ambient& ambient) {
+  if (std::exchange(loaded, &ambient) != &ambient)
+    ambient.thread_locals_.load(ambient.settings_.thread_locals, ambient.is_serial_);
+  if (ambient.settings_.modes != Modes::kDefault) set_modes(ambient.settings_.modes);
+  held = {.environment = ambient.is_serial_, .known_flags = 0};
+  has_news = ambient.objection_.has_value();
+  turn_taker = &ambient;
+}
+
+Ambient::Turn::~Turn() {
+  if (std::exchange(turn_taker, nullptr)->settings_.modes != Modes::kDefault)
+    set_modes(Modes::kDefault);
+}
+
+void Ambient::begin_watchfully() {
+  if (!is_serial_) {
+    detail::context.attention |= thread_locals_.compares();
+    return;
+  }
+  if (left_environment_) {
+    std::fesetenv(&*left_environment_);
+  } else {
+    std::feclearexcept(FE_ALL_EXCEPT);
+    fesetexcept(settings_.exception_flags);
+  }
+  errno = left_error_number_;
+}
+
+void Ambient::end_watchfully() {
+  if (!is_serial_) return end_iteration_watchfully();
+  left_error_number_ = errno;
+  std::fegetenv(&left_environment_.emplace());
+  set_modes(settings_.modes);
+  has_news |= refusal_by_a_thread != nullptr;
+}
+
+void Ambient::end_iteration_watchfully() {
+  has_news |= refusal_by_a_thread != nullptr;
+  if (is_serial_) return;
+  if ((held.environment || program_sets_modes_inline()) && current_modes() != settings_.modes) {
+    set_modes(settings_.modes);
+    ask_for_serial(
+        "an iteration leaves the rounding mode, flush-to-zero or traps changed for the next. "
+        "Restore them before it ends, or set them in main");
+  }
+  held = {};
+  has_news |= thread_locals_.find_change() != nullptr;
+  detail::context.attention = thread_locals_.compares();
+}
+
+bool Ambient::is_as_it_began() const {
+  return held.is_empty() && !has_news && thread_locals_.find_change() == nullptr &&
+         (!program_sets_modes_inline() || current_modes() == settings_.modes);
+}
+
+void Ambient::note_move() {
+  if (may_move() || has_news) return;
+  ask_for_serial(
+      "the body has changed its thread's state, such as the rounding mode, where it calls "
+      "tarn::lanes or reads from within tarn::on. Set that state in main");
+}
+
+void Ambient::check_stack_is_private() {
+  has_news |= thread_locals_.find_change() != nullptr;
+  if (held.thread || (omp_get_level != nullptr && omp_get_level() > 0))
+    ask_for_serial(
+        "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
+        "elements first, or let the loop supply the parallelism");
+}
+
+void Ambient::hold(Held more) {
+  held.environment |= more.environment;
+  held.thread |= more.thread;
+  detail::context.attention = true;
+}
+
+void Ambient::ask_for_serial(const char* cause) {
+  if (!is_serial_) object({cause, true});
+}
+
+void Ambient::refuse(std::string cause) { object({std::move(cause), false}); }
+
+void Ambient::object(Objection objection) {
+  if (!objection_) objection_ = std::move(objection);
+  has_news = detail::context.attention = true;
+}
+
+std::optional<Objection> Ambient::take_objection() {
+  if (const std::unique_ptr<std::string> cause{refusal_by_a_thread.exchange(nullptr)})
+    refuse(std::move(*cause));
+  has_news = false;
+  if (!is_serial_ && thread_locals_.find_change() != nullptr) {
+    objection_ = {
+        "the body writes a thread_local variable, which the next iteration could read. Make it a "
+        "local variable of the body, or static if it is a constant",
+        true};
+  }
+  return std::exchange(objection_, std::nullopt);
+}
+
+bool Ambient::absorb_fault(const void* address) {
+  if (!ThreadLocalWatch::allow_write(address)) return false;
+  has_news = detail::context.attention = true;
+  return true;
+}
+
+bool is_bodys_thread() {
+  std::array<char, 16> name{};
+  return !runs_bodies && prctl(PR_GET_NAME, name.data()) == 0 &&
+         std::string_view(name.data()) == kThreadName;
+}
+
+void refuse_from_bodys_thread(std::string cause) {
+  delete refusal_by_a_thread.exchange(new std::string(std::move(cause)));
+}
+
+}  // namespace tarn::ambient

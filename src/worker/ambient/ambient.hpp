@@ -1,0 +1,151 @@
+// The state that a body can use without being handed it: its thread's and its process's.
+//
+// Iterations may run in any order and place only if each starts from the caller's Settings and
+// leaves nothing for the next. An Ambient gives them those, and objects if one does otherwise.
+// docs/internals/ambient.md has the method.
+#pragma once
+
+#include <cerrno>
+#include <cfenv>
+#include <optional>
+#include <string>
+
+#include "tarn/detail/context.hpp"
+#include "worker/ambient/settings.hpp"
+
+namespace tarn::ambient {
+
+// What the running iteration has on this thread, and so can't take elsewhere.
+struct Held {
+  bool environment = false;       // It has called <cfenv>.
+  bool thread = false;            // It has started one, which may point into its stack.
+  std::uint16_t known_flags = 0;  // The exception flags that owe nothing to earlier iterations.
+
+  bool is_empty() const { return !(environment | thread); }
+};
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Held held;
+
+// Every way from a body into the runtime has one. It hides what the runtime, and the iterations
+// that run while this one is suspended, do to errno and the exception flags.
+class Kept {
+ public:
+  Kept() {
+    if (held_.environment) [[unlikely]]
+      std::fegetexceptflag(&flags_, FE_ALL_EXCEPT);
+  }
+  Kept(const Kept&) = delete;
+  ~Kept() {
+    if (held_.environment) [[unlikely]] {
+      std::fesetexceptflag(&flags_, FE_ALL_EXCEPT);
+      held = held_;
+    }
+    errno = error_number_;
+  }
+
+ private:
+  const int error_number_ = errno;
+  const Held held_ = held;
+  std::fexcept_t flags_{};
+};
+
+struct Objection {
+  std::string cause;  // With the cure.
+  bool allows_serial =
+      false;  // The loop would be right if it ran serially. Otherwise it must fail.
+};
+
+// One thread's, for one launch. It must be made on that thread.
+class Ambient {
+ public:
+  // While one lives, the thread has the launch's settings, and may run its fibers.
+  class Turn {
+   public:
+    explicit Turn(Ambient& ambient);
+    Turn(const Turn&) = delete;
+    ~Turn();
+  };
+
+  // In a serial launch nothing is watched, and each iteration gets what the one before it left.
+  Ambient(const Settings& settings, bool is_serial);
+  Ambient(const Ambient&) = delete;
+  ~Ambient();
+
+  // The one whose turn it is on this thread, or null.
+  static Ambient* current();
+  const Settings& settings() const { return settings_; }
+
+  // On a fiber, around any run of the user's code: a row, a shipped call or a tile. After an
+  // iteration has been abandoned, begin() alone is enough.
+  void begin() {
+    if (is_watchful_) [[unlikely]]
+      begin_watchfully();
+  }
+  void end() {
+    if (needs_look()) [[unlikely]]
+      end_watchfully();
+  }
+  // At the end of an iteration that has set Context::attention, which it clears unless the next
+  // needs it too.
+  void end_iteration() {
+    detail::context.attention = false;
+    if (needs_look()) [[unlikely]]
+      end_iteration_watchfully();
+  }
+
+  // Whether the running iteration may be abandoned, or its call be shipped, with nothing lost.
+  // In a serial launch it never may.
+  bool may_move() const { return !needs_look() || is_as_it_began(); }
+  // It is about to be, come what may.
+  void note_move();
+  // Its stack is about to be put aside.
+  void note_suspension() {
+    if (needs_look()) [[unlikely]]
+      check_stack_is_private();
+  }
+  // Its fiber has been suspended, or has ended in any way.
+  void note_stop() {
+    if (!is_serial_) held = {};
+  }
+
+  // Ask after end_iteration() and note_stop(), so that no result leaves the thread before it.
+  bool has_objection() const { return has_news; }
+  std::optional<Objection> take_objection();
+
+  // From the functions that a body calls.
+  void hold(Held more);
+  void ask_for_serial(const char* cause);
+  void refuse(std::string cause);
+
+  // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
+  static bool absorb_fault(const void* address);
+
+ private:
+  bool needs_look() const { return is_watchful_ | has_news | !held.is_empty(); }
+  void begin_watchfully();
+  void end_watchfully();
+  void end_iteration_watchfully();
+  bool is_as_it_began() const;
+  void check_stack_is_private();
+  void object(Objection objection);
+
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool has_news = false;
+
+  const Settings& settings_;
+  ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
+  const bool is_serial_;
+  const bool is_watchful_;  // Some changes would make no call and no fault.
+  std::optional<Objection> objection_;
+  // What the latest iteration of a serial launch left.
+  std::optional<std::fenv_t> left_environment_;
+  int left_error_number_ = settings_.error_number;
+};
+
+// Whether a body started the calling thread.
+bool is_bodys_thread();
+// From such a thread: fails the loop of the next iteration that ends.
+void refuse_from_bodys_thread(std::string cause);
+
+// Threads that run bodies have this name, and those that they start inherit it.
+inline constexpr const char* kThreadName = "tarn-bodies";
+
+}  // namespace tarn::ambient

@@ -1,0 +1,88 @@
+#include "worker/ambient/modes.hpp"
+
+#include <fpu_control.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "worker/globals/objects.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+using Code = std::span<const std::uint8_t>;
+
+#ifdef __x86_64__
+// The upper half is MXCSR, and the lower the x87's control word.
+constexpr std::uint32_t kFlags = 0x003f'0000;
+constexpr std::uint32_t kTraps = 0x1f80'003f;
+constexpr std::uint32_t kInitial = 0x1f80'0000 | _FPU_DEFAULT;
+
+std::uint32_t read_registers() {
+  fpu_control_t x87 = 0;
+  _FPU_GETCW(x87);
+  return __builtin_ia32_stmxcsr() << 16 | x87;
+}
+
+void write_registers(std::uint32_t bits) {
+  const auto x87 = static_cast<fpu_control_t>(bits);
+  _FPU_SETCW(x87);
+  __builtin_ia32_ldmxcsr(bits >> 16);
+}
+
+// LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix. Other bytes may look like it.
+[[gnu::no_sanitize("address", "thread")]] bool sets_modes(Code code) {
+  for (std::size_t at = 1; at + 1 < code.size(); ++at) {
+    if (code[at] != 0xae) continue;
+    const bool is_prefixed = code[at - 1] == 0x0f || (code[at - 1] & 0x7f) == 0x78;
+    if (is_prefixed && (code[at + 1] & 0x38) == 0x10 && code[at + 1] < 0xc0) return true;
+  }
+  return false;
+}
+#else
+constexpr std::uint32_t kFlags = 0;
+constexpr std::uint32_t kTraps = 0x9f00;
+constexpr std::uint32_t kInitial = _FPU_DEFAULT;
+
+std::uint32_t read_registers() {
+  fpu_control_t bits = 0;
+  _FPU_GETCW(bits);
+  return bits;
+}
+
+void write_registers(std::uint32_t bits) { _FPU_SETCW(bits); }
+
+// MSR FPCR, from any register.
+bool sets_modes(Code code) {
+  const std::span words(reinterpret_cast<const std::uint32_t*>(code.data()), code.size() / 4);
+  return std::ranges::any_of(words, [](std::uint32_t word) { return (word & ~31U) == 0xd51b4400; });
+}
+#endif
+
+bool sets_modes(const globals::Object& object) {
+  return !is_system_library(object) &&
+         std::ranges::any_of(object.segments(), [&](const Elf64_Phdr& segment) {
+           const auto* first =
+               reinterpret_cast<const std::uint8_t*>(object.base() + segment.p_vaddr);
+           return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0 &&
+                  sets_modes(Code(first, segment.p_filesz));
+         });
+}
+
+}  // namespace
+
+Modes current_modes() { return Modes{(read_registers() & ~kFlags) ^ kInitial}; }
+
+void set_modes(Modes modes) {
+  write_registers((read_registers() & kFlags) | (static_cast<std::uint32_t>(modes) ^ kInitial));
+}
+
+Modes without_traps(Modes modes) { return Modes{static_cast<std::uint32_t>(modes) & ~kTraps}; }
+
+bool program_sets_modes_inline() {
+  static const bool kSets = std::ranges::any_of(
+      globals::program_objects(), [](const auto& object) { return sets_modes(object); });
+  return kSets;
+}
+
+}  // namespace tarn::ambient

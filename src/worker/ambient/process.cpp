@@ -1,0 +1,128 @@
+#include "worker/ambient/process.hpp"
+
+#include <langinfo.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <clocale>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <locale>
+#include <mutex>
+#include <optional>
+#include <sstream>
+
+namespace tarn::ambient {
+namespace {
+
+constexpr std::string_view kZoneFileMagic = "TZif";
+
+std::mutex adopting;
+std::optional<ProcessState> adopted;
+
+std::string workers_folder() {
+  const char* folder = std::getenv("TMPDIR");
+  return folder != nullptr ? folder : "/tmp";
+}
+
+std::uint32_t hash_of(std::string_view text) {
+  return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size()));
+}
+
+// As tzset(3) reads TZ.
+std::string zone_named(std::string name) {
+  if (name.starts_with(':')) name.erase(0, 1);
+  const char* folder = std::getenv("TZDIR");
+  const std::filesystem::path zones = folder != nullptr ? folder : "/usr/share/zoneinfo";
+  std::ostringstream file;
+  if (!name.empty()) file << std::ifstream(zones / name, std::ios::binary).rdbuf();
+  if (file.view().starts_with(kZoneFileMagic)) return file.str();
+  return name.starts_with('/') ? "" : name;
+}
+
+std::string current_zone() {
+  static std::mutex mutex;
+  static auto& latest = *new std::pair<std::string, std::string>;  // Loops may outlive statics.
+  const char* variable = std::getenv("TZ");
+  const char* name = variable != nullptr ? variable : "/etc/localtime";
+  const std::lock_guard lock(mutex);
+  if (latest.first != name) latest = {name, zone_named(name)};
+  return latest.second;
+}
+
+Status adopt_zone(const std::string& zone) {
+  std::string name = zone;
+  if (zone.starts_with(kZoneFileMagic)) {
+    name = fmt::format("{}/zone-{:x}", workers_folder(), hash_of(zone));
+    if (!(std::ofstream(name, std::ios::binary) << zone << std::flush))
+      return fault(Code::kIo, "a worker could not write its time zone to {}", name);
+  }
+  setenv("TZ", name.c_str(), 1);
+  tzset();
+  return {};
+}
+
+Status lacks_locale(std::string_view name) {
+  return fault(Code::kInvalid,
+               "main has set the locale \"{}\", which a node lacks. Install it there, or set it "
+               "only on the streams that need it, with imbue",
+               name);
+}
+
+Status adopt_locale(const ProcessState& state) {
+  if (state.cpp_locale == "*")
+    return fault(Code::kInvalid,
+                 "main has made a locale with facets of its own the global one, and those can't "
+                 "travel. Set it only on the streams that need it, with imbue");
+  try {
+    std::locale::global(state.cpp_locale.empty() ? std::locale::classic()
+                                                 : std::locale(state.cpp_locale));
+  } catch (const std::runtime_error&) {
+    return lacks_locale(state.cpp_locale);
+  }
+  std::setlocale(LC_ALL, "C");
+  for (const auto& [category, name] : state.locales)
+    if (std::setlocale(category, name.c_str()) == nullptr) return lacks_locale(name);
+  return {};
+}
+
+}  // namespace
+
+ProcessState capture_process_state() {
+  ProcessState state{.zone = current_zone()};
+  for (int category = LC_CTYPE; category <= LC_IDENTIFICATION; ++category) {
+    // Unlike setlocale, this heeds uselocale.
+    const std::string_view name = category == LC_ALL ? "C" : nl_langinfo(_NL_LOCALE_NAME(category));
+    if (name != "C") state.locales.emplace_back(category, name);
+  }
+  if (const std::locale global; global != std::locale::classic()) state.cpp_locale = global.name();
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    state.variables.push_back(hash_of(text.substr(0, text.find('='))));
+  }
+  return state;
+}
+
+Status adopt(const ProcessState& state) {
+  const std::lock_guard lock(adopting);
+  if (adopted == state) return {};
+  const std::optional<ProcessState> before = std::exchange(adopted, std::nullopt);
+  Status status;
+  if (!before || before->zone != state.zone) status = adopt_zone(state.zone);
+  if (status.ok() &&
+      (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
+    status = adopt_locale(state);
+  if (status.ok()) adopted = state;
+  return status;
+}
+
+bool caller_has_variable(std::string_view name) {
+  const std::lock_guard lock(adopting);
+  return adopted && std::ranges::count(adopted->variables, hash_of(name)) > 0;
+}
+
+bool is_in_workers_folder(std::string_view path) { return path.starts_with(workers_folder()); }
+
+}  // namespace tarn::ambient

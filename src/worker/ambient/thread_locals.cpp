@@ -1,0 +1,177 @@
+#include "worker/ambient/thread_locals.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.hpp"
+#include "worker/globals/objects.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+using Word = std::uintptr_t;
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local ThreadLocalWatch* watch = nullptr;
+
+Word thread_pointer() { return reinterpret_cast<Word>(__builtin_thread_pointer()); }
+
+// A module that is loaded with the program has its variables at one distance from every thread's
+// thread pointer.
+struct Module {
+  Word distance = 0;
+  std::size_t size = 0;
+  std::span<const std::byte> initial;  // The rest start as zeros.
+
+  std::span<std::byte> live() const {
+    return {reinterpret_cast<std::byte*>(thread_pointer() + distance), size};
+  }
+};
+
+std::vector<Module> find_modules() {
+  struct Search {
+    std::vector<globals::Address> bases;
+    std::vector<Module> found;
+  } search;
+  for (const globals::Object& object : globals::program_objects())
+    if (!is_system_library(object)) search.bases.push_back(object.base());
+  const auto examine = [](dl_phdr_info* object, std::size_t, void* argument) {
+    auto& [bases, found] = *static_cast<Search*>(argument);
+    if (object->dlpi_tls_data == nullptr || std::ranges::count(bases, object->dlpi_addr) == 0)
+      return 0;
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type != PT_TLS) continue;
+      const auto* initial = reinterpret_cast<const std::byte*>(object->dlpi_addr + segment.p_vaddr);
+      found.push_back({reinterpret_cast<Word>(object->dlpi_tls_data) - thread_pointer(),
+                       segment.p_memsz,
+                       {initial, segment.p_filesz}});
+    }
+    return 0;
+  };
+  dl_iterate_phdr(examine, &search);
+  return search.found;
+}
+
+// Never destroyed, since destructors of globals may launch loops.
+const std::vector<Module>& modules() {
+  static const auto* const kModules = new std::vector(find_modules());
+  return *kModules;
+}
+
+bool is_in_a_module(Word distance) {
+  return std::ranges::any_of(
+      modules(), [=](const Module& module) { return distance - module.distance <= module.size; });
+}
+
+bool is_initial(const Module& module, std::size_t begin, std::size_t end) {
+  const std::byte* live = module.live().data();
+  const std::size_t zeros = std::clamp(module.initial.size(), begin, end);
+  if (zeros > begin && std::memcmp(live + begin, &module.initial[begin], zeros - begin) != 0)
+    return false;
+  return zeros == end || (live[zeros] == std::byte{} &&
+                          std::memcmp(live + zeros, live + zeros + 1, end - zeros - 1) == 0);
+}
+
+void note_own_addresses(ThreadValues& values) {
+  for (std::size_t at = 0; at + sizeof(Word) <= values.bytes.size(); at += sizeof(Word)) {
+    Word word = 0;
+    std::memcpy(&word, &values.bytes[at], sizeof word);
+    word -= thread_pointer();
+    if (!is_in_a_module(word)) continue;
+    std::memcpy(&values.bytes[at], &word, sizeof word);
+    values.own_addresses.push_back(at);
+  }
+}
+
+}  // namespace
+
+std::vector<ThreadValues> capture_thread_locals() {
+  constexpr std::size_t kStretch = 512;
+  std::vector<ThreadValues> all;
+  for (std::uint32_t number = 0; number < modules().size(); ++number) {
+    const Module& module = modules()[number];
+    for (std::size_t begin = 0; begin < module.size; begin += kStretch) {
+      const std::size_t end = std::min(begin + kStretch, module.size);
+      if (is_initial(module, begin, end)) continue;
+      const std::byte* live = module.live().data();
+      note_own_addresses(all.emplace_back(ThreadValues{number, begin, {live + begin, live + end}}));
+    }
+  }
+  return all;
+}
+
+void assign_thread_locals(std::span<const ThreadValues> values) {
+  for (const Module& module : modules()) {
+    const std::span<std::byte> live = module.live();
+    std::fill(std::ranges::copy(module.initial, live.begin()).out, live.end(), std::byte{});
+  }
+  for (const auto& [number, offset, bytes, own_addresses] : values) {
+    TARN_CHECK(number < modules().size());
+    const std::span<std::byte> live = modules()[number].live();
+    TARN_CHECK(offset <= live.size() && bytes.size() <= live.size() - offset);
+    std::ranges::copy(bytes, live.data() + offset);
+    for (const std::uint64_t at : own_addresses) {
+      TARN_CHECK(at < bytes.size() && bytes.size() - at >= sizeof(Word));
+      Word word = 0;
+      std::memcpy(&word, &bytes[at], sizeof word);
+      word += thread_pointer();
+      std::memcpy(live.data() + offset + at, &word, sizeof word);
+    }
+  }
+}
+
+ThreadLocalWatch& ThreadLocalWatch::of_this_thread() {
+  if (watch == nullptr) watch = new ThreadLocalWatch;  // Threads that run bodies never end.
+  return *watch;
+}
+
+ThreadLocalWatch::ThreadLocalWatch() {
+  const auto page = static_cast<std::size_t>(getpagesize());
+  for (const Module& module : modules()) {
+    const std::span<std::byte> live = module.live();
+    const std::size_t before = std::min(-reinterpret_cast<Word>(live.data()) % page, live.size());
+    const std::size_t whole = (live.size() - before) / page * page;
+    if (whole > 0) pages_.push_back(live.subspan(before, whole));
+    for (const std::span<std::byte> edge : {live.first(before), live.subspan(before + whole)})
+      if (!edge.empty()) compared_.push_back({edge, {edge.begin(), edge.end()}});
+  }
+}
+
+void ThreadLocalWatch::load(const std::vector<ThreadValues>& values, bool may_change) {
+  if (is_protected_ && !may_change && values == loaded_ && find_change() == nullptr) return;
+  protect(false);
+  assign_thread_locals(loaded_ = values);
+  written_ = nullptr;
+  for (auto& [live, loaded] : compared_) std::ranges::copy(live, loaded.begin());
+  if (!may_change) protect(true);
+}
+
+const std::byte* ThreadLocalWatch::compare() const {
+  for (const auto& [live, loaded] : compared_) {
+    if (std::memcmp(live.data(), loaded.data(), live.size()) != 0)
+      return &*std::ranges::mismatch(live, loaded).in1;
+  }
+  return written_;
+}
+
+void ThreadLocalWatch::protect(bool is_protected) {
+  is_protected_ = is_protected;
+  for (const std::span<std::byte> pages : pages_)
+    TARN_CHECK(mprotect(pages.data(), pages.size(), PROT_READ | (is_protected ? 0 : PROT_WRITE)) ==
+               0);
+}
+
+bool ThreadLocalWatch::allow_write(const void* address) {
+  const auto holds_it = [address](std::span<std::byte> pages) {
+    return reinterpret_cast<Word>(address) - reinterpret_cast<Word>(pages.data()) < pages.size();
+  };
+  if (watch == nullptr || !watch->is_protected_ || std::ranges::none_of(watch->pages_, holds_it))
+    return false;
+  watch->written_ = static_cast<const std::byte*>(address);
+  watch->protect(false);
+  return true;
+}
+
+}  // namespace tarn::ambient
