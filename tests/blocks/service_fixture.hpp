@@ -28,7 +28,7 @@ struct TestNode {
         host(replication::make_host(
             self, process, disk,
             [this](GroupId group) { return blocks->make_state_machine(group); },
-            {.snapshot_after_bytes = 4096})) {
+            {.snapshot_after_bytes = 4096, .segment_bytes = 16384})) {
     TARN_CHECK(blobs.start().ok());
     blocks.emplace(self, process, *host, blobs, replicas_of, options);
     for (const GroupId group : {kHome, kOther}) host->bootstrap(group, replicas_of(group));

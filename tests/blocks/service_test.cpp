@@ -71,6 +71,28 @@ TEST_F(Serving, ASnapshotLastsAsLongAsItsLease) {
   }
 }
 
+TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
+  replace(call(1), 0, counting_from(100));
+  ask(put(call(2), 0, 100));
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
+  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  world.run_for(1s);
+  replace(call(3), 0, counting_from(200));
+  for (std::uint64_t sequence = 4; sequence < 2000; ++sequence)
+    ask(put(call(sequence), 1, sequence));
+  for (int restart = 0; restart < 3; ++restart) {
+    for (std::uint32_t node = 0; node < 3; ++node) crash(node);
+    world.run_for(20s);
+    for (std::uint32_t node = 0; node < 3; ++node) start(node);
+    world.run_for(60s);
+  }
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    const auto values = read(node, at, 0);
+    ASSERT_TRUE(values.ok()) << values.status().message;
+    EXPECT_EQ(*values, counting_from(100));
+  }
+}
+
 TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
   replace(call(1), 0, counting_from(100));
   const LogIndex old = ask(Observe{kHome, {kArray}}).changed;

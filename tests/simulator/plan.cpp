@@ -49,6 +49,7 @@ server::ServerOptions shrunken_options(Random& random) {
   options.blobs.repair_delay = random.between(100ms, 2s);
   options.blobs.scrub_rest = random.between(2s, 6s);
   options.blocks.grace = random.between(2, 4);
+  options.blocks.snapshot_lease = random.between(6, 60);
   options.blocks.upload_lease = random.between(6, 12);
   options.blocks.fold_after = random.between(1, kBlockElements + 1);
   options.blocks.cache_bytes = power_of_two(random, 5, 12);

@@ -34,6 +34,7 @@ Routine<> Caller::observe(const std::vector<Block>& blocks, std::optional<CallId
   const auto entry = begin("snapshot");
   auto snapshot = co_await until<store::Snapshot>(
       [&](auto done) { client_.snapshot(scope_of(blocks), locks, done); });
+  if (random_.chance(0.3)) client_.announce_snapshots();
   ledger_.end(entry, snapshot.status());
   if (!snapshot.ok()) co_return vet(snapshot.status());
   view.snapshot = std::move(*snapshot);

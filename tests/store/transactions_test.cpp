@@ -68,6 +68,50 @@ TEST_F(Transactions, ASnapshotThatIsNoLongerHeldIsLost) {
   EXPECT_EQ(read_at(bob, old, array, kLeft).code(), Code::kSnapshotLost);
 }
 
+TEST_F(Transactions, AnAnnouncedSnapshotOutlastsTenMinutesOfSilence) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  const Snapshot old = *snapshot(bob);
+  bob.client.announce_snapshots();
+  bob.tap.loses = [](const net::Request& request) {
+    return request.method == blocks::Renew::kMethod;
+  };
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  world.run_for(595s);
+  EXPECT_THAT(read_at(bob, old, array, kLeft), Gives(5));
+  world.run_for(10s);
+  EXPECT_EQ(read_at(bob, old, array, kLeft).code(), Code::kSnapshotLost);
+}
+
+TEST_F(Transactions, NodesHearOfADroppedSnapshotThoughMessagesAreLost) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  Snapshot old = *snapshot(bob);
+  bob.client.announce_snapshots();
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  bob.tap.loses = [](const net::Request& request) {
+    return request.method == blocks::Renew::kMethod;
+  };
+  old.hold.reset();
+  world.run_for(20s);
+  bob.tap.loses = nullptr;
+  world.run_for(2s);
+  EXPECT_EQ(read_at(bob, old, array, kLeft).code(), Code::kSnapshotLost);
+  const auto sent = bob.tap.sent[blocks::Renew::kMethod];
+  world.run_for(20s);
+  EXPECT_EQ(bob.tap.sent[blocks::Renew::kMethod], sent);
+}
+
+TEST_F(Transactions, AClientThatEndsLetsGoOfItsSnapshots) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  Snapshot old = *snapshot(bob);
+  bob.client.announce_snapshots();
+  old.hold.reset();
+  ASSERT_THAT(run(bob, &Client::drain), IsOk());
+  bob.process.crash();
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  world.run_for(5s);
+  EXPECT_EQ(read_at(ann, old, array, kLeft).code(), Code::kSnapshotLost);
+}
+
 TEST_F(Transactions, AHoldMayOutliveItsClient) {
   Hold hold = run(bob, &Client::lock, both())->hold;
   bob.process.crash();

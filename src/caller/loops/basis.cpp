@@ -66,6 +66,13 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<Ar
   }
 }
 
+void announce_snapshots(Program& program) {
+  static_cast<void>(program.connection->ask([](store::Client& store, const Done<>& done) {
+    store.announce_snapshots();
+    done(Nothing{});
+  }));
+}
+
 store::Unchanged Basis::claim(blocks::BlockSets blocks) const {
   store::Unchanged claim{.blocks = std::move(blocks), .own = own};
   const auto ask = [&](GroupId group) {

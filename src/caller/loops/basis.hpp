@@ -32,4 +32,7 @@ struct Basis {
 Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
                          std::optional<store::Locks> locks);
 
+// After this, the program's snapshots outlast its being suspended or cut off.
+void announce_snapshots(Program& program);
+
 }  // namespace tarn::loops

@@ -19,6 +19,8 @@ constexpr int kMostWidenings = 4;  // After which a snapshot takes in every grou
 // Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
 constexpr Duration kLongestUnlockedStruggle = 30s;
 constexpr Duration kLongestPause = 200ms;
+// For a node that has refused a write to collect the snapshots of programs that have gone silent.
+constexpr Duration kTimeToMakeRoom = 1s;
 constexpr Duration kLongestClosing = 2s;
 
 Status conflict() {
@@ -40,6 +42,14 @@ Status lost_locks() {
                "it lost its locks, because the cluster heard nothing from this program for several "
                "seconds, and another program then changed data that it had read. Nothing was "
                "written. Run the step again once this program is no longer paused or cut off");
+}
+
+Status lost_snapshot() {
+  return fault(Code::kExpired,
+               "it lost its snapshot, and another program had changed data that it had read. Nodes "
+               "keep a snapshot for 10 minutes while its program is suspended or cut off, or for "
+               "3 seconds if they restart or their disks fill up meanwhile. Nothing was written. "
+               "Run the step again");
 }
 
 }  // namespace
@@ -79,6 +89,7 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
   if (!broken_.ok()) return broken_;
   step.number = steps_++;
   step.follows = !basis_is_stale_ || !unsaved_.empty();
+  reruns_ = step.rerunnable;
   if (!step.follows) {
     if (Status status = renew_basis(); !status.ok()) return status;
   }
@@ -319,13 +330,14 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
           std::min(2 * std::max(least_patience_, program_.vigil.patience()), kLongestPatience);
       break;
     case Code::kSnapshotLost:
+      basis_is_lost_ = basis_is_stale_ = true;
+      break;
     case Code::kExpired:
       basis_is_stale_ = true;
       break;
     case Code::kNoSpace:
-      if (std::exchange(setbacks.waited_for_space, true) || now >= program_.garbage_gone_at.load())
-        return status;
-      std::this_thread::sleep_for(program_.garbage_gone_at.load() - now);
+      if (std::exchange(setbacks.waited_for_space, true)) return status;
+      std::this_thread::sleep_for(std::max(program_.garbage_gone_at.load() - now, kTimeToMakeRoom));
       return {};
     case Code::kCannotSpill:
       if (now < closed_by_) {
@@ -394,7 +406,8 @@ Status Chain::renew_basis() {
     }
   }
   basis_ = std::move(*fresh);
-  basis_is_stale_ = false;
+  basis_is_lost_ = basis_is_stale_ = false;
+  if (!reruns_) announce_snapshots(program_);
   crew_ = nullptr;
   return {};
 }
@@ -417,7 +430,9 @@ bool Chain::has_lost_locks(const Step& step) const {
 // An exclusive step never conflicts, so any other program's change to what it read has a cause that
 // the user must remove.
 Status Chain::explain_conflict(const Step& step) const {
-  if (!exclusive_) return conflict();
+  // A step that writes would have met this conflict anyway, when it came to be saved.
+  const bool only_reads = !step.rerunnable && !step.follows && step.operations.empty();
+  if (!exclusive_) return basis_is_lost_ && only_reads ? lost_snapshot() : conflict();
   if (has_lost_locks(step)) return lost_locks();
   std::vector<std::string> names;
   for (const auto& [slot, array] : basis_->arrays.live) {

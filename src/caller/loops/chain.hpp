@@ -84,6 +84,8 @@ class Chain {
   std::set<ArrayId> guarded_;  // The exclusive arrays, unless the chain has ever let go of them.
   std::optional<Basis> basis_;
   bool basis_is_stale_ = true;
+  bool basis_is_lost_ = false;  // Nodes no longer have all of its snapshot.
+  bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.
   bool locks_are_stale_ = false;
   std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};

@@ -137,6 +137,10 @@ std::uint64_t Service::missing(GroupId group) {
   return parts_->repair.has_searched(group) ? known : known + 1;
 }
 
+std::uint64_t Service::refused_for_space() const {
+  return parts_->store.counters().refused_for_space;
+}
+
 NodeStatus Service::status() {
   const storage::BlobCounters& counters = parts_->store.counters();
   NodeStatus status{.bytes_written = counters.bytes_written,

@@ -8,8 +8,9 @@
 
 namespace tarn::blocks {
 
-// Of entries and of saved states.
 inline constexpr std::uint8_t kFormatVersion = 2;
+// Of saved states. Format 2 had no superseded versions at its end.
+inline constexpr std::uint8_t kStateFormatVersion = 3;
 
 // What the leader read from a blob, so that applying an entry need not.
 struct StoredElement {
@@ -54,18 +55,18 @@ struct Outcome {
 };
 
 template <class T>
-Buffer encode_versioned(const T& value) {
-  return wire::encode_flat(std::tie(kFormatVersion, value));
+Buffer encode_versioned(const T& value, std::uint8_t format = kFormatVersion) {
+  return wire::encode_flat(std::tie(format, value));
 }
 
 template <class T>
-Result<T> decode_versioned(const Buffer& bytes) {
+Result<T> decode_versioned(const Buffer& bytes, std::uint8_t format = kFormatVersion) {
   if (bytes.empty()) return fault(Code::kCorrupt, "a data group's record is empty");
-  if (const auto version = static_cast<std::uint8_t>(*bytes.data()); version != kFormatVersion) {
+  if (const auto version = static_cast<std::uint8_t>(*bytes.data()); version != format) {
     return fault(Code::kInvalid,
-                 "a data group's record has format {}, and this build reads only format {}. Run "
+                 "a data group's record has format {}, and this build reads none above {}. Run "
                  "the version of Tarn that wrote it",
-                 version, kFormatVersion);
+                 version, format);
   }
   auto value = wire::decode<T>(bytes.slice(1, bytes.size() - 1));
   if (!value) return fault(Code::kCorrupt, "a data group's record is malformed");

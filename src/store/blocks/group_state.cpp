@@ -38,6 +38,20 @@ Outcome verdict_of(Fate fate) {
 
 Outcome busy() { return {{Code::kBusy, "a lock or another commit is in the way"}}; }
 
+using Replicated = std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
+                              std::map<CallId, std::vector<GroupId>>, RangeSet>;
+using SavedState = std::pair<Replicated, std::vector<Versions::Old>>;
+
+Result<SavedState> decode_state(const Buffer& saved) {
+  constexpr std::uint8_t kWithoutSuperseded = 2;
+  if (saved.empty() || *saved.data() != std::byte{kWithoutSuperseded}) {
+    return decode_versioned<SavedState>(saved, kStateFormatVersion);
+  }
+  auto replicated = decode_versioned<Replicated>(saved, kWithoutSuperseded);
+  if (!replicated.ok()) return replicated.status();
+  return SavedState{std::move(*replicated), {}};
+}
+
 }  // namespace
 
 Outcome GroupState::apply(LogIndex index, Entry entry) {
@@ -238,21 +252,22 @@ Status GroupState::validate(const Claim& claim) const {
   return versions_.holds(claim) ? Status{} : status_of(Fate::kAborted);
 }
 
-Buffer GroupState::save() const {
+Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
+  const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(
-      std::tie(versions, transactions_.save(), locks_, calls_, unresolved_, dropped_));
+      std::tie(versions, transactions_.save(), locks_, calls_, unresolved_, dropped_, superseded),
+      kStateFormatVersion);
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& saved) {
-  auto parts = decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
-                                           decltype(unresolved_), RangeSet>>(saved);
+  auto parts = decode_state(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
-  std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_) = std::move(*parts);
+  std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_) = std::move(parts->first);
   std::vector<BlobId> blobs;
-  versions_.restore(versions, blobs);
+  versions_.restore(versions, parts->second, blobs);
   transactions_.restore(std::move(transactions), blobs);
   applied_ = index;
   return blobs;

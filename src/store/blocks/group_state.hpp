@@ -21,7 +21,8 @@ class GroupState {
 
   Outcome apply(LogIndex index, Entry entry);
 
-  Buffer save() const;
+  // With the superseded versions that are `wanted`.
+  Buffer save(const Versions::Wanted& wanted = nullptr) const;
   // Gives the blobs that the state now refers to, once for each reference, in place of all those
   // reported before. A fault changes nothing.
   Result<std::vector<BlobId>> restore(LogIndex index, const Buffer& saved);

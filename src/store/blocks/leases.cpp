@@ -1,5 +1,7 @@
 #include "store/blocks/leases.hpp"
 
+#include <algorithm>
+
 namespace tarn::blocks {
 namespace {
 
@@ -13,8 +15,7 @@ void Leases::tick() {
   ++now_;
   std::erase_if(calls_,
                 [this](const auto& item) { return now_ - item.second.used > kRememberFor; });
-  std::erase_if(snapshots_,
-                [this](const auto& item) { return now_ - item.second > snapshot_lease_; });
+  drop_holders(options_.snapshot_lease);
 }
 
 void Leases::renew(const CallId& call) {
@@ -32,14 +33,34 @@ bool Leases::was_renewed(const CallId& call, Ticks within) const {
   return lease != calls_.end() && now_ - lease->second.renewed <= within;
 }
 
-void Leases::renew(GroupId group, ArrayId array, LogIndex index) {
-  const std::tuple key(group, array, index);
-  if (snapshots_.size() < kMaxLeases || snapshots_.contains(key)) snapshots_[key] = now_;
+void Leases::renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots) {
+  if (holders_.size() >= kMaxLeases && !holders_.contains(holder)) return;
+  Holder& known = holders_[holder];
+  if (sequence < known.sequence) return;
+  release(known);
+  snapshots.resize(std::min(snapshots.size(), kMaxLeases - snapshots_.size()));
+  snapshots_.insert(snapshots.begin(), snapshots.end());
+  known = {sequence, now_, std::move(snapshots)};
+}
+
+void Leases::release(Holder& holder) {
+  for (const Snapshot& snapshot : holder.snapshots) snapshots_.erase(snapshots_.find(snapshot));
+  holder.snapshots.clear();
+}
+
+// One that holds nothing is remembered for a while, in case an earlier message of its comes late.
+void Leases::drop_holders(Ticks silence) {
+  for (auto& [id, holder] : holders_) {
+    if (now_ - holder.renewed > silence) release(holder);
+  }
+  std::erase_if(holders_, [this](const auto& item) {
+    return item.second.snapshots.empty() && now_ - item.second.renewed > kRememberFor;
+  });
 }
 
 bool Leases::any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const {
   const auto first = snapshots_.lower_bound({group, array, since});
-  return first != snapshots_.end() && first->first < std::tuple(group, array, until);
+  return first != snapshots_.end() && *first < std::tuple(group, array, until);
 }
 
 }  // namespace tarn::blocks

@@ -1,8 +1,11 @@
 // When a node last heard of each lock, transaction and snapshot. Leases are not replicated.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <tuple>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "store/blocks/options.hpp"
@@ -11,7 +14,9 @@ namespace tarn::blocks {
 
 class Leases {
  public:
-  explicit Leases(Ticks snapshot_lease) : snapshot_lease_(snapshot_lease) {}
+  using Snapshot = std::tuple<GroupId, ArrayId, LogIndex>;
+
+  explicit Leases(const ServiceOptions& options) : options_(options) {}
 
   void tick();
 
@@ -21,7 +26,12 @@ class Leases {
   Ticks silence_of(const CallId& call);
   bool was_renewed(const CallId& call, Ticks within) const;
 
-  void renew(GroupId group, ArrayId array, LogIndex index);
+  // As in Renew.
+  void renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
+  // Lets the snapshots lapse whose holders have been silent for as long as a lock's may be.
+  void drop_silent_holders() { drop_holders(options_.lease); }
+  // Whether the node has been up for long enough to have heard from every holder that is running.
+  bool knows_holders() const { return now_ > options_.lease; }
   // Whether a leased snapshot reads the array at an index in [since, until).
   bool any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const;
 
@@ -31,10 +41,20 @@ class Leases {
     Ticks used = 0;
   };
 
-  Ticks snapshot_lease_;
+  struct Holder {
+    std::uint64_t sequence = 0;
+    Ticks renewed = 0;
+    std::vector<Snapshot> snapshots;
+  };
+
+  void release(Holder& holder);
+  void drop_holders(Ticks silence);
+
+  ServiceOptions options_;
   Ticks now_ = 0;
   std::map<CallId, Call> calls_;
-  std::map<std::tuple<GroupId, ArrayId, LogIndex>, Ticks> snapshots_;
+  std::map<std::uint64_t, Holder> holders_;
+  absl::btree_multiset<Snapshot> snapshots_;  // Of all the holders.
 };
 
 }  // namespace tarn::blocks

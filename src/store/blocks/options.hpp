@@ -16,7 +16,8 @@ using Ticks = std::uint64_t;
 struct ServiceOptions {
   Duration tick = std::chrono::milliseconds(500);
   Ticks grace = 4;              // A superseded version is kept this long, leased or not.
-  Ticks lease = 6;              // For snapshots, locks and prepared transactions.
+  Ticks lease = 6;              // For locks and prepared transactions.
+  Ticks snapshot_lease = 1200;  // Or only `lease`, once the disk is full.
   Ticks upload_lease = 30;      // For staged writes and blobs, which are in nobody's way.
   Ticks hold_limit = 10;        // A transaction prepared for this long is aborted if others wait.
   Ticks resolve_after = 4;      // The recording group then resolves a commit itself.

@@ -1,7 +1,5 @@
 #include "store/blocks/patch_log.hpp"
 
-#include <span>
-
 namespace tarn::blocks {
 namespace {
 
@@ -10,12 +8,15 @@ constexpr std::size_t kSlack = 32;
 
 }  // namespace
 
+std::span<const Cell> PatchView::cells() const {
+  return cells_ ? std::span(*cells_).first(size_) : std::span<const Cell>();
+}
+
 Patch PatchView::copy() const {
   Patch patch;
-  if (size_ == 0) return patch;
   patch.offsets.reserve(size_);
   patch.values.reserve(size_);
-  for (const Cell& cell : std::span(*cells_).first(size_)) {
+  for (const Cell& cell : cells()) {
     patch.offsets.push_back(cell.offset);
     patch.values.push_back(cell.value);
   }

@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "store/blocks/records.hpp"
@@ -25,6 +26,7 @@ class PatchView {
   explicit PatchView(std::shared_ptr<const std::vector<Cell>> cells)
       : cells_(std::move(cells)), size_(cells_ ? cells_->size() : 0) {}
 
+  std::span<const Cell> cells() const;
   Patch copy() const;
 
  private:

@@ -298,16 +298,19 @@ struct SnapshotLease {
   TARN_FIELDS(arrays, index)
 };
 
-// To nodes, every kRenewInterval. What is not named for a few seconds lapses. Name a snapshot or a
-// lock to every replica of its groups, and a transaction, from its beginning, to every replica of
-// any group that it may write or prepare. The reply says nothing: it is there for call_each.
+// To nodes, every kRenewInterval. Name a snapshot or a lock to every replica of its groups, and a
+// transaction, from its beginning, to every replica of any group that it may write or prepare.
+// A call that is not named for a few seconds lapses. `snapshots` replace those that the holder
+// named before, and last for minutes, so let go of the last with a message that names none.
 struct Renew {
   static constexpr net::Method kMethod = 315;
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = Nothing;
   std::vector<SnapshotLease> snapshots;
-  std::vector<CallId> calls;  // Locks and transactions.
-  TARN_FIELDS(snapshots, calls)
+  std::vector<CallId> calls;   // Locks and transactions.
+  std::uint64_t holder = 0;    // Drawn at random by each client.
+  std::uint64_t sequence = 0;  // Snapshots are ignored if it is below one that has been heard.
+  TARN_FIELDS(snapshots, calls, holder, sequence)
 };
 
 // From a replica to its leader: these transactions left blobs behind and their leases have lapsed.

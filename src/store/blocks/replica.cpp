@@ -58,8 +58,10 @@ Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
 
 Status Replica::restore(LogIndex index, const Buffer& saved) {
   const auto blobs = state_.restore(index, saved);
-  if (blobs.ok()) node_.blobs.set_references(group_, *blobs);
-  return blobs.status();
+  if (!blobs.ok()) return blobs.status();
+  node_.blobs.set_references(group_, *blobs);
+  restored_at_ = index;
+  return {};
 }
 
 void Replica::on_leadership(bool leading) {
@@ -152,9 +154,15 @@ void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
 }
 
 void Replica::collect(LogIndex horizon) {
-  state_.collect(horizon, [this](ArrayId array, LogIndex since, LogIndex until) {
+  if (node_.leases.knows_holders()) state_.collect(horizon, leased());
+}
+
+Versions::Wanted Replica::leased() const {
+  return [this](ArrayId array, LogIndex since, LogIndex until) {
+    // What was restored was leased when it was saved, and its holder may be about to say so again.
+    if (until <= restored_at_ && !node_.leases.knows_holders()) return true;
     return node_.leases.any_snapshot(group_, array, since, until);
-  });
+  };
 }
 
 }  // namespace tarn::blocks

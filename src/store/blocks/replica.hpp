@@ -21,7 +21,7 @@ struct Surroundings {
   replication::Host& host;
   blobs::Service& blobs;
   Router router;
-  Leases leases{options.lease};
+  Leases leases{options};
   LoadBudget budget{options.loading_bytes};
   BlockCache cache{scheduler, blobs, budget, options.cache_bytes};
 };
@@ -36,6 +36,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
 
   // As in replication::StateMachine.
   Buffer apply(LogIndex index, const Buffer& bytes);
+  Buffer save() const { return state_.save(leased()); }
   Status restore(LogIndex index, const Buffer& saved);
   void on_leadership(bool leading);
   // The host has let go of it. This touches nothing else, as the node may be shutting down.
@@ -66,6 +67,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
  private:
   struct Write;
 
+  Versions::Wanted leased() const;
   void watch_for_deadlock(std::weak_ptr<Write> pending);
   void attempt(const std::shared_ptr<Write>& write);
   void submit(const std::shared_ptr<Write>& write, Buffer entry);
@@ -77,6 +79,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   Surroundings& node_;
   GroupState state_;
   Waiters waiters_;
+  LogIndex restored_at_ = 0;
   bool leading_ = false;
   bool retired_ = false;
 };

@@ -26,7 +26,7 @@ class ReplicaMachine final : public replication::StateMachine {
   Buffer apply(LogIndex index, const Buffer& entry) override {
     return replica_->apply(index, entry);
   }
-  Payload save() const override { return {replica_->state().save()}; }
+  Payload save() const override { return {replica_->save()}; }
   Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
   void on_leadership(bool leading) override { replica_->on_leadership(leading); }
 
@@ -53,6 +53,7 @@ struct Service::Parts {
   Surroundings node;
   std::map<GroupId, Member> members{};
   HotBlocks hot{node.scheduler.now()};
+  std::uint64_t refused_for_space = 0;  // At the last tick.
 
   template <class... Messages>
   void serve(net::Transport& transport) {
@@ -94,13 +95,16 @@ struct Service::Parts {
 
   void dispatch(const net::Caller& /*caller*/, const Renew& request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
+    std::vector<Leases::Snapshot> snapshots;
     for (const SnapshotLease& snapshot : request.snapshots) {
       for (const auto& [group, member] : members) {
         const auto index = snapshot.index.find(group);
         if (index == snapshot.index.end()) continue;
-        for (const ArrayId array : snapshot.arrays) node.leases.renew(group, array, index->second);
+        for (const ArrayId array : snapshot.arrays)
+          snapshots.emplace_back(group, array, index->second);
       }
     }
+    node.leases.renew(request.holder, request.sequence, std::move(snapshots));
     done(Nothing{});
   }
 
@@ -114,6 +118,9 @@ struct Service::Parts {
 
   void tick() {
     node.leases.tick();
+    // A program that was killed must not keep others from saving.
+    const std::uint64_t refused = node.blobs.refused_for_space();
+    if (std::exchange(refused_for_space, refused) != refused) node.leases.drop_silent_holders();
     node.cache.tick();
     hot.tick(node.scheduler.now());
     remove_retired();

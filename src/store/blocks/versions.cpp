@@ -189,7 +189,25 @@ Versions::Saved Versions::save() const {
   return saved;
 }
 
-void Versions::restore(const Saved& saved, std::vector<BlobId>& blobs) {
+std::vector<Versions::Old> Versions::save_superseded(const Wanted& wanted) const {
+  std::vector<Old> saved;
+  for (const auto& [place, superseded] : superseded_) {
+    const auto& [version, until] = superseded;
+    if (!wanted(place.first.array, version.since, until)) continue;
+    const std::span<const Cell> cells = version.patch.cells();
+    saved.push_back({place.first,
+                     version.since,
+                     until,
+                     version.stamp,
+                     version.shape,
+                     version.blob,
+                     {cells.begin(), cells.end()}});
+  }
+  return saved;
+}
+
+void Versions::restore(const Saved& saved, const std::vector<Old>& superseded,
+                       std::vector<BlobId>& blobs) {
   arrays_.clear();
   superseded_.clear();
   by_fullness_.clear();
@@ -200,6 +218,11 @@ void Versions::restore(const Saved& saved, std::vector<BlobId>& blobs) {
     array.by_change.emplace(block.changed, key.block);
     count_patch(key, block);
     if (block.blob) blobs.push_back(*block.blob);
+  }
+  for (const Old& old : superseded) {
+    superseded_[{old.key, old.since}] = {
+        {old.since, old.stamp, old.shape, old.blob, PatchLog(old.patch).view()}, old.until};
+    if (old.blob) blobs.push_back(*old.blob);
   }
 }
 

@@ -42,7 +42,8 @@ struct Change {
 };
 
 // Current versions are replicated state. Superseded ones are not: each replica collects its own,
-// and a restore starts with none. Time and memory are spent only on blocks that have been written.
+// and saves only those that a snapshot needs. Time and memory are spent only on blocks that have
+// been written.
 class Versions {
  public:
   struct Header {
@@ -56,6 +57,16 @@ class Versions {
     TARN_FIELDS(shape, stamp, blob, first_written, changed, rests_on)
   };
   using Saved = std::vector<std::tuple<BlockKey, Header, std::vector<Cell>>>;
+  struct Old {
+    BlockKey key;
+    LogIndex since = 0;
+    LogIndex until = 0;
+    Stamp stamp;
+    codec::BlockShape shape;
+    std::optional<BlobId> blob;
+    std::vector<Cell> patch;
+    TARN_FIELDS(key, since, until, stamp, shape, blob, patch)
+  };
   // Whether a snapshot of the array needs a version that was current for indices [since, until).
   using Wanted = std::function<bool(ArrayId, LogIndex since, LogIndex until)>;
 
@@ -86,8 +97,9 @@ class Versions {
   std::size_t superseded_count() const { return superseded_.size(); }
 
   Saved save() const;
+  std::vector<Old> save_superseded(const Wanted& wanted) const;
   // Reports no references: it adds the blobs that it now refers to to `blobs` instead.
-  void restore(const Saved& saved, std::vector<BlobId>& blobs);
+  void restore(const Saved& saved, const std::vector<Old>& superseded, std::vector<BlobId>& blobs);
 
  private:
   struct Block : Header {

@@ -40,6 +40,7 @@ NodeId Client::leader_of(GroupId group) const { return parts_->cluster.leader_of
 void Client::drain(Done<> done) {
   parts_->background.drain([this, done = std::move(done)](const Result<Nothing>&) {
     parts_->committer.forget_now();
+    parts_->leases.report_dropped(parts_->background.start());
     parts_->background.drain(done);
   });
 }
@@ -114,6 +115,8 @@ void Client::was_applied(std::string name, Done<bool> done) {
 void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
   parts_->snapshots.take(scope, locks, std::move(done));
 }
+
+void Client::announce_snapshots() { parts_->leases.announce_snapshots(); }
 
 void Client::lock(Scope scope, Done<Locks> done) {
   parts_->locker.lock(std::move(scope), std::move(done));

@@ -130,12 +130,16 @@ class Client {
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller
   // holds.
   void snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
+  // A snapshot outlasts minutes of silence from this client once the nodes have heard of it. That
+  // takes up to a second, unless this is called.
+  void announce_snapshots();
 
   // Stops everybody else's writes to the scope. Waits its turn, however long, and can't deadlock.
   void lock(Scope scope, Done<Locks> done);
 
-  // Reads from any replica. kSnapshotLost if none has the versions. The reply has one entry for
-  // each of a prefix of `wanted`, at least one: ask again for the rest.
+  // Reads from any replica. kSnapshotLost if none has the versions, or most lack them and the rest
+  // are silent. The reply has one entry for each of a prefix of `wanted`, at least one: ask again
+  // for the rest.
   void read(GroupId group, LogIndex at, ArrayId array, std::vector<blocks::BlockWanted> wanted,
             Done<std::vector<blocks::BlockContents>> done);
 

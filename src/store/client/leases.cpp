@@ -2,7 +2,17 @@
 
 #include <mutex>
 
+#include "store/catalog/gather.hpp"
+
 namespace tarn::store {
+namespace {
+
+constexpr Duration kTimeout = 4 * blocks::kRenewInterval;
+constexpr Duration kTimeoutAtExit = std::chrono::milliseconds(200);
+// By then a node that can't be told of a dropped snapshot has let it lapse.
+constexpr Duration kLongestTelling = std::chrono::minutes(10);
+
+}  // namespace
 
 // How a hold that is dropped on any thread reaches the loop.
 struct Leases::Inbox {
@@ -40,7 +50,7 @@ Hold Leases::hold_transaction(const CallId& id, Task released) {
 }
 
 Hold Leases::hold(Lease lease) {
-  lease.taken = cluster_.scheduler().now();
+  lease.due = cluster_.scheduler().now() + blocks::kRenewInterval;
   const std::uint64_t key = ++last_key_;
   leases_.emplace(key, std::move(lease));
   schedule_renewal();
@@ -52,22 +62,34 @@ void Leases::release(std::uint64_t key) {
   if (lease.mapped().released) lease.mapped().released();
 }
 
+void Leases::announce_snapshots() {
+  for (auto& [key, lease] : leases_) {
+    if (std::holds_alternative<blocks::SnapshotLease>(lease.subject)) lease.due = {};
+  }
+  renew(kTimeout);
+}
+
+void Leases::report_dropped(Task done) { renew(kTimeoutAtExit, std::move(done)); }
+
 void Leases::schedule_renewal() {
-  if (leases_.empty() || std::exchange(renewal_due_, true)) return;
+  if ((leases_.empty() && told_.empty()) || std::exchange(renewal_due_, true)) return;
   cluster_.scheduler().after(blocks::kRenewInterval, [this] {
     renewal_due_ = false;
-    renew();
+    const std::uint64_t before = sequence_;
+    renew(kTimeout);
+    // A renewal succeeds at a node that the group has left, so no failure would show that it moved.
+    if (sequence_ != before) cluster_.suspect_map();
     schedule_renewal();
   });
 }
 
-void Leases::renew() {
+void Leases::renew(Duration timeout, Task done) {
   const catalog::ClusterMap& map = cluster_.map();
   const Time now = cluster_.scheduler().now();
-  blocks::Renew message;
+  blocks::Renew message{.sequence = sequence_ + 1};
   std::set<NodeId> nodes;
   for (const auto& [key, lease] : leases_) {
-    if (now - lease.taken < blocks::kRenewInterval) continue;
+    if (now < lease.due) continue;
     if (const auto* call = std::get_if<CallId>(&lease.subject)) {
       message.calls.push_back(*call);
     } else {
@@ -81,15 +103,27 @@ void Leases::renew() {
       for (const NodeId node : catalog::holders_of(map, group)) nodes.insert(node);
     }
   }
+  if (!message.snapshots.empty()) {
+    for (const NodeId node : nodes) told_[node] = {message.sequence, now};
+  }
+  std::erase_if(told_, [&](const auto& item) { return now - item.second.at > kLongestTelling; });
+  for (const auto& [node, told] : told_) nodes.insert(node);
+  if (nodes.empty()) return done();
+  if (sequence_ == 0) holder_ = cluster_.scheduler().random();
+  message.holder = holder_;
 
-  // A renewal succeeds at a node that the group has left, so no failure would show that it moved.
-  if (!nodes.empty()) cluster_.suspect_map();
   // All nodes get the same bytes, which then cross each link of the tree once.
   std::vector<net::Request> requests(nodes.size(), net::request({}, message));
   auto request = requests.begin();
   for (const NodeId node : nodes) (request++)->to = {.node = node};
-  cluster_.transport().call_each(std::move(requests), {.timeout = 4 * blocks::kRenewInterval},
-                                 [](std::size_t, const Result<Buffer>&) {});
+  const auto take = [this, sequence = ++sequence_, to = std::vector(nodes.begin(), nodes.end()),
+                     one_done = catalog::gather(nodes.size(), [done](const Status&) { done(); })](
+                        std::size_t position, const Result<Buffer>& reply) {
+    const auto told = told_.find(to[position]);
+    if (reply.ok() && told != told_.end() && told->second.sequence < sequence) told_.erase(told);
+    one_done({});
+  };
+  cluster_.transport().call_each(std::move(requests), {.timeout = timeout}, take);
 }
 
 }  // namespace tarn::store

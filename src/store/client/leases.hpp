@@ -10,7 +10,8 @@
 
 namespace tarn::store {
 
-// Sends nothing while there are no holds, nor for one that is dropped within kRenewInterval.
+// Sends nothing while nodes know of no holds. Unless it is announced, they never hear of one that
+// is dropped within kRenewInterval.
 class Leases {
  public:
   explicit Leases(Cluster& cluster);
@@ -24,24 +25,38 @@ class Leases {
   // Any worker may upload for a transaction to any group, so it is named to every node.
   Hold hold_transaction(const CallId& id, Task released);
 
+  // Names every snapshot that is held to its nodes now.
+  void announce_snapshots();
+  // Tells nodes now of the snapshots that have been dropped. `done` runs soon, answered or not.
+  void report_dropped(Task done);
+
  private:
   struct Lease {
     std::variant<blocks::SnapshotLease, CallId> subject;
     std::optional<std::set<GroupId>> groups;  // All of them, if empty.
     Task released;
-    Time taken{};
+    Time due{};  // When it is first named.
+  };
+  // The last renewal that may have left a node holding a snapshot.
+  struct Told {
+    std::uint64_t sequence = 0;
+    Time at{};
   };
   struct Inbox;
 
   Hold hold(Lease lease);
   void release(std::uint64_t key);
   void schedule_renewal();
-  void renew();
+  void renew(
+      Duration timeout, Task done = [] {});
 
   Cluster& cluster_;
   std::shared_ptr<Inbox> inbox_;
   std::map<std::uint64_t, Lease> leases_;
   std::uint64_t last_key_ = 0;
+  std::uint64_t holder_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::map<NodeId, Told> told_;
   bool renewal_due_ = false;
 };
 

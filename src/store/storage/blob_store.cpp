@@ -174,6 +174,7 @@ void BlobStore::enqueue_write(const BlobKey& key) {
 void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   const Put put = std::move(puts_.extract(key).mapped());
   put_bytes_ -= footprint(put.blob);
+  if (status.code == Code::kNoSpace) ++counters_.refused_for_space;
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
 

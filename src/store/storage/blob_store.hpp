@@ -20,6 +20,7 @@ struct BlobCounters {
   std::uint64_t bytes_held = 0;  // In whole pages.
   std::uint64_t blobs_held = 0;
   std::uint64_t corrupt_found = 0;
+  std::uint64_t refused_for_space = 0;
 };
 
 // kInvalid or kLimit unless a blob may have this size.

@@ -232,6 +232,46 @@ TEST(PowerCuts, AreRiddenOutByAStep) {
   EXPECT_THAT(a.get(), Each(2));
 }
 
+// The step has read one block when `meanwhile` runs, and the rest only after it.
+void expect_one_snapshot(const std::function<void()>& meanwhile) {
+  const Line a = open<Index, 1>("a");
+  step([&] {
+    const Index first = a(0);
+    meanwhile();
+    EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) -> Index { return a(i); }), first * kSize);
+  });
+}
+
+TEST(PowerCuts, LeaveAReadingStepItsSnapshot) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  add_quickly(a);
+  expect_one_snapshot([&] {
+    from_outside([&] { add_quickly(a); });
+    cut_power();
+    restart_nodes();
+    from_outside([&] { add_quickly(a); });
+  });
+}
+
+TEST(Callers, ThatAreSuspendedInAReadingStepKeepItsSnapshot) {
+  const Role add = [](int) { add_quickly(open<Index, 1>("a")); };
+  fresh<Index>("a", spread(kSize));
+  in_programs(1, add);
+  const auto caller = start_program([](int) {
+    expect_one_snapshot([] {
+      std::puts("stopping");
+      std::fflush(stdout);
+      EXPECT_EQ(raise(SIGSTOP), 0);
+    });
+  });
+  ASSERT_TRUE(eventually([&] { return caller->out().find("stopping") != std::string::npos; }));
+  in_programs(1, add);
+  sleep(5);  // Longer than a lock's lease, and than old versions are kept without one.
+  caller->signal(SIGCONT);
+  const testing::Outcome outcome = caller->wait();
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+}
+
 TEST(Outages, EndInAnErrorThatNamesTheNodesAndCanBeSettled) {
   const Line a = fresh<Index>("a", spread(kSize));
   const Line b = fresh<Index>("b", Domain{1});

@@ -1,4 +1,8 @@
 // What happens when memory or disks are too small.
+#include <unistd.h>
+
+#include <csignal>
+
 #include "scenario.hpp"
 
 namespace tarn::scenario {
@@ -112,6 +116,34 @@ TEST(SmallDisks, RefuseAWriteThatTheyCannotHoldAndThenServeOn) {
   EXPECT_TRUE(testing::eventually(
       [&] { return error_from([&] { fill(large, 0, kMebi, 0); }) == "no error"; }));
   tarn::remove("large");
+}
+
+// The disks hold two copies of the array, and not three.
+TEST(SmallDisks, TakeBackTheSnapshotOfASuspendedProgramWhenFull) {
+  constexpr Index kSize = 6 * kMebi;
+  const Line a = fresh<std::uint64_t>("a", Domain{kSize});
+  fill(a, 0, kSize, 1);
+  const auto reader = start_program([](int) {
+    const Line mine = open<std::uint64_t, 1>("a");
+    const auto read = [&] {
+      EXPECT_EQ(std::uint64_t{mine(0)}, mix(0, 1));
+      std::puts("stopping");
+      std::fflush(stdout);
+      EXPECT_EQ(raise(SIGSTOP), 0);
+      expect_filled(mine, 1);
+    };
+    EXPECT_THAT(error_from([&] { step(read); }), HasSubstr("lost its snapshot"));
+  });
+  ASSERT_TRUE(
+      testing::eventually([&] { return reader->out().find("stopping") != std::string::npos; }));
+  fill(a, 0, kSize, 2);
+  sleep(4);  // Until then it counts as running.
+  fill(a, 0, kSize, 3);
+  reader->signal(SIGCONT);
+  const testing::Outcome outcome = reader->wait();
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  expect_filled(a, 3);
+  tarn::remove("a");
 }
 
 TEST(SmallDisks, HoldAnArrayThatIsRewrittenManyTimes) {
