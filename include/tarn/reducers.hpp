@@ -139,8 +139,9 @@ struct Totals : Reducer {
 Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
                        bool skip_nan);
 
-// That value itself, found more quickly, if it is a normal number.
-template <std::floating_point T>
+// That value itself, found more quickly, if it is a normal number. T has no constraint,
+// because compilers disagree on whether one is part of the name that libtarn.so exports.
+template <class T>
 std::optional<T> plain_extreme(const T* values, Index count, bool greatest, bool skip_nan);
 
 template <bool kGreatest, bool kSkipNan, bool kLocated>

@@ -109,7 +109,7 @@ std::optional<T> search_quickly(const T* values, Index count, bool skip_nan) {
 
 }  // namespace
 
-template <std::floating_point T>
+template <class T>
 std::optional<T> plain_extreme(const T* values, Index count, bool greatest, bool skip_nan) {
   return greatest ? search_quickly<T, true>(values, count, skip_nan)
                   : search_quickly<T, false>(values, count, skip_nan);
