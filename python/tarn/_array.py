@@ -3,12 +3,14 @@
 import math
 import operator
 from collections.abc import Iterator, Mapping, Sequence
+from types import MappingProxyType
 from typing import Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from tarn import _native
+from tarn._alignment import check_coordinate, lined_up, names_of
 from tarn._selection import Selection
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -21,9 +23,27 @@ def numbers_of(values: "_native.Values") -> NDArray[Any]:
 
 def attributes_of(attributes: "_native.Attributes") -> dict[str, Any]:
     return {
-        name: value if isinstance(value, str) else numbers_of(value).squeeze()[()]
+        name: numbers_of((value[0], value[1])).squeeze()[()] if isinstance(value, tuple) else value
         for name, value in attributes.items()
     }
+
+
+def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
+    """An edit to a copy would be lost, so it raises."""
+    for value in values.values():
+        if isinstance(value, np.ndarray):
+            value.flags.writeable = False
+    return MappingProxyType(values)
+
+
+def _unmasked(value: Any) -> NDArray[Any]:
+    """NaN for what is masked, where np.asarray() would give the number that lies under the mask."""
+    if isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
+        value = [_unmasked(item) for item in value]
+    given = np.asanyarray(value)
+    if np.ma.is_masked(given):
+        return np.where(np.ma.getmaskarray(given), np.nan, np.ma.getdata(given))
+    return np.asarray(given)
 
 
 class Array:
@@ -33,13 +53,25 @@ class Array:
     each write is saved whole when it returns. Threads may share a handle.
     """
 
+    name: str
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    block: tuple[int, ...]
+    dims: tuple[str, ...]
+    _handle: _native.Handle
+
     def __init__(self, handle: _native.Handle) -> None:
-        self._handle = handle
-        self.name: str = handle.name
-        self.dtype: np.dtype[Any] = np.dtype(handle.type)
-        self.shape: tuple[int, ...] = tuple(handle.shape)
-        self.block: tuple[int, ...] = tuple(handle.block)
-        self.dims: tuple[str, ...] = tuple(handle.dimensions)
+        vars(self).update(
+            name=handle.name,
+            dtype=np.dtype(handle.type),
+            shape=tuple(handle.shape),
+            block=tuple(handle.block),
+            dims=tuple(handle.dimensions),
+            _handle=handle,
+        )
+
+    def __setattr__(self, name: str, value: object) -> None:
+        raise AttributeError(f"can't set {name!r}: an array is described when it is created")
 
     @property
     def ndim(self) -> int:
@@ -50,15 +82,17 @@ class Array:
         return math.prod(self.shape)
 
     @property
-    def attrs(self) -> dict[str, Any]:
-        """A copy of the attributes, which are fixed when an array is created."""
-        return attributes_of(self._handle.field()[0])
+    def attrs(self) -> Mapping[str, Any]:
+        """The attributes, read-only, as they are fixed when an array is created."""
+        return _frozen(attributes_of(self._handle.field()[0]))
 
     @property
-    def coords(self) -> dict[str, NDArray[Any]]:
-        """The coordinates that were imported with the array. Times are plain numbers."""
+    def coords(self) -> Mapping[str, NDArray[Any]]:
+        """The coordinates that were imported with the array, read-only. Times are plain numbers."""
         labels = self._handle.field()[1].items()
-        return {name: numbers_of(values).reshape(shape) for name, (_, shape, values, _) in labels}
+        return _frozen(
+            {name: numbers_of(values).reshape(shape) for name, (_, shape, values, _) in labels}
+        )
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -78,7 +112,7 @@ class Array:
         return np.asarray(self[...], dtype)
 
     def __getitem__(self, key: object) -> Any:
-        selection = Selection(key, self.shape)
+        selection = Selection(key, self.shape, names_of(self))
         if selection.is_sparse:
             places = selection.places()
             values = np.empty(places.shape, self.dtype)
@@ -96,8 +130,10 @@ class Array:
         return values[selection.local]
 
     def __setitem__(self, key: object, value: ArrayLike) -> None:
-        selection = Selection(key, self.shape)
+        selection = Selection(key, self.shape, names_of(self))
         given = self._converted(value)
+        if names_of(self) and names_of(value):
+            given = self._aligned(given, value, selection)
         shape = selection.result_shape()
         while given.ndim > len(shape) and given.shape[0] == 1:
             given = given[0, ...]
@@ -161,6 +197,9 @@ class Array:
         axes = [self._axis(one) for one in each]
         if len(set(axes)) < len(axes):
             raise ValueError(f"an axis is repeated in {axis}")
+        is_extreme = reduction in (_native.Reduction.min, _native.Reduction.max)
+        if is_extreme and self.dtype.kind != "f" and any(self.shape[one] == 0 for one in axes):
+            raise ValueError(f"{self.name!r} has no elements there, and {self.dtype} has no NaN")
         kept = [extent for number, extent in enumerate(self.shape) if number not in axes]
         results = np.empty(kept, self._handle.result_type(reduction))
         self._handle.reduce(reduction, axes, results)
@@ -179,18 +218,34 @@ class Array:
             raise IndexError(f"an element is named by {self.ndim} integers, not by {index!r}")
         return selection.first
 
+    def _aligned(self, values: NDArray[Any], source: Any, selection: Selection) -> NDArray[Any]:
+        """Orders the axes of `source` by their names. Its coordinates must be this array's."""
+        dims = selection.result_dims()
+        values = lined_up(values, names_of(source), dims)
+        coords = getattr(source, "coords", {})
+        shared = [dim for dim in names_of(source) if dim in dims and dim in coords]
+        labels = self._handle.field()[1] if shared else {}
+        for dim in shared:
+            if dim in labels and labels[dim][0] == [dim]:
+                _, _, numbers, attributes = labels[dim]
+                wanted = numbers_of(numbers)[selection.along(dim)]
+                check_coordinate(dim, coords[dim], wanted, attributes_of(attributes))
+        return values
+
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
-        """Unlike NumPy, refuses to truncate or wrap a number, or to drop a mask."""
-        if isinstance(value, np.ma.MaskedArray) and np.ma.getmaskarray(value).any():
-            value = np.where(np.ma.getmaskarray(value), np.nan, np.ma.getdata(value))
-        given = np.asarray(value)
+        """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
+        given = _unmasked(value)
         if given.dtype.kind not in "biuf":
             raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
-        if self.dtype.kind == "f" or np.can_cast(given.dtype, self.dtype):
+        if np.can_cast(given.dtype, self.dtype):
             return given.astype(self.dtype, copy=False)
-        with np.errstate(invalid="ignore"):
+        with np.errstate(invalid="ignore", over="ignore"):
             converted = given.astype(self.dtype)
-        if not np.array_equal(converted, given):
+        if self.dtype.kind == "f":
+            fits = not np.isfinite(given[np.isinf(converted)]).any()
+        else:
+            fits = np.array_equal(converted, given)
+        if not fits:
             raise ValueError(f"{self.name!r} holds {self.dtype}, which would change these values")
         return converted
 
@@ -215,7 +270,9 @@ def create(
     if not all(isinstance(value, str) for value in attributes.values()):
         raise TypeError("an attribute's value must be a string")
     if dims is not None:
-        if len(dims) != len(extents) or any("," in dim for dim in dims):
+        if isinstance(dims, str):
+            dims = [dims]
+        if len(dims) != len(extents) or any(not dim.strip() or "," in dim for dim in dims):
             raise ValueError(f"the {len(extents)} axes each need a name, with no comma: {dims}")
         attributes["dimensions"] = ",".join(dims)
     spread = _native.Distribution.__members__.get(distribution)

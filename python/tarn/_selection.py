@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from tarn._alignment import BY_POSITION, lined_up, names_of
+
 
 def _parts_of(key: object) -> list[Any]:
     parts: list[Any] = []
@@ -42,8 +44,10 @@ class Selection:
     of a result are NumPy's own.
     """
 
-    def __init__(self, key: object, shape: tuple[int, ...]) -> None:
+    def __init__(self, key: object, shape: tuple[int, ...], dims: tuple[str, ...] = ()) -> None:
+        """With `dims`, a mask that names its axes is lined up with them."""
         self._array_shape = shape
+        self._dims = dims
         self.axes: list[range | NDArray[np.int64]] = []
         self._local: list[Any] = []
         parts = _parts_of(key)
@@ -52,8 +56,11 @@ class Selection:
             raise IndexError(f"too many indices for an array of {len(shape)} axes")
         if sum(part is ... for part in parts) > 1:
             raise IndexError("an index can have only one ellipsis")
-        for part in parts:
-            self._add(part)
+        for given, part in zip(key if isinstance(key, tuple) else (key,), parts, strict=True):
+            if dims and _is_mask(part) and names_of(given):
+                self._add(lined_up(part, names_of(given), dims[len(self.axes) :][: part.ndim]))
+            else:
+                self._add(part)
         self.axes += [range(extent) for extent in shape[len(self.axes) :]]
         self.local = tuple(self._local)
         self.extents = [len(axis) for axis in self.axes]
@@ -134,6 +141,29 @@ class Selection:
         for along, extent in zip(np.ix_(*self.indices()), self._array_shape, strict=True):
             places = places * extent + np.broadcast_to(along, self.extents)[self.local]
         return np.array(places, order="C")
+
+    def result_dims(self) -> list[str | None]:
+        """The array's name for each axis of the result, or None for a new one."""
+        arrays = [part for part in self.local if isinstance(part, np.ndarray)]
+        if len(arrays) > 1 or any(array.ndim > 1 for array in arrays):
+            raise ValueError(f"this index makes axes that have no names. {BY_POSITION}")
+        # NumPy's own rules place the axes: each is given a length that tells which it is.
+        marks = [axis + 2 for axis in range(len(self.axes))]
+        axes = iter(marks)
+        local: list[Any] = []
+        for part in self.local:
+            taken = [next(axes) for _ in range(self._spare if part is ... else part is not None)]
+            local.append(np.arange(taken[0]) if isinstance(part, np.ndarray) else part)
+        lengths = np.shape(np.broadcast_to(False, marks)[tuple(local)])
+        return [self._dims[length - 2] if length > 1 else None for length in lengths]
+
+    def along(self, dim: str) -> NDArray[np.int64]:
+        """The indices along one of `result_dims()`, in the result's order."""
+        parts: list[Any] = []
+        for part in self.local:
+            parts += [slice(None)] * self._spare if part is ... else [part] * (part is not None)
+        axis = self._dims.index(dim)
+        return np.asarray(self.indices()[axis][parts[axis] if axis < len(parts) else slice(None)])
 
     def result_shape(self) -> tuple[int, ...]:
         return np.shape(np.broadcast_to(False, self.extents)[self.local])

@@ -1,5 +1,6 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
+import functools
 from collections.abc import Iterable
 from typing import Any
 
@@ -15,6 +16,7 @@ from tarn._array import attributes_of, numbers_of
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
 ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned")
+MEANING = ("units", "calendar", "positive", "grid_mapping_name")
 
 
 class LazyArray(BackendArray):
@@ -62,6 +64,22 @@ def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
     return xr.Dataset(variables, attrs=attributes_of(file_attributes))
 
 
+def check_shared_attributes(parts: list[xr.Dataset]) -> None:
+    """A merge compares only the numbers of coordinates, and not what they mean."""
+    seen: dict[tuple[Any, str], Any] = {}
+    for part in parts:
+        for name, variable in part.variables.items():
+            is_mapping = "grid_mapping_name" in variable.attrs
+            for key, value in variable.attrs.items():
+                if key in MEANING or (is_mapping and not isinstance(value, str)):
+                    first = seen.setdefault((name, key), value)
+                    if str(first) != str(value):
+                        raise tarn.Error(
+                            f"the arrays differ in the {key} of {name!r}: {first} and {value}. "
+                            f"Open them one at a time"
+                        )
+
+
 class TarnBackend(BackendEntrypoint):
     """Opens an array, or all the arrays directly under a prefix such as "era5/"."""
 
@@ -83,12 +101,9 @@ class TarnBackend(BackendEntrypoint):
         found = tarn.names(name)
         folder = name.removesuffix("/") + "/"
         members = [one for one in found if one.rpartition("/")[0] + "/" == folder]
-        parts = [
-            dataset_of(tarn.open(one), one.rpartition("/")[2])
-            for one in ([name] if name in found or not members else members)
-        ]
-        return xr.decode_cf(
-            xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts"),
+        # Each is decoded first, as the same numbers may be different times.
+        decode = functools.partial(
+            xr.decode_cf,
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
@@ -97,3 +112,9 @@ class TarnBackend(BackendEntrypoint):
             use_cftime=use_cftime,
             decode_timedelta=decode_timedelta,
         )
+        parts = [
+            decode(dataset_of(tarn.open(one), one.rpartition("/")[2]))
+            for one in ([name] if name in found or not members else members)
+        ]
+        check_shared_attributes(parts)
+        return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
