@@ -59,6 +59,47 @@ just when it is wanted, with a silent cluster. So each call has its own thread, 
 abandon. A large write goes in a step and looks for an interrupt before it commits, as the caller may
 have changed its buffer by then.
 
+## Files that were misread without a word
+
+Fourteen small files and two Python writes gave wrong numbers with no message. Reading the code against
+CF and the NetCDF guide then found as many again: a float32 `missing_value` on doubles, scalar station names
+and `positive` ignored in a join, a coordinate that only later files have, nanoseconds rounded by a join,
+Zarr settings such as `order` taken as their default when misspelt, and masks lost in Python. Most had one
+cause: a rule was applied to the main variable, or to the first file, and not to the rest.
+
+**Records not yet written.** Asked for 2 x 4 values of a variable with 2 x 2 written, netcdf-c 4.9.0 gave
+`1 2 3 4 / fill`, where `1 2 fill fill / 3 4 fill fill` is right. With two unlimited dimensions it also left
+part of the buffer untouched. Reading a row at a time avoided it in our trials, but takes a call for each row. We ask
+HDF5 for the real extents instead, which also tells for certain that an integer variable has missing cells.
+
+**NetCDF's default fill in integers.** netCDF4-python masks it and xarray does not. Either can be wrong:
+a packer that spreads values over -32767 to 32767 puts the true minimum on the fill.
+
+| option (reasoned, not measured) | against it |
+|---|---|
+| always mask | every plain integer variable becomes floats |
+| mask, and import again as floats if one is found | the array's type depends on its values, and 65535 is often data |
+| refuse | the user can't go on without rewriting the file |
+| mask if the array holds floats anyway, and warn whenever the value occurs (chosen) | a warning can be missed |
+
+**Float limits on packed integers.** CF means stored units, reanalyses mean unpacked ones, and packing tools
+leave old limits as they were. We considered taking the reading whose width best fits the type, but that is a guess, and
+it blanks good data when it is wrong. So we rule out a reading only where it can't be meant. If both
+remain, a value is missing only if both exclude it, and the import warns if they differ on one.
+
+**Fill values in coordinates.** They used to be ignored, as CF forbids them. Masking them all would blank the
+0 of a time axis in Zarr stores that have `fill_value` 0 throughout, so a 0 in an ordered axis is data. Limits are
+still ignored there: longitudes of 0 to 360 may come with a `valid_range` of -180 to 180.
+
+**Ancillary variables** can be as large as the array, and labels are read whole, on one thread. So they are
+kept only up to 16 MiB, and a fault in one is a warning.
+
+**Coordinates as doubles.** We first made `tarn::coordinate` throw if a double would round a value. That broke
+a program that wanted only the calendar, so it gives the exact integers as well.
+
+Nine public files give the same figures as before, which are xarray's. Variants of a `cluster.toml` (25) and of Zarr's three
+kinds of metadata file (111) found no misread or crash, and one message that did not say where JSON was malformed.
+
 ## Wrong guesses
 
 - We read an absent Zarr chunk with a null `fill_value` as NaN, as the specification leaves it undefined.

@@ -3,6 +3,7 @@
 // These functions throw tarn::Error, and may not be used in a step or a body.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -17,7 +18,7 @@ using Progress = std::function<void(Index done, Index total)>;
 
 struct Imported {
   Description array;
-  std::vector<std::string> warnings;  // About coordinates that could not be kept.
+  std::vector<std::string> warnings;  // Of coordinates not kept, and values with two readings.
 };
 
 // Makes the array `name` from a variable, decoded by the CF conventions: packed values are unpacked
@@ -62,6 +63,9 @@ struct Coordinate {
   std::vector<std::string> dimensions;
   std::vector<double> values;  // In row-major order.
   Attributes attributes;       // Such as "units" and "calendar".
+  // The same values, if they are stored as integers that fit. A double rounds those over 2^53, such
+  // as times in nanoseconds.
+  std::vector<std::int64_t> integers;
 };
 
 // A coordinate that was imported with an array, such as "time". Throws if there is none so named.

@@ -35,12 +35,22 @@ py::tuple tuple_of(const labels::Values& values) {
       py::bytes(reinterpret_cast<const char*>(values.bytes.data()), values.bytes.size()));
 }
 
+py::object object_of(const labels::Attribute& attribute) {
+  if (const auto* values = std::get_if<labels::Values>(&attribute)) return tuple_of(*values);
+  if (const auto* strings = std::get_if<labels::Strings>(&attribute)) {
+    py::list lines;
+    for (const std::string& line : *strings) lines.append(text_of(line));
+    return lines;
+  }
+  py::object text = text_of(labels::text_of(attribute));
+  if (std::holds_alternative<std::string>(attribute)) return text;
+  return py::module_::import("json").attr("loads")(text);
+}
+
 py::dict dict_of(const labels::TypedAttributes& attributes) {
   py::dict result;
   for (const auto& [name, value] : attributes) {
-    const auto* text = std::get_if<std::string>(&value);
-    result[text_of(name)] =
-        text != nullptr ? py::object(text_of(*text)) : tuple_of(std::get<labels::Values>(value));
+    result[text_of(name)] = object_of(value);
   }
   return result;
 }

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 from numpy.typing import NDArray
 
 Values: TypeAlias = tuple[str, bytes]  # A type's name, and elements of that type.
-Attributes: TypeAlias = dict[str, str | Values]
+Attributes: TypeAlias = dict[str, Any]  # Numbers are Values. The rest are as JSON gives them.
 Label: TypeAlias = tuple[list[str], list[int], Values, Attributes]  # With dimensions and shape.
 _Buffer: TypeAlias = NDArray[Any]  # C-contiguous, and of the array's type unless it holds indices.
 _Shape: TypeAlias = Sequence[int]

@@ -1,6 +1,7 @@
 #include "files/calendar.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <cmath>
 #include <regex>
@@ -9,6 +10,7 @@ namespace tarn::files {
 namespace {
 
 constexpr Number kSecondsPerDay = 86400;
+constexpr Number kNanosecondsPerSecond = 1e9L;
 constexpr std::array kDaysBeforeMonth = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334};
 
 struct Date {
@@ -68,10 +70,39 @@ Number seconds_in(std::string unit) {
 }  // namespace
 
 std::string calendar_of(const TypedAttributes& attributes) {
-  std::string name = absl::AsciiStrToLower(labels::text_of(attributes, "calendar"));
+  std::string name =
+      absl::AsciiStrToLower(absl::StripAsciiWhitespace(labels::text_of(attributes, "calendar")));
+  // A calendar of the file's own (CF 4.4) is known by its definition.
+  if (attributes.contains("month_lengths")) {
+    for (const char* key : {"month_lengths", "leap_year", "leap_month"})
+      name += fmt::format(" {}={}", key, labels::text_of(attributes, key));
+  }
   if (name.empty() || name == "gregorian") return "standard";
   if (name == "365_day") return "noleap";
   return name == "366_day" ? "all_leap" : name;
+}
+
+bool has_origin(const std::string& units) {
+  return absl::StrContains(absl::AsciiStrToLower(units), " since ");
+}
+
+std::pair<std::string, std::string> units_and_calendar(const Field& field,
+                                                       const Variable& variable) {
+  const TypedAttributes* parent = &variable.attributes;
+  for (const auto& [name, other] : field.labels) {
+    if (labels::text_of(other.variable.attributes, "bounds") == variable.name ||
+        labels::text_of(other.variable.attributes, "climatology") == variable.name)
+      parent = &other.variable.attributes;
+  }
+  const TypedAttributes& with_units =
+      variable.attributes.contains("units") ? variable.attributes : *parent;
+  return {labels::text_of(with_units, "units"), calendar_of(*parent)};
+}
+
+Number TimeUnits::convert(Number time, const TimeUnits& other) const {
+  const Number shift = (origin_seconds_ - other.origin_seconds_) * kNanosecondsPerSecond +
+                       (origin_nanoseconds_ - other.origin_nanoseconds_);
+  return (time * nanoseconds_per_unit_ + shift) / other.nanoseconds_per_unit_;
 }
 
 TimeUnits::TimeUnits(const std::string& text, const std::string& calendar) {
@@ -89,9 +120,10 @@ TimeUnits::TimeUnits(const std::string& text, const std::string& calendar) {
   if (!exists(date, calendar))
     fail(R"(the time units "{}" name a day that the calendar "{}" lacks)", text, calendar);
   const Number zone = (parts[8] == "-" ? -1 : 1) * (part(9) * 3600 + part(10) * 60);
-  seconds_per_unit_ = seconds_in(parts[1]);
-  origin_ =
-      day_number(date, calendar) * kSecondsPerDay + part(5) * 3600 + part(6) * 60 + part(7) - zone;
+  nanoseconds_per_unit_ = std::round(seconds_in(parts[1]) * kNanosecondsPerSecond);
+  origin_seconds_ =
+      day_number(date, calendar) * kSecondsPerDay + part(5) * 3600 + part(6) * 60 - zone;
+  origin_nanoseconds_ = std::round(part(7) * kNanosecondsPerSecond);
 }
 
 }  // namespace tarn::files

@@ -1,7 +1,16 @@
+#include "files/encoding.hpp"
 #include "files/labels/stored.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {
+namespace {
+
+std::vector<std::int64_t> integers_of(const std::vector<labels::Number>& numbers) {
+  if (!std::ranges::all_of(numbers, files::can_hold<std::int64_t>)) return {};
+  return {numbers.begin(), numbers.end()};
+}
+
+}  // namespace
 
 std::vector<std::string> dimensions(const std::string& name) {
   return labels::dimensions_of(describe(name));
@@ -19,6 +28,7 @@ Coordinate coordinate(const std::string& name, const std::string& coordinate_nam
   const auto& [variable, values] = found->second;
   const std::vector<labels::Number> numbers = values.numbers();
   Coordinate result{variable.dimensions, {numbers.begin(), numbers.end()}};
+  if (!labels::is_float(values.type)) result.integers = integers_of(numbers);
   for (const auto& [key, value] : variable.attributes)
     result.attributes[key] = labels::text_of(value);
   return result;

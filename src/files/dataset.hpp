@@ -22,25 +22,26 @@ using labels::Values;
 using labels::Variable;
 using Path = std::filesystem::path;
 
-// For a variable that is not made of integers or floats.
-class NotNumbers : public Error {
- public:
-  NotNumbers(std::string name, std::string_view holds)
-      : Error(fmt::format("\"{}\" holds {}", name, holds)), variable(std::move(name)) {}
-
-  std::string variable;
+// What a format puts in cells that were never written, where no attribute gives that value.
+struct DefaultFill {
+  Values value;
+  bool means_missing = false;  // By the format's conventions.
 };
 
 // A variable as it is stored, before any decoding. Its name is its path, as in "group/name".
 struct Stored : Variable {
-  Shape chunk;  // What must be read in order to read one element.
+  Shape chunk;        // What must be read in order to read one element.
+  std::string holds;  // Empty for numbers. Otherwise what it holds, and `type` means nothing.
+  // They tell apart dimensions of one name in different groups. Empty if the format has only names.
+  std::vector<int> dimension_ids;
+  std::optional<DefaultFill> default_fill;
 };
 
 // A variable of names, such as of stations. It is not kept, but files that are joined must agree in
 // it.
 struct Text {
   std::vector<std::string> dimensions;
-  std::vector<std::string> lines;
+  std::optional<std::vector<std::string>> lines;  // None if they can't be read.
   bool operator==(const Text&) const = default;
 };
 
@@ -49,12 +50,13 @@ class Reader {
   virtual ~Reader() = default;
 
   virtual std::vector<std::string> names() const = 0;
-  virtual TypedAttributes attributes() const = 0;
+  // Of a group that holds a variable. The root is "".
+  virtual TypedAttributes attributes(const std::string& group) const = 0;
   virtual std::optional<Stored> find(const std::string& name) const = 0;
   // In row-major order, and in this machine's byte order.
   virtual Values read(const Stored& variable, const Region& region) const = 0;
-  // For a variable that is not numbers. Empty unless it is text that this format's reader can read.
-  virtual std::optional<Text> read_text(const std::string& /*name*/) const { return std::nullopt; }
+  // For a variable that is not numbers.
+  virtual Text read_text(const Stored& variable) const = 0;
 };
 
 // Is made with a field, and writes all of it but the main variable's values.

@@ -1,48 +1,37 @@
-// The CF conventions for packed, missing and unsigned values.
+// Turns stored values into what they mean.
 #pragma once
 
-#include "files/dataset.hpp"
+#include "files/encoding.hpp"
+#include "files/warnings.hpp"
 
 namespace tarn::files {
 
-// Turns one file's stored values of one variable into what they mean.
+// For one variable of one file.
 class Decoder {
  public:
-  // The conventions allow no missing values in an axis's own coordinate, so it is not masked.
   // Throws if an attribute that decoding needs is not a number.
-  explicit Decoder(const Variable& variable, bool masked = true);
+  explicit Decoder(const Stored& variable)
+      : name_(variable.name), encoding_(encoding_of(variable)) {}
 
-  // The stored type if nothing is packed or can be missing, and otherwise a float.
-  ElementType type() const { return type_; }
+  const Encoding& encoding() const { return encoding_; }
 
-  // Missing values become NaN. Throws for an integer that type() can't hold exactly.
-  Values decode(Values stored) const;
+  // The variable once it is decoded, named without its group.
+  Variable describe(const Stored& variable) const;
+
+  // Missing values become NaN. Warns of a value that the file leaves open to two readings. Throws
+  // for an integer that the decoded type can't hold exactly.
+  Values decode(Values stored, Warnings& warnings) const;
 
  private:
-  struct Range {
-    Number least = -std::numeric_limits<Number>::infinity();
-    Number most = std::numeric_limits<Number>::infinity();
-  };
+  template <class Raw, class Decoded>
+  void unpack(std::span<const Raw> stored, Decoded* decoded) const;
+  template <class Raw, class Decoded>
+  void mask(std::span<const Raw> stored, Decoded* decoded, Warnings& warnings) const;
+  void warn_of_fill(Number fill, Warnings& warnings) const;
 
-  void read_missing(const Variable& variable);
-  void read_ranges(const Variable& variable);
-  std::vector<Number> as_stored(const Variable& variable, const char* attribute) const;
-  template <class Stored, class Decoded>
-  void convert(std::span<const Stored> stored, Decoded* decoded) const;
-
-  ElementType stored_type_;  // After _Unsigned.
-  ElementType type_;
-  std::optional<Number> scale_;
-  std::optional<Number> offset_;
-  std::vector<Number> missing_;
-  Range stored_range_;
-  Range unpacked_range_;
+  std::string name_;
+  Encoding encoding_;
 };
-
-// Leaves out those that tell how values are stored, which are untrue of decoded ones.
-TypedAttributes without_encoding(TypedAttributes attributes);
-
-bool holds_exactly(ElementType type, Number number);
 
 // `values` in another type. Throws unless it holds each of them exactly.
 Values converted(Values values, ElementType type);

@@ -6,7 +6,7 @@
 #include <deque>
 #include <future>
 
-#include "files/decoder.hpp"
+#include "files/encoding.hpp"
 #include "files/labels/stored.hpp"
 #include "files/tiles.hpp"
 #include "tarn/files.hpp"

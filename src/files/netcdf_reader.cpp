@@ -16,6 +16,14 @@ std::optional<ElementType> element_type(nc_type type) {
   return static_cast<ElementType>(found - netcdf::kTypes.begin());
 }
 
+// Copies and frees what netcdf-c allocated.
+labels::Strings take_strings(std::vector<char*>& lines) {
+  labels::Strings strings;
+  for (const char* line : lines) strings.emplace_back(line != nullptr ? line : "");
+  nc_free_string(lines.size(), lines.data());
+  return strings;
+}
+
 // None for a type of the user's own, such as a compound.
 std::optional<Attribute> read_attribute(int group, int owner, const char* name) {
   nc_type type = NC_NAT;
@@ -29,11 +37,8 @@ std::optional<Attribute> read_attribute(int group, int owner, const char* name) 
   if (type == NC_STRING) {
     std::vector<char*> lines(length);
     check(nc_get_att_string(group, owner, name, lines.data()));
-    std::string text;
-    for (std::size_t k = 0; k < length; ++k)
-      text.append(k > 0 ? "\n" : "").append(lines[k] != nullptr ? lines[k] : "");
-    nc_free_string(length, lines.data());
-    return text;
+    labels::Strings strings = take_strings(lines);
+    return length > 1 ? Attribute(std::move(strings)) : Attribute(labels::text_of(strings));
   }
   const std::optional<ElementType> element = element_type(type);
   if (!element) return std::nullopt;
@@ -69,10 +74,11 @@ struct Address {
   int id = 0;
 };
 
-void read_axes(Address address, Variable& variable) {
+void read_axes(Address address, Stored& variable) {
   int rank = 0;
   check(nc_inq_varndims(address.group, address.id, &rank));
-  std::vector<int> dimensions(rank);
+  std::vector<int>& dimensions = variable.dimension_ids;
+  dimensions.resize(rank);
   check(nc_inq_vardimid(address.group, address.id, dimensions.data()));
   for (const int dimension : dimensions) {
     Name name{};
@@ -83,34 +89,70 @@ void read_axes(Address address, Variable& variable) {
   }
 }
 
-// The last axis of an array of characters runs along each line, which is padded.
-Text read_characters(Address address, const Variable& variable) {
-  std::string all(dynamic::count_of(variable.extents), '\0');
-  check(nc_get_var_text(address.group, address.id, all.data()));
-  Text text{{variable.dimensions.begin(), variable.dimensions.end() - 1}};
-  for (std::size_t at = 0; at < all.size(); at += variable.extents.back()) {
-    const std::string line = all.substr(at, variable.extents.back());
-    text.lines.push_back(line.substr(0, line.find_last_not_of(std::string_view(" \0", 2)) + 1));
-  }
-  return text;
+// NetCDF's default, in the order of ElementType.
+constexpr std::array<Number, 10> kDefaultFills = {
+    NC_FILL_BYTE, NC_FILL_UBYTE, NC_FILL_SHORT,  NC_FILL_USHORT, NC_FILL_INT,
+    NC_FILL_UINT, NC_FILL_INT64, NC_FILL_UINT64, NC_FILL_FLOAT,  NC_FILL_DOUBLE};
+
+// What stands for a cell that was never written.
+Values fill_of(const Variable& variable) {
+  const auto given = variable.attributes.find("_FillValue");
+  const auto* values =
+      given == variable.attributes.end() ? nullptr : std::get_if<Values>(&given->second);
+  if (values != nullptr && values->type == variable.type && values->size() == 1) return *values;
+  return Values::of(variable.type, {kDefaultFills.at(static_cast<std::size_t>(variable.type))});
 }
 
-Text read_strings(Address address, const Variable& variable) {
-  std::vector<char*> lines(dynamic::count_of(variable.extents));
-  check(nc_get_var_string(address.group, address.id, lines.data()));
-  Text text{variable.dimensions};
-  for (const char* line : lines) text.lines.emplace_back(line != nullptr ? line : "");
-  nc_free_string(lines.size(), lines.data());
-  return text;
+// The last axis of an array of characters runs along each line, which is padded.
+labels::Strings lines_of(const Values& characters, std::size_t width) {
+  labels::Strings lines;
+  for (std::size_t at = 0; at < characters.bytes.size(); at += width) {
+    const std::string line(reinterpret_cast<const char*>(&characters.bytes[at]), width);
+    lines.push_back(line.substr(0, line.find_last_not_of(std::string_view(" \0", 2)) + 1));
+  }
+  return lines;
+}
+
+// An HDF5 identifier, which is closed on destruction.
+struct Hdf5Id {
+  hid_t id;
+
+  explicit Hdf5Id(hid_t opened) : id(opened) {
+    if (id < 0) fail("HDF5 cannot tell how much of a variable was written");
+  }
+  Hdf5Id(const Hdf5Id&) = delete;
+  Hdf5Id& operator=(const Hdf5Id&) = delete;
+  ~Hdf5Id() { H5Idec_ref(id); }
+};
+
+// In NetCDF-4 a variable may end before an unlimited dimension does. netcdf-c does not tell where,
+// and misplaces values in a read that goes further, unless only the first dimension is short.
+Shape written_extents(const Path& path, Address address, const Stored& variable) {
+  int format = 0;
+  int storage = NC_CONTIGUOUS;
+  check(nc_inq_format_extended(address.group, &format, nullptr));
+  check(nc_inq_var_chunking(address.group, address.id, &storage, nullptr));
+  if (format != NC_FORMATX_NC_HDF5 || storage != NC_CHUNKED) return variable.extents;
+  const Hdf5Id file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  // A variable that has a dimension's name, but is not its coordinate, is stored under another.
+  const Path name(variable.name);
+  const Path renamed = name.parent_path() / ("_nc4_non_coord_" + name.filename().string());
+  const bool is_renamed = H5Lexists(file.id, renamed.c_str(), H5P_DEFAULT) > 0;
+  const Hdf5Id dataset(H5Dopen2(file.id, (is_renamed ? renamed : name).c_str(), H5P_DEFAULT));
+  const Hdf5Id space(H5Dget_space(dataset.id));
+  std::array<hsize_t, H5S_MAX_RANK> sizes{};
+  const int rank = H5Sget_simple_extent_dims(space.id, sizes.data(), nullptr);
+  if (rank != std::ssize(variable.extents)) fail("the shape of \"{}\" is damaged", variable.name);
+  return {sizes.begin(), sizes.begin() + rank};
 }
 
 class NetcdfReader : public Reader {
  public:
-  explicit NetcdfReader(const Path& path) {
+  // netcdf-c would take some relative paths for addresses on the network.
+  explicit NetcdfReader(const Path& path) : path_(std::filesystem::canonical(path)) {
     check_classic_length(path);
     const netcdf::Lock lock;
-    // netcdf-c would take some relative paths for addresses on the network.
-    const int code = nc_open(std::filesystem::canonical(path).c_str(), NC_NOWRITE, &file_.id);
+    const int code = nc_open(path_.c_str(), NC_NOWRITE, &file_.id);
     if (code == NC_EHDFERR) fail("it is truncated or damaged, or is still being written");
     if (code == NC_ENOTNC) fail("it is not a NetCDF file, or is truncated at its very start");
     check(code);
@@ -124,9 +166,9 @@ class NetcdfReader : public Reader {
     return names;
   }
 
-  TypedAttributes attributes() const override {
+  TypedAttributes attributes(const std::string& group) const override {
     const netcdf::Lock lock;
-    return read_attributes(file_.id, NC_GLOBAL);
+    return read_attributes(groups_.at(group), NC_GLOBAL);
   }
 
   std::optional<Stored> find(const std::string& name) const override {
@@ -139,19 +181,72 @@ class NetcdfReader : public Reader {
     check(nc_inq_var(group, id, nullptr, &type, &rank, nullptr, nullptr));
     // A grid mapping is often a single character, of which only the attributes matter.
     const auto element = type == NC_CHAR && rank == 0 ? ElementType::int8 : element_type(type);
-    if (!element) throw NotNumbers(name, "text or records, not numbers");
 
-    Stored variable{{.name = name, .type = *element, .attributes = read_attributes(group, id)}};
+    Stored variable{{.name = name,
+                     .type = element.value_or(ElementType::int8),
+                     .attributes = read_attributes(group, id)}};
     read_axes(found->second, variable);
     variable.chunk = chunk_of(found->second, variable.extents);
+    if (!element) variable.holds = "text or records, not numbers";
+    if (type == NC_CHAR) variable.attributes.erase("_FillValue");
+    if (!element || is_float(*element) || variable.attributes.contains("_FillValue"))
+      return variable;
+    int is_unfilled = 0;
+    check(nc_inq_var_fill(group, id, &is_unfilled, nullptr));
+    if (written_extents(path_, found->second, variable) != variable.extents) {
+      variable.attributes["_FillValue"] = fill_of(variable);
+    } else if (is_unfilled == 0 && size_of(*element) > 1) {  // Every value of a byte is valid.
+      variable.default_fill = DefaultFill{fill_of(variable), true};
+    }
     return variable;
   }
 
   Values read(const Stored& variable, const Region& region) const override {
+    const Address address = addresses_.at(variable.name);
+    const netcdf::Lock lock;
+    const Region written =
+        dynamic::intersection(region, dynamic::whole(written_extents(path_, address, variable)));
+    Values part = read_written(address, variable, written);
+    if (written.extents == region.extents) return part;
+    Values values = Values::zeros(variable.type, dynamic::count_of(region.extents));
+    const Values fill =
+        variable.holds.empty() ? fill_of(variable) : Values::zeros(variable.type, 1);
+    dynamic::copy_shared(fill.bytes.data(), region, Shape(region.extents.size()),
+                         values.bytes.data(), region, size_of(values.type));
+    if (!part.bytes.empty())
+      dynamic::copy_shared(part.bytes.data(), written, dynamic::strides_of(written.extents),
+                           values.bytes.data(), region, size_of(values.type));
+    return values;
+  }
+
+  Text read_text(const Stored& variable) const override {
+    constexpr Index kMostElements = Index{1} << 26;
+    const Address address = addresses_.at(variable.name);
+    Text text{variable.dimensions};
+    nc_type type = NC_NAT;
+    if (dynamic::count_of(variable.extents) > kMostElements) return text;
+    {
+      const netcdf::Lock lock;
+      check(nc_inq_vartype(address.group, address.id, &type));
+      if (type == NC_STRING) {
+        std::vector<char*> lines(dynamic::count_of(variable.extents));
+        check(nc_get_var_string(address.group, address.id, lines.data()));
+        text.lines = take_strings(lines);
+      }
+    }
+    if (type == NC_CHAR) {
+      text.dimensions.pop_back();
+      text.lines =
+          lines_of(read(variable, dynamic::whole(variable.extents)), variable.extents.back());
+    }
+    return text;
+  }
+
+ private:
+  static Values read_written(Address address, const Stored& variable, const Region& region) {
     Values values = Values::zeros(variable.type, dynamic::count_of(region.extents));
     if (values.bytes.empty()) return values;
-    const auto [group, id] = addresses_.at(variable.name);
-    const netcdf::Lock lock;
+    const auto [group, id] = address;
     const int code = nc_get_vara(group, id, netcdf::sizes_of(region.first).data(),
                                  netcdf::sizes_of(region.extents).data(), values.bytes.data());
     if (code == NC_ENOFILTER || code == NC_EFILTER) {
@@ -167,22 +262,8 @@ class NetcdfReader : public Reader {
     return values;
   }
 
-  std::optional<Text> read_text(const std::string& name) const override {
-    constexpr Index kMostElements = Index{1} << 26;
-    const Address address = addresses_.at(name);
-    const netcdf::Lock lock;
-    nc_type type = NC_NAT;
-    check(nc_inq_vartype(address.group, address.id, &type));
-    Variable variable;
-    read_axes(address, variable);
-    if (variable.extents.empty() || dynamic::count_of(variable.extents) > kMostElements)
-      return std::nullopt;
-    if (type == NC_CHAR) return read_characters(address, variable);
-    return type == NC_STRING ? std::optional(read_strings(address, variable)) : std::nullopt;
-  }
-
- private:
   void add_variables(int group, const std::string& prefix) {
+    groups_[Path(prefix).parent_path()] = group;
     Name name{};
     for (const int id : ids_in(group, nc_inq_varids)) {
       check(nc_inq_varname(group, id, name.data()));
@@ -204,7 +285,9 @@ class NetcdfReader : public Reader {
     return row;
   }
 
+  Path path_;
   netcdf::File file_;
+  std::map<std::string, int> groups_;
   std::map<std::string, Address> addresses_;
 };
 

@@ -60,15 +60,23 @@ class NetcdfWriter : public Writer {
     });
   }
 
+  int put_attribute(int owner, const char* name, const Attribute& value) const {
+    if (const auto* values = std::get_if<Values>(&value))
+      return nc_put_att(file_.id, owner, name, type_for(values->type), values->size(),
+                        values->bytes.data());
+    if (const auto* strings = std::get_if<labels::Strings>(&value)) {
+      std::vector<const char*> lines(strings->size());
+      std::ranges::transform(*strings, lines.begin(),
+                             [](const std::string& line) { return line.c_str(); });
+      return nc_put_att_string(file_.id, owner, name, lines.size(), lines.data());
+    }
+    const std::string text = labels::text_of(value);
+    return nc_put_att_text(file_.id, owner, name, text.size(), text.data());
+  }
+
   void put_attributes(int owner, const TypedAttributes& attributes) const {
     for (const auto& [name, value] : attributes) {
-      const auto* text = std::get_if<std::string>(&value);
-      const auto* values = std::get_if<Values>(&value);
-      const int code =
-          text != nullptr
-              ? nc_put_att_text(file_.id, owner, name.c_str(), text->size(), text->data())
-              : nc_put_att(file_.id, owner, name.c_str(), type_for(values->type), values->size(),
-                           values->bytes.data());
+      const int code = put_attribute(owner, name.c_str(), value);
       if (code != NC_NOERR) fail("the attribute \"{}\": {}", name, nc_strerror(code));
     }
   }

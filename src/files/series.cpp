@@ -1,12 +1,12 @@
 #include "files/series.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <cmath>
-#include <set>
 
+#include "files/agreement.hpp"
 #include "files/calendar.hpp"
+#include "files/labels/references.hpp"
 
 namespace tarn::files {
 namespace {
@@ -23,10 +23,6 @@ std::optional<std::size_t> axis_of(const Variable& variable, const std::string& 
   const auto found = std::ranges::find(variable.dimensions, dimension);
   if (found == variable.dimensions.end()) return std::nullopt;
   return found - variable.dimensions.begin();
-}
-
-bool has_origin(const std::string& units) {
-  return absl::StrContains(absl::AsciiStrToLower(units), " since ");
 }
 
 std::size_t time_axis_of(const Part& part) {
@@ -46,14 +42,6 @@ std::size_t time_axis_of(const Part& part) {
        part.source.path().string(), fmt::join(dimensions, ", "));
 }
 
-// As in "time, lat=90, lon=180".
-std::string shape_text(const Variable& variable, const std::string& time) {
-  std::vector<std::string> axes = variable.dimensions;
-  for (std::size_t axis = 0; axis < axes.size(); ++axis)
-    if (axes[axis] != time) axes[axis] += fmt::format("={}", variable.extents[axis]);
-  return fmt::format("{}", fmt::join(axes, ", "));
-}
-
 ElementType common_type(ElementType a, ElementType b) {
   if (a == b) return a;
   const auto fits_float = [](ElementType type) {
@@ -62,57 +50,42 @@ ElementType common_type(ElementType a, ElementType b) {
   return fits_float(a) && fits_float(b) ? ElementType::float32 : ElementType::float64;
 }
 
-// One file may hold as doubles what another holds as floats.
-bool have_same_values(const Values& a, const Values& b) {
-  if (a.type == b.type && a.bytes == b.bytes) return true;
-  const bool as_floats = a.type == ElementType::float32 || b.type == ElementType::float32;
-  return std::ranges::equal(a.numbers(), b.numbers(), [&](Number x, Number y) {
-    return (std::isnan(x) && std::isnan(y)) ||
-           (as_floats ? static_cast<float>(x) == static_cast<float>(y) : x == y);
-  });
-}
-
-// The time units of a label, which for bounds are those of their coordinate.
-std::pair<std::string, std::string> units_and_calendar(const Field& field, const Variable& label) {
-  const TypedAttributes* attributes = &label.attributes;
-  for (const auto& [name, other] : field.labels) {
-    if (!label.attributes.contains("units") &&
-        (text_of(other.variable.attributes, "bounds") == label.name ||
-         text_of(other.variable.attributes, "climatology") == label.name))
-      attributes = &other.variable.attributes;
-  }
-  return {text_of(*attributes, "units"), calendar_of(*attributes)};
-}
-
 class Joiner {
  public:
-  explicit Joiner(Part first)
-      : axis_(time_axis_of(first)),
-        time_(first.field.variable.dimensions[axis_]),
-        texts_(first.source.take_texts()) {
-    parts_.push_back(std::move(first));
+  Joiner(Source source, Described described)
+      : parts_{{std::move(source), described.field}},
+        axis_(time_axis_of(parts_.front())),
+        time_(described.field.variable.dimensions[axis_]),
+        agreement_(std::move(described), time_) {
+    count_bytes(parts_.front().field);
   }
 
   std::size_t axis() const { return axis_; }
 
-  void add(Part part) {
-    in_context(pair_text(parts_.front(), part) + " do not match", [&] {
-      compare(part.field);
-      compare(part.source.take_texts());
-    });
-    std::erase_if(part.field.labels,
+  void add(Source source, Described described) {
+    in_context(pair_text(parts_.front().source, source) + " do not match",
+               [&] { agreement_.check(described); });
+    Field& field = described.field;
+    std::erase_if(field.labels,
                   [&](const auto& entry) { return !axis_of(entry.second.variable, time_); });
-    parts_.push_back(std::move(part));
+    count_bytes(field);
+    parts_.push_back({std::move(source), std::move(field)});
   }
 
   // Gives the joined field, and the sources in order.
-  Field join(std::vector<Source>& sources, std::vector<std::string>& warnings) && {
-    for (const std::string& name : dropped_) {
-      warnings.push_back(
-          fmt::format("the coordinate \"{}\" was not kept, as the files differ in it", name));
-      parts_.front().field.labels.erase(name);
-    }
+  Field join(std::vector<Source>& sources, Warnings& warnings) && {
     std::map<std::string, Label> kept = parts_.front().field.labels;
+    for (const std::string& name : agreement_.unshared()) {
+      warnings.add("the coordinate \"{}\" was not kept, as the files differ in it", name);
+      kept.erase(name);
+    }
+    for (const auto& [name, bytes] : bytes_) {
+      if (is_too_large(name) && kept.erase(name) > 0)
+        warnings.add(
+            "the coordinate \"{}\" was not kept, as it is over {} MiB. Import it as an array of "
+            "its own",
+            name, kMostLabelBytes >> 20);
+    }
     sort();
     for (auto& [name, label] : kept)
       if (const auto axis = axis_of(label.variable, time_)) label = joined_label(name, *axis);
@@ -123,6 +96,11 @@ class Joiner {
     for (Part& part : parts_) {
       field.variable.type = common_type(field.variable.type, part.source.type());
       field.variable.extents[axis_] += part.source.extents()[axis_];
+      const std::string methods = text_of(part.field.variable.attributes, "cell_methods");
+      if (methods != text_of(parts_.front().field.variable.attributes, "cell_methods")) {
+        warnings.add(R"(the files differ in cell_methods, such as "{}" and "{}")",
+                     text_of(parts_.front().field.variable.attributes, "cell_methods"), methods);
+      }
       keep_shared(field.variable.attributes, part.field.variable.attributes);
       keep_shared(field.file_attributes, part.field.file_attributes);
       sources.push_back(std::move(part.source));
@@ -132,69 +110,29 @@ class Joiner {
   }
 
  private:
-  static std::string pair_text(const Part& a, const Part& b) {
-    return fmt::format("{} and {}", a.source.path().string(), b.source.path().string());
+  static std::string pair_text(const Source& a, const Source& b) {
+    return fmt::format("{} and {}", a.path().string(), b.path().string());
+  }
+
+  bool is_too_large(const std::string& name) const {
+    return name != time_ && bytes_.at(name) > kMostLabelBytes;
+  }
+
+  // Lets go of the values of a label that has grown too large to keep.
+  void count_bytes(Field& field) {
+    for (auto& [name, label] : field.labels) {
+      if (!axis_of(label.variable, time_)) continue;
+      bytes_[name] += std::ssize(label.values.bytes);
+      if (is_too_large(name)) label.values = {};
+    }
   }
 
   // What is true of one file only, such as its range of values, is not true of the whole.
   static void keep_shared(TypedAttributes& attributes, const TypedAttributes& others) {
     std::erase_if(attributes, [&](const auto& entry) {
-      return entry.first != "coordinates" && text_of(entry.second) != text_of(others, entry.first);
+      return !labels::is_reference(entry.first) &&
+             text_of(entry.second) != text_of(others, entry.first);
     });
-  }
-
-  static void require_same(const std::string& what, const std::string& a, const std::string& b) {
-    if (a != b) fail(R"(they have the {} "{}" and "{}")", what, a, b);
-  }
-
-  void compare(const Field& field) {
-    const Field& first = parts_.front().field;
-    require_same("dimensions", shape_text(first.variable, time_),
-                 shape_text(field.variable, time_));
-    require_same("units", text_of(first.variable.attributes, "units"),
-                 text_of(field.variable.attributes, "units"));
-    for (const std::string& name : first.variable.dimensions) {
-      if (first.labels.contains(name) != field.labels.contains(name))
-        fail("only one has the coordinate \"{}\"", name);
-    }
-    for (const auto& [name, label] : first.labels) {
-      const auto other = field.labels.find(name);
-      if (other == field.labels.end()) {
-        dropped_.insert(name);
-      } else {
-        compare(label, field, other->second);
-      }
-    }
-  }
-
-  void compare(const std::map<std::string, Text>& texts) const {
-    for (const auto& [name, text] : texts) {
-      const auto first = texts_.find(name);
-      if (first != texts_.end() && std::ranges::count(text.dimensions, time_) == 0 &&
-          !text.dimensions.empty() && first->second != text)
-        fail("they have different values of the coordinate \"{}\"", name);
-    }
-  }
-
-  void compare(const Label& label, const Field& field, const Label& other) {
-    const std::string& name = label.variable.name;
-    const auto [units, calendar] = units_and_calendar(parts_.front().field, label.variable);
-    const auto [other_units, other_calendar] = units_and_calendar(field, other.variable);
-    const bool is_time = has_origin(units) && has_origin(other_units);
-    // Such as the time at which each file's forecast began.
-    if (label.variable.extents.empty() && (is_time || absl::StartsWith(name, "forecast_"))) {
-      if (units != other_units || !have_same_values(label.values, other.values))
-        dropped_.insert(name);
-      return;
-    }
-    require_same(name + " dimensions", shape_text(label.variable, time_),
-                 shape_text(other.variable, time_));
-    require_same("calendars", calendar, other_calendar);
-    const bool changes = axis_of(label.variable, time_).has_value();
-    if (!changes || !is_time) require_same(name + " units", units, other_units);
-    const bool is_mapping = label.variable.attributes.contains("grid_mapping_name");
-    if (!changes && !is_mapping && !have_same_values(label.values, other.values))
-      fail("they have different values of the coordinate \"{}\"", name);
   }
 
   // A part's values of a label, in the units that `model` has for it.
@@ -208,7 +146,10 @@ class Joiner {
       const TimeUnits to(wanted.first, wanted.second);
       std::vector<Number> times = label.values.numbers();
       for (Number& time : times) time = from.convert(time, to);
-      return Values::of(ElementType::float64, times);
+      const bool stay_integers = !is_float(label.values.type) &&
+                                 !is_float(model.labels.at(name).values.type) &&
+                                 std::ranges::all_of(times, can_hold<std::int64_t>);
+      return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
     });
   }
 
@@ -228,8 +169,8 @@ class Joiner {
       const auto& [later, later_part] = order[k];
       if (earlier.empty() || earlier.back() < later.front()) continue;
       fail("{} overlap in time: one runs from {} to {}, and the other from {} to {} ({})",
-           pair_text(parts_[earlier_part], parts_[later_part]), earlier.front(), earlier.back(),
-           later.front(), later.back(),
+           pair_text(parts_[earlier_part].source, parts_[later_part].source), earlier.front(),
+           earlier.back(), later.front(), later.back(),
            text_of(parts_.front().field.labels.at(time_).variable.attributes, "units"));
     }
     std::vector<Part> sorted;
@@ -249,7 +190,10 @@ class Joiner {
       region.first[axis] = variable.extents[axis];
       variable.extents[axis] += region.extents[axis];
       pieces.emplace_back(region, values_in(part, name, model));
-      variable.type = common_type(variable.type, pieces.back().second.type);
+      const ElementType type = pieces.back().second.type;
+      const bool are_integers = !is_float(type) && !is_float(variable.type);
+      variable.type = are_integers && type != variable.type ? ElementType::int64
+                                                            : common_type(variable.type, type);
     }
     Values values = Values::zeros(variable.type, dynamic::count_of(variable.extents));
     for (const auto& [region, piece] : pieces) {
@@ -260,29 +204,28 @@ class Joiner {
     return {variable, std::move(values)};
   }
 
+  std::vector<Part> parts_;
   std::size_t axis_;
   std::string time_;
-  std::map<std::string, Text> texts_;  // The first part's.
-  std::vector<Part> parts_;
-  std::set<std::string> dropped_;
+  Agreement agreement_;
+  std::map<std::string, Index> bytes_;  // Of each label that changes with time, in all the parts.
 };
 
 }  // namespace
 
 Series::Series(const std::vector<Path>& paths, const std::string& variable) {
   if (paths.empty()) fail("no file was given");
-  const auto open = [&](const Path& path) {
-    auto [source, field] = Source::open(path, variable, warnings_);
-    return Part{std::move(source), std::move(field)};
-  };
-  Part first = open(paths.front());
+  auto [first, described] = Source::open(paths.front(), variable, warnings_);
   if (paths.size() == 1) {
-    field_ = std::move(first.field);
-    sources_.push_back(std::move(first.source));
+    field_ = std::move(described.field);
+    sources_.push_back(std::move(first));
     return;
   }
-  Joiner joiner(std::move(first));
-  for (const Path& path : std::span(paths).subspan(1)) joiner.add(open(path));
+  Joiner joiner(std::move(first), std::move(described));
+  for (const Path& path : std::span(paths).subspan(1)) {
+    auto [source, more] = Source::open(path, variable, warnings_);
+    joiner.add(std::move(source), std::move(more));
+  }
   time_axis_ = joiner.axis();
   field_ = std::move(joiner).join(sources_, warnings_);
 }
@@ -298,7 +241,7 @@ Values Series::read(const Region& region) const {
     if (shared.extents[time_axis_] == 0) continue;
     Region local = shared;
     local.first[time_axis_] -= held.first[time_axis_];
-    Values piece = converted(source.read(local), type);
+    Values piece = converted(source.read(local, warnings_), type);
     if (shared.extents == region.extents) return piece;
     if (values.bytes.empty()) values = Values::zeros(type, dynamic::count_of(region.extents));
     dynamic::copy_shared(piece.bytes.data(), shared, dynamic::strides_of(shared.extents),

@@ -12,7 +12,8 @@ class Series {
   Series(const std::vector<Path>& paths, const std::string& variable);
 
   const Field& field() const { return field_; }
-  const std::vector<std::string>& warnings() const { return warnings_; }
+  // Reading may add more.
+  std::vector<std::string> warnings() const { return warnings_.texts(); }
   const Shape& chunk() const { return sources_.front().chunk(); }
 
   // Any thread may call this.
@@ -20,7 +21,7 @@ class Series {
 
  private:
   Field field_;
-  std::vector<std::string> warnings_;
+  mutable Warnings warnings_;
   std::vector<Source> sources_;
   std::size_t time_axis_ = 0;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "files/decoder.hpp"
+#include "files/label_reader.hpp"
 
 namespace tarn::files {
 
@@ -9,18 +10,16 @@ namespace tarn::files {
 class Source {
  public:
   // Also gives the variable's description, and adds a warning for each label that can't be kept.
-  static std::pair<Source, Field> open(const Path& path, const std::string& variable,
-                                       std::vector<std::string>& warnings);
+  static std::pair<Source, Described> open(const Path& path, const std::string& variable,
+                                           Warnings& warnings);
 
   const Path& path() const { return path_; }
-  ElementType type() const { return decoder_.type(); }
+  ElementType type() const { return decoder_.encoding().type; }
   const Shape& extents() const { return stored_.extents; }
   const Shape& chunk() const { return stored_.chunk; }
 
   // Any thread may call this.
-  Values read(const Region& region) const;
-  // The coordinates that hold text. A second call gives none.
-  std::map<std::string, Text> take_texts() { return std::exchange(texts_, {}); }
+  Values read(const Region& region, Warnings& warnings) const;
 
  private:
   Source(Path path, Stored stored);
@@ -28,7 +27,6 @@ class Source {
   Path path_;
   Stored stored_;
   Decoder decoder_;
-  std::map<std::string, Text> texts_;
   std::filesystem::file_time_type modified_;
 };
 

@@ -1,11 +1,12 @@
 #include "files/zarr_array.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <cstring>
 #include <numeric>
 
-#include "files/decoder.hpp"
+#include "files/encoding.hpp"
 
 namespace tarn::files::zarr {
 namespace {
@@ -13,13 +14,42 @@ namespace {
 constexpr const char* kDimensionsKey = "_ARRAY_DIMENSIONS";
 constexpr Index kMostChunkBytes = INT32_MAX;
 
-ElementType type_named(const std::string& name, const std::string& variable) {
+std::optional<ElementType> type_named(const std::string& name) {
   if (name == "bool" || name == "b1") return ElementType::uint8;
   for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code) {
     const auto type = static_cast<ElementType>(code);
     if (name == name_of(type) || name == short_name_of(type)) return type;
   }
-  throw NotNumbers(variable, name + ", not integers or 32- or 64-bit floats");
+  return std::nullopt;
+}
+
+// From a type of Zarr 2, such as "U8" or "M8[ns]", without its byte order.
+std::optional<TextType> text_type_named(const std::string& name) {
+  if (name == "O") return TextType{};
+  std::uint32_t size = 0;
+  if (name.empty() || !absl::SimpleAtoi(name.substr(1, name.find('[') - 1), &size) || size == 0)
+    return std::nullopt;
+  if (name.front() == 'U') return TextType{size * sizeof(char32_t), true};
+  return TextType{size, false, name.front() == 'S' ? "" : name};
+}
+
+// The value of a setting that must be one of a few words. The first is its default.
+std::string choice_of(const Json& object, const char* key,
+                      std::initializer_list<const char*> words) {
+  const Json given = object.value(key, Json());
+  if (given.is_null()) return *words.begin();
+  if (std::ranges::none_of(words, [&](const char* word) { return given == word; }))
+    fail(R"(its {} is {}, not "{}")", key, given.dump(), fmt::join(words, R"(" or ")"));
+  return given;
+}
+
+Shape shape_of(const Json& lengths) {
+  const auto is_whole = [](const Json& length) {
+    return length.is_number() && can_hold<Index>(length.get<Number>());
+  };
+  if (!lengths.is_array() || !std::ranges::all_of(lengths, is_whole))
+    fail("its shape or chunk shape {} is not a list of whole numbers", lengths.dump());
+  return lengths.get<Shape>();
 }
 
 Values fill_of(const Json& fill, ElementType type) {
@@ -35,8 +65,12 @@ Values fill_of(const Json& fill, ElementType type) {
   }
   const auto text = fill.get<std::string>();
   if (!is_float(type)) fail("its fill_value \"{}\" is not an integer", text);
-  if (!text.starts_with("0x")) return Values::of(type, {std::stold(text)});
-  const std::uint64_t bits = std::stoull(text, nullptr, 16);
+  if (double number = 0; !text.starts_with("0x") && absl::SimpleAtod(text, &number))
+    return Values::of(type, {number});
+  std::uint64_t bits = 0;
+  if (!text.starts_with("0x") || text.size() != 2 + 2 * size_of(type) ||
+      !absl::SimpleHexAtoi(text, &bits))
+    fail("its fill_value \"{}\" is not a {}", text, name_of(type));
   Values values = Values::zeros(type, 1);
   std::memcpy(values.bytes.data(), &bits, values.bytes.size());
   return values;
@@ -63,11 +97,30 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
                const Json& chunk, const Json& attributes) {
   Array array;
   array.variable.name = name;
-  array.variable.type = type_named(type, name);
-  array.variable.extents = shape.get<Shape>();
+  const std::optional<ElementType> element = type_named(type);
+  array.variable.type = element.value_or(ElementType::int8);
+  if (!element) array.variable.holds = type + ", not integers or 32- or 64-bit floats";
+  array.variable.extents = shape_of(shape);
   array.variable.attributes = attributes_of(attributes);
-  array.variable.chunk = chunk.get<Shape>();
+  array.variable.chunk = shape_of(chunk);
   return array;
+}
+
+// Reads how an array is laid out. One that is not numbers is still described if that fails.
+void read_layout(Array& array, const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const Error&) {
+    if (array.variable.holds.empty()) throw;
+    array.text.reset();
+  }
+}
+
+void set_fill(Array& array, const Json& fill) {
+  array.fill = fill_of(array.variable.holds.empty() ? fill : Json(), array.variable.type);
+  const Number number = array.fill.numbers().front();
+  if (number != 0 && !std::isnan(number) && !fill.is_boolean())
+    array.variable.default_fill = DefaultFill{array.fill};
 }
 
 void check_format(const Json& metadata, int version) {
@@ -79,23 +132,34 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   check_format(metadata, 2);
   const Json& dtype = metadata.at("dtype");
   const std::string type = dtype.is_string() ? dtype.get<std::string>() : "|records";
+  if (type.find_first_of("<>|") != 0)
+    fail(R"(its dtype "{}" does not start with a byte order)", type);
   Array array =
       array_of(name, type.substr(1), metadata.at("shape"), metadata.at("chunks"), attributes);
   const Json names = attributes.value(kDimensionsKey, Json());
   name_dimensions(array.variable, names);
   const Json fill = metadata.value("fill_value", Json());
-  array.fill = fill_of(fill, array.variable.type);
+  set_fill(array, fill);
+  if (!array.variable.holds.empty()) array.text = text_type_named(type.substr(1));
   // For xarray, fill_value marks missing values. Elsewhere a 0 is only the library's default.
   if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill != 0))
     array.variable.attributes.try_emplace("_FillValue", array.fill);
 
   array.pipeline = {row_major(array.variable.extents.size()), type.front() == '>'};
-  if (metadata.at("order") == "F") std::ranges::reverse(array.pipeline.axis_order);
+  if (choice_of(metadata, "order", {"C", "F"}) == "F")
+    std::ranges::reverse(array.pipeline.axis_order);
   Json codecs = metadata.value("filters", Json());
   codecs.push_back(metadata.value("compressor", Json()));
-  for (const Json& codec : codecs)
-    if (!codec.is_null()) array.pipeline.codecs.push_back(codec_for(codec.at("id"), codec));
-  if (metadata.value("dimension_separator", Json()) == "/") array.separator = std::string("/");
+  if (array.text && array.text->width == 0) {
+    if (codecs.front().is_null() || codecs.front().at("id") != "vlen-utf8") array.text.reset();
+    codecs.erase(0);
+  }
+  read_layout(array, [&] {
+    for (const Json& codec : codecs)
+      if (!codec.is_null()) array.pipeline.codecs.push_back(codec_for(codec.at("id"), codec));
+  });
+  array.separator = choice_of(metadata, "dimension_separator", {".", "/"});
+  array.has_separator = !metadata.value("dimension_separator", Json()).is_null();
   return array;
 }
 
@@ -107,7 +171,7 @@ Json configuration_in(const Json& extension) {
   return extension.contains("configuration") ? extension.at("configuration") : Json::object();
 }
 
-Pipeline pipeline_of(const Json& codecs, std::size_t rank) {
+Pipeline pipeline_of(const Json& codecs, std::size_t rank, bool is_text = false) {
   Pipeline pipeline{row_major(rank)};
   for (const Json& codec : codecs) {
     const std::string name = name_in(codec);
@@ -118,8 +182,8 @@ Pipeline pipeline_of(const Json& codecs, std::size_t rank) {
       for (std::size_t& axis : order) axis = pipeline.axis_order[axis];
       pipeline.axis_order = order;
     } else if (name == "bytes") {
-      pipeline.big_endian = configuration.value("endian", Json()) == "big";
-    } else {
+      pipeline.big_endian = choice_of(configuration, "endian", {"little", "big"}) == "big";
+    } else if (name != "vlen-utf8" || !is_text) {
       pipeline.codecs.push_back(codec_for(name, configuration));
     }
   }
@@ -129,14 +193,14 @@ Pipeline pipeline_of(const Json& codecs, std::size_t rank) {
 void read_codecs(Array& array, const Json& codecs) {
   const std::size_t rank = array.variable.extents.size();
   if (codecs.size() != 1 || name_in(codecs.at(0)) != "sharding_indexed") {
-    array.pipeline = pipeline_of(codecs, rank);
+    array.pipeline = pipeline_of(codecs, rank, array.text.has_value());
     return;
   }
   const Json sharding = configuration_in(codecs.at(0));
   array.pipeline = pipeline_of(sharding.at("codecs"), rank);
-  array.shards = {std::exchange(array.variable.chunk, sharding.at("chunk_shape").get<Shape>()),
+  array.shards = {std::exchange(array.variable.chunk, shape_of(sharding.at("chunk_shape"))),
                   pipeline_of(sharding.at("index_codecs"), rank + 1),
-                  sharding.value("index_location", "end") == "end"};
+                  choice_of(sharding, "index_location", {"end", "start"}) == "end"};
 }
 
 // xarray writes a float's _FillValue as the base 64 of a double.
@@ -177,11 +241,16 @@ Array read_version_3(const Json& metadata, const std::string& name) {
   const Json names = metadata.value("dimension_names", Json());
   name_dimensions(array.variable,
                   names.is_null() ? attributes.value(kDimensionsKey, Json()) : names);
-  array.fill = fill_of(metadata.at("fill_value"), array.variable.type);
+  set_fill(array, metadata.at("fill_value"));
+  const Json& type = metadata.at("data_type");
+  if (name_in(type) == "string") array.text = TextType{};
+  if (name_in(type) == "fixed_length_utf32")
+    array.text = TextType{configuration_in(type).at("length_bytes").get<std::uint16_t>(), true};
   decode_fill_attribute(array.variable);
-  read_codecs(array, metadata.at("codecs"));
+  read_layout(array, [&] { read_codecs(array, metadata.at("codecs")); });
 
   const Json& keys = metadata.at("chunk_key_encoding");
+  array.has_separator = true;
   array.has_key_prefix = name_in(keys) == "default";
   array.separator = configuration_in(keys).value("separator", array.has_key_prefix ? "/" : ".");
   if ((!array.has_key_prefix && name_in(keys) != "v2") ||
@@ -221,13 +290,26 @@ Array read_array(const Path& folder, const std::string& name) {
                       : read_version_3(metadata, name);
     check_chunks(array);
     return array;
-  } catch (const NotNumbers&) {
-    throw;
   } catch (const Error& error) {
     fail("the variable \"{}\": {}", name, error.what());
   } catch (const std::exception& error) {
     fail("the metadata of \"{}\" is malformed: {}", name, error.what());
   }
+}
+
+std::optional<Path> chunk_file(const Path& folder, const Array& array, const Shape& position) {
+  for (const bool is_usual : {true, false}) {
+    const std::string other = array.separator == "." ? "/" : ".";
+    const std::string key =
+        key_of(position, is_usual ? array.separator : other, array.has_key_prefix);
+    // A broken link is a chunk that should be there, so it goes on to fail.
+    if (!std::filesystem::exists(std::filesystem::symlink_status(folder / key))) continue;
+    // Older zarr-python wrote nested chunks without saying so.
+    if (is_usual || !array.has_separator) return folder / key;
+    fail(R"(it is stored as {}, though the metadata gives the separator "{}")", key,
+         array.separator);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tarn::files::zarr

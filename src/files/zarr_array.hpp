@@ -19,18 +19,30 @@ struct Shards {
   bool index_is_last = true;
 };
 
+// How an element that is not a number is stored.
+struct TextType {
+  std::size_t width = 0;  // In bytes, or 0 if each has its own length.
+  bool is_utf32 = false;
+  std::string unit;  // What else must be the same for the same bytes to mean the same.
+};
+
 struct Array {
   Stored variable;
   Values fill;  // What a chunk that has no file holds.
   Pipeline pipeline;
   std::optional<Shards> shards;
   std::string separator = ".";
+  bool has_separator = false;  // Whether the metadata states it.
   bool has_key_prefix = false;
+  std::optional<TextType> text;  // If it holds something other than numbers that can be read.
 };
 
 bool is_array(const Path& folder);
 
 // Throws if the metadata is malformed, or needs something unsupported.
 Array read_array(const Path& folder, const std::string& name);
+
+// The file of the chunk or shard at a position in the grid, if it has one.
+std::optional<Path> chunk_file(const Path& folder, const Array& array, const Shape& position);
 
 }  // namespace tarn::files::zarr

@@ -103,6 +103,12 @@ Codec codec_for(const std::string& name, const Json& configuration) {
        name);
 }
 
+Data undo(const std::vector<Codec>& codecs, Data data, std::size_t limit) {
+  for (std::size_t left = codecs.size(); left > 0; --left)
+    data = codecs[left - 1](std::move(data), limit);
+  return data;
+}
+
 Data compress_zstd(std::span<const std::byte> input) {
   Data output(ZSTD_compressBound(input.size()));
   const std::size_t size =

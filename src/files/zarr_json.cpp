@@ -25,10 +25,24 @@ std::string quote_non_finite(std::string_view text) {
   return quoted;
 }
 
+// JSON has no such numbers, so Zarr spells them as text.
+Json with_non_finite(const Json& value) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  if (value == "NaN") return std::numeric_limits<double>::quiet_NaN();
+  if (value == "Infinity") return kInfinity;
+  return value == "-Infinity" ? Json(-kInfinity) : value;
+}
+
 Attribute attribute_of(const Json& value) {
-  if (value.is_string()) return value.get<std::string>();
-  const Json items = value.is_array() ? value : Json::array({value});
-  if (items.empty() || !std::ranges::all_of(items, &Json::is_number)) return value.dump();
+  Json items = value.is_array() ? value : Json::array({value});
+  for (Json& item : items) item = with_non_finite(item);
+  if (items.empty()) return labels::JsonText{value.dump()};
+  if (!std::ranges::all_of(items, &Json::is_number)) {
+    if (value.is_string()) return value.get<std::string>();
+    if (value.is_array() && std::ranges::all_of(value, &Json::is_string))
+      return value.get<labels::Strings>();
+    return labels::JsonText{value.dump()};
+  }
   std::vector<Number> numbers;
   for (const Json& item : items) {
     numbers.push_back(item.is_number_float()      ? item.get<Number>()
@@ -77,9 +91,13 @@ Json read_json(const Path& file) {
   if (!std::filesystem::exists(file)) return nullptr;
   const Data contents = read_file(file);
   const std::string_view text(reinterpret_cast<const char*>(contents.data()), contents.size());
-  Json json = Json::parse(quote_non_finite(text), nullptr, false);
-  if (!json.is_object()) fail("{} is truncated, or is not a JSON object", file.string());
-  return json;
+  try {
+    Json json = Json::parse(quote_non_finite(text));
+    if (!json.is_object()) fail("{} is not a JSON object", file.string());
+    return json;
+  } catch (const Json::exception& error) {
+    fail("{} is truncated, or is not JSON: {}", file.string(), error.what());
+  }
 }
 
 void write_json(const Path& file, const Json& json) {
@@ -88,6 +106,7 @@ void write_json(const Path& file, const Json& json) {
 }
 
 TypedAttributes attributes_of(const Json& object) {
+  if (!object.is_null() && !object.is_object()) fail("its attributes are not a JSON object");
   TypedAttributes attributes;
   for (const auto& [name, value] : object.items())
     if (!value.is_null()) attributes[name] = attribute_of(value);
@@ -101,6 +120,10 @@ Json json_of(const TypedAttributes& attributes) {
       Json items = Json::array();
       for (const Number number : values->numbers()) items.push_back(json_of(values->type, number));
       object[name] = items.size() == 1 ? items.front() : items;
+    } else if (const auto* strings = std::get_if<labels::Strings>(&value)) {
+      object[name] = *strings;
+    } else if (const auto* json = std::get_if<labels::JsonText>(&value)) {
+      object[name] = Json::parse(json->text, nullptr, false);
     } else {
       object[name] = std::get<std::string>(value);
     }

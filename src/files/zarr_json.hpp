@@ -20,8 +20,8 @@ void write_file(const Path& file, std::span<const std::byte> contents);
 Json read_json(const Path& file);
 void write_json(const Path& file, const Json& json);
 
-// Integers become int64 or uint64, and other numbers float64. A value that is neither text nor
-// numbers becomes its JSON text.
+// Integers become int64 or uint64, and other numbers float64. So do "NaN" and "Infinity".
+// Nulls are left out.
 TypedAttributes attributes_of(const Json& object);
 Json json_of(const TypedAttributes& attributes);
 

@@ -1,6 +1,6 @@
 #include <cstring>
 
-#include "files/zarr_array.hpp"
+#include "files/zarr_text.hpp"
 
 namespace tarn::files {
 namespace {
@@ -12,8 +12,7 @@ using zarr::Json;
 Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t element_size) {
   const std::size_t size = count * element_size;
   const std::size_t limit = size + size / 64 + 1024;  // One codec may follow another.
-  for (std::size_t left = pipeline.codecs.size(); left > 0; --left)
-    data = pipeline.codecs[left - 1](std::move(data), limit);
+  data = zarr::undo(pipeline.codecs, std::move(data), limit);
   if (data.size() != size)
     fail("it is truncated or damaged: it holds {} bytes, not {}", data.size(), size);
   for (std::size_t at = 0; pipeline.big_endian && at < size; at += element_size)
@@ -43,12 +42,11 @@ class RegionReader {
     const Shape& file_extents = array_.shards ? array_.shards->extents : array_.variable.chunk;
     dynamic::for_each_cell(region_, file_extents, [&](const Shape& position, const Region& cell) {
       const std::string key = zarr::key_of(position, array_.separator, array_.has_key_prefix);
-      const Path file = folder / key;
       in_context(fmt::format("the chunk {}/{}", array_.variable.name, key), [&] {
-        // A broken link is a chunk that should be there, so it goes on to fail.
-        if (!std::filesystem::exists(std::filesystem::symlink_status(file))) return fill(cell);
-        if (array_.shards) return read_shard(*array_.shards, file, cell);
-        place(zarr::read_file(file), cell);
+        const std::optional<Path> file = zarr::chunk_file(folder, array_, position);
+        if (!file) return fill(cell);
+        if (array_.shards) return read_shard(*array_.shards, *file, cell);
+        place(zarr::read_file(*file), cell);
       });
     });
     return std::move(values_);
@@ -111,7 +109,11 @@ class ZarrReader : public Reader {
  public:
   explicit ZarrReader(const Path& folder) : root_(std::filesystem::canonical(folder)) {
     if (!is_node(root_)) fail("it is not a Zarr store: it has no zarr.json, .zgroup or .zarray");
-    if (zarr::is_array(root_)) only_name_ = root_.stem();
+    if (!zarr::is_array(root_)) return;
+    // An array that is opened by its own folder still has the coordinates beside it.
+    only_folder_ = root_;
+    only_name_ = root_.extension() == ".zarr" ? root_.stem() : root_.filename();
+    root_ = is_node(root_.parent_path()) ? root_.parent_path() : Path();
   }
 
   std::vector<std::string> names() const override {
@@ -127,10 +129,10 @@ class ZarrReader : public Reader {
     return names;
   }
 
-  TypedAttributes attributes() const override {
-    if (only_name_) return {};
-    const Json metadata = zarr::read_json(root_ / "zarr.json");
-    return zarr::attributes_of(metadata.is_null() ? zarr::read_json(root_ / ".zattrs")
+  TypedAttributes attributes(const std::string& group) const override {
+    if (root_.empty()) return {};
+    const Json metadata = zarr::read_json(root_ / group / "zarr.json");
+    return zarr::attributes_of(metadata.is_null() ? zarr::read_json(root_ / group / ".zattrs")
                                                   : metadata.value("attributes", Json()));
   }
 
@@ -138,7 +140,7 @@ class ZarrReader : public Reader {
     const Path path(name);
     const bool is_inside = !name.empty() && path.is_relative() &&
                            std::find(path.begin(), path.end(), "..") == path.end();
-    if (only_name_ ? name != *only_name_ : !is_inside || !zarr::is_array(folder_of(name)))
+    if (name != only_name_ && (root_.empty() || !is_inside || !zarr::is_array(folder_of(name))))
       return std::nullopt;
     return zarr::read_array(folder_of(name), name).variable;
   }
@@ -151,11 +153,24 @@ class ZarrReader : public Reader {
     return RegionReader(array, region).read(folder);
   }
 
- private:
-  Path folder_of(const std::string& name) const { return only_name_ ? root_ : root_ / name; }
+  Text read_text(const Stored& variable) const override {
+    const Path folder = folder_of(variable.name);
+    const zarr::Array array = zarr::read_array(folder, variable.name);
+    try {
+      return zarr::read_text(folder, array);
+    } catch (const Error&) {
+      return {variable.dimensions};  // Only a join needs the lines, and it says so.
+    }
+  }
 
-  Path root_;
-  std::optional<std::string> only_name_;  // If the store is a single array.
+ private:
+  Path folder_of(const std::string& name) const {
+    return name == only_name_ ? only_folder_ : root_ / name;
+  }
+
+  Path root_;  // Empty for an array that is in no group.
+  Path only_folder_;
+  std::optional<std::string> only_name_;  // If a single array was opened.
 };
 
 }  // namespace

@@ -118,6 +118,6 @@ def test_from_cpp(tmp_path: Path) -> None:
     curvilinear(5).to_netcdf(tmp_path / "in.nc")
     run(TARN, "c++", Path(__file__).parent / "program/doubler.cpp", "-o", tmp_path / "doubler")
     printed = run(tmp_path / "doubler", tmp_path / "in.nc", tmp_path / "out.nc")
-    assert printed == "570 values, by time, 360_day\n"
+    assert printed == f"570 values, by time, 360_day, until {2**60 + 3}\n"
     result = xr.load_dataset(tmp_path / "out.nc", decode_times=False)
     xr.testing.assert_equal(result.doubled, curvilinear(5).v * 2)

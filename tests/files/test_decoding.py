@@ -8,20 +8,14 @@ import numpy as np
 import pytest
 import xarray as xr
 from conftest import TARN, imported, new_name, refusal, run, stats
+from samples import netcdf, through
 
 NAN = np.nan
 CLASSIC = ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"]
 
 
 def write(file: Path, stored: Any, attributes: dict[str, Any]) -> Path:
-    with netCDF4.Dataset(file, "w") as dataset:
-        dataset.createDimension("x", len(stored))
-        fill = attributes.get("_FillValue")
-        variable = dataset.createVariable("v", stored.dtype, ["x"], fill_value=fill)
-        variable.set_auto_maskandscale(False)
-        variable.setncatts({key: attributes[key] for key in attributes if key != "_FillValue"})
-        variable[:] = stored
-    return file
+    return netcdf(file, {"v": ("x", stored, attributes)})
 
 
 def f4(*values: float) -> Any:
@@ -43,7 +37,8 @@ def i2(*values: int) -> Any:
 @pytest.mark.parametrize(
     ("stored", "attributes", "expected"),
     [
-        (i2(1, -32767), {}, i2(1, -32767)),
+        (i2(1, -32768), {}, i2(1, -32768)),
+        (i1(1, -127), {}, i1(1, -127)),
         (np.array([2**64 - 1], "u8"), {}, np.array([2**64 - 1], "u8")),
         (i2(1, -9), {"_FillValue": -9}, f4(1, NAN)),
         (np.array([2**24 + 1, 0], "i4"), {"_FillValue": 0}, f8(2**24 + 1, NAN)),
@@ -63,6 +58,16 @@ def i2(*values: int) -> Any:
         (i1(-56, -1), {"_Unsigned": "true", "_FillValue": -1}, f4(200, NAN)),
         (i1(-56, -2), {"_Unsigned": "true", "valid_range": i1(0, -6)}, f4(200, NAN)),
         (np.array([255], "u1"), {"_Unsigned": "false"}, i1(-1)),
+        (i1(10, -56), {"valid_range": i2(0, 255)}, np.array([10, 200], "u1")),
+        (i1(-56, -2), {"valid_max": i2(250), "_FillValue": -1}, f4(200, NAN)),
+        (i2(1, -2), {"valid_range": np.array([0, 65535], "i4")}, np.array([1, 65534], "u2")),
+        (i2(1, -2), {"valid_max": np.array([40000], "i4")}, i2(1, -2)),
+        (i2(800, 10), {"valid_range": f4(700, 900), "scale_factor": 0.02}, f8(16, NAN)),
+        (i2(1, 9), {"valid_range": "0, 5", "scale_factor": 0.5}, f8(0.5, NAN)),
+        (f8(1, 1e20), {"missing_value": f4(1e20)}, f8(1, NAN)),
+        (f8(0.1, 0.7, 0.8), {"valid_range": f4(0.1, 0.7)}, f8(0.1, 0.7, NAN)),
+        (i2(2, -9999), {"scale_factor": 0.1, "missing_value": f4(-999.9)}, f8(0.2, NAN)),
+        (i2(-32767), {"scale_factor": 1.0, "_FillValue": 0}, f8(-32767)),
     ],
 )
 def test_values(tmp_path: Path, stored: Any, attributes: dict[str, Any], expected: Any) -> None:
@@ -79,6 +84,9 @@ def test_values(tmp_path: Path, stored: Any, attributes: dict[str, Any], expecte
         (i2(1), {"scale_factor": "ten"}, "not a number"),
         (i2(1), {"scale_factor": f8(1, 2)}, "not one finite number"),
         (i2(1), {"valid_range": i2(5, 1)}, "is empty"),
+        (i2(1), {"valid_range": f4(1e5, 2e5), "scale_factor": 0.5}, "holds no value"),
+        (i2(1), {"missing_value": "-99,9"}, "not a number"),
+        (i2(1), {"_Unsigned": "yes"}, "_Unsigned"),
         (np.array([2**53 + 1], "i8"), {"_FillValue": -1}, "9007199254740993"),
     ],
 )
@@ -86,6 +94,55 @@ def test_refusals(tmp_path: Path, stored: Any, attributes: dict[str, Any], messa
     file, name = write(tmp_path / "in.nc", stored, attributes), new_name()
     assert message in refusal("import", file, "--var", "v", "--as", name)
     assert run(TARN, "ls", name) == ""
+
+
+@pytest.mark.parametrize(
+    ("stored", "attributes", "expected", "message"),
+    [
+        (i2(2, -32767), {"scale_factor": 0.5}, f8(1, NAN), "read as missing"),
+        (i2(2, -32767), {"missing_value": i2(0)}, f4(2, NAN), "read as missing"),
+        (i2(2, -32767), {}, i2(2, -32767), "read as data"),
+        (
+            i2(-1, 50, 200, 20000),
+            {"scale_factor": 0.5, "valid_range": f4(0, 17000)},
+            f8(NAN, 25, 100, 10000),
+            "stored or in unpacked units",
+        ),
+    ],
+)
+def test_what_has_two_readings_is_reported(
+    tmp_path: Path, stored: Any, attributes: dict[str, Any], expected: Any, message: str
+) -> None:
+    result, warnings = through(write(tmp_path / "in.nc", stored, attributes))
+    assert result.v.dtype == expected.dtype and message in warnings
+    np.testing.assert_array_equal(result.v, expected)
+
+
+def test_an_export_has_no_default_fill(tmp_path: Path) -> None:
+    through(write(tmp_path / "in.nc", i2(-32767), {}))
+    assert stats(imported(tmp_path / "out.nc"))["mean"] == -32767
+
+
+@pytest.mark.parametrize("more", [{"_Unsigned": "true"}, {"scale_factor": f4(0.1)}])
+def test_flags_change_with_the_values(tmp_path: Path, more: dict[str, Any]) -> None:
+    flags = {"flag_values": i1(1, -56), "actual_range": i1(1, -56)}
+    result = through(write(tmp_path / "in.nc", i1(1, -56), flags | more))[0].v
+    assert list(result.flag_values) == list(result.actual_range) == list(result.values) != [1, -56]
+
+
+@pytest.mark.parametrize("dims", ["xt", "tx", "tu", "xtu", "txu"])
+@pytest.mark.parametrize(("name", "dtype"), [("v", "f4"), ("g/v", "i1"), ("x", "i4")])
+def test_records_not_yet_written(tmp_path: Path, dtype: str, dims: str, name: str) -> None:
+    written = np.arange(2 ** len(dims)).reshape([2] * len(dims))
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as dataset:
+        dataset.createDimension("x", 2)
+        for dim in "tu":
+            dataset.createDimension(dim, None)
+            dataset.createVariable(dim, "f8", dim)[:] = [0, 1, 2]
+        dataset.createVariable(name, dtype, list(dims))[(slice(2),) * len(dims)] = written
+    expected = np.full([2 if dim == "x" else 3 for dim in dims], NAN)
+    expected[(slice(2),) * len(dims)] = written
+    np.testing.assert_array_equal(through(tmp_path / "in.nc", variable=name)[0].v, expected)
 
 
 @pytest.mark.parametrize("file_format", [*CLASSIC, "NETCDF4"])

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from conftest import TARN, imported, new_name, refusal, run
+from samples import Given, netcdf, refused, through
 
 UNITS = "days since 2000-01-01"
 
@@ -115,3 +116,112 @@ def test_names_of_stations_must_agree(tmp_path: Path, file_format: Any) -> None:
     subprocess.run([TARN, "import", *files[:2], "--var", "v", "--as", new_name()], check=True)
     message = refusal("import", *files, "--var", "v", "--as", "a")
     assert 'different values of the coordinate "station"' in message
+
+
+def day(folder: Path, number: int, attributes: dict[str, Any], **more: Given) -> Path:
+    variables = {
+        "v": ("time x", [[1.0, 2]], attributes),
+        "time": ("time", [number], {"units": UNITS}),
+    }
+    return netcdf(folder / f"{number}.nc", variables | more)
+
+
+@pytest.mark.parametrize("own", ["none", "same", "days"])
+def test_bounds_have_the_calendar_and_origin_of_their_times(tmp_path: Path, own: str) -> None:
+    files = []
+    for year in (2001, 2000):
+        units = f"days since {year}-01-01"
+        time = {"units": units, "calendar": "360_day", "bounds": "/edges"}
+        edges = {"none": {}, "same": {"units": units}, "days": {"units": "days"}}[own]
+        files.append(
+            day(tmp_path, year, {}, time=("time", [15], time), edges=("time n", [[0, 30]], edges))
+        )
+    result = through(*files)[0]
+    assert result.edges.values.tolist() == [[0, 30], [360, 390]]
+    assert xr.decode_cf(result).edges.values[1, 1] == cftime.Datetime360Day(2001, 2, 1)
+
+
+def test_whole_times_stay_exact(tmp_path: Path) -> None:
+    files = [
+        day(tmp_path, k, {}, time=("time", [1], {"units": f"nanoseconds since {origin}"}))
+        for k, origin in enumerate(["1970-01-01", "2024-01-01 00:00:00.5"])
+    ]
+    assert through(*files)[0].time.values.tolist() == [1, 1704067200500000001]
+
+
+def mapping(meridian: Any, **more: str) -> Given:
+    return "", 0, {"grid_mapping_name": "mercator", "longitude_of_origin": meridian, **more}
+
+
+@pytest.mark.parametrize("name", ["crs", "projection"])
+def test_projections_must_agree(tmp_path: Path, name: str) -> None:
+    files = [
+        day(tmp_path, 0, {"grid_mapping": "crs"}, crs=mapping(9.1, crs_wkt="one wording")),
+        day(tmp_path, 1, {"grid_mapping": "crs"}, crs=mapping(np.float32(9.1), crs_wkt="another")),
+        day(tmp_path, 2, {"grid_mapping": name}, **{name: mapping(15.0)}),
+        day(tmp_path, 3, {}),
+    ]
+    result, warnings = through(*files[:2])
+    assert (result.v.grid_mapping, warnings) == ("crs", "")
+    assert 'longitude_of_origin "9.1" and "15"' in refused(*files[:3])
+    assert "longitude_of_origin" in refused(files[3], files[0], files[2])
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "message"),
+    [
+        (("", "Oslo", {}), ("", "Bergen", {}), 'coordinate "place"'),
+        (("", 2.0, {}), ("", 10.0, {}), 'coordinate "place"'),
+        (("x", [1, 2], {"positive": "up"}), ("x", [1, 2], {"positive": "down"}), "positive"),
+    ],
+)
+def test_places_must_agree(tmp_path: Path, first: Given, second: Given, message: str) -> None:
+    files = [
+        day(tmp_path, 0, {}),
+        day(tmp_path, 1, {"coordinates": "place"}, place=first),
+        day(tmp_path, 2, {"coordinates": "place"}, place=second),
+    ]
+    assert message in refused(*files[1:]) and message in refused(*files)
+    assert '"place" was not kept' in through(*files[:2])[1]
+
+
+@pytest.mark.parametrize(
+    ("key", "values"),
+    [
+        ("standard_name", ["air_temperature", "surface_temperature"]),
+        ("flag_meanings", ["land sea", "sea land"]),
+        ("calendar", ["noleap", "julian"]),
+    ],
+)
+def test_meanings_must_agree(tmp_path: Path, key: str, values: list[str]) -> None:
+    files = [day(tmp_path, k, {"units": UNITS, key: value}) for k, value in enumerate(values)]
+    assert key in refused(*files)
+
+
+def test_ancillary_variables_are_joined_or_dropped(tmp_path: Path) -> None:
+    names = {"ancillary_variables": "error count"}
+    result, warnings = through(
+        *(
+            day(tmp_path, k, names, error=("time x", [[k, k]], {}), count=("x", [k, k], {}))
+            for k in (1, 0)
+        )
+    )
+    assert result.v.ancillary_variables == "error" and '"count" was not kept' in warnings
+    assert result.error.values.tolist() == [[0, 0], [1, 1]]
+
+
+@pytest.mark.parametrize("dtype", ["U", "S", "O"])
+def test_names_of_stations_must_agree_in_zarr(tmp_path: Path, dtype: str) -> None:
+    stores = [tmp_path / f"{k}.zarr" for k in range(3)]
+    for k, names in enumerate((["a", "bb", "c"], ["a", "bb", "c"], ["a", "c", "bb"])):
+        dataset = part([k]).assign_coords(lat=np.array(names, dtype))
+        dataset.to_zarr(stores[k], encoding={"lat": {"chunks": k + 1}})
+    assert through(*stores[:2])[0].v.shape == (3, 2)
+    assert 'different values of the coordinate "lat"' in refused(*stores)
+
+
+def test_text_is_compared_across_formats(tmp_path: Path) -> None:
+    names = np.array(["Tromsø", "東京", "\U0001f30d"])
+    part([0]).assign_coords(lat=names).to_zarr(tmp_path / "0.zarr")
+    part([1]).assign_coords(lat=names).to_netcdf(tmp_path / "1.nc")
+    assert through(tmp_path / "0.zarr", tmp_path / "1.nc")[0].v.shape == (3, 2)

@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 import zarr
 from conftest import TARN, imported, refusal, run, stats
+from samples import edit_json, refused, through
 
 VALUES = np.arange(5 * 7 * 9, dtype="f4").reshape(5, 7, 9)
 BYTES = {"name": "bytes", "configuration": {"endian": "little"}}
@@ -71,7 +72,7 @@ def test_refusals(tmp_path: Path) -> None:
         "bz": 'unsupported codec "bz2"',
         "g/delta": 'unsupported codec "delta"',
         "half": "holds f2",
-        "cut": "truncated",
+        "cut": "truncated, or is not JSON",
         "v": "It has: bz, cut, g/delta, half",
     }.items():
         assert message in refusal("import", tmp_path, "--var", variable, "--as", "a")
@@ -160,3 +161,54 @@ def test_what_may_mean_something_else_is_refused(tmp_path: Path) -> None:
 def test_two_axes_of_one_name_and_different_lengths_are_not_exported(tmp_path: Path) -> None:
     store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, dimension_names=["t", "x", "t"])
     assert "different lengths" in refusal("export", imported(store), tmp_path / "out.nc")
+
+
+def test_nested_chunks_that_the_metadata_does_not_mention(tmp_path: Path) -> None:
+    store = tmp_path / "in.zarr"
+    zarr.open_group(store).array("v", VALUES, chunks=(2, 3, 4), dimension_separator="/")
+    edit_json(store / "v/.zarray", dimension_separator=None)
+    np.testing.assert_array_equal(values_in(store), VALUES)
+    edit_json(store / "v/.zarray", dimension_separator=".")
+    assert "stored as 0/0/0" in refused(store)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"order": "f"},
+        {"dimension_separator": "_"},
+        {"shape": [5, 7, 8.5]},
+        {"fill_value": "1,5"},
+        {"dtype": "ff4"},
+    ],
+)
+def test_metadata_is_not_guessed_at(tmp_path: Path, change: dict[str, Any]) -> None:
+    zarr.open_group(tmp_path / "in.zarr").array("v", VALUES)
+    edit_json(tmp_path / "in.zarr/v/.zarray", **change)
+    assert f"its {next(iter(change))}" in refused(tmp_path / "in.zarr")
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_attributes_keep_their_types(tmp_path: Path, version: int) -> None:
+    attributes = {"tags": ["a"], "ok": True, "source": {"run": 1}, "none": [], "mixed": [1, "a"]}
+    zarr.open_group(tmp_path / "in.zarr").array("v", VALUES).attrs.update(attributes)
+    out = tmp_path / "out.zarr"
+    run(TARN, "export", imported(tmp_path / "in.zarr"), out, "--zarr-version", version)
+    run(TARN, "export", imported(out), out, "--overwrite")
+    assert attributes.items() <= dict(zarr.open(out / "v").attrs).items()
+
+
+def test_lists_in_the_conventions_attributes(tmp_path: Path) -> None:
+    group = zarr.open_group(tmp_path / "in.zarr")
+    group.array("lat", [50, 51]).attrs["_ARRAY_DIMENSIONS"] = ["x"]
+    group.array("pm2.5", [1.0, -9]).attrs.update(
+        _ARRAY_DIMENSIONS=["x"], coordinates=["lat"], missing_value=[np.nan, -9]
+    )
+    result = through(tmp_path / "in.zarr/pm2.5", variable="pm2.5")[0]
+    np.testing.assert_array_equal(result.v, [1, np.nan])
+    assert result.v.attrs["coordinates"] == "lat" and list(result.lat) == [50, 51]
+
+
+def test_a_fill_value_that_no_attribute_calls_missing_is_reported(tmp_path: Path) -> None:
+    result, warnings = through(write_version_3(tmp_path / "v.zarr", [BYTES], {}, fill_value=-9999))
+    assert (result.v == -9999).all() and "holds -9999" in warnings

@@ -2,7 +2,7 @@
 pkg_check_modules(compression REQUIRED IMPORTED_TARGET blosc libzstd liblz4 zlib)
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp ${PROJECT_SOURCE_DIR}/src/files/zarr_*.cpp)
 foreach(name files/calendar files/classic_length files/decoder caller/dynamic/shape
-             files/labels/variable
+             files/encoding files/labels/variable
              worker/protocol)
   list(APPEND sources ${PROJECT_SOURCE_DIR}/src/${name}.cpp)
 endforeach()

@@ -6,11 +6,13 @@
 #include <zstd.h>
 
 #include "caller/dynamic/array.hpp"
+#include "files/labels/references.hpp"
 
 namespace tarn::labels {
 namespace {
 
-constexpr char kFormatVersion = 1;
+// Version 1 is the same, but has no attributes that are Strings or JsonText.
+constexpr char kFormatVersion = 2;
 // Every listing carries the attributes of every array, so they must stay small.
 constexpr std::size_t kMostInlineBytes = std::size_t{32} << 10;
 constexpr std::size_t kMostFieldBytes = std::size_t{16} << 30;
@@ -49,7 +51,7 @@ bool is_sound(const Field& field) {
 }
 
 Field unpack(const std::string& array_name, std::string_view packed) {
-  if (!packed.empty() && packed.front() != kFormatVersion)
+  if (!packed.empty() && packed.front() != 1 && packed.front() != kFormatVersion)
     fail("the coordinates of \"{}\" are in format {}, which needs a newer Tarn", array_name,
          int{packed.front()});
   packed.remove_prefix(packed.empty() ? 0 : 1);
@@ -107,6 +109,11 @@ bool fits(const Variable& label, const Variable& now, const Variable& imported) 
 
 Attributes store(const Field& field, const std::string& pending_name) {
   Attributes attributes;
+  for (const std::string& name : field.variable.dimensions) {
+    if (name.find(',') != std::string::npos || absl::StripAsciiWhitespace(name).empty() ||
+        absl::StripAsciiWhitespace(name) != name)
+      fail("a dimension's name may not be blank, be padded or have a comma, as \"{}\" does", name);
+  }
   for (const auto& [name, value] : field.variable.attributes) attributes[name] = text_of(value);
   attributes[kDimensionsKey] = fmt::format("{}", fmt::join(field.variable.dimensions, ","));
   const std::string packed = pack(field);
@@ -159,6 +166,9 @@ Field load(const Description& array) {
     const bool unchanged = typed != imported.attributes.end() && text_of(typed->second) == text;
     field.variable.attributes[name] = unchanged ? typed->second : Attribute(text);
   }
+  if (const auto own = imported.attributes.find(kDimensionsKey);
+      own != imported.attributes.end() && imported.dimensions == field.variable.dimensions)
+    field.variable.attributes.insert(*own);
   std::erase_if(field.labels, [&](const auto& entry) {
     return !fits(entry.second.variable, field.variable, imported);
   });

@@ -42,15 +42,30 @@ struct Values {
 
   std::size_t size() const { return bytes.size() / size_of(type); }
   std::vector<Number> numbers() const;
+  // T must be `type`.
+  template <class T>
+  std::span<const T> elements() const {
+    return {reinterpret_cast<const T*>(bytes.data()), size()};
+  }
 };
 
-using Attribute = std::variant<std::string, Values>;
+using Strings = std::vector<std::string>;
+
+// What only Zarr's attributes can be, such as a boolean or an object.
+struct JsonText {
+  std::string text;
+  TARN_FIELDS(text)
+};
+
+using Attribute = std::variant<std::string, Values, Strings, JsonText>;
 using TypedAttributes = std::map<std::string, Attribute>;
 
 // Numbers are in the fewest digits that tell them apart in their type, with spaces between.
+// Strings are a line each.
 std::string text_of(const Attribute& attribute);
 // Empty if there is no such attribute.
 std::string text_of(const TypedAttributes& attributes, const std::string& name);
+// Split at spaces and commas.
 std::vector<std::string> words_of(const TypedAttributes& attributes, const std::string& name);
 
 struct Variable {
@@ -65,7 +80,7 @@ struct Variable {
 // The name of an axis that has none.
 inline std::string default_dimension(std::size_t axis) { return fmt::format("dim_{}", axis); }
 
-// A variable that is small enough to hold: a coordinate, its bounds, or a grid mapping.
+// A variable that describes another and is small enough to hold, such as a coordinate.
 struct Label {
   Variable variable;
   Values values;
@@ -79,11 +94,5 @@ struct Field {
   TypedAttributes file_attributes;
   TARN_FIELDS(variable, labels, file_attributes)
 };
-
-// Takes the names of labels that the field lacks out of the attributes that refer to labels.
-void drop_dangling_references(Field& field);
-
-// The names of the labels that a variable's attributes refer to.
-std::vector<std::string> references_of(const Variable& variable);
 
 }  // namespace tarn::labels

@@ -10,7 +10,8 @@ int main(int /*argc*/, char** argv) {
   const auto field = tarn::open<float, 3>("doubled");
   tarn::forall(field.domain(), [=](Index t, Index y, Index x) { field(t, y, x) *= 2; });
   tarn::export_file("doubled", argv[2]);
-  std::printf("%ld values, by %s, %s\n", tarn::statistics("doubled").count,
-              tarn::dimensions("doubled").front().c_str(),
-              tarn::coordinate("doubled", "time").attributes.at("calendar").c_str());
+  const tarn::Coordinate time = tarn::coordinate("doubled", "time");
+  std::printf("%ld values, by %s, %s, until %ld\n", tarn::statistics("doubled").count,
+              tarn::dimensions("doubled").front().c_str(), time.attributes.at("calendar").c_str(),
+              time.integers.back());
 }

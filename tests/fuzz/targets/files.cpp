@@ -58,7 +58,12 @@ bool read_zarr(std::string_view input) {
     dynamic::Region corner = dynamic::whole(variable->extents);
     for (Index& extent : corner.extents)
       extent = std::min<Index>(extent, corner.extents.size() > 4 ? 1 : 5);
-    files::Decoder(*variable).decode(reader->read(*variable, corner));
+    if (!variable->holds.empty()) {
+      reader->read_text(*variable);
+      return;
+    }
+    files::Warnings warnings;
+    files::Decoder(*variable).decode(reader->read(*variable, corner), warnings);
   });
 }
 
@@ -77,6 +82,9 @@ Inputs zarr_seeds() {
   const std::string index(wire::encode_flat(std::array<std::uint64_t, 2>{0, 12}).text());
   return {old + R"("compressor":{"id":"zstd"},"filters":[{"id":"shuffle","elementsize":2}]})" +
               '\0' + compressed,
+          R"({"zarr_format":2,"shape":[1,1],"chunks":[1,1],"dtype":"|O","order":"C",)"
+          R"("filters":[{"id":"vlen-utf8"}]})"
+          "\0\1\0\0\0\2\0\0\0ab"s,
           old + R"("compressor":{"id":"lz4"}})" + '\0' + "\x0c\0\0\0\xc0"s + values,
           recent + R"([{"name":"transpose","configuration":{"order":[1,0]}},)" + bytes + "]}" +
               '\0' + values,

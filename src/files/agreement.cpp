@@ -1,0 +1,167 @@
+#include "files/agreement.hpp"
+
+#include <cmath>
+
+#include "files/calendar.hpp"
+#include "files/labels/references.hpp"
+
+namespace tarn::files {
+namespace {
+
+using labels::text_of;
+
+// As in "time, lat=90, lon=180".
+std::string shape_text(const Variable& variable, const std::string& time) {
+  std::vector<std::string> axes = variable.dimensions;
+  for (std::size_t axis = 0; axis < axes.size(); ++axis)
+    if (axes[axis] != time) axes[axis] += fmt::format("={}", variable.extents[axis]);
+  return fmt::format("{}", fmt::join(axes, ", "));
+}
+
+// One file may hold as doubles what another holds as floats.
+bool have_same_values(const Values& a, const Values& b) {
+  if (a.type == b.type && a.bytes == b.bytes) return true;
+  const bool as_floats = is_float(a.type) && is_float(b.type) && a.type != b.type;
+  return std::ranges::equal(a.numbers(), b.numbers(), [&](Number x, Number y) {
+    return (std::isnan(x) && std::isnan(y)) ||
+           (as_floats ? static_cast<float>(x) == static_cast<float>(y) : x == y);
+  });
+}
+
+void require_same(const std::string& what, const std::string& a, const std::string& b) {
+  if (a != b) fail(R"(they have the {} "{}" and "{}")", what, a, b);
+}
+
+void require_same(const Variable& a, const Variable& b, const std::string& key) {
+  const auto numbers_in = [&](const Variable& variable) {
+    const auto found = variable.attributes.find(key);
+    return found == variable.attributes.end() ? nullptr : std::get_if<Values>(&found->second);
+  };
+  const Values* x = numbers_in(a);
+  const Values* y = numbers_in(b);
+  if (x == nullptr || y == nullptr || !have_same_values(*x, *y))
+    require_same(a.name + " " + key, text_of(a.attributes, key), text_of(b.attributes, key));
+}
+
+// These change what the same numbers mean. A file may leave them unsaid.
+void require_same_meaning(const Variable& a, const Variable& b) {
+  for (const char* key :
+       {"standard_name", "positive", "flag_values", "flag_masks", "flag_meanings", "compress"})
+    if (a.attributes.contains(key) && b.attributes.contains(key)) require_same(a, b, key);
+}
+
+std::vector<const Variable*> mappings_of(const Field& field) {
+  std::vector<const Variable*> mappings;
+  for (const std::string& name : labels::references_in(field.variable.attributes, "grid_mapping")) {
+    const auto found = field.labels.find(name);
+    if (found != field.labels.end() && found->second.variable.extents.empty())
+      mappings.push_back(&found->second.variable);
+  }
+  return mappings;
+}
+
+// A grid mapping is its attributes. Each library words the same projection's WKT differently, so
+// that is compared only where nothing else defines it.
+void require_same_projection(const Variable& a, const Variable& b) {
+  const bool has_parameters =
+      a.attributes.contains("grid_mapping_name") && b.attributes.contains("grid_mapping_name");
+  for (const Variable* one : {&a, &b}) {
+    for (const auto& [key, value] : one->attributes) {
+      const bool is_prose = key == "long_name" || key == "comment" || key == "history" ||
+                            key == "description" || key == "units" || key == "coordinates";
+      const bool is_wording = key == "crs_wkt" || key == "spatial_ref" ||
+                              (key.ends_with("_name") && key != "grid_mapping_name");
+      const bool is_in_both = a.attributes.contains(key) && b.attributes.contains(key);
+      if (is_prose || (has_parameters && is_wording)) continue;
+      if (is_in_both || std::holds_alternative<Values>(value)) require_same(a, b, key);
+    }
+  }
+}
+
+// Such as the time at which each file's forecast began, or ERA5's edition of each month.
+bool describes_one_file(const std::string& name) {
+  return name.starts_with("forecast_") || name == "expver";
+}
+
+// Whether a label only goes with the values, and does not say where they are.
+bool is_ancillary(const Field& field, const std::string& name) {
+  const auto is_in = [&](const char* key) {
+    return std::ranges::count(labels::references_in(field.variable.attributes, key), name) > 0;
+  };
+  return (is_in("ancillary_variables") || is_in("cell_measures")) && !is_in("coordinates");
+}
+
+}  // namespace
+
+void Agreement::check(const Described& other) {
+  Field& model = model_.field;
+  const Field& field = other.field;
+  require_same("dimensions", shape_text(model.variable, time_), shape_text(field.variable, time_));
+  const auto [units, calendar] = units_and_calendar(model, model.variable);
+  const auto [other_units, other_calendar] = units_and_calendar(field, field.variable);
+  require_same("units", units, other_units);
+  if (has_origin(units)) require_same("calendars", calendar, other_calendar);
+  require_same_meaning(model.variable, field.variable);
+  for (const std::string& name : model.variable.dimensions) {
+    if (model.labels.contains(name) != field.labels.contains(name) ||
+        model_.texts.contains(name) != other.texts.contains(name))
+      fail("only one has the coordinate \"{}\"", name);
+  }
+  const std::vector<const Variable*> mappings = mappings_of(model);
+  const std::vector<const Variable*> other_mappings = mappings_of(field);
+  for (std::size_t k = 0; k < std::min(mappings.size(), other_mappings.size()); ++k)
+    require_same_projection(*mappings[k], *other_mappings[k]);
+
+  for (const auto& [name, label] : model.labels)
+    if (!field.labels.contains(name)) unshared_.insert(name);
+  for (const auto& [name, label] : field.labels) {
+    const auto [known, is_new] = model.labels.try_emplace(name, label);
+    if (is_new) unshared_.insert(name);
+    if (is_new || std::ranges::count(other_mappings, &label.variable) > 0) continue;
+    try {
+      check_label(known->second, field, label);
+    } catch (const Error&) {
+      if (!is_ancillary(field, name)) throw;
+      unshared_.insert(name);
+    }
+  }
+  if (mappings.empty() && !other_mappings.empty())
+    model.variable.attributes["grid_mapping"] = field.variable.attributes.at("grid_mapping");
+  check_texts(other.texts);
+}
+
+void Agreement::check_label(const Label& label, const Field& field, const Label& other) {
+  const std::string& name = label.variable.name;
+  const auto [units, calendar] = units_and_calendar(model_.field, label.variable);
+  const auto [other_units, other_calendar] = units_and_calendar(field, other.variable);
+  const bool is_time = has_origin(units) && has_origin(other_units);
+  if (label.variable.extents.empty() && (is_time || describes_one_file(name))) {
+    if (units != other_units || calendar != other_calendar ||
+        !have_same_values(label.values, other.values))
+      unshared_.insert(name);
+    return;
+  }
+  require_same(name + " dimensions", shape_text(label.variable, time_),
+               shape_text(other.variable, time_));
+  require_same("calendars", calendar, other_calendar);
+  require_same_meaning(label.variable, other.variable);
+  const bool changes = std::ranges::count(label.variable.dimensions, time_) > 0;
+  if (!changes || !is_time) require_same(name + " units", units, other_units);
+  const bool is_mapping = label.variable.attributes.contains("grid_mapping_name");
+  if (is_mapping) require_same_projection(label.variable, other.variable);
+  if (!changes && !is_mapping && !have_same_values(label.values, other.values))
+    fail("they have different values of the coordinate \"{}\"", name);
+}
+
+void Agreement::check_texts(const std::map<std::string, Text>& texts) {
+  for (const auto& [name, text] : texts) {
+    if (std::ranges::count(text.dimensions, time_) > 0 || describes_one_file(name)) continue;
+    const auto [known, is_new] = model_.texts.try_emplace(name, text);
+    if (is_new) continue;
+    if (!text.lines || !known->second.lines)
+      fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
+    if (known->second != text) fail("they have different values of the coordinate \"{}\"", name);
+  }
+}
+
+}  // namespace tarn::files

@@ -1,0 +1,55 @@
+// How a variable's values are stored, as its attributes tell by the CF and NetCDF conventions.
+#pragma once
+
+#include <cmath>
+#include <limits>
+
+#include "files/dataset.hpp"
+
+namespace tarn::files {
+
+struct Range {
+  Number least = -std::numeric_limits<Number>::infinity();
+  Number most = std::numeric_limits<Number>::infinity();
+
+  bool excludes(Number number) const { return number < least || number > most; }
+  bool is_bounded() const { return !std::isinf(least) || !std::isinf(most); }
+};
+
+struct Encoding {
+  ElementType stored_type = ElementType::float64;  // Unsigned, if the attributes say so.
+  ElementType type = ElementType::float64;  // A float, if values are packed or can be missing.
+  std::optional<Number> scale;
+  std::optional<Number> offset;
+  std::vector<Number> missing;
+  Range stored_range;
+  Range unpacked_range;
+  // The two ranges are two readings of the same limits, and the file does not tell which is meant.
+  bool range_is_ambiguous = false;
+  // A stored value that may be data or a cell never written. It may be among `missing`.
+  std::optional<Number> ambiguous_fill;
+
+  bool is_packed() const { return scale || offset; }
+  // The stored values that an attribute's numbers stand for.
+  std::vector<Number> as_stored(const Values& values, ElementType declared_type) const;
+};
+
+// Throws if an attribute that decoding needs is not a number.
+Encoding encoding_of(const Stored& variable);
+
+// Leaves out those that tell how values are stored, which are untrue of decoded ones.
+TypedAttributes without_encoding(TypedAttributes attributes);
+
+template <class T>
+bool can_hold(Number number) {
+  if constexpr (std::is_floating_point_v<T>) {
+    return std::isnan(number) || static_cast<T>(number) == number;
+  } else {
+    return number >= std::numeric_limits<T>::lowest() && number <= std::numeric_limits<T>::max() &&
+           std::trunc(number) == number;
+  }
+}
+
+bool holds_exactly(ElementType type, Number number);
+
+}  // namespace tarn::files

@@ -1,0 +1,250 @@
+#include "files/label_reader.hpp"
+
+#include "files/calendar.hpp"
+#include "files/decoder.hpp"
+#include "files/labels/references.hpp"
+
+namespace tarn::files {
+namespace {
+
+// An ancillary variable, such as an error or a flag, is data, and often as large as the array.
+constexpr Index kMostAncillaryBytes = Index{16} << 20;
+
+// The paths that a reference may mean, nearest first (CF 2.7).
+std::vector<std::string> paths_for(const std::string& user, const std::string& reference) {
+  std::vector<std::string> paths;
+  for (Path group = Path(user).parent_path();; group = group.parent_path()) {
+    paths.push_back((group / reference).lexically_normal().relative_path());
+    if (group.empty()) return paths;
+  }
+}
+
+bool is_monotonic(const std::vector<Number>& numbers) {
+  return std::ranges::adjacent_find(numbers, std::greater_equal()) == numbers.end() ||
+         std::ranges::adjacent_find(numbers, std::less_equal()) == numbers.end();
+}
+
+bool has_missing(const Values& stored, const Encoding& encoding) {
+  return with_element_type(stored.type, [&]<class T>(T) {
+    return std::ranges::any_of(stored.elements<T>(), [&](Number number) {
+      return encoding.stored_range.excludes(number) ||
+             std::ranges::count(encoding.missing, number) > 0;
+    });
+  });
+}
+
+// What may mark a label's values as missing.
+struct Masking {
+  bool by_limits = true;
+  bool by_fill = true;
+  bool by_zero = true;
+};
+
+Label decoded(Stored stored, Values values, const Masking& masking, Warnings& warnings) {
+  TypedAttributes& attributes = stored.attributes;
+  if (!masking.by_limits) {
+    // The limits may be all that says that the values are unsigned.
+    if (encoding_of(stored).stored_type > stored.type) attributes["_Unsigned"] = "true";
+    for (const char* name : {"valid_min", "valid_max", "valid_range"}) attributes.erase(name);
+  }
+  if (const auto fill = std::exchange(stored.default_fill, std::nullopt);
+      fill && fill->means_missing)
+    attributes.try_emplace("_FillValue", fill->value);
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    if (!masking.by_fill || (!masking.by_zero && labels::text_of(attributes, name) == "0"))
+      attributes.erase(name);
+  }
+  const Decoder decoder(stored);
+  const Encoding& encoding = decoder.encoding();
+  Variable variable = decoder.describe(stored);
+  // All the values are at hand, so integers stay integers unless one is missing.
+  values.type = encoding.stored_type;
+  if (is_float(stored.type) || encoding.is_packed() || has_missing(values, encoding))
+    values = decoder.decode(std::move(values), warnings);
+  variable.type = values.type;
+  return {std::move(variable), std::move(values)};
+}
+
+// Bounds are in their coordinate's units and calendar (CF 7.1), even if they state only a part.
+void inherit_time_units(const Variable& coordinate, Variable& bounds) {
+  if (!has_origin(labels::text_of(coordinate.attributes, "units"))) return;
+  if (!has_origin(labels::text_of(bounds.attributes, "units"))) bounds.attributes.erase("units");
+  bounds.attributes.erase("calendar");
+  if (bounds.attributes.contains("units") && coordinate.attributes.contains("calendar"))
+    bounds.attributes["calendar"] = coordinate.attributes.at("calendar");
+}
+
+class LabelReader {
+ public:
+  LabelReader(const Reader& reader, const Stored& main, Warnings& warnings)
+      : reader_(reader), main_(main), warnings_(warnings) {
+    add_dimensions(main);
+    kept_[main.name] = "";
+  }
+
+  Described read(Variable variable) && {
+    Field& field = result_.field;
+    Path group;
+    field.file_attributes = without_encoding(reader_.attributes(""));
+    for (const Path& part : Path(main_.name).parent_path()) {
+      group /= part;
+      for (auto& [name, value] : without_encoding(reader_.attributes(group)))
+        field.file_attributes[name] = std::move(value);
+    }
+    for (const std::string& dimension : main_.dimensions) read_axis(dimension);
+    follow_references(main_.name, variable, {});
+    field.variable = std::move(variable);
+    return std::move(result_);
+  }
+
+ private:
+  struct Dimension {
+    Index extent = 0;
+    int id = 0;
+  };
+
+  static Dimension dimension_of(const Stored& variable, std::size_t axis) {
+    return {variable.extents[axis],
+            variable.dimension_ids.empty() ? 0 : variable.dimension_ids[axis]};
+  }
+
+  void add_dimensions(const Stored& variable) {
+    for (std::size_t axis = 0; axis < variable.dimensions.size(); ++axis)
+      dimensions_.try_emplace(variable.dimensions[axis], dimension_of(variable, axis));
+  }
+
+  // Whether it has another dimension of the same name as one of the field's.
+  bool has_namesake_of(const Stored& variable, const std::string& name) const {
+    for (std::size_t axis = 0; axis < variable.dimensions.size(); ++axis) {
+      if (variable.dimensions[axis] == name &&
+          dimension_of(variable, axis).id != dimensions_.at(name).id)
+        return true;
+    }
+    return false;
+  }
+
+  // A dimension's coordinate may be in any group, if the format can tell that it is that one's.
+  void read_axis(const std::string& dimension) {
+    std::vector<std::string> paths = paths_for(main_.name, dimension);
+    if (!main_.dimension_ids.empty()) {
+      std::ranges::copy_if(reader_.names(), std::back_inserter(paths),
+                           [&](const Path& path) { return path.filename() == dimension; });
+    }
+    for (const std::string& path : paths) {
+      const std::optional<Stored> stored = reader_.find(path);
+      if (!stored || has_namesake_of(*stored, dimension) ||
+          (!main_.dimension_ids.empty() && std::ranges::count(stored->dimensions, dimension) == 0))
+        continue;
+      keep(*stored, "", {.by_limits = false});
+      return;
+    }
+  }
+
+  void follow_references(const std::string& path, Variable& variable, const Masking& masking) {
+    const auto follow = [&](const std::string& key, const std::string& reference) -> std::string {
+      try {
+        return follow_reference(path, variable, key, reference, masking);
+      } catch (const Error& error) {
+        // The values can be placed without these.
+        if (key != "ancillary_variables" && key != "cell_measures" && key != "formula_terms") throw;
+        warnings_.add("the variable \"{}\" was not kept: {}", reference, error.what());
+        return "";
+      }
+    };
+    labels::rename_references(variable.attributes, follow);
+  }
+
+  // Returns the name by which `user`, which is at `path`, is to refer to the variable from now on.
+  std::string follow_reference(const std::string& path, const Variable& user,
+                               const std::string& key, const std::string& reference,
+                               const Masking& masking) {
+    const bool is_bounds = key == "bounds" || key == "climatology";
+    for (const std::string& candidate : paths_for(path, reference)) {
+      const std::optional<Stored> stored = reader_.find(candidate);
+      if (!stored) continue;
+      const bool is_mapping = key == "grid_mapping" && stored->extents.empty();
+      std::string name =
+          keep(*stored, key, is_bounds ? masking : Masking{!is_mapping, !is_mapping});
+      const auto kept = result_.field.labels.find(name);
+      if (is_bounds && kept != result_.field.labels.end())
+        inherit_time_units(user, kept->second.variable);
+      return name;
+    }
+    if (key != "cell_measures") return "";
+    declare_external(reference);
+    return reference;
+  }
+
+  // Cell areas are often in a file of their own (CF 2.6.3).
+  void declare_external(const std::string& name) {
+    TypedAttributes& attributes = result_.field.file_attributes;
+    std::vector<std::string> names = labels::words_of(attributes, "external_variables");
+    if (std::ranges::count(names, name) > 0) return;
+    names.push_back(name);
+    attributes["external_variables"] = fmt::format("{}", fmt::join(names, " "));
+  }
+
+  // Why a variable can't be a label, or nothing.
+  std::string misfit(const Stored& label, const std::string& key) const {
+    const std::string name = Path(label.name).filename();
+    if (std::ranges::any_of(kept_, [&](const auto& entry) { return entry.second == name; }))
+      return "another has the same name";
+    const Index most = key == "ancillary_variables" ? kMostAncillaryBytes : kMostLabelBytes;
+    if (dynamic::count_of(label.extents) * static_cast<Index>(size_of(label.type)) > most)
+      return fmt::format("it is over {} MiB. Import it as an array of its own", most >> 20);
+    for (std::size_t axis = 0; axis < label.dimensions.size(); ++axis) {
+      const std::string& dimension = label.dimensions[axis];
+      const auto known = dimensions_.find(dimension);
+      if (known == dimensions_.end()) continue;
+      if (known->second.extent != label.extents[axis])
+        return fmt::format("its dimension {} has another length", dimension);
+      if (has_namesake_of(label, dimension))
+        return fmt::format("its dimension {} is another group's", dimension);
+      if (dimension == labels::default_dimension(axis) && name != dimension &&
+          label.extents.size() < main_.extents.size() &&
+          std::ranges::count(main_.extents, label.extents[axis]) > 1)
+        return "its dimensions have no names to tell which axes it lies along";
+    }
+    return {};
+  }
+
+  // Reads a label that the attribute `key` names, once. Returns its name, or "" if it is not kept.
+  std::string keep(const Stored& stored, const std::string& key, Masking masking) {
+    if (const auto known = kept_.find(stored.name); known != kept_.end()) return known->second;
+    std::string name = Path(stored.name).filename();
+    std::string reason = misfit(stored, key);
+    if (reason.empty() && !stored.holds.empty()) {
+      if (key != "ancillary_variables") result_.texts.emplace(name, reader_.read_text(stored));
+      reason = "it does not hold numbers";
+    }
+    if (!reason.empty()) {
+      warnings_.add("the coordinate \"{}\" was not kept, as {}", stored.name, reason);
+      return kept_[stored.name] = "";
+    }
+    Values values = reader_.read(stored, dynamic::whole(stored.extents));
+    // Many Zarr stores have a fill value of 0 throughout, and an axis that passes through 0.
+    if (key.empty()) masking.by_zero = !is_monotonic(values.numbers());
+    Label label = decoded(stored, std::move(values), masking, warnings_);
+    kept_[stored.name] = name;
+    add_dimensions(stored);
+    follow_references(stored.name, label.variable, masking);
+    result_.field.labels.emplace(name, std::move(label));
+    return name;
+  }
+
+  const Reader& reader_;
+  const Stored& main_;
+  Warnings& warnings_;
+  std::map<std::string, Dimension> dimensions_;
+  std::map<std::string, std::string> kept_;  // The name that each path met so far was given.
+  Described result_;
+};
+
+}  // namespace
+
+Described read_labels(const Reader& reader, const Stored& main, Variable decoded,
+                      Warnings& warnings) {
+  return LabelReader(reader, main, warnings).read(std::move(decoded));
+}
+
+}  // namespace tarn::files

@@ -1,0 +1,22 @@
+// Finds and reads the variables that describe another: its coordinates, and those that it names.
+#pragma once
+
+#include "files/dataset.hpp"
+#include "files/warnings.hpp"
+
+namespace tarn::files {
+
+constexpr Index kMostLabelBytes = Index{256} << 20;
+
+// A field as one file has it.
+struct Described {
+  Field field;
+  std::map<std::string, Text> texts;  // The labels that are not numbers.
+};
+
+// Gives `decoded`, which describes `main`, its labels and its file's attributes. All of them move
+// to one group, and references follow. Warns of each label that the file has but can't be kept.
+Described read_labels(const Reader& reader, const Stored& main, Variable decoded,
+                      Warnings& warnings);
+
+}  // namespace tarn::files
