@@ -13,6 +13,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
+#include <ctime>
 
 #include "worker/ambient/ambient.hpp"
 
@@ -150,6 +151,18 @@ TARN_INTERPOSE(char*, getenv, (const char* name),
                return check_variable(caller, name) ? real(name) : nullptr)
 TARN_INTERPOSE(char*, secure_getenv, (const char* name),
                return check_variable(caller, name) ? real(name) : nullptr)
+
+#define TARN_BUFFERED(Result, name, parameters, arguments)                                         \
+  TARN_INTERPOSE(Result, name, parameters,                                                         \
+                 if (Ambient* ambient = ambient_of(caller)) ambient->ask_for_serial(               \
+                     "the body calls " #name ", whose buffer all threads share. Use " #name "_r"); \
+                 return real arguments)
+
+TARN_BUFFERED(std::tm*, gmtime, (const std::time_t* time), (time))
+TARN_BUFFERED(std::tm*, localtime, (const std::time_t* time), (time))
+TARN_BUFFERED(char*, ctime, (const std::time_t* time), (time))
+TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
+TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
 
 #define TARN_PATH(Result, name, parameters, arguments) \
   TARN_INTERPOSE(Result, name, parameters, return checked_path(caller, path, real arguments))

@@ -296,6 +296,16 @@ TEST_F(Ambient, TheTimeZoneIsTheCallers) {
   }
 }
 
+TEST_F(Ambient, TheCLibrarysBuffersAreNotShared) {
+  const auto day = [](const auto& a, Index i) {
+    const std::time_t time = i * 86'400;
+    const std::tm* parts = std::gmtime(&time);
+    const double read = a(far(i));
+    return read + parts->tm_yday;
+  };
+  EXPECT_THAT(expect_as_plain(day), HasSubstr("gmtime_r"));
+}
+
 TEST_F(Ambient, TheLocaleIsTheCallers) {
   const auto width = [](const auto& /*a*/, Index) { return MB_CUR_MAX; };
   for (const char* locale : {"C.UTF-8", "C"}) {

@@ -1,0 +1,48 @@
+# The state of a body's thread and process
+
+## Problem
+
+Six small programs gave other numbers than a plain loop, with no error. An abandoned iteration kept half of its changes to
+a `thread_local` table. A shipped `on` lost those variables, `errno` and the rounding mode. A helper thread wrote into a
+stack that had been moved aside. What `main` had set stayed behind, and `rand()` made a step save other values than it
+had summed.
+
+## Writes to `thread_local` variables
+
+Each suspended iteration used to get a set of its own. That makes scratch space work, and makes a counter or a generator
+silently wrong. The question was whether the two can be told apart.
+
+| option | verdict |
+|---|---|
+| see whether an iteration reads before it writes | reasoned only. It needs a trap for each access, and `vector::assign` reads the old capacity, so it would still reject the commonest scratch space |
+| run each iteration twice, from a new and from a used state | reasoned only. Twice the cost, and it misses a flag that one iteration sets and a distant one reads |
+| run stretches from a guessed state, and again from the state that the one before left | reasoned only. Sound, but heap addresses keep states from ever comparing equal |
+| stay parallel if each iteration puts back what it found | reasoned only. It helps few bodies, and needs a comparison and a copy for each iteration |
+| **any write makes the loop serial** | chosen. The cure is a local variable, which costs nothing |
+
+The price is real: a body with scratch space went from 0.5–0.7 ns an iteration on six threads to 5.7–6.2 ns on one, and a stencil
+with such a body now fails.
+
+Comparing the variables only where an iteration moves looked enough at first. It is not: one iteration may leave a value that
+the next uses, clears, and is then abandoned. Comparing after every iteration would have cost each loop of a program with
+any `thread_local` its vectorised form. Write-protection costs nothing, once the linker has been made to give those
+variables whole pages. A library's can't be given any, and are compared, at about 3 ns an iteration.
+
+## Floating-point modes
+
+Reading MXCSR takes 5.3 ns on an EPYC, and an abandoned read would need it twice. So `<cfenv>` is interposed, and
+the register is read only in a program whose code holds the bytes of `ldmxcsr`. A false match costs only that time.
+
+The runtime runs under the caller's modes too, since exact sums already ignore them and `tarn::lanes` computes outside
+fibers. Traps therefore stay behind.
+
+## The environment
+
+Sending it would give the right answer, but would put a user's tokens in the memory of every shared node. Only hashes of
+the names travel, so that a body can be told that a variable is unset, as most that libraries ask for are. The time
+zone travels as its file, because a node without `tzdata` silently uses UTC.
+
+## `rand()`
+
+A serial loop could give its numbers, if the state went both ways. But that would make the commonest way to perturb a field run on one
+thread, and can't help `random_device`. It is refused, and `tarn::Random` is offered.
