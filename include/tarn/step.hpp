@@ -34,12 +34,13 @@ StepOptions exclusive(const Arrays&... arrays) {
 
 // Gives the step the caller's own call ID. A step of this name is saved at most once, by any
 // program, so a program that is run again skips those that were saved. Names are kept for at least
-// 24 hours.
+// 24 hours. One lapses once all the arrays that its step wrote have been removed. If only some
+// have, the step throws.
 inline StepOptions named(CallName name) { return {{}, std::move(name)}; }
 
 // Runs `closure` once, here, and saves all that it wrote on this thread, or nothing if it throws.
 // Each loop and element operation sees those before it, and nobody else sees any until the step
-// returns. A step inside a step is part of the outer one, and takes no options.
+// returns. A step inside a step takes no options, and is saved with the outer one unless it throws.
 //
 // Throws Conflict if another program changed a block that the step read. Returns false if a step of
 // this name had been saved already, in which case this one wrote nothing.

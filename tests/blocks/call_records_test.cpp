@@ -70,6 +70,43 @@ TEST_F(Calls, ANameIsAppliedOnceAndRememberedForAWeek) {
   EXPECT_EQ(state.calls().find_name("cycle"), std::nullopt);
 }
 
+TEST_F(Calls, ANameLapsesWithTheLastArrayThatItsCallWrote) {
+  const auto commit = [](std::uint32_t number, std::set<ArrayId> wrote) {
+    return Decide{kHome, call(number), 0, true, "day", {}, std::move(wrote)};
+  };
+  succeed(commit(1, {ArrayId{50}, ArrayId{51}}));
+  EXPECT_EQ(state.use_of("day"), NameUse::kApplied);
+  succeed(DropArray{kHome, ArrayId{50}});
+  restart();
+  EXPECT_EQ(state.use_of("day"), NameUse::kPartlyLapsed);
+  EXPECT_EQ(code_of(commit(2, {})), Code::kExists);
+  succeed(DropArray{kHome, ArrayId{51}});
+  EXPECT_EQ(state.use_of("day"), NameUse::kLapsed);
+  EXPECT_EQ(value_of(Settle{kHome, {}, "day"}), 1U);
+
+  pass_hours(20);
+  succeed(CommitAlone{kHome, part(call(3), patching(0, 3)), "day", {kArray}});
+  EXPECT_EQ(element(0), 3U);
+  pass_hours(7 * 24);
+  EXPECT_EQ(state.use_of("day"), NameUse::kApplied);
+}
+
+TEST_F(Calls, EntriesOfFormatTwoAreRead) {
+  const auto in_format_two = [](const Buffer& bytes, std::size_t last_list) {
+    return flatten(
+        {wire::encode_flat(kOlderFormatVersion), bytes.slice(1, bytes.size() - 1 - last_list)});
+  };
+  constexpr std::size_t kEmptyList = 8;
+  for (const auto& [entry, last_list] : std::vector<std::pair<Entry, std::size_t>>{
+           {Decide{kHome, call(1), 0, true, "a", {kOther}}, kEmptyList},
+           {CommitAlone{kHome, part(call(2), patching(0, 1)), "b"}, kEmptyList},
+           {Settle{kHome, {}, "c"}, 0}}) {
+    const auto read = decode_versioned<Entry>(in_format_two(encode_versioned(entry), last_list));
+    ASSERT_TRUE(read.ok());
+    EXPECT_EQ(encode_versioned(*read), encode_versioned(entry));
+  }
+}
+
 TEST_F(Calls, AnAbortLeavesItsNameFreeAndSettlingDoesNot) {
   succeed(Decide{kHome, call(1), 0, false, "a"});
   EXPECT_EQ(value_of(Decide{kHome, call(2), 0, true, "a"}), 1U);

@@ -36,7 +36,7 @@ TEST_F(History, AnUnknownFormatIsRefusedAndChangesNothing) {
   for (std::size_t size = 0; size < saved.size(); ++size) {
     EXPECT_FALSE(state.restore(9, Buffer::copy_of(saved.substr(0, size))).ok());
   }
-  saved[0] = kStateFormatVersion + 1;
+  saved[0] = kFormatVersion + 1;
   EXPECT_EQ(state.restore(9, Buffer::copy_of(saved)).code(), Code::kInvalid);
   EXPECT_EQ(element(0), 5U);
 }
@@ -46,7 +46,7 @@ TEST_F(History, AStateInFormat2Opens) {
   const Buffer present = state.save();
   std::string old(present.text());
   old[0] = 2;
-  old.resize(old.size() - wire::encode_flat(std::vector<Versions::Old>()).size());
+  old.resize(old.size() - 2 * wire::encode_flat(std::vector<Versions::Old>()).size());
   succeed(put(call(2), 0, 6));
   ASSERT_TRUE(state.restore(9, Buffer::copy_of(old)).ok());
   EXPECT_EQ(element(0), 5U);

@@ -64,9 +64,9 @@ class Release : public StoreTest {
     expect_array(caller, "zeros", 100, [](Index) { return 0; });
     EXPECT_EQ(run(caller, &Client::open, "field")->attributes.at("units"), "K");
     EXPECT_EQ(run(caller, &Client::list, "")->size(), 5);
-    EXPECT_THAT(run(caller, &Client::was_applied, "first"), Gives(true));
-    EXPECT_THAT(run(caller, &Client::was_applied, "second"), Gives(true));
-    EXPECT_THAT(run(caller, &Client::was_applied, "third"), Gives(false));
+    EXPECT_THAT(run(caller, &Client::use_of_name, "first"), Gives(blocks::NameUse::kApplied));
+    EXPECT_THAT(run(caller, &Client::use_of_name, "second"), Gives(blocks::NameUse::kApplied));
+    EXPECT_THAT(run(caller, &Client::use_of_name, "third"), Gives(blocks::NameUse::kFree));
   }
 };
 

@@ -240,13 +240,23 @@ TEST_F(Transactions, OwnBlindPatchesAreNoChangeButWhatTheyCoverIs) {
 }
 
 TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
-  EXPECT_THAT(run(ann, &Client::was_applied, "cycle 1"), Gives(false));
+  EXPECT_THAT(run(ann, &Client::use_of_name, "cycle 1"), Gives(blocks::NameUse::kFree));
   EXPECT_THAT(run(ann, &Client::commit, setting_both(1, "cycle 1")), IsOk());
-  EXPECT_THAT(run(ann, &Client::was_applied, "cycle 1"), Gives(true));
+  EXPECT_THAT(run(ann, &Client::use_of_name, "cycle 1"), Gives(blocks::NameUse::kApplied));
   EXPECT_EQ(run(ann, &Client::commit, setting_both(2, "cycle 1")).code(), Code::kExists);
   EXPECT_THAT(run(ann, &Client::settle, "cycle 2"), Gives(false));
   EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kInvalid);
   EXPECT_THAT(get(bob, array, kRight), Gives(1));
+}
+
+TEST_F(Transactions, AnUnknownOutcomeUnderAReusedNameCarriesItsOwnId) {
+  ann.tap.lose_requests = {blocks::Decide::kMethod};
+  Commit commit = setting_both(8, "cycle 1");
+  commit.naming.is_reused = true;
+  const Status lost = run(ann, &Client::commit, std::move(commit)).status();
+  ASSERT_EQ(lost.code, Code::kOutcomeUnknown);
+  EXPECT_NE(call_in(lost), "cycle 1");
+  EXPECT_THAT(run(ann, &Client::settle, call_in(lost)), Gives(false));
 }
 
 TEST_F(Transactions, ACommitStandsThoughItsCallerNeverResolvesIt) {

@@ -18,6 +18,8 @@ struct Saving::State {
 namespace library {
 namespace {
 
+using blocks::NameUse;
+
 constexpr std::string_view kStep = "a step";
 
 // A step waits to begin while more than this many are being saved, which bounds their memory.
@@ -82,17 +84,28 @@ std::shared_ptr<loops::Chain> chain_for(loops::Program& program, const StepOptio
   return std::make_shared<loops::Chain>(program, loops::Reach{}, std::move(locked));
 }
 
+NameUse use_of(loops::Program& program, const std::string& name) {
+  const std::string what = fmt::format("the step named \"{}\"", name);
+  const NameUse use =
+      checked(what, program.connection->ask<NameUse>([&](store::Client& store, auto done) {
+        store.use_of_name(name, std::move(done));
+      }));
+  if (use == NameUse::kPartlyLapsed)
+    raise(what, fault(Code::kInvalid,
+                      "it was saved before, and some of the arrays that it wrote have since been "
+                      "removed, but not all. So it can neither be skipped nor run again, and has "
+                      "written nothing. Remove the others too, or give it a new name"));
+  return use;
+}
+
 Ran run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                 const std::function<void()>& closure) {
-  const auto was_applied = [&](store::Client& store, auto done) {
-    store.was_applied(options.name, std::move(done));
-  };
-  if (!options.name.empty() && checked(kStep, program.connection->ask<bool>(was_applied)))
-    return {};
+  const NameUse use = options.name.empty() ? NameUse::kFree : use_of(program, options.name);
+  if (use == NameUse::kApplied) return {};
 
   const std::shared_ptr<loops::Chain> chain = chain_for(program, options);
-  Result<std::shared_ptr<loops::Step>> step =
-      chain->begin({.name = options.name, .overlapped = overlapped});
+  Result<std::shared_ptr<loops::Step>> step = chain->begin(
+      {.name = options.name, .overlapped = overlapped, .name_has_lapsed = use == NameUse::kLapsed});
   if (!step.ok() && this_thread.last_save) this_thread.last_save->told = true;
   loops::OpenStep open(*chain, *checked(kStep, step));
   this_thread.step = &open;
@@ -106,6 +119,16 @@ Ran run_closure(loops::Program& program, const StepOptions& options, bool overla
   }
   this_thread.step = nullptr;
   return {chain, *step};
+}
+
+void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
+  loops::OpenStep::Mark mark = checked(kStep, outer.mark());
+  try {
+    closure();
+  } catch (...) {
+    outer.roll_back(std::move(mark));
+    throw;
+  }
 }
 
 }  // namespace
@@ -153,7 +176,7 @@ bool step(const StepOptions& options, const std::function<void()>& closure) {
     if (!options.locked.empty() || !options.name.empty())
       throw Error(
           "a step inside a step can't be exclusive or named. Give the options to the outer one");
-    closure();
+    library::run_within(*this_thread.step, closure);
     return true;
   }
   const library::Ran ran = library::run_closure(program, options, false, closure);

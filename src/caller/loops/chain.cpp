@@ -52,6 +52,12 @@ Status lost_snapshot() {
                "Run the step again");
 }
 
+Outcome writes_in(const Outcome& outcome) {
+  return {.overwritten = outcome.overwritten,
+          .groups_written = outcome.groups_written,
+          .arrays_written = outcome.arrays_written};
+}
+
 }  // namespace
 
 struct Chain::Setbacks {
@@ -185,9 +191,24 @@ void Chain::record(Step& step, const Outcome& outcome) {
     effects.read[array].add(own == effects.overwritten.end() ? blocks
                                                              : blocks.without(own->second));
   }
-  effects.add({.overwritten = outcome.overwritten,
-               .groups_written = outcome.groups_written,
-               .arrays_written = outcome.arrays_written});
+  effects.add(writes_in(outcome));
+}
+
+Savepoint Chain::savepoint(const Step& step) {
+  const Lock lock(mutex_);
+  return {step.operations.size(), step.kept_bytes, step.spent, writes_in(step.effects)};
+}
+
+bool Chain::roll_back(Step& step, Savepoint savepoint) {
+  const Lock lock(mutex_);
+  if (step.operations.size() == savepoint.operations) return false;
+  while (step.operations.size() > savepoint.operations) step.operations.pop_back();
+  step.kept_bytes = savepoint.kept_bytes;
+  step.spent = savepoint.spent;
+  savepoint.written.read = std::move(step.effects.read);
+  step.effects = std::move(savepoint.written);
+  crew_ = nullptr;
+  return true;
 }
 
 Status Chain::save(Step& step) {
@@ -246,6 +267,7 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
 
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.lock_id()};
+  if (!step.name.empty()) commit.naming = {step.effects.arrays_written, step.name_has_lapsed};
   outcome.status = connection
                        .ask([&](store::Client& store, auto done) {
                          store.commit(std::move(commit), std::move(done));

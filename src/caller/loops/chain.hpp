@@ -19,6 +19,7 @@ struct Step {
   std::string name;
   bool overlapped = false;  // Another step may begin before it is saved.
   bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
+  bool name_has_lapsed = false;
 
   // The chain keeps the rest.
   std::uint32_t number = 0;
@@ -29,6 +30,14 @@ struct Step {
   worker::Outcome effects;
   std::uint32_t after = 0;  // Above its launches, in the present workspace.
   Status fate;              // Why it can't be saved.
+};
+
+// What a step had written at some moment.
+struct Savepoint {
+  std::size_t operations = 0;
+  std::size_t kept_bytes = 0;
+  Duration spent{};
+  worker::Outcome written;  // Step::effects, without the reads.
 };
 
 // One thread runs the steps, while others may save earlier ones.
@@ -47,6 +56,11 @@ class Chain {
   Result<worker::Outcome> run(Step& step, Operation operation);
   Status read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
               const Crew::TakeBlock& take);
+
+  Savepoint savepoint(const Step& step);
+  // Drops the step's later writes. What it has read since still counts, as the closure has seen it.
+  // Returns whether there were any.
+  bool roll_back(Step& step, Savepoint savepoint);
 
   // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
   Status save(Step& step);

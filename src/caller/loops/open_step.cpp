@@ -11,6 +11,7 @@ using detail::Bits;
 
 constexpr std::size_t kMostBufferedWrites = std::size_t{1} << 20;
 constexpr std::size_t kMostLaterTerms = std::size_t{1} << 22;
+constexpr std::size_t kMostMarkedWrites = 256;  // About what can be copied in a few microseconds.
 constexpr std::size_t kMostCachedBytes = std::size_t{1} << 30;
 constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 
@@ -132,6 +133,24 @@ Status OpenStep::flush() {
                    [&](const auto& entry) { return std::get<0>(entry.first) == done; });
   }
   return {};
+}
+
+// A few buffered writes are cheaper to copy than to pass on.
+Result<OpenStep::Mark> OpenStep::mark() {
+  std::size_t buffered = writes_.entries().size();
+  for (const auto& [element, terms] : later_terms_) buffered += terms.size();
+  if (buffered > kMostMarkedWrites) {
+    if (Status status = flush(); !status.ok()) return status;
+  }
+  return Mark{chain_.savepoint(step_), writes_, later_terms_};
+}
+
+void OpenStep::roll_back(Mark mark) {
+  writes_ = std::move(mark.writes);
+  later_terms_ = std::move(mark.later_terms);
+  if (!chain_.roll_back(step_, std::move(mark.savepoint))) return;
+  cache_.clear();
+  cached_bytes_ = 0;
 }
 
 Status OpenStep::flush_writes() {

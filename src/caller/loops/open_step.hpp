@@ -10,6 +10,9 @@ namespace tarn::loops {
 
 class OpenStep {
  public:
+  using Element = std::tuple<Slot, BlockNumber, std::uint32_t>;
+  using LaterTerms = absl::flat_hash_map<Element, std::vector<detail::Bits>>;
+
   OpenStep(Chain& chain, Step& step) : chain_(chain), step_(step) {}
 
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
@@ -24,9 +27,17 @@ class OpenStep {
   // Passes the buffered writes to the chain.
   Status flush();
 
- private:
-  using Element = std::tuple<Slot, BlockNumber, std::uint32_t>;
+  // For a step within it.
+  struct Mark {
+    Savepoint savepoint;
+    workspace::OwnWrites writes;
+    LaterTerms later_terms;
+  };
+  Result<Mark> mark();
+  // Drops all that has been written since.
+  void roll_back(Mark mark);
 
+ private:
   Status flush_writes();
   Result<worker::Outcome> run_now(Operation operation);
   Status make_room(const Arrays::Pointer& array);
@@ -35,7 +46,7 @@ class OpenStep {
   Step& step_;
   workspace::OwnWrites writes_;
   // A float element's increments after the first, which come after `writes_`.
-  absl::flat_hash_map<Element, std::vector<detail::Bits>> later_terms_;
+  LaterTerms later_terms_;
   std::size_t later_terms_made_ = 0;
   absl::flat_hash_map<Slot, Arrays::Pointer> written_;
   absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Buffer> cache_;

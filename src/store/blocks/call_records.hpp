@@ -42,6 +42,7 @@ class CallRecords {
   std::optional<bool> find_name(const std::string& name) const;
   // Does nothing unless the name is free.
   void close_name(const std::string& name, bool applied);
+  void free_name(const std::string& name) { names_.erase(name); }
 
   // The group counts hours by its log, so that a clock that jumps can't shorten its memory.
   std::uint32_t hour() const { return hour_; }

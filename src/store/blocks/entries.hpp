@@ -8,9 +8,12 @@
 
 namespace tarn::blocks {
 
-inline constexpr std::uint8_t kFormatVersion = 2;
-// Of saved states. Format 2 had no superseded versions at its end.
-inline constexpr std::uint8_t kStateFormatVersion = 3;
+// Of entries and of saved states.
+inline constexpr std::uint8_t kFormatVersion = 3;
+// It is read too. It only lacks lists at the end: one of a Decide or CommitAlone, and two of a
+// state.
+inline constexpr std::uint8_t kOlderFormatVersion = 2;
+inline constexpr int kMostAddedLists = 2;
 
 // What the leader read from a blob, so that applying an entry need not.
 struct StoredElement {
@@ -55,20 +58,28 @@ struct Outcome {
 };
 
 template <class T>
-Buffer encode_versioned(const T& value, std::uint8_t format = kFormatVersion) {
-  return wire::encode_flat(std::tie(format, value));
+Buffer encode_versioned(const T& value) {
+  return wire::encode_flat(std::tie(kFormatVersion, value));
 }
 
 template <class T>
-Result<T> decode_versioned(const Buffer& bytes, std::uint8_t format = kFormatVersion) {
+Result<T> decode_versioned(const Buffer& bytes) {
   if (bytes.empty()) return fault(Code::kCorrupt, "a data group's record is empty");
-  if (const auto version = static_cast<std::uint8_t>(*bytes.data()); version != format) {
-    return fault(Code::kInvalid,
-                 "a data group's record has format {}, and this build reads none above {}. Run "
-                 "the version of Tarn that wrote it",
-                 version, format);
+  const auto version = static_cast<std::uint8_t>(*bytes.data());
+  if (version != kFormatVersion && version != kOlderFormatVersion) {
+    return fault(
+        Code::kInvalid,
+        "a data group's record has format {}, and this build reads only formats {} and {}. Run "
+        "the version of Tarn that wrote it",
+        version, kOlderFormatVersion, kFormatVersion);
   }
-  auto value = wire::decode<T>(bytes.slice(1, bytes.size() - 1));
+  Buffer fields = bytes.slice(1, bytes.size() - 1);
+  auto value = wire::decode<T>(fields);
+  for (int added = 0; !value && version == kOlderFormatVersion && added < kMostAddedLists;
+       ++added) {
+    fields = flatten({fields, wire::encode_flat(std::vector<Bits>{})});
+    value = wire::decode<T>(fields);
+  }
   if (!value) return fault(Code::kCorrupt, "a data group's record is malformed");
   return std::move(*value);
 }

@@ -38,20 +38,6 @@ Outcome verdict_of(Fate fate) {
 
 Outcome busy() { return {{Code::kBusy, "a lock or another commit is in the way"}}; }
 
-using Replicated = std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
-                              std::map<CallId, std::vector<GroupId>>, RangeSet>;
-using SavedState = std::pair<Replicated, std::vector<Versions::Old>>;
-
-Result<SavedState> decode_state(const Buffer& saved) {
-  constexpr std::uint8_t kWithoutSuperseded = 2;
-  if (saved.empty() || *saved.data() != std::byte{kWithoutSuperseded}) {
-    return decode_versioned<SavedState>(saved, kStateFormatVersion);
-  }
-  auto replicated = decode_versioned<Replicated>(saved, kWithoutSuperseded);
-  if (!replicated.ok()) return replicated.status();
-  return SavedState{std::move(*replicated), {}};
-}
-
 }  // namespace
 
 Outcome GroupState::apply(LogIndex index, Entry entry) {
@@ -113,7 +99,7 @@ Outcome GroupState::on(Decide entry) {
   const CallId& id = entry.transaction;
   calls_.acknowledge(id, entry.oldest);
   const bool first = !is_closed(id);
-  const Fate fate = decide(id, entry.commit, entry.name);
+  const Fate fate = decide(id, entry.commit, entry.name, std::move(entry.wrote));
   if (first && fate == Fate::kApplied && !entry.others.empty()) {
     unresolved_[id] = std::move(entry.others);
   }
@@ -121,19 +107,39 @@ Outcome GroupState::on(Decide entry) {
   return entry.commit && name_refused ? Outcome{status_of(fate)} : verdict_of(fate);
 }
 
-Fate GroupState::decide(const CallId& id, bool commit, const std::string& name) {
+Fate GroupState::decide(const CallId& id, bool commit, const std::string& name,
+                        std::set<ArrayId> wrote) {
   if (unresolved_.contains(id)) return Fate::kApplied;
   Fate fate = commit ? Fate::kApplied : Fate::kAborted;
   if (const auto record = calls_.find(id)) {
     fate = record->fate;
   } else if (commit && !name.empty()) {
-    if (const auto applied = calls_.find_name(name)) {
-      fate = *applied ? Fate::kNameTaken : Fate::kNameRuledOut;
+    fate = fate_under(name);
+    if (fate == Fate::kApplied) {
+      calls_.free_name(name);
+      calls_.close_name(name, true);
+      written_under_[name] = std::move(wrote);
     }
-    calls_.close_name(name, true);
   }
   finish(id, fate);
   return fate;
+}
+
+Fate GroupState::fate_under(const std::string& name) const {
+  const std::optional<bool> applied = calls_.find_name(name);
+  if (!applied || use_of(name) == NameUse::kLapsed) return Fate::kApplied;
+  return *applied ? Fate::kNameTaken : Fate::kNameRuledOut;
+}
+
+// Every group drops an array before its removal returns, whether or not it held any of its blocks.
+NameUse GroupState::use_of(const std::string& name) const {
+  if (!calls_.find_name(name).value_or(false)) return NameUse::kFree;
+  const auto written = written_under_.find(name);
+  if (written == written_under_.end()) return NameUse::kApplied;
+  const auto dropped =
+      std::ranges::count_if(written->second, [this](ArrayId array) { return is_dropped(array); });
+  if (dropped == 0) return NameUse::kApplied;
+  return dropped == std::ssize(written->second) ? NameUse::kLapsed : NameUse::kPartlyLapsed;
 }
 
 void GroupState::finish(const CallId& id, Fate fate) {
@@ -147,11 +153,11 @@ void GroupState::finish(const CallId& id, Fate fate) {
 Outcome GroupState::on(CommitAlone entry) {
   const CallId id = entry.part.transaction;
   // A name that is taken matters more to the caller than a conflict, so it is looked at first.
-  const bool name_is_free = entry.name.empty() || !calls_.find_name(entry.name);
+  const bool name_is_free = entry.name.empty() || fate_under(entry.name) == Fate::kApplied;
   if (name_is_free) {
     if (Outcome prepared = prepare(std::move(entry.part)); !prepared.status.ok()) return prepared;
   }
-  return {status_of(decide(id, true, entry.name))};
+  return {status_of(decide(id, true, entry.name, std::move(entry.wrote)))};
 }
 
 Outcome GroupState::on(const Resolve& entry) {
@@ -210,6 +216,7 @@ Outcome GroupState::on(const Fold& entry) {
 
 Outcome GroupState::on(const EndHour& entry) {
   calls_.end_hour(entry);
+  std::erase_if(written_under_, [this](const auto& item) { return !calls_.find_name(item.first); });
   return {};
 }
 
@@ -255,19 +262,22 @@ Status GroupState::validate(const Claim& claim) const {
 Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
-  return encode_versioned(
-      std::tie(versions, transactions_.save(), locks_, calls_, unresolved_, dropped_, superseded),
-      kStateFormatVersion);
+  return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
+                                   dropped_, superseded, written_under_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& saved) {
-  auto parts = decode_state(saved);
+  auto parts = decode_versioned<
+      std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
+                 RangeSet, std::vector<Versions::Old>, decltype(written_under_)>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
-  std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_) = std::move(parts->first);
+  std::vector<Versions::Old> superseded;
+  std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
+           written_under_) = std::move(*parts);
   std::vector<BlobId> blobs;
-  versions_.restore(versions, parts->second, blobs);
+  versions_.restore(versions, superseded, blobs);
   transactions_.restore(std::move(transactions), blobs);
   applied_ = index;
   return blobs;

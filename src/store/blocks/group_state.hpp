@@ -43,6 +43,7 @@ class GroupState {
   Status validate(const Claim& claim) const;
   // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
+  NameUse use_of(const std::string& name) const;
 
   LogIndex applied() const { return applied_; }
   const Versions& versions() const { return versions_; }
@@ -70,7 +71,9 @@ class GroupState {
 
   Outcome prepare(Part part);
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
-  Fate decide(const CallId& id, bool commit, const std::string& name);
+  Fate decide(const CallId& id, bool commit, const std::string& name, std::set<ArrayId> wrote = {});
+  // The fate of a commit that takes this name.
+  Fate fate_under(const std::string& name) const;
   // Resolves this group's part, and closes the call.
   void finish(const CallId& id, Fate fate);
   bool any_dropped(const BlockSets& blocks) const;
@@ -83,6 +86,7 @@ class GroupState {
   CallRecords calls_;
   std::map<CallId, std::vector<GroupId>> unresolved_;
   RangeSet dropped_;
+  std::map<std::string, std::set<ArrayId>> written_under_;  // By name, for applied calls.
 };
 
 }  // namespace tarn::blocks

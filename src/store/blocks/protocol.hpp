@@ -23,6 +23,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ namespace tarn::blocks {
 
 inline constexpr Duration kRenewInterval = std::chrono::milliseconds(500);
 inline constexpr std::size_t kMaxNameBytes = 1024;
+inline constexpr std::size_t kMaxNamedArrays = 1 << 16;  // Written by one named transaction.
 inline constexpr std::size_t kMaxOwnObserved = 16;
 // The most that one message's `writes` may come to, encoded. Beyond it the fault is kLimit. A block
 // whose patch is larger is sent as several patches, or as a blob.
@@ -183,7 +185,7 @@ struct Prepare {
 // `others` are the other groups that prepared: if no Forget comes within seconds, the recording
 // group resolves them itself. Names are private to each user.
 // These faults, given only when `commit` is set, mean that the decision is to abort:
-// kExists: `name` was applied before. kInvalid: Settle has ruled `name` out.
+// kExists: `name` was applied before, and has not lapsed. kInvalid: Settle has ruled `name` out.
 struct Decide {
   static constexpr net::Method kMethod = 306;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -194,7 +196,8 @@ struct Decide {
   bool commit = false;
   std::string name;  // Or empty.
   std::vector<GroupId> others;
-  TARN_FIELDS(group, transaction, oldest, commit, name, others)
+  std::set<ArrayId> wrote;  // With a name: the transaction's arrays, in all groups.
+  TARN_FIELDS(group, transaction, oldest, commit, name, others, wrote)
 };
 
 // Prepares, decides and resolves in one entry, for a transaction that touches only
@@ -206,8 +209,9 @@ struct CommitAlone {
   using Reply = Nothing;
   GroupId group{};
   Part part;
-  std::string name;  // Or empty.
-  TARN_FIELDS(group, part, name)
+  std::string name;         // Or empty.
+  std::set<ArrayId> wrote;  // With a name.
+  TARN_FIELDS(group, part, name, wrote)
 };
 
 // Applies or drops a transaction's writes, and lets its unused blobs be deleted. It can't be staged
@@ -271,11 +275,11 @@ struct Settle {
   TARN_FIELDS(group, call, name)
 };
 
-// Gives whether a transaction of this name was applied in the last week, and changes nothing.
+// Gives how this name has been used, and changes nothing.
 struct WasApplied {
   static constexpr net::Method kMethod = 313;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = bool;
+  using Reply = NameUse;
   GroupId group{};
   std::string name;
   TARN_FIELDS(group, name)

@@ -65,4 +65,12 @@ struct BlockContents {
   TARN_FIELDS(stamp, encoded, patch)
 };
 
+// Whether a transaction of some name was applied in the last week.
+enum class NameUse : std::uint8_t {
+  kFree,  // None was, though Settle may have ruled the name out.
+  kApplied,
+  kPartlyLapsed,  // Some of the arrays that it wrote have been dropped since.
+  kLapsed,        // All have, so another may take the name. Settle still says that it was applied.
+};
+
 }  // namespace tarn::blocks

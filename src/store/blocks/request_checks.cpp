@@ -31,7 +31,10 @@ Status check_recorded_in(const CallId& call, GroupId group) {
   return first_fault({check_call(call), require(call.group == group, "another group records it")});
 }
 
-Status check_name(const std::string& name) {
+Status check_name(const std::string& name, const std::set<ArrayId>& wrote = {}) {
+  if (wrote.size() > kMaxNamedArrays)
+    return fault(Code::kLimit, "a named call may write {} arrays. Nothing was written",
+                 kMaxNamedArrays);
   if (name.size() <= kMaxNameBytes) return {};
   return fault(Code::kLimit, "a call's name has {} bytes, and the limit is {}. Nothing was written",
                name.size(), kMaxNameBytes);
@@ -88,13 +91,14 @@ Status check(const Prepare& request) {
 }
 
 Status check(const Decide& request) {
-  return first_fault(
-      {check_recorded_in(request.transaction, request.group), check_name(request.name)});
+  return first_fault({check_recorded_in(request.transaction, request.group),
+                      check_name(request.name, request.wrote)});
 }
 
 Status check(const CommitAlone& request) {
   const Part& part = request.part;
-  return first_fault({check_recorded_in(part.transaction, request.group), check_name(request.name),
+  return first_fault({check_recorded_in(part.transaction, request.group),
+                      check_name(request.name, request.wrote),
                       check_writes(part.writes, part.transaction)});
 }
 

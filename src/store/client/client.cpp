@@ -108,8 +108,8 @@ void Client::settle(std::string call, Done<bool> done) {
   parts_->calls.settle(call, std::move(done));
 }
 
-void Client::was_applied(std::string name, Done<bool> done) {
-  parts_->calls.was_applied(name, std::move(done));
+void Client::use_of_name(std::string name, Done<blocks::NameUse> done) {
+  parts_->calls.use_of_name(name, std::move(done));
 }
 
 void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {

@@ -54,11 +54,20 @@ struct Staged {
   TARN_FIELDS(writes, logged_batches)
 };
 
+// What a named transaction adds to its commit.
+struct Naming {
+  std::set<ArrayId> wrote;  // The name lapses once all of these are removed.
+  // The name has lapsed before. Settling it would give the earlier call's outcome, so an unknown
+  // one carries the transaction's own ID.
+  bool is_reused = false;
+};
+
 struct Commit {
   Transaction transaction;
   std::map<GroupId, Staged> staged;
   Unchanged reads;
   std::optional<CallId> locks;  // The caller's own locks, which don't stand in its way.
+  Naming naming;
 };
 
 struct ClientOptions {
@@ -124,7 +133,7 @@ class Client {
   // runtime call ID, or a caller's own name.
   void settle(std::string call, Done<bool> done);
   // Gives whether a transaction of this name was applied, and changes nothing.
-  void was_applied(std::string name, Done<bool> done);
+  void use_of_name(std::string name, Done<blocks::NameUse> done);
 
   // The state at one instant between this call and its end. Never starves: it locks arrays that
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller

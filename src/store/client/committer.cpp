@@ -43,6 +43,7 @@ struct Committer::Attempt {
   std::set<GroupId> groups;  // Those that it reads or writes.
   Duration busy_for{};
   Done<> done;
+  Naming naming;
 
   const CallId& id() const { return transaction.id; }
   GroupId home() const { return transaction.id.group; }
@@ -79,7 +80,7 @@ void Committer::commit(Commit commit, Done<> done) {
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;
   const auto attempt = std::make_shared<Attempt>(
-      Attempt{commit.transaction, groups_of(commit), busy_for, std::move(done)});
+      Attempt{commit.transaction, groups_of(commit), busy_for, std::move(done), commit.naming});
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;
@@ -96,7 +97,8 @@ void Committer::commit(Commit commit, Done<> done) {
 }
 
 void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
-  const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name};
+  const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name,
+                                    attempt->naming.wrote};
   cluster_.call(request, attempt->busy_for, [this, attempt](const Result<Nothing>& reply) {
     if (reply.ok() || is_final(reply.code())) return conclude(attempt, reply.status(), true);
     decide_abort(attempt, reply.status());
@@ -109,7 +111,8 @@ void Committer::decide(const AttemptPtr& attempt) {
                                .oldest = sessions_.oldest(attempt->id()),
                                .commit = true,
                                .name = attempt->transaction.name,
-                               .others = attempt->others()};
+                               .others = attempt->others(),
+                               .wrote = attempt->naming.wrote};
   cluster_.call(request, [this, attempt](const Result<bool>& committed) {
     if (committed.ok())
       return conclude(attempt, *committed ? Status{} : aborted_by_another(), true);
@@ -177,7 +180,8 @@ void Committer::leave_unknown(const AttemptPtr& attempt, const Status& cause) {
   sessions_.keep_record(attempt->id());
   attempt->transaction.hold.reset();
   const std::string& name = attempt->transaction.name;
-  attempt->done(outcome_unknown(name.empty() ? text_of(attempt->id()) : name, cause.message));
+  attempt->done(outcome_unknown(
+      name.empty() || attempt->naming.is_reused ? text_of(attempt->id()) : name, cause.message));
 }
 
 }  // namespace tarn::store

@@ -206,6 +206,101 @@ TEST(Steps, OfOneNameAreSavedOnce) {
   EXPECT_THAT(a.get(), Each(2));
 }
 
+TEST(Steps, LoseTheirNamesWithTheirArrays) {
+  const std::string name = new_name();
+  for (int run = 0; run < 3; ++run) {
+    const Line a = fresh<Index>("a", spread(kSize));
+    const Line one_block = fresh<Index>("one block", Domain{1});
+    for (const bool first : {true, false}) {
+      EXPECT_EQ(step(named(name), [&] { add_to_all(a, 1); }), first);
+      EXPECT_EQ(step_async(named(name + "+"), [&] { one_block(0) += 1; }).wait(), first);
+    }
+    EXPECT_THAT(a.get(), Each(1));
+    EXPECT_THAT(one_block.get(), Each(1));
+  }
+  tarn::remove("a");
+  EXPECT_TRUE(settle(name));
+}
+
+TEST(Steps, FailIfOnlySomeOfWhatTheyWroteUnderTheirNameIsGone) {
+  const std::string name = new_name();
+  const Line a = fresh<Index>("a", spread(kSize));
+  const auto run = [&] {
+    const Line b = fresh<Index>("b", spread(kSize));
+    step(named(name), [&] { a(0) += 1, b(0) += 1; });
+  };
+  run();
+  EXPECT_THAT(error_from(run), AllOf(HasSubstr(name), HasSubstr("Remove the others")));
+  EXPECT_EQ(Index(a(0)), 1);
+}
+
+// Runs a step that fails once its closure has ended.
+void in_failing_step(const std::function<void()>& closure) {
+  const auto failing = [&] {
+    closure();
+    throw Error("refused");
+  };
+  EXPECT_EQ(error_from([&] { step(failing); }), "refused");
+}
+
+TEST(Steps, WithinAnotherWriteNothingIfTheyThrow) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const std::vector<std::function<void()>> ways_to_write{
+      [&] { a(0) -= 30; },
+      [&] { a(1) = 9; },
+      [&] { a(0).fetch_add(5); },
+      [&] { a.put(std::vector<Index>(kSize, 7)); },
+      [&] { on(a(0), [=] { a(0) = 7; }); },
+      [&] { step([&] { add_to_all(a, 3); }); },
+      [&] {
+        a(0) = 4;
+        add_to_all(a, 3);
+        EXPECT_EQ(Index(a(0)), 7);
+        a(1) = 4;
+      }};
+  // Few of the outer step's writes are buffered, and then many.
+  for (const Index buffered : {Index{2}, kSize}) {
+    for (const auto& write : ways_to_write) {
+      std::vector<Index> expected(kSize, 1);
+      step([&] {
+        a.put(expected);
+        for (Index i = 0; i < buffered; ++i) a(i) += 1, expected[i] += 1;
+        in_failing_step(write);
+        EXPECT_EQ(Index(a(0)), 2);
+        step([&] { a(2) = expected[2] = 8; });
+      });
+      EXPECT_EQ(a.get(), expected);
+    }
+  }
+}
+
+TEST(Steps, WithinAnotherDropTheirRoundedIncrementsToo) {
+  const auto total = fresh<double>("total", Domain{1});
+  step([&] {
+    for (int k = 0; k < 3; ++k) total(0) += 0.1;
+    in_failing_step([&] { total(0) += 5.0; });
+    in_failing_step([&] { EXPECT_EQ(total.get().front(), 0.1 + 0.1 + 0.1); });
+  });
+  EXPECT_EQ(total.get().front(), 0.1 + 0.1 + 0.1);
+}
+
+TEST(Steps, StillDependOnWhatAFailedInnerStepReadOrOverwrote) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line b = fresh<Index>("b", spread(kSize));
+  for (const bool reads_within : {true, false}) {
+    const auto closure = [&] {
+      Index seen = 0;
+      in_failing_step([&] {
+        if (reads_within) seen = a(3);
+        a.put(std::vector<Index>(kSize, 7));
+      });
+      b(0) = reads_within ? seen : Index(a(3));
+      from_outside([&] { a(3) += 1; });
+    };
+    EXPECT_THROW(step(closure), Conflict);
+  }
+}
+
 TEST(Steps, SettledAsNotAppliedNeverAre) {
   const Line a = fresh<Index>("a", spread(kSize));
   const std::string name = new_name();
