@@ -411,6 +411,7 @@ struct SaveStep {
   };
 };
 
+// The reply comes once the workspace's memory and disk are free.
 struct CloseWorkspace {
   static constexpr net::Method kMethod = 606;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -45,9 +45,8 @@ Service::Service(Host& host) : host_(host) {
     save(request, std::move(done));
   });
   net::serve<CloseWorkspace>(
-      transport, [this](const net::Caller&, const CloseWorkspace& request, const Done<>& done) {
-        close(request.workspace);
-        done(Nothing{});
+      transport, [this](const net::Caller&, const CloseWorkspace& request, Done<> done) {
+        close(request.workspace, std::move(done));
       });
   net::serve<AskAbout>(transport, [this](const net::Caller&, const AskAbout& request, auto done) {
     done(tell_about(request));
@@ -114,7 +113,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!kernel.ok()) return done(kernel.status());
   if (!open.workspace && !message.spec) return done(over());
   if (!open.workspace)
-    open.workspace = std::make_shared<workspace::Workspace>(std::move(*message.spec), host_.cache);
+    open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(
@@ -265,7 +264,23 @@ void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {
   if (done) save_step(host_, open->second.workspace, request, std::move(done));
 }
 
-void Service::close(std::uint64_t workspace) {
+// Launches and saves share it, and the last of them may end on any thread.
+std::shared_ptr<workspace::Workspace> Service::make_workspace(workspace::WorkspaceSpec spec) {
+  const std::uint64_t id = spec.id;
+  unfreed_.try_emplace(id);
+  return {new workspace::Workspace(std::move(spec), host_.cache),
+          [this, id](const workspace::Workspace* unused) {
+            delete unused;
+            host_.loop.post([this, id] {
+              const auto freed = unfreed_.extract(id);
+              for (const Done<>& done : freed.mapped()) done(Nothing{});
+            });
+          }};
+}
+
+void Service::close(std::uint64_t workspace, Done<> done) {
+  const auto unfreed = unfreed_.find(workspace);
+  unfreed == unfreed_.end() ? done(Nothing{}) : unfreed->second.push_back(std::move(done));
   closed_.add(workspace);
   const auto open = open_.extract(workspace);
   if (open && open.mapped().launch) open.mapped().launch->give_up(over());

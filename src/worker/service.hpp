@@ -44,7 +44,8 @@ class Service {
   void run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
                   Done<RunPieces::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
-  void close(std::uint64_t workspace);
+  std::shared_ptr<workspace::Workspace> make_workspace(workspace::WorkspaceSpec spec);
+  void close(std::uint64_t workspace, Done<> done);
 
   Host& host_;
   std::vector<std::unique_ptr<Executor>> executors_;
@@ -53,6 +54,8 @@ class Service {
   std::vector<Task> awaiting_connection_;
   std::map<std::uint64_t, Open> open_;
   RangeSet closed_;
+  // Workspaces that have not been freed yet, each with the requests to close it.
+  std::map<std::uint64_t, std::vector<Done<>>> unfreed_;
   std::map<LaunchRef, std::vector<WithLaunch>> early_;
   std::optional<Buffer> globals_;  // As last applied.
 };

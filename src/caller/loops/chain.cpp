@@ -21,7 +21,10 @@ constexpr Duration kLongestUnlockedStruggle = 30s;
 constexpr Duration kLongestPause = 200ms;
 // For a node that has refused a write to collect the snapshots of programs that have gone silent.
 constexpr Duration kTimeToMakeRoom = 1s;
-constexpr Duration kLongestClosing = 2s;
+
+bool is_full(const Status& status) {
+  return status.code == Code::kLimit || status.code == Code::kCannotSpill;
+}
 
 Status conflict() {
   return fault(Code::kConflict,
@@ -294,6 +297,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
       busy = false;
       idle_.notify_all();
       if (outcome.status.ok()) return outcome;
+      if (is_full(outcome.status)) full_.push_back(crew);
     } else if (running_ || saving_) {
       idle_.wait(lock);
     } else {
@@ -302,16 +306,24 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     if (outcome.status.ok()) continue;
     crew_ = nullptr;
     // A new workspace won't hold the earlier steps once they are saved, and may have room.
-    if ((outcome.status.code == Code::kLimit || outcome.status.code == Code::kCannotSpill) &&
+    if (is_full(outcome.status) &&
         (unsaved_.front().get() != &step || !basis_->own.empty())) {
       idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
-      crew_ = nullptr;
-      closed_by_ = program_.connection->loop().now() + kLongestClosing;
+      if (crew_) full_.push_back(std::move(crew_));
       continue;
     }
-    if (Status status = recover(outcome, step, setbacks); !status.ok()) return status;
+    if (Status status = recover(outcome, step, setbacks); !status.ok()) {
+      close_full_workspaces();
+      return status;
+    }
   }
   return step.fate;
+}
+
+// Otherwise the next workspace might find them in its way, and blame a disk that has room.
+void Chain::close_full_workspaces() {
+  if (running_ || saving_) return;
+  for (const std::shared_ptr<Crew>& crew : std::exchange(full_, {})) crew->close();
 }
 
 // Prepares for another try, or gives the reason not to make one.
@@ -362,10 +374,6 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       std::this_thread::sleep_for(std::max(program_.garbage_gone_at.load() - now, kTimeToMakeRoom));
       return {};
     case Code::kCannotSpill:
-      if (now < closed_by_) {
-        std::this_thread::sleep_for(kLongestPause);
-        return {};
-      }
       // If more than a few disks are too small, it is the step that is too large.
       if (outcome.suspect &&
           ++setbacks.bad_disks <=
@@ -389,6 +397,7 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
 }
 
 Outcome Chain::rebuild() {
+  close_full_workspaces();
   // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
   if (basis_is_stale_ || !basis_->own.empty()) {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
@@ -403,6 +412,7 @@ Outcome Chain::rebuild() {
         outcome.status =
             fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
                   outcome.failure->cause);
+      if (is_full(outcome.status)) full_.push_back(crew);
       if (!outcome.status.ok()) return outcome;
       // Only a body that reads a clock, or the like, can touch anything new.
       step->effects.add({.groups_written = std::move(outcome.groups_written)});

@@ -78,6 +78,7 @@ class Chain {
   Duration stake() const;
   void cover_new_arrays();
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
+  void close_full_workspaces();
   worker::Outcome rebuild();
   Status renew_basis();
   Status validate(const Basis& basis, const blocks::BlockSets& read) const;
@@ -103,8 +104,7 @@ class Chain {
   bool locks_are_stale_ = false;
   std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
-  // Workers free a workspace in their own time. Until then, a full one may be in the next's way.
-  Time closed_by_{};
+  std::vector<std::shared_ptr<Crew>> full_;  // Given up for lack of room, and not yet closed.
   bool running_ = false;
   bool saving_ = false;
   std::deque<std::shared_ptr<Step>> unsaved_;

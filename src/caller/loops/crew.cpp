@@ -105,6 +105,14 @@ Crew::~Crew() {
       requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
 }
 
+void Crew::close() {
+  const Roll enrolled = roll();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, start] : enrolled.starts) nodes.push_back(node);
+  call_each<Nothing>(requests_for(nodes, enrolled.program, worker::CloseWorkspace{snapshot_.spec().id}),
+                     [](std::size_t, Nothing, Outcome&) {});
+}
+
 bool Crew::is_short_of(std::vector<NodeId> leaders) const {
   const auto count = [](const std::vector<NodeId>& nodes) {
     return std::set(nodes.begin(), nodes.end()).size();

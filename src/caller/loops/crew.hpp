@@ -21,6 +21,10 @@ class Crew {
   Crew(const Crew&) = delete;
   ~Crew();
 
+  // Returns once the workers have freed the workspace, or one has failed. The destructor only asks
+  // them to.
+  void close();
+
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
 
