@@ -1,4 +1,6 @@
 // Connections that nodes hand to their workers.
+#include "net/shortcuts.hpp"
+
 #include "net/test_cluster.hpp"
 
 namespace tarn::net {
@@ -83,6 +85,32 @@ TEST_P(ShortcutTest, AWorkerWhoseNodeIsPausedIsSilent) {
 
 INSTANTIATE_TEST_SUITE_P(Encryption, ShortcutTest, ::testing::Bool());
 
+// How many such calls it takes, from now, to have a shortcut dialled.
+class ShortcutPrice : public ::testing::Test {
+ protected:
+  int calls_to_earn(const Request& request) {
+    int calls = 0;
+    for (dialled = false; !dialled && calls < 1000; ++calls) shortcuts.count(request.to, request);
+    return calls;
+  }
+
+  bool dialled = false;
+  Shortcuts shortcuts{[this](Address, Lane) { dialled = true; }};
+};
+
+TEST_F(ShortcutPrice, IsOneBulkCallOrEightSmallOnes) {
+  EXPECT_EQ(calls_to_earn(bulk_echo(1)), 1);
+  EXPECT_EQ(calls_to_earn(text_request(worker_address(1), kEcho)), 8);
+}
+
+TEST_F(ShortcutPrice, DoublesWithEachRefusalAndFallsAgain) {
+  for (int refusal = 0; refusal < 20; ++refusal) shortcuts.refused();
+  for (const int calls : {256, 16, 4, 2, 1}) {
+    EXPECT_EQ(calls_to_earn(bulk_echo(1)), calls);
+    shortcuts.tidy();
+  }
+}
+
 TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
   constexpr std::ptrdiff_t kShortcuts = 50;  // Beside 32 connections to neighbours, and 14 kept.
   TestCluster cluster(81);
@@ -98,16 +126,12 @@ TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
   };
   call_all(false);
   const auto before = open_files();
-  for (int round = 0; round < 2; ++round) {
-    // On a slow machine, the counts that earn a shortcut can lapse in the middle of one round.
-    for (int calls = 0; open_files() < before + 2 * kShortcuts; ++calls) {
-      ASSERT_LT(calls, 100);
-      call_all(true);
-    }
-    call_all(true);
-    cluster.run_until([&] { return open_files() == before + 2 * kShortcuts; });
-    if (round == 0) cluster.run_until([&] { return open_files() == before; });
-  }
+  call_all(true);
+  cluster.run_until([&] { return open_files() == before + 2 * kShortcuts; });
+  cluster.run_until([&] { return open_files() == before; });
+  // Up to ten were refused. Two tidyings have passed since, which leave a price of at most 4 calls.
+  for (int call = 0; call < 4; ++call) call_all(true);
+  cluster.run_until([&] { return open_files() == before + 2 * kShortcuts; });
 }
 
 }  // namespace
