@@ -233,18 +233,22 @@ void Nemesis::kill_all_nodes() {
 void Nemesis::lose_majority() { isolate_nodes(2s); }
 void Nemesis::outlast_deadline() { isolate_nodes(kBeyondDeadline); }
 
-// A caller that polls the replicas hears from a majority though they can't hear each other. Polls
-// are therefore stopped too, so that nobody can find a majority and any answer is wrong.
+// A caller that polls the replicas hears from a majority though they can't hear each other. So it is
+// let hear only from those that believe that they lead, and any answer that it gives is wrong.
 void Nemesis::isolate_nodes(Milliseconds time) {
   count("cut every node off from the others", fmt::format("for {} ms", time.count()));
   const Instant from = now();
   rig_.proxy().set_cut([](Party one, Party other) { return one.is_node() && other.is_node(); },
                        below(2) == 0);
-  rig_.proxy().set_refused(blocks::Poll::kMethod);
+  rig_.proxy().set_edit(blocks::Poll::kMethod, [](const Buffer& bytes) {
+    blocks::Poll::Reply reply = wire::decode<blocks::Poll::Reply>(bytes).value();
+    std::erase_if(reply, [](const blocks::Standing& replica) { return replica.voters.empty(); });
+    return wire::encode_flat(reply);
+  });
   const Instant complete = now();
   std::this_thread::sleep_for(time);
   rig_.note({complete, now(), rig_.founders() <= Rig::kMostCarried});
-  rig_.proxy().set_refused(std::nullopt);
+  rig_.proxy().set_edit(blocks::Poll::kMethod, nullptr);
   rig_.proxy().set_cut(nullptr);
   rig_.await_health();
   rig_.note({from, now()});

@@ -45,6 +45,12 @@ bool receive_frame(const os::Descriptor& socket, net::Header& header, std::strin
   return receive(socket, header.payload_bytes, bytes);
 }
 
+std::string frame_of(net::Header header, const Buffer& payload) {
+  header.payload_bytes = static_cast<std::uint32_t>(payload.size());
+  header.largest_piece_at = 0;
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header).append(payload.text());
+}
+
 }  // namespace
 
 struct Proxy::Ports {
@@ -124,7 +130,7 @@ class Proxy::Connection {
   // May add requests to `bytes`.
   bool pass_request(Party from, const net::Header& header, std::string& bytes, LateRequests& late) {
     Lock lock(proxy_.mutex_);
-    if (header.method == proxy_.refused_) return false;
+    if (proxy_.edit_ && header.method == proxy_.edited_) to_edit_.emplace(from, header.call);
     const std::shared_ptr<Trapped> armed = proxy_.armed_;
     if (armed && from.kind == armed->trap.sender && from != Party::caller(kOperator) &&
         header.call != net::kOneWay && armed->trap.matches(header)) {
@@ -148,6 +154,9 @@ class Proxy::Connection {
   // May empty `bytes`.
   bool pass_reply(Party to, const net::Header& header, std::string& bytes) {
     Lock lock(proxy_.mutex_);
+    if (to_edit_.erase({to, header.call}) > 0 && proxy_.edit_ && header.kind == net::FrameKind::kReply) {
+      bytes = frame_of(header, proxy_.edit_(Buffer::copy_of(bytes.substr(sizeof header))));
+    }
     if (echoed_.erase({to, header.call}) > 0) bytes.clear();
     const auto found = std::ranges::find(trapped_, std::pair(to, header.call), &Trapped::call);
     if (found == trapped_.end()) return true;
@@ -172,6 +181,7 @@ class Proxy::Connection {
   bool severed_ = false;
   std::list<std::shared_ptr<Trapped>> trapped_;         // Those whose replies have not come.
   std::set<std::pair<Party, net::CallNumber>> echoed_;  // Likewise.
+  std::set<std::pair<Party, net::CallNumber>> to_edit_;  // Likewise.
   std::atomic<bool> finished_ = false;
   std::jthread thread_;
 };
@@ -229,9 +239,10 @@ void Proxy::set_echo(std::function<bool(const net::Header&)> matches) {
   echo_ = std::move(matches);
 }
 
-void Proxy::set_refused(std::optional<net::Method> method) {
+void Proxy::set_edit(net::Method method, Edit edit) {
   const Lock lock(mutex_);
-  refused_ = method;
+  edited_ = method;
+  edit_ = std::move(edit);
 }
 
 bool Proxy::trap(const Trap& trap, std::chrono::milliseconds limit) {

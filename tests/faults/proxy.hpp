@@ -78,8 +78,9 @@ class Proxy {
   // gets through. That is what both ends see when a route breaks and a call is sent by another.
   void set_echo(std::function<bool(const net::Header&)> matches);
 
-  // Until it is replaced, a request with this method breaks its connection and is not delivered.
-  void set_refused(std::optional<net::Method> method);
+  // Until it is replaced, replies to requests with this method pass through `edit`, unless it is null.
+  using Edit = std::function<Buffer(const Buffer&)>;
+  void set_edit(net::Method method, Edit edit);
 
   // Waits for the next request that matches, and runs the trap's `spring` on this thread. Gives
   // whether that happened within `limit`.
@@ -98,7 +99,8 @@ class Proxy {
   Cut cut_;
   bool reset_ = false;
   std::function<bool(const net::Header&)> echo_;
-  std::optional<net::Method> refused_;
+  net::Method edited_ = 0;
+  Edit edit_;
   std::shared_ptr<Trapped> armed_;
   std::list<Connection> connections_;
   std::vector<std::jthread> acceptors_;
