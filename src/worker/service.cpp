@@ -112,8 +112,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   const Result<const detail::Kernel*> kernel = prepare(message);
   if (!kernel.ok()) return done(kernel.status());
   if (!open.workspace && !message.spec) return done(over());
-  if (!open.workspace)
-    open.workspace = make_workspace(std::move(*message.spec));
+  if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(

@@ -233,8 +233,8 @@ void Nemesis::kill_all_nodes() {
 void Nemesis::lose_majority() { isolate_nodes(2s); }
 void Nemesis::outlast_deadline() { isolate_nodes(kBeyondDeadline); }
 
-// A caller that polls the replicas hears from a majority though they can't hear each other. So it is
-// let hear only from those that believe that they lead, and any answer that it gives is wrong.
+// A caller that polls the replicas hears from a majority though they can't hear each other. So it
+// is let hear only from those that believe that they lead, and any answer that it gives is wrong.
 void Nemesis::isolate_nodes(Milliseconds time) {
   count("cut every node off from the others", fmt::format("for {} ms", time.count()));
   const Instant from = now();

@@ -154,7 +154,8 @@ class Proxy::Connection {
   // May empty `bytes`.
   bool pass_reply(Party to, const net::Header& header, std::string& bytes) {
     Lock lock(proxy_.mutex_);
-    if (to_edit_.erase({to, header.call}) > 0 && proxy_.edit_ && header.kind == net::FrameKind::kReply) {
+    if (to_edit_.erase({to, header.call}) > 0 && proxy_.edit_ &&
+        header.kind == net::FrameKind::kReply) {
       bytes = frame_of(header, proxy_.edit_(Buffer::copy_of(bytes.substr(sizeof header))));
     }
     if (echoed_.erase({to, header.call}) > 0) bytes.clear();
@@ -179,8 +180,8 @@ class Proxy::Connection {
   Party node_;
   std::optional<Party> dialler_;
   bool severed_ = false;
-  std::list<std::shared_ptr<Trapped>> trapped_;         // Those whose replies have not come.
-  std::set<std::pair<Party, net::CallNumber>> echoed_;  // Likewise.
+  std::list<std::shared_ptr<Trapped>> trapped_;          // Those whose replies have not come.
+  std::set<std::pair<Party, net::CallNumber>> echoed_;   // Likewise.
   std::set<std::pair<Party, net::CallNumber>> to_edit_;  // Likewise.
   std::atomic<bool> finished_ = false;
   std::jthread thread_;

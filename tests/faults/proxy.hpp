@@ -78,7 +78,8 @@ class Proxy {
   // gets through. That is what both ends see when a route breaks and a call is sent by another.
   void set_echo(std::function<bool(const net::Header&)> matches);
 
-  // Until it is replaced, replies to requests with this method pass through `edit`, unless it is null.
+  // Until it is replaced, replies to requests with this method pass through `edit`, unless it is
+  // null.
   using Edit = std::function<Buffer(const Buffer&)>;
   void set_edit(net::Method method, Edit edit);
 

@@ -306,8 +306,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     if (outcome.status.ok()) continue;
     crew_ = nullptr;
     // A new workspace won't hold the earlier steps once they are saved, and may have room.
-    if (is_full(outcome.status) &&
-        (unsaved_.front().get() != &step || !basis_->own.empty())) {
+    if (is_full(outcome.status) && (unsaved_.front().get() != &step || !basis_->own.empty())) {
       idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
       if (crew_) full_.push_back(std::move(crew_));
       continue;

@@ -109,8 +109,9 @@ void Crew::close() {
   const Roll enrolled = roll();
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : enrolled.starts) nodes.push_back(node);
-  call_each<Nothing>(requests_for(nodes, enrolled.program, worker::CloseWorkspace{snapshot_.spec().id}),
-                     [](std::size_t, Nothing, Outcome&) {});
+  call_each<Nothing>(
+      requests_for(nodes, enrolled.program, worker::CloseWorkspace{snapshot_.spec().id}),
+      [](std::size_t, Nothing, Outcome&) {});
 }
 
 bool Crew::is_short_of(std::vector<NodeId> leaders) const {
