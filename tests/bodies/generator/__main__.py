@@ -13,8 +13,7 @@ from .runner import Outcome, running_clusters, settings, vector_widths
 
 CASES_IN_A_BATCH = 8
 # These find faults that are not yet fixed, and run only when named.
-PENDING = """globals_like_pointers statics thread_locals thread_state rounding_in_main state_in_calls
-carried_state process_state inner_steps axes_with_writes""".split()
+PENDING = ["globals_like_pointers", "statics", "carried_state"]
 
 
 def options() -> argparse.Namespace:

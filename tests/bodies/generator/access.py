@@ -5,7 +5,6 @@ from .case import Array, Layout
 from .numbers import F64, I32, I64, U32, U64, Number, assignable, cast, number
 
 MARGIN = 3
-TABLE_SIZES = {3000: 1, 100_000: 1, 600_000: 4, 1_200_000: 3}
 
 
 def table(body: Body) -> Array:
@@ -13,11 +12,11 @@ def table(body: Body) -> Array:
     case, dice = body.case, body.dice
 
     def make() -> Array:
-        size = body.style.table_size or dice.weighted(TABLE_SIZES)
+        size = dice.weighted(body.style.tables)
         shape = dice.shape(size, dice.weighted({1: 4, 2: 2, 3: 1, 4: 0.3}))
         return case.input(case.layout(shape), F64 if dice.chance(0.5) else dice.type())
 
-    return case.array_for("table", make, most=1 if body.style.table_size else 2)
+    return case.array_for("table", make, most=min(2, len(body.style.tables)))
 
 
 def target(body: Body) -> Array:
@@ -25,7 +24,7 @@ def target(body: Body) -> Array:
     case, dice = body.case, body.dice
 
     def make() -> Array:
-        size = dice.weighted({7: 1, 1000: 2, 60_000: 2, 500_000: 2})
+        size = dice.weighted(body.style.targets)
         return case.output(case.layout(dice.shape(size, dice.weighted({1: 3, 2: 1, 3: 0.5}))))
 
     return case.array_for("target", make)
@@ -124,7 +123,7 @@ def lookup(body: Body) -> None:
 
 def chain(body: Body) -> None:
     """Each read says where the next is."""
-    size = body.dice.choice([50_000, 700_000])
+    size = min(body.dice.choice([50_000, 700_000]), max(body.style.tables))
     array = links(body, Layout((size,), "block", (size // 23,)), size)
     at = body.case.new_name("at")
     body.add(f"Index {at} = {anywhere(body, array)[0]};")

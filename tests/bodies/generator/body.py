@@ -18,6 +18,8 @@ LITERALS = [
     *(number(text, F64) for text in ["0.1", "0.5", "(-1.75)", "273.15"]),
     *(number(text, F32) for text in ["0.3F", "2.5F"]),
 ]
+TABLES = {3000: 1, 100_000: 1, 600_000: 4, 1_200_000: 3}
+TARGETS = {7: 1, 1000: 2, 60_000: 2, 500_000: 2}
 
 
 @dataclass(frozen=True)
@@ -35,7 +37,9 @@ class Style:
     mixed: bool = False
     # Each is used once, somewhere among the others.
     required: tuple[Statement, ...] = ()
-    table_size: int | None = None
+    # The sizes of the arrays that are read, or written, anywhere.
+    tables: Mapping[int, float] = field(default_factory=TABLES.copy)
+    targets: Mapping[int, float] = field(default_factory=TARGETS.copy)
     # Often comes first.
     opening: Statement | None = None
 

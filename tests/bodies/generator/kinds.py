@@ -6,7 +6,7 @@ from dataclasses import replace
 from . import access, control, loops, numerics, state
 from .body import Body, Read, Statement, Style
 from .case import Case
-from .loops import LONG, MEDIUM, SHORT
+from .loops import LONG, MEDIUM, SERIAL, SHORT
 from .numbers import F64, I32, NARROW, U32, number
 
 NEAR: dict[Read, float] = {access.own_read: 4, access.near_read: 3, access.row_read: 1}
@@ -122,7 +122,7 @@ def unwinding(case: Case) -> None:
 def beyond_memory(case: Case) -> None:
     """A table that the cramped cluster has to page."""
     style = case.dice.choice([READS, also(WRITES, {access.on: 3})])
-    style = replace(having(style, access.lookup), length=(0, 2), table_size=10_000_000)
+    style = replace(having(style, access.lookup), length=(0, 2), tables={10_000_000: 1})
     loops.loop(case, style, LONG)
 
 
@@ -181,10 +181,12 @@ def multiply_adds(case: Case) -> None:
     vectorised(case, replace(having(DENSE, numerics.multiply_add), length=(0, 1), depth=1))
 
 
-def stateful(case: Case, *choices: Statement, sizes: loops.Sizes = MEDIUM, count: int = 1) -> None:
+def stateful(case: Case, *choices: Statement, sizes: loops.Sizes = SERIAL, count: int = 1) -> None:
     """One or two loops, among whose statements are some of these."""
     base = case.dice.choice([READS, READS, WRITES, replace(DENSE, hashed=True, depth=1)])
     style = replace(having(base, *case.dice.choices(choices, k=count)), length=(0, 1))
+    if sizes == SERIAL:
+        style = replace(style, tables={20_000: 1}, targets={7: 1, 1000: 1, 20_000: 1})
     loops.loop(case, style, sizes)
     if case.dice.chance(0.5):
         case.statements.append(case.statements.pop().replace("attempt(", "attempt_twice(", 1))
@@ -192,7 +194,7 @@ def stateful(case: Case, *choices: Statement, sizes: loops.Sizes = MEDIUM, count
 
 @kind()
 def globals(case: Case) -> None:
-    stateful(case, state.global_value, state.constant_static, count=4)
+    stateful(case, state.global_value, state.constant_static, sizes=MEDIUM, count=4)
 
 
 @kind()
@@ -211,13 +213,19 @@ def thread_locals(case: Case) -> None:
     """Those that an iteration leaves as it found them, or sets before it reads."""
     choices = [state.thread_local_held, state.thread_local_cleared, state.thread_local_table]
     choices += [state.thread_local_vector, state.thread_local_scratch]
-    stateful(case, *choices, sizes=case.dice.choice([MEDIUM, LONG]))
+    stateful(
+        case,
+        *choices,
+    )
 
 
 @kind()
 def thread_state(case: Case) -> None:
     """errno and the floating-point environment, across reads that wait."""
-    stateful(case, state.error_number, state.rounding, state.exception_flags, sizes=LONG, count=2)
+    if case.dice.chance(0.3):
+        stateful(case, state.error_number, state.rounding, count=2)
+    else:
+        stateful(case, state.rounding, state.exception_flags, sizes=MEDIUM, count=2)
 
 
 @kind()

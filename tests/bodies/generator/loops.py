@@ -10,6 +10,7 @@ from .numbers import F32, F64, I64, U64, Number, Type, assignable, ternary
 LONG = (100_000, 260_000)
 MEDIUM = (8_000, 40_000)
 SHORT = (1, 3000)
+SERIAL = (4000, 9000)  # For a loop that may have to wait for each read in turn.
 Sizes = tuple[int, int]
 
 TOTALS = ["sum", "sum", "sum", "nansum", "nansum", "mean", "nanmean", "nancount"]

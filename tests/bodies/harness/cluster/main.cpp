@@ -1,5 +1,7 @@
 // Linked into each program on Tarn, once for each VECTOR_BYTES.
 
+#include <unistd.h>
+
 #include "harness.hpp"
 
 // An executable's definition comes before the library's, so the workers take this machine for one
@@ -7,6 +9,8 @@
 std::size_t tarn::detail::vector_level() { return VECTOR_BYTES / 32; }
 
 namespace {
+
+constexpr int kSecondsForACase = 120;  // A hang ends the program with SIGALRM.
 
 void check_vector_width() {
   const double bytes = tarn::reduce(tarn::Domain(1), tarn::max, [](Index) {
@@ -22,6 +26,7 @@ void check_vector_width() {
 int run_cases(int count, char** arguments, const std::map<std::string, void (*)()>& cases) {
   const bool tidy = std::string(arguments[1]) == "--tidy";
   for (const std::string name : std::span(arguments, count).subspan(tidy ? 2 : 1)) {
+    alarm(kSecondsForACase);
     run_case(name, cases);
     if (!tidy) continue;
     for (const tarn::Description& array : tarn::list(name + "/")) tarn::remove(array.name);
