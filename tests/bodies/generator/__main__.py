@@ -78,6 +78,7 @@ def main() -> int:
             for outcomes in pool.map(runner.check, dealt, plans):
                 report(outcomes)
                 tally.update("wrong" if each.is_wrong else each.verdict for each in outcomes)
+    print("Slowest: {:.1f} s for {}".format(*runner.slowest))
     print("Loops:", ", ".join(f"{n} {path}" for path, n in Counter(runner.paths_taken).items()))
     print(
         f"{len(cases)} cases, {tally.total()} runs: {tally['right']} right, "

@@ -5,6 +5,8 @@ import os
 import re
 import subprocess
 import tempfile
+import threading
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -16,8 +18,8 @@ from .results import Record, records_by_case, verdict
 HARNESS = Path(__file__).parents[1] / "harness"
 POLICIES = ["adaptive", "ship", "fetch", "random", "0.3"]
 CLUSTERS = {
-    "roomy": ["--nodes", "3", "--threads", "2", "--memory", "1G"],
-    "cramped": ["--nodes", "5", "--threads", "3", "--memory", "32M"],
+    "roomy": ["--nodes", "5", "--threads", "3", "--memory", "1G"],
+    "cramped": ["--nodes", "3", "--threads", "2", "--memory", "48M"],
 }
 # The serial program is built so plainly that a compiler's fault won't be in both.
 SERIAL_COMPILER = ["g++", "-std=c++20", "-Og", "-ffp-contract=off", "-w"]
@@ -57,10 +59,9 @@ def settings(flags: Sequence[str], turn: int, every: bool) -> list[Setting]:
         return [Setting(*each) for each in itertools.product(flags, widths, POLICIES, clusters)]
     runs = [(flags[0], policy) for policy in POLICIES]
     runs += [(other, POLICIES[(turn + k) % len(POLICIES)]) for k, other in enumerate(flags[1:])]
+    cramped = turn % len(runs)
     return [
-        Setting(
-            each, widths[(turn + k) % len(widths)], policy, clusters[(turn + k) % len(clusters)]
-        )
+        Setting(each, widths[(turn + k) % len(widths)], policy, clusters[k == cramped])
         for k, (each, policy) in enumerate(runs)
     ]
 
@@ -92,6 +93,9 @@ class Runner:
         self.tarn = tarn
         self.folder = folder
         self.paths_taken: list[str] = []
+        self.slowest = (0.0, "")
+        # Programs that shared the cramped cluster's memory would hardly get on.
+        self._turns = {"roomy": threading.Semaphore(4), "cramped": threading.Semaphore(1)}
 
     def compile_main(self, width: int) -> None:
         source, made = HARNESS / "cluster/main.cpp", self.folder / f"main-{width}.o"
@@ -147,11 +151,15 @@ class Runner:
         """One program runs all the cases, so that any state that one leaves meets the next."""
         config = self.folder / setting.cluster / "cluster.toml"
         variables = {"TARN_CLUSTER": str(config), "TARN_POLICY": setting.policy, "TARN_REPORT": "1"}
-        done = subprocess.run(
-            [*command, *(c.name for c in cases)],
-            env={**os.environ, **variables},
-            capture_output=True,
-        )
+        with self._turns[setting.cluster]:
+            began = time.monotonic()
+            done = subprocess.run(
+                [*command, *(c.name for c in cases)],
+                env={**os.environ, **variables},
+                capture_output=True,
+            )
+        taken = (time.monotonic() - began, f"{' '.join(c.name for c in cases)} ({setting})")
+        self.slowest = max(self.slowest, taken)
         got, said = records_by_case(done.stdout), done.stderr.decode(errors="replace")
         for path, sign in PATHS.items():
             self.paths_taken += [path] * len(re.findall(sign, said))
