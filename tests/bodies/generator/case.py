@@ -82,6 +82,8 @@ class Case:
     # Whether a compile error, or a tarn::Error, may take the place of the serial answer.
     may_not_compile: bool = False
     may_be_refused: bool = False
+    # A loop that ran serially for no reason would be right, but would test nothing.
+    may_run_serially: bool = False
     declarations: list[str] = field(default_factory=list)
     preparations: list[str] = field(default_factory=list)
     statements: list[str] = field(default_factory=list)

@@ -33,6 +33,7 @@ UNWINDING: dict[Statement, float] = {
     control.allocation: 3,
     control.argument: 1,
 }
+SMALL: dict[int, float] = {1000: 1, 20_000: 3}
 
 DENSE = Style(NEAR, {access.let: 5, control.capture: 0.5}, depth=3, hashed=False)
 READS = Style(FAR, READING, length=(1, 3), opening=access.lookup)
@@ -186,7 +187,8 @@ def stateful(case: Case, *choices: Statement, sizes: loops.Sizes = SERIAL, count
     base = case.dice.choice([READS, READS, WRITES, replace(DENSE, hashed=True, depth=1)])
     style = replace(having(base, *case.dice.choices(choices, k=count)), length=(0, 1))
     if sizes == SERIAL:
-        style = replace(style, tables={20_000: 1}, targets={7: 1, 1000: 1, 20_000: 1})
+        case.may_run_serially = True
+        style = replace(style, tables=SMALL, targets=SMALL)
     loops.loop(case, style, sizes)
     if case.dice.chance(0.5):
         case.statements.append(case.statements.pop().replace("attempt(", "attempt_twice(", 1))
@@ -258,7 +260,7 @@ def carried_state(case: Case) -> None:
 @kind()
 def process_state(case: Case) -> None:
     case.may_be_refused = True
-    stateful(case, state.set_by_main, sizes=SHORT)
+    stateful(case, state.set_by_main)
 
 
 @kind()
@@ -269,5 +271,7 @@ def inner_steps(case: Case) -> None:
 
 @kind()
 def axes_with_writes(case: Case) -> None:
+    case.may_run_serially = True
     style = replace(WRITES, reads={**NEAR, access.output_read: 6}, length=(1, 2), opening=None)
-    loops.along(case, having(style, access.let, access.own_write), loops.domain(case, MEDIUM, 2))
+    style = replace(style, tables=SMALL, targets=SMALL)
+    loops.along(case, having(style, access.let, access.own_write), loops.domain(case, SERIAL, 2))

@@ -168,8 +168,11 @@ class Runner:
         begun = cases[: max(1, len(got))]
         for case in begun:
             found = verdict(case, expected[case.name], got.get(case.name, []))
+            own = said.partition(f"case {case.name}")[2].partition("\ncase ")[0]
+            if found == "right" and "serially" in own and not case.may_run_serially:
+                found = own.strip().splitlines()[0]
             if done.returncode != 0 and case is begun[-1]:
-                found = f"exit status {done.returncode}: {said[:500]}"
+                found = f"exit status {done.returncode}: {(own or said)[:500]}"
             yield Outcome(case, str(setting), found)
         if rest := cases[len(begun) :]:
             yield from self._run(command, rest, setting, expected)

@@ -27,6 +27,7 @@ int run_cases(int count, char** arguments, const std::map<std::string, void (*)(
   const bool tidy = std::string(arguments[1]) == "--tidy";
   for (const std::string name : std::span(arguments, count).subspan(tidy ? 2 : 1)) {
     alarm(kSecondsForACase);
+    std::fprintf(stderr, "case %s\n", name.c_str());
     run_case(name, cases);
     if (!tidy) continue;
     for (const tarn::Description& array : tarn::list(name + "/")) tarn::remove(array.name);
