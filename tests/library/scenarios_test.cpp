@@ -39,6 +39,10 @@ TEST_P(Scenarios, Pass) {
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
   EXPECT_THAT(outcome.out, ::testing::HasSubstr("[       OK ]"));
+  // The runtime starts threads and opens files beneath these bodies, and they must not be blamed.
+  if (std::string_view(setting.suite) == "BeyondMemory") {
+    EXPECT_THAT(outcome.err, ::testing::Not(::testing::HasSubstr("runs serially")));
+  }
 }
 
 std::vector<Setting> settings() {

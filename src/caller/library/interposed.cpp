@@ -3,6 +3,7 @@
 // Each then calls the real one, and outside a body does nothing else.
 #include <dirent.h>
 #include <dlfcn.h>
+#include <execinfo.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -16,6 +17,7 @@
 #include <ctime>
 
 #include "worker/ambient/ambient.hpp"
+#include "worker/globals/start.hpp"
 
 // The linker gives the bounds of this library's code.
 extern "C" [[gnu::visibility("hidden")]] const char __ehdr_start, __etext;
@@ -28,8 +30,26 @@ bool is_tarns(const void* code) { return code >= &__ehdr_start && code < &__etex
 // Null unless a body has called from `code`, on its own thread.
 Ambient* ambient_of(const void* code) { return is_tarns(code) ? nullptr : Ambient::current(); }
 
+// The runtime, too, calls through the system's libraries, as when it starts a std::thread. So the
+// nearest caller that isn't one of those decides. It is slow.
+bool is_for_tarn(const void* code) {
+  std::array<void*, 16> frames{};
+  const auto last = frames.begin() + backtrace(frames.data(), frames.size());
+  const auto nearest = std::find_if(std::find(frames.begin(), last, code), last, [](void* frame) {
+    return is_tarns(frame) ||
+           find_range(globals::start().own_modules, globals::address_of(frame)) != nullptr;
+  });
+  return nearest != last && is_tarns(*nearest);
+}
+
 bool is_bodys(const void* code) {
-  return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread());
+  return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread()) &&
+         !is_for_tarn(code);
+}
+
+void hold_thread(const void* code) {
+  Ambient* ambient = ambient_of(code);
+  if (ambient != nullptr && !is_for_tarn(code)) ambient->hold({.thread = true});
 }
 
 template <class... Arguments>
@@ -208,7 +228,7 @@ TARN_INTERPOSE(int, fegetexceptflag, (std::fexcept_t * saved, int flags),
 TARN_INTERPOSE(int, pthread_create,
                (pthread_t * thread, const pthread_attr_t* options, void* (*start)(void*),
                 void* argument),
-               if (Ambient* ambient = ambient_of(caller)) ambient->hold({.thread = true});
+               hold_thread(caller);
                return real(thread, options, start, argument))
 
 }  // namespace tarn::ambient
