@@ -93,6 +93,19 @@ TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
   }
 }
 
+// It would count as incomplete, and hold up every move, for as long as the lease lasted.
+TEST_F(Serving, AReplicaDoesNotWaitForAnOldBlobThatItsPeersHaveDeleted) {
+  crash(2);
+  replace(call(1), 0, counting_from(100));
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
+  replace(call(2), 0, counting_from(200));
+  world.run_for(10s);
+  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  start(2);
+  world.run_for(20s);
+  EXPECT_EQ(nodes[2]->blobs.missing(kHome), 0U);
+}
+
 TEST_F(Serving, ARestartedReplicaNeverGivesAnotherVersion) {
   replace(call(1), 0, counting_from(100));
   const LogIndex old = ask(Observe{kHome, {kArray}}).changed;

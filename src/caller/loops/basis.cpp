@@ -18,10 +18,14 @@ store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach) {
 }
 
 Result<store::Snapshot> snapshot_of(Program& program, const store::Scope& scope,
-                                    std::optional<CallId> locks) {
+                                    std::optional<CallId> locks, bool lasting = false) {
   if (scope.empty()) return store::Snapshot{};
-  return program.connection->ask<store::Snapshot>(
-      [&](store::Client& store, auto done) { store.snapshot(scope, locks, std::move(done)); });
+  return program.connection->ask<store::Snapshot>([&](store::Client& store, auto done) {
+    store.snapshot(scope, locks, [&store, lasting, done](Result<store::Snapshot> snapshot) {
+      if (lasting) store.announce_snapshots();
+      done(std::move(snapshot));
+    });
+  });
 }
 
 // Returns whether there were any.
@@ -36,7 +40,7 @@ bool forget_removed(Program& program, const store::Scope& scope, std::optional<C
 }
 
 Result<Basis> try_basis(Program& program, const store::Scope& scope,
-                        const std::set<ArrayId>& locked, Basis basis) {
+                        const std::set<ArrayId>& locked, Basis basis, bool lasting) {
   store::Scope to_lock = scope;
   std::erase_if(to_lock, [&](const auto& entry) { return !locked.contains(entry.first); });
   if (!basis.locks && !to_lock.empty()) {
@@ -45,7 +49,7 @@ Result<Basis> try_basis(Program& program, const store::Scope& scope,
     if (!locks.ok()) return locks.status();
     basis.locks = std::move(*locks);
   }
-  Result<store::Snapshot> snapshot = snapshot_of(program, scope, basis.lock_id());
+  Result<store::Snapshot> snapshot = snapshot_of(program, scope, basis.lock_id(), lasting);
   if (!snapshot.ok()) return snapshot.status();
   basis.snapshot = std::move(*snapshot);
   return basis;
@@ -54,23 +58,16 @@ Result<Basis> try_basis(Program& program, const store::Scope& scope,
 }  // namespace
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
-                         std::optional<store::Locks> locks) {
+                         std::optional<store::Locks> locks, bool lasting) {
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};
     std::erase_if(basis.arrays.live,
                   [&](const auto& entry) { return reach.array && entry.first != *reach.array; });
     const store::Scope scope = scope_of(basis.arrays, reach);
-    Result<Basis> taken = try_basis(program, scope, locked, basis);
+    Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
     if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis.lock_id()))
       return taken;
   }
-}
-
-void announce_snapshots(Program& program) {
-  static_cast<void>(program.connection->ask([](store::Client& store, const Done<>& done) {
-    store.announce_snapshots();
-    done(Nothing{});
-  }));
 }
 
 store::Unchanged Basis::claim(blocks::BlockSets blocks) const {

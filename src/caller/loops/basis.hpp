@@ -28,11 +28,8 @@ struct Basis {
 };
 
 // Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
-// gone.
+// gone. A `lasting` snapshot outlasts the program's being suspended or cut off from the start.
 Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
-                         std::optional<store::Locks> locks);
-
-// After this, the program's snapshots outlast its being suspended or cut off.
-void announce_snapshots(Program& program);
+                         std::optional<store::Locks> locks, bool lasting);
 
 }  // namespace tarn::loops

@@ -425,7 +425,7 @@ Outcome Chain::rebuild() {
 Status Chain::renew_basis() {
   if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
   Result<Basis> fresh =
-      take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt);
+      take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt, !reruns_);
   if (!fresh.ok()) return fresh.status();
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok() || step->effects.read.empty()) continue;
@@ -438,7 +438,6 @@ Status Chain::renew_basis() {
   }
   basis_ = std::move(*fresh);
   basis_is_lost_ = basis_is_stale_ = false;
-  if (!reruns_) announce_snapshots(program_);
   crew_ = nullptr;
   return {};
 }

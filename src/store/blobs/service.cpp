@@ -137,6 +137,10 @@ std::uint64_t Service::missing(GroupId group) {
   return parts_->repair.has_searched(group) ? known : known + 1;
 }
 
+bool Service::is_missing(GroupId group, BlobId blob) const {
+  return parts_->references.is_missing({group, blob});
+}
+
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;
 }

@@ -52,6 +52,8 @@ class Service {
   // removed, only once it has caught up with the log and this is 0. While a group has over three
   // members the count includes uploads that only peers hold, and asking starts the search for them.
   std::uint64_t missing(GroupId group);
+  // Whether a blob that is referenced has yet to be copied here.
+  bool is_missing(GroupId group, BlobId blob) const;
   // How many blobs have found no room here since the node started.
   std::uint64_t refused_for_space() const;
   NodeStatus status();

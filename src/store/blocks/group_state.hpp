@@ -28,8 +28,9 @@ class GroupState {
   Result<std::vector<BlobId>> restore(LogIndex index, const Buffer& saved);
 
   // Superseded versions are each replica's own, so this may be called at any time.
-  void collect(LogIndex horizon, const Versions::Wanted& wanted) {
-    versions_.collect(horizon, wanted);
+  void collect(LogIndex horizon, const Versions::Wanted& wanted,
+               const Versions::IsMissing& is_missing = nullptr) {
+    versions_.collect(horizon, wanted, is_missing);
   }
 
   Access access_of(const Part& part) const;

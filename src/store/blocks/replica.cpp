@@ -153,8 +153,12 @@ void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
                  std::move(resume));
 }
 
+// A blob that is missing here may be gone from the peers too, as their leases differ. Waiting for
+// it would leave this replica incomplete. A reader is sent to another one.
 void Replica::collect(LogIndex horizon) {
-  if (node_.leases.knows_holders()) state_.collect(horizon, leased());
+  if (!node_.leases.knows_holders()) return;
+  state_.collect(horizon, leased(),
+                 [this](const BlobId& blob) { return node_.blobs.is_missing(group_, blob); });
 }
 
 Versions::Wanted Replica::leased() const {

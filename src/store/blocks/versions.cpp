@@ -83,10 +83,14 @@ void Versions::drop(ArrayId array) {
           [array](ArrayId other, LogIndex, LogIndex) { return other != array; });
 }
 
-void Versions::collect(LogIndex horizon, const Wanted& wanted) {
+void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsMissing& is_missing) {
   absl::erase_if(superseded_, [&](const auto& item) {
     const auto& [version, until] = item.second;
-    if (until > horizon || wanted(item.first.first.array, version.since, until)) return false;
+    if (until > horizon) return false;
+    if (wanted(item.first.first.array, version.since, until) &&
+        !(version.blob && is_missing && is_missing(*version.blob))) {
+      return false;
+    }
     if (version.blob) references_.release(*version.blob);
     return true;
   });
