@@ -56,6 +56,9 @@ std::vector<Setting> settings() {
                            {"native", "Numbers", 3, 2, "fetch"},
                            {"scenarios", "Axes", 3, 1},
                            {"scenarios", "Axes", 8, 2, "random"}};
+#ifdef HAS_UNCHECKED_BODIES
+  all.push_back({"unchecked", "DenseRows", 4, 1});
+#endif
   for (const char* level : {"O0", "O2", "O3"}) {
     all.push_back({level, "VectorStencils", 4, 2});
     all.push_back({level, "DenseRows", 4, 1});

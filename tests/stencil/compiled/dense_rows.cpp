@@ -46,7 +46,8 @@ void expect_right(Moves moves, Value value) {
 
 constexpr auto kEverywhere = [](Index, Index) { return true; };
 
-// A sanitizer's checks are calls that the compiler can't see into.
+// A sanitizer's checks are calls that the compiler can't see into. Builds with sanitizers run
+// this test in the program stencil-unchecked.
 #if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 // The dense version rules itself out silently.
 TEST(DenseRows, AreUsedForAPlainBody) {
