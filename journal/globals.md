@@ -59,3 +59,51 @@ Unreadable and huge mappings no longer count.
 
 The cost grows with the size of the globals, at 37 µs a megabyte for each launch, since they are
 compared. Write protection would avoid that, but makes `read()` into a global array fail.
+
+## Same addresses, and statics that bodies write
+
+The design above relocated any word that looked like a pointer, and reset statics between launches. A table of
+47-bit integers was changed, as was a `short` beside a stale pointer's upper bytes. A locked memo table was reset under
+its body, and a Fortran routine with an 80 kB local array was wrong in most elements. The relocation, the poisoned
+pointers and the matching of blocks by path are gone.
+
+### Getting the same addresses
+
+| option | verdict |
+|---|---|
+| turn randomisation off in both | Default container profiles refuse it, and the layout still depends on the stack limit and on each node's libraries |
+| link at a fixed address | Does nothing for the program's own libraries, whose `std::map` globals point into them |
+| steer the dynamic linker's `mmap`, by an audit library, seccomp or ptrace | Needs a loader of our own, or rights that a node may lack |
+| leave pointers into libraries to fault | Refuses any C++ library with a container among its globals |
+| the worker maps the modules again at the caller's addresses | Chosen, and the only one built. The caller is untouched, so it keeps randomisation and debuggers |
+
+The dynamic linker's private tables keep pointing into the first mapping, which stays. Only the public `l_addr` changes.
+The C library can't move, since its allocator is already in use, so `FILE* log = stderr` now faults in a body. It used to work.
+
+Heap blocks needed an arena, as the sanitizers have their heaps at fixed addresses and a large worker would sooner or
+later map over the caller's. Size classes keep a large table's address independent of how long some string from the
+environment is. Main's blocks travel as whole pages, so that a pointer such as `data() - 1` reads the truth or faults.
+
+### Finding writes
+
+Comparing after the loop misses scratch that is put back as it was, and comes too late for a body that has hung on
+another's data. Protection catches the first write. It also made an unchanged launch free of the worker's comparison.
+
+- **Writes come back.** In plain C++ `main` sees a counter that a loop raised, so dropping the changes would be a
+  silently different number. With equal addresses, they are the same kind of diff in the other direction.
+- **Constants are rehearsed.** Letting each worker run an initialiser is wrong for `static double first = x`, and
+  comparing the workers' values misses it on one node. Running the whole loop serially is right, but ruins a program
+  that has one long loop. A rehearsal costs the iterations before the first use. The price is that the value then travels
+  with each launch, and that one of over 16 MiB is refused.
+- **Scratch is serial.** Proving that every iteration sets a buffer before it reads it would take a trace of every access,
+  and threads would still share it. Nothing sound and cheap was found, so the message names `-frecursive`.
+- **Libraries that can start threads** are carried like the rest. Only one whose threads may already be running is shut off.
+
+### What failed
+
+- The jump table was found through the dynamic section, which still named the first mapping. So it counted as a variable,
+  and `apply()` undid the hooks in a library.
+- A worker went on tracking its main thread's allocations until its first launch. Tarn's own strings are allocated by the
+  executable's copies of the templates, so they took the addresses that the caller's blocks needed.
+- UBSan keeps a cache inside the executable, and any thread writes it. So a write to a protected page that is not to a
+  variable opens the page until the next look, and nothing that might fault runs under the handler's lock.

@@ -37,6 +37,7 @@ enum class Code : std::uint8_t {
   kOtherTables = 20,  // A worker's static initialisers gave other results. Send them.
   kCannotSpill = 21,  // A worker's disk failed it. Another node's may not.
   kNeedsSerial = 22,  // A body's iterations depend on one another. Run them one by one.
+  kInitialises = 23,  // A body has reached the initialiser of a static. Rehearse its loop.
 };
 
 struct [[nodiscard]] Status {

@@ -99,6 +99,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
       std::make_shared<Worker>(Worker{.program = message.program,
                                       .owner = caller,
                                       .label = printable(std::move(message.label), kMaxLabelBytes),
+                                      .addresses = std::move(message.addresses),
                                       .waiting = {std::move(done)}});
   workers_[message.program] = worker;
   schedule_tick();
@@ -197,7 +198,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                                 is_trusted(*worker),
                                 *executable,
                                 scratch,
-                                worker->memory.allowance},
+                                worker->memory.allowance,
+                                worker->addresses},
                                [this, worker, scratch](const Ending& ending) {
                                  process_ended(worker, ending);
                                  clean_up(scratch);

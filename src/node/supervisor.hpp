@@ -33,6 +33,7 @@ class Supervisor {
     ProgramId program{};
     net::Caller owner;
     std::string label;
+    std::string addresses;
     Activity activity;
     std::vector<Done<>> waiting;  // For it to start.
     ExecutableCache::Executable executable;

@@ -39,9 +39,14 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   const WorkerSetup setup{worker.address, options.threads, options.memory_bytes,
                           worker.allowance_bytes, options.disk_bytes};
   const Buffer encoded = wire::encode_flat(setup);
-  return {
+  std::vector<std::string> environment{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
+  if (worker.addresses.empty()) return environment;
+  environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
+  // Or the first call of each function would write to a page of the globals.
+  environment.emplace_back("LD_BIND_NOW=1");
+  return environment;
 }
 
 }  // namespace

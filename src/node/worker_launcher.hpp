@@ -27,6 +27,7 @@ struct WorkerLaunch {
   os::Path executable;
   os::Path scratch;  // An empty folder for the worker alone.
   std::uint64_t allowance_bytes = 0;
+  std::string addresses;  // As in StartWorker.
 };
 
 struct StartedWorker {

@@ -44,9 +44,10 @@ struct StartWorker {
   ProgramId program{};
   std::string label;  // The program's name, for `tarn status`.
   std::optional<Digest>
-      digest;         // Of the executable. Without one, the node runs its own tarn-worker.
-  Buffer executable;  // If empty and the node has not cached it, the reply is kNotFound.
-  TARN_FIELDS(program, label, digest, executable)
+      digest;             // Of the executable. Without one, the node runs its own tarn-worker.
+  Buffer executable;      // If empty and the node has not cached it, the reply is kNotFound.
+  std::string addresses;  // The caller's, which the worker takes too.
+  TARN_FIELDS(program, label, digest, executable, addresses)
   using Reply = Nothing;
 };
 

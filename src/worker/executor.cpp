@@ -53,7 +53,11 @@ void Executor::work() {
 
 void Executor::run_tasks(bool wait) {
   std::unique_lock lock(mutex_);
-  if (wait) posted_.wait(lock, [this] { return !tasks_.empty(); });
+  if (wait) {
+    is_working_ = false;
+    posted_.wait(lock, [this] { return !tasks_.empty(); });
+    is_working_ = true;
+  }
   const std::vector<Task> tasks = std::exchange(tasks_, {});
   has_tasks_ = false;
   lock.unlock();

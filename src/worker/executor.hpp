@@ -30,6 +30,8 @@ class Executor {
   void start(std::shared_ptr<Launch> launch, bool first);
   void post(std::shared_ptr<Launch> launch, std::function<void(Run&)> task);
   void wake();
+  // If not, it will run no body of a launch that is over now.
+  bool is_working() const { return is_working_; }
 
   // For its own thread.
   Fibers& fibers() const { return *fibers_; }
@@ -48,6 +50,7 @@ class Executor {
   std::condition_variable posted_;
   std::vector<Task> tasks_;
   std::atomic<bool> has_tasks_ = false;
+  std::atomic<bool> is_working_ = false;
 
   Fibers* fibers_ = nullptr;
   placement::Links links_;

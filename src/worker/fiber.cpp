@@ -17,6 +17,7 @@
 
 #include "base/check.hpp"
 #include "worker/ambient/ambient.hpp"
+#include "worker/globals/globals.hpp"
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.
@@ -127,8 +128,9 @@ struct Fibers::Switch {
   // A crash in a body ends only its fiber. Any other is the runtime's, and ends the process.
   static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
     if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
+    if (signal == SIGSEGV && globals::resume_after_fault(info->si_addr, is_on_fiber())) return;
     Fibers* fibers = current;
-    if (fibers == nullptr || fibers->scheduler_ == nullptr) {
+    if (!is_on_fiber()) {
       std::signal(signal, SIG_DFL);
       std::array<void*, 12> frames{};
       backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
@@ -168,6 +170,10 @@ Fibers::~Fibers() {
   const stack_t none{.ss_sp = nullptr, .ss_flags = SS_DISABLE, .ss_size = 0};
   sigaltstack(&none, nullptr);
   munmap(mapping_, mapping_bytes());
+}
+
+bool Fibers::is_on_fiber() {
+  return Switch::current != nullptr && Switch::current->scheduler_ != nullptr;
 }
 
 std::size_t Fibers::parked_bytes() { return Parked::Chunk::bytes_in_use; }

@@ -52,6 +52,7 @@ class Fibers {
   const Crash& last_crash() const { return crash_; }
   // The memory that suspended fibers hold.
   static std::size_t parked_bytes();
+  static bool is_on_fiber();  // Any thread may ask this about itself.
 
   // From a fiber.
   const void* suspend(Parked& into);

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "worker/statics.hpp"
+
 namespace tarn::worker {
 
 using workspace::BlockKey;
@@ -397,6 +399,7 @@ void Launch::note_dense_writes() {
 void Launch::finish(Outcome outcome) {
   gathered_.add(std::move(outcome));
   if (gathered_.status.ok() && --endings_due_ > 0) return;
+  if (kernel_ != nullptr) statics::conclude(message_, gathered_);
   final_ = std::exchange(gathered_, {});
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(*final_);
   if (!final_->status.ok()) loader_.fail_all(final_->status);

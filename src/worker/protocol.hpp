@@ -56,7 +56,8 @@ struct Job {
   Buffer globals;
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
   ambient::Settings ambient;
-  TARN_FIELDS(kernel, packed, globals, mathematics, ambient)
+  bool rehearsal = false;  // It is to stop once a body has initialised a static. See statics.hpp.
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal)
 };
 
 struct Failure {
@@ -128,8 +129,9 @@ struct Outcome {
   std::set<ArrayId> arrays_written;
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
+  Buffer statics;  // What bodies wrote to static variables, for the caller.
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic)
+              arrays_written, sites, traffic, statics)
 
   void add(Outcome other);
 };

@@ -9,6 +9,7 @@
 #include "tarn/error.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/run.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -30,9 +31,9 @@ std::string cause_of(const Fibers::Crash& crash) {
   if (crash.stack_overflow)
     return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
                        kBodyStackBytes >> 20);
-  if (crash.signal == SIGSEGV && globals::is_callers_address(crash.address))
-    return "the body used a global that main made to point into its own memory. Pass that data as "
-           "an argument";
+  if (crash.signal == SIGSEGV) {
+    if (std::optional<std::string> cause = globals::explain_fault(crash.address)) return *cause;
+  }
   std::string cause =
       fmt::format("the body crashed with signal {} ({})", crash.signal, sigdescr_np(crash.signal));
   if (crash.signal == SIGSEGV)
@@ -213,6 +214,7 @@ Bits Run::await_bits(Parked& into) {
 }
 
 void Run::stopped(Fibers::Ending ending) {
+  statics::check_for_writes(*launch_);
   replays_.forget();
   ambient_.note_stop();
   if (ambient_.has_objection()) [[unlikely]]

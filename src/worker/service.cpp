@@ -1,16 +1,17 @@
 #include "worker/service.hpp"
 
-#include "worker/globals/globals.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/relay.hpp"
 #include "worker/run.hpp"
 #include "worker/save.hpp"
 #include "worker/serve_blocks.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
 
 constexpr auto kLongestWaitForLaunch = std::chrono::seconds(10);
+constexpr auto kPauseForBodies = std::chrono::microseconds(20);
 
 Status over() {
   return fault(Code::kBusy, "a worker no longer has the loop that it was asked about");
@@ -109,6 +110,13 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
     return open.launch->reply_to(std::move(done));
   }
 
+  const bool sets_up = !std::holds_alternative<Idle>(message.kind) && !statics::are_set_up(message);
+  if (sets_up && !stop_bodies()) {
+    host_.loop.after(kPauseForBodies, [this, message, done] { start(message, done); });
+    return;
+  }
+  if (Status status = sets_up ? statics::set_up(message) : Status{}; !status.ok())
+    return done(status);
   const Result<const detail::Kernel*> kernel = prepare(message);
   if (!kernel.ok()) return done(kernel.status());
   if (!open.workspace && !message.spec) return done(over());
@@ -151,7 +159,15 @@ AskAbout::Reply Service::tell_about(const AskAbout& request) const {
           launch->peers().heard_at(request.node) > host_.loop.now() - Duration(request.lately_ns)};
 }
 
-// The caller never runs launches with different globals at once.
+// The caller never runs launches with different globals at once, so it has done with these.
+// Returns whether their bodies have all stopped.
+bool Service::stop_bodies() {
+  for (const auto& [workspace, open] : open_) {
+    if (open.launch && open.launch->threads() > 0) open.launch->give_up(over());
+  }
+  return std::ranges::none_of(executors_, [](const auto& thread) { return thread->is_working(); });
+}
+
 Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
   if (std::holds_alternative<Idle>(message.kind)) return nullptr;
   if (mathematics_fingerprint() != 0 && mathematics_fingerprint() != message.job.mathematics) {
@@ -160,11 +176,6 @@ Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
                  "this machine's, so where a body ran would change its output. Use machines with "
                  "one glibc that all have, or all lack, FMA",
                  number(host_.self.node));
-  }
-  if (open_.size() == 1 || globals_ != message.job.globals) {
-    globals_.reset();
-    if (Status status = globals::apply(message.job.globals); !status.ok()) return status;
-    globals_ = message.job.globals;
   }
   return kernel_at(message.job.kernel);
 }

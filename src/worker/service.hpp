@@ -32,6 +32,7 @@ class Service {
   void accept_stand_ins(const std::shared_ptr<Launch>& launch,
                         const std::vector<StandIn>& stand_ins);
   AskAbout::Reply tell_about(const AskAbout& request) const;
+  bool stop_bodies();
   Result<const detail::Kernel*> prepare(const StartLaunch& message);
   // Another worker's request may arrive before the launch itself does.
   void find(LaunchRef ref, WithLaunch then);
@@ -57,7 +58,6 @@ class Service {
   // Workspaces that have not been freed yet, each with the requests to close it.
   std::map<std::uint64_t, std::vector<Done<>>> unfreed_;
   std::map<LaunchRef, std::vector<WithLaunch>> early_;
-  std::optional<Buffer> globals_;  // As last applied.
 };
 
 }  // namespace tarn::worker

@@ -10,6 +10,7 @@
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/service.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -24,6 +25,7 @@ namespace {
   mallopt(M_TRIM_THRESHOLD, std::max(part_of_memory(16, 128 << 20), 2 << 20));
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   fit_buffer_pool(setup.memory_bytes);
+  statics::hook_own_modules();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3, setup.threads);

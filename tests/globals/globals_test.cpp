@@ -11,11 +11,13 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using Lines = std::vector<std::string>;
 
-// A sanitizer faults first on its own record of a poisoned pointer, at another address.
+constexpr const char* kRefused = "caller's memory";
+
+// A sanitizer has its heap at the same addresses in every process.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-const auto kRefused = ::testing::AnyOf("caller's memory", "crash");
+constexpr bool kHasOwnHeap = false;
 #else
-const auto kRefused = ::testing::Eq("caller's memory");
+constexpr bool kHasOwnHeap = true;
 #endif
 
 // So large that it doesn't travel.
@@ -27,7 +29,11 @@ class Processes : public ::testing::Test {
   ~Processes() override { std::filesystem::remove_all(folder_); }
 
   Lines run(const std::string& prefix, const std::string& role, const std::string& name) const {
-    const std::string command = prefix + " '" PROGRAM "' " + role + " " + name + " " + folder_;
+    const std::string addresses =
+        role == "worker" ? " LD_BIND_NOW=1 TARN_CALLER_ADDRESSES=$(cat " + folder_ + "/addresses)"
+                         : "";
+    const std::string command =
+        prefix + addresses + " '" PROGRAM "' " + role + " " + name + " " + folder_;
     FILE* output = popen(command.c_str(), "r");
     Lines lines(1);
     for (int next = 0; (next = std::fgetc(output)) != EOF;) {
@@ -73,8 +79,21 @@ TEST_P(Globals, ScalarsFollowTheCallerThereAndBack) {
   EXPECT_EQ(captures[3], captures[0]);
 }
 
-TEST_P(Globals, PointersIntoTheProgramAndItsLibrariesAreRelocated) {
-  EXPECT_THAT(results("pointers"), ElementsAre("new 3 1 1"));
+TEST_P(Globals, PointersIntoTheProgramAndItsLibrariesHold) {
+  EXPECT_THAT(results("pointers"), ElementsAre("new 3 1"));
+}
+
+TEST_P(Globals, NumbersThatEqualAddressesKeepTheirValues) {
+  EXPECT_THAT(results("addresses"), ElementsAre("0 changed, 6"));
+}
+
+TEST_P(Globals, AnExceptionPassesThroughModulesThatHaveMoved) {
+  EXPECT_THAT(results("exception"), ElementsAre("stoi"));
+}
+
+TEST_P(Globals, AWriteIsStoppedAndNamed) {
+  EXPECT_THAT(results("write"), ElementsAre("wrote the static variable `step`"));
+  EXPECT_THAT(results("write_owned"), ElementsAre("wrote memory that `early` owns"));
 }
 
 TEST_P(Globals, ChangesInsideContainersTravel) {
@@ -88,15 +107,12 @@ TEST_P(Globals, WhatMainAllocatedTravels) {
 }
 
 TEST_P(Globals, WhatABodyChangedOrFreedIsRestored) {
-  EXPECT_THAT(results("spoiled"), ElementsAre("0 3 1 2 2 0", "0 3 1 2 2 0", "1 3 1 2 2 0"));
+  EXPECT_THAT(Processes::results("spoiled", GetParam(), GetParam() + std::string(" MAY_WRITE=1")),
+              ElementsAre("0 3 1 2 2 0", "0 3 1 2 2 0", "1 3 1 2 2 0"));
 }
 
 TEST_P(Globals, ALocalStaticThatMainInitialisedHasMainsValue) {
   EXPECT_THAT(results("local_static"), ElementsAre("6", "8"));
-}
-
-TEST_P(Globals, ALocalStaticThatABodyInitialisedLastsUntilTheCallerChanges) {
-  EXPECT_THAT(results("bodys_static"), ElementsAre("2 1", "2 1", "2 2"));
 }
 
 TEST_P(Globals, APointerToTheCallersStackFaultsOnlyWhenUsed) {
@@ -117,6 +133,7 @@ TEST_P(Globals, OfTheProgramsLibrariesTravel) {
 }
 
 TEST_P(Globals, WhatAnInitialiserGotFromTheCLibraryFaults) {
+  if (!kHasOwnHeap) GTEST_SKIP() << "the sanitizer's heap can't be kept clear";
   EXPECT_THAT(results("untracked"), ElementsAre(kRefused));
 }
 
@@ -127,8 +144,14 @@ TEST_P(Globals, SmallInitialisersGiveTheCallersValues) {
 }
 
 TEST_F(Processes, ALargeTablesPointersToUntrackedMemoryFault) {
+  if (!kHasOwnHeap) GTEST_SKIP() << "the sanitizer's heap can't be kept clear";
   EXPECT_THAT(results("table_of_pointers", "POINTERS=5000", "POINTERS=5000"),
               ElementsAre(kRefused));
+}
+
+TEST_F(Processes, ALibraryThatHasStartedThreadsFaultsOnlyWhenCalled) {
+  EXPECT_THAT(results("in_place", "POOL=1", "POOL=1"), ElementsAre("20 9 A 11"));
+  EXPECT_THAT(results("library", "POOL=1", "POOL=1"), ElementsAre(kRefused));
 }
 
 TEST_F(Processes, AnotherBuildOfALibraryIsRefused) {

@@ -7,7 +7,9 @@
 namespace tarn::testing {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 // A worker's environment never has `variable`.
 std::string output_of(const LocalCluster& cluster, const std::string& program,
@@ -30,6 +32,45 @@ TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
 TEST(Libraries, KeepMainsGlobalsAndEachIterationsThreadLocals) {
   EXPECT_EQ(output_of(LocalCluster(3), "library_state", "TARN_POLICY", "ship"), "0 wrong\n");
 }
+
+// Gives what it printed. `serial_for` is the variable that should be named, if any.
+std::string run_statics(const std::string& scenario, const std::string& serial_for = "") {
+  const LocalCluster cluster(3);
+  const Outcome outcome = run(cluster.command({PROGRAMS "statics", scenario}));
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  if (serial_for.empty()) {
+    EXPECT_THAT(outcome.err, Not(HasSubstr("serially")));
+  } else {
+    EXPECT_THAT(outcome.err, AllOf(HasSubstr("runs serially"), HasSubstr(serial_for)));
+  }
+  return outcome.out;
+}
+
+TEST(Statics, IntegersThatLookLikeAddressesKeepTheirValues) {
+  EXPECT_EQ(run_statics("integers"), "same\n");
+}
+
+TEST(Statics, AreWrittenInIndexOrderAndSeenByMainAndLaterLoops) {
+  EXPECT_EQ(run_statics("counter", "calls"), "0 1000 2 799, 0 2000 4 799, 12401\n");
+}
+
+TEST(Statics, ALockedMemoTableWorks) { EXPECT_EQ(run_statics("memo", "mutex"), "2500 16500 66\n"); }
+
+TEST(Statics, AWriteThatIsUndoneIsNoticed) { EXPECT_EQ(run_statics("scratch", "buffer"), "0\n"); }
+
+TEST(Statics, AConstantIsInitialisedByTheFirstIterationToReachItAndLoopsStayParallel) {
+  EXPECT_EQ(run_statics("constants"), "173271 174048 174825 777 3000\n");
+}
+
+TEST(Statics, AnInitialisersOtherWritesAreSeenOnlyByLaterIterations) {
+  EXPECT_EQ(run_statics("side_effect", "calls"), "400\n");
+}
+
+TEST(Statics, ALoopThatFailsLeavesThemAlone) {
+  EXPECT_EQ(run_statics("failure", "calls"), "0 0\n");
+}
+
+TEST(Statics, AStencilMayInitialiseAConstant) { EXPECT_EQ(run_statics("stencil"), "2\n"); }
 
 TEST(Mathematics, ThatRoundsOtherwiseInAWorkerIsRefusedEvenBehindALibrary) {
   const LocalCluster cluster(3);

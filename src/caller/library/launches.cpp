@@ -11,14 +11,26 @@
 namespace tarn::library {
 namespace {
 
-// Workers are first trusted to have made the program's large constant tables themselves.
-Result<worker::Outcome> run_with_tables(loops::OpenStep& step, loops::Operation operation) {
+// Workers are first trusted to have made the program's large constant tables themselves, and bodies
+// to find the statics that they use initialised.
+Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation& operation) {
+  worker::Job& job = operation.job;
   while (true) {
     Result<worker::Outcome> result = step.run(operation);
-    if (result.code() != Code::kOtherTables) return result;
-    std::optional<Buffer> more = globals::capture_more_than(operation.job.globals);
-    if (!more) return result;
-    operation.job.globals = std::move(*more);
+    if (result.code() == Code::kOtherTables) {
+      std::optional<Buffer> more = globals::capture_more_than(job.globals);
+      if (!more) return result;
+      job.globals = std::move(*more);
+    } else if (result.code() == Code::kInitialises) {
+      job.rehearsal = true;
+    } else if (job.rehearsal && result.ok() && result->failure && !result->statics.empty()) {
+      // Another thread's rehearsal may have come first, and then the next try finds its values.
+      static_cast<void>(globals::take_back(result->statics));
+      job.globals = capture_globals();
+      job.rehearsal = false;
+    } else {
+      return result;
+    }
   }
 }
 
@@ -41,7 +53,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
   const ProgressLine progress(program, what);
   worker::Outcome outcome;
   in_step(what, reach, [&](loops::OpenStep& step) {
-    Result<worker::Outcome> result = run_with_tables(step, operation);
+    Result<worker::Outcome> result = run_with_statics(step, operation);
     if (!result.ok()) return result.status();
     outcome = std::move(*result);
     if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
@@ -54,6 +66,9 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
                       outcome.failure->iteration)));
     return fault(Code::kBodyFailed, "{}{}. It has written nothing", where, outcome.failure->cause);
   });
+  if (!outcome.statics.empty()) {
+    if (Status status = globals::take_back(outcome.statics); !status.ok()) raise(what, status);
+  }
   note_loop(what, program.connection->loop().now() - start, outcome);
   return std::move(outcome.partials);
 }

@@ -142,7 +142,11 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   const bool serial =
       operation.can_be_serial() && program_.serial_kernels.has(operation.job.kernel);
   if (serial) program_.serial_kernels.announce(operation);
-  Outcome outcome = run_job(operation, step, serial);
+  Outcome outcome =
+      run_job(operation, step, serial || (operation.job.rehearsal && operation.can_be_serial()));
+  // A rehearsal that has got its values ends as a failure does, with nothing written.
+  if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
+    return {.failure = worker::Failure{}, .statics = std::move(outcome.statics)};
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
   program_.serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
                               outcome.status.message);
@@ -240,6 +244,7 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
       job,
       stand_ins_,
       serial};
+  if (serial && program_.serial_kernels.has(job.kernel)) message.job.rehearsal = false;
   Outcome outcome =
       single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
   note_writes(outcome);

@@ -8,6 +8,8 @@
 
 #include "net/config/keys.hpp"
 
+#include "worker/globals/globals.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -111,6 +113,7 @@ Status Workers::read_executable() {
     return fault(Code::kIo,
                  "cannot read this program's executable, in order to send it to the nodes. Make it "
                  "readable");
+  message_.addresses = globals::describe_addresses();
   executable_ = Buffer::adopt(std::move(contents).str());
   SHA256(reinterpret_cast<const unsigned char*>(executable_.data()), executable_.size(),
          message_.digest.emplace().data());

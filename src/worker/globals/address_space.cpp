@@ -20,9 +20,30 @@ constexpr std::size_t kShadowBytes = std::size_t{1} << 42;
 std::size_t page_size() { return static_cast<std::size_t>(getpagesize()); }
 
 bool is_mapped(Address address) {
-  void* page = reinterpret_cast<void*>(address & ~(page_size() - 1));
+  void* page = reinterpret_cast<void*>(page_of(address));
   return msync(page, 1, MS_ASYNC) == 0 || errno != ENOMEM;
 }
+
+// The address is only a hint, which Linux follows if the range is free.
+bool map_if_free(const Range& pages, int protection) {
+  void* wanted = reinterpret_cast<void*>(pages.begin);
+  void* got =
+      mmap(wanted, pages.size(), protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (got != wanted && got != MAP_FAILED) munmap(got, pages.size());
+  return got == wanted;
+}
+
+bool protect(const Range& pages, int protection) {
+  return mprotect(reinterpret_cast<void*>(pages.begin), pages.size(), protection) == 0;
+}
+
+std::vector<Range> ranges_in(const RangeSet& set) {
+  std::vector<Range> ranges;
+  for (const auto& [begin, end] : set.runs()) ranges.push_back({begin, end});
+  return ranges;
+}
+
+Range executable() { return loaded_objects().front().range(); }
 
 std::vector<Range> modules() {
   std::vector<Range> ranges;

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/wire.hpp"
+#include "base/range_set.hpp"
 #include "worker/globals/snapshot.hpp"
 
 namespace tarn::globals {
@@ -20,12 +20,14 @@ struct Range {
   Area area() const { return area_at(begin, size()); }
   // A pointer may be one past the end.
   bool holds(Address pointer) const { return begin <= pointer && pointer <= end; }
+  bool covers(const Range& other) const { return begin <= other.begin && other.end <= end; }
   auto operator<=>(const Range&) const = default;
 };
 
 inline Range range_of(Area area) {
   return {address_of(area.data()), address_of(area.data()) + area.size_bytes()};
 }
+std::vector<Range> ranges_in(const RangeSet& set);
 inline Address round_up(Address address) {
   return (address + sizeof(Word) - 1) & ~(sizeof(Word) - 1);
 }
@@ -45,7 +47,17 @@ inline bool may_be_pointer(Word word) {
 }
 
 std::size_t page_size();
+inline Address page_of(Address address) { return address & ~(page_size() - 1); }
+inline Range pages_around(const Range& range) {
+  return {page_of(range.begin), page_of(range.end + page_size() - 1)};
+}
+
 bool is_mapped(Address address);
+// Maps zeros at these pages, unless anything is there already.
+bool map_if_free(const Range& pages, int protection);
+bool protect(const Range& pages, int protection);
+
+Range executable();
 
 // The executable and its libraries, sorted. Another build of a library has another id.
 std::vector<Range> modules();

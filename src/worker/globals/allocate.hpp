@@ -1,4 +1,4 @@
-// The heap tracker's side of the allocation functions.
+// The tracked heap's side of the allocation functions.
 #pragma once
 
 #include <cstddef>
@@ -8,7 +8,7 @@ namespace tarn::globals::heap {
 
 // How often this thread's part of the program has allocated memory.
 [[gnu::tls_model("initial-exec"),
-  gnu::visibility("default")]] constinit inline thread_local std::uint64_t allocations = 0;
+  gnu::visibility("default")]] extern constinit thread_local std::uint64_t allocations;
 
 // `caller` is the code that asked. Null means that memory ran out.
 [[gnu::visibility("default")]] void* allocate(std::size_t size, std::size_t alignment,

@@ -1,3 +1,6 @@
+#include <absl/container/flat_hash_set.h>
+#include <link.h>
+
 #include <atomic>
 #include <set>
 
@@ -10,7 +13,8 @@ namespace {
 
 // Past this, the longest stretches of changed pages are withheld.
 constexpr std::size_t kMaxChangedBytes = std::size_t{16} << 20;
-// Heap blocks from main that don't fit in this stay behind.
+// Heap blocks from main that don't fit in these, each and in all, stay behind.
+constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxCopiedBytes = std::size_t{2} << 20;
 
 std::atomic<Tables> shared_tables = Tables::kLarge;
@@ -33,20 +37,19 @@ class Capture {
   Buffer run() {
     std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
     withhold_longest(stretches);
-    for (const Snapshot::Part& stretch : stretches) {
-      note_target(address_of(stretch.live.data()));
-      for_each_difference(stretch.live, stretch.saved, [&](std::size_t begin, std::size_t end) {
-        add_run(stretch.live.subspan(begin, end - begin));
-      });
-    }
+    for (const Snapshot::Part& stretch : stretches) changes_.runs.add_differences(stretch);
+    unscanned_ = changes_.runs.places;
+    add_thread_locals();
     // Copying a block adds more words to look at.
-    for (std::size_t next = 0; next < changes_.words.size();) {
-      const Word word = changes_.words[next++];
-      if (may_be_pointer(word)) note_target(word);
+    for (std::size_t next = 0; next < unscanned_.size();) {
+      for (const Word& word : unscanned_[next++].area()) {
+        if (const Word value = read_word(word); may_be_pointer(value)) follow(value);
+      }
     }
-    changes_.modules = {used_modules_.begin(), used_modules_.end()};
-    changes_.start_blocks = {used_blocks_.begin(), used_blocks_.end()};
-    changes_.copies = {copies_.begin(), copies_.end()};
+    std::ranges::sort(changes_.blocks);
+    changes_.pages = ranges_in(pages_);
+    for (const Range& pages : changes_.pages) changes_.runs.add(pages.area());
+    changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
     changes_.foreign = mappings_holding(lock_, unknown_);
     return wire::encode_flat(changes_);
   }
@@ -72,50 +75,59 @@ class Capture {
     }
   }
 
-  void add_run(Area area) {
-    changes_.runs.push_back(range_of(area));
-    const std::size_t before = changes_.words.size();
-    changes_.words.resize(before + area.size());
-    copy_words(area, changes_.words.data() + before);
+  // The calling thread's variables travel too, by other means.
+  void add_thread_locals() {
+    const auto add = [](dl_phdr_info* object, std::size_t, void* ranges) {
+      for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+        const Address begin = address_of(object->dlpi_tls_data);
+        if (segment.p_type == PT_TLS && begin != 0 &&
+            find_range(start().own_modules, object->dlpi_addr + segment.p_vaddr) != nullptr)
+          static_cast<std::vector<Range>*>(ranges)->push_back(
+              {round_up(begin), std::max(round_up(begin), begin + segment.p_memsz)});
+      }
+      return 0;
+    };
+    dl_iterate_phdr(add, &unscanned_);
   }
 
-  void note_target(Address pointer) {
-    if (const Range* start_block = find_range(origin_.blocks, pointer)) {
-      used_blocks_.insert(*start_block);
-    } else if (const Range* module = find_module(pointer)) {
-      used_modules_.insert(*module);
-    } else if (const auto block = heap::find(lock_, pointer); !block || !copy(*block)) {
-      unknown_.push_back(pointer);
+  void follow(Address pointer) {
+    if (!heap::is_tracked(pointer)) {
+      if (find_range(start().own_modules, pointer) == nullptr) unknown_.push_back(pointer);
+      return;
     }
+    const std::optional<Range> block = lock_.arena().find(pointer);
+    if (!block || find_range(origin_.blocks, block->begin) != nullptr ||
+        !seen_.insert(block->begin).second)
+      return;
+    lock_.arena().zone_of(pointer) == Zone::kMain ? copy_mains(*block) : copy(*block);
   }
 
-  const Range* find_module(Address pointer) {
-    if (const Range* own = find_range(start().own_modules, pointer)) return own;
-    if (modules_.empty()) modules_ = modules();
-    return find_range(modules_, pointer);
+  // Whole pages travel, so that whatever a worker can read of main's blocks is right.
+  void copy_mains(const Range& block) {
+    if (block.size() > std::min(kMaxBlockBytes, room_for_mains_)) return;
+    room_for_mains_ -= block.size();
+    const Range pages = pages_around(block);
+    pages_.add(pages.begin, pages.end);
+    unscanned_.push_back(block);
   }
 
-  bool copy(const Range& block) {
-    if (copies_.contains(block)) return true;
-    const bool early = find_range(start().blocks, block.begin) != nullptr;
-    std::size_t& room = early ? room_for_tables_ : room_for_others_;
-    if (block.size() > room) return false;
-    room -= block.size();
-    copies_.insert(block);
-    add_run(block.area());
-    return true;
+  void copy(const Range& block) {
+    if (block.size() > room_for_tables_) return changes_.withheld.push_back(pages_around(block));
+    room_for_tables_ -= block.size();
+    changes_.blocks.push_back(block);
+    changes_.runs.add(block.area());
+    unscanned_.push_back(block);
   }
 
   heap::Lock lock_;  // First, so that it outlives the other members.
   const Tables tables_ = shared_tables;
   const Origin& origin_ = start().origin(tables_);
   Changes changes_{.build = start().build, .tables = tables_, .fingerprint = origin_.fingerprint};
-  std::vector<Range> modules_;
-  std::set<Range> used_modules_;
-  std::set<Range> used_blocks_;
-  std::set<Range> copies_;
+  std::vector<Range> unscanned_;
+  absl::flat_hash_set<Address> seen_;
+  RangeSet pages_;
   std::size_t room_for_tables_ = kMaxCopiedTableBytes;
-  std::size_t room_for_others_ = kMaxCopiedBytes;
+  std::size_t room_for_mains_ = kMaxCopiedBytes;
   std::vector<Word> unknown_;
 };
 
@@ -131,6 +143,28 @@ std::optional<Buffer> capture_more_than(const Buffer& refused) {
   shared_tables.compare_exchange_strong(tried,
                                         tried == Tables::kLarge ? Tables::kHuge : Tables::kNone);
   return capture();
+}
+
+Status take_back(const Buffer& written) {
+  const std::optional<Writes> writes = wire::decode<Writes>(written);
+  const heap::Lock lock;
+  Arena& arena = lock.arena();
+  const auto is_programs = [&](const Range& place) {
+    if (arena.holds(place.begin)) return arena.find(place.begin) && arena.find(place.end - 1);
+    return std::ranges::any_of(start().loaded.parts(), [&](const Snapshot::Part& part) {
+      return range_of(part.live).covers(place);
+    });
+  };
+  if (!writes ||
+      !std::ranges::all_of(writes->allocated,
+                           [&](const Range& block) { return arena.claim(block); }) ||
+      !writes->runs.write(is_programs)) {
+    return fault(Code::kInvalid,
+                 "its arrays were written, but not the static variables that its body changed, as "
+                 "another thread changed them meanwhile. Run such loops from one thread");
+  }
+  for (const Address block : writes->freed) arena.release(block);
+  return {};
 }
 
 }  // namespace tarn::globals

@@ -1,10 +1,12 @@
-// Carries the global variables that a program changed from the caller to its workers.
+// Carries a program's static variables from the caller to its workers, finds out whether bodies
+// write them, and carries such writes back.
 //
 // Both are processes of one executable. docs/internals/globals.md gives the method and its limits.
 // A program must be linked with the options of the CMake target tarn_globals_link.
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/buffer.hpp"
 #include "base/status.hpp"
@@ -16,26 +18,55 @@ namespace tarn::globals {
 void mark_load();
 void mark_start();
 
-// In the caller, at each launch: what main changed, and what the static initialisers wrote, but for
-// large tables. It is at most about 36 MiB unless the changes are scattered. Unchanged globals give
-// the same bytes as last time. Any thread may call it.
+// In the caller. Any thread may call these.
+
+// What a worker must be started with in TARN_CALLER_ADDRESSES. It also needs LD_BIND_NOW.
+std::string describe_addresses();
+
+// At each launch: what main changed, and what the static initialisers wrote, but for large tables.
+// It is at most about 36 MiB unless the changes are scattered.
 Buffer capture();
 
 // After a worker has answered `refused` with kOtherTables: makes this capture and all later ones
 // carry more of the tables. Empty if `refused` carried them all.
 std::optional<Buffer> capture_more_than(const Buffer& refused);
 
-// In a worker, while no body runs: makes the globals as they were in the caller at that capture,
-// also where an earlier apply() or a body changed them. A caller without an executable of its own
-// sends an empty buffer, which changes nothing.
+// Makes the changes that written() found in a worker.
+Status take_back(const Buffer& written);
+
+// In a worker.
+
+enum class Access : std::uint8_t { kRead, kWrite };
+
+// Whether apply() would change nothing.
+bool is_applied(const Buffer& captured, Access access);
+
+// While no body runs: makes the variables as they were in the caller at that capture. A caller
+// without an executable of its own sends an empty buffer, which changes and protects nothing.
 //
-// Applying the same bytes again is much quicker than applying others.
 // kOtherTables means that the static initialisers gave other tables here than in the caller.
 // After a fault, no body may run until another apply() succeeds. The message is for the user.
-Status apply(const Buffer& captured);
+Status apply(const Buffer& captured, Access access);
 
-// In a worker: whether a fault at `address` came from a pointer that a global held in the caller,
-// to memory that only the caller has. Async-signal-safe.
-bool is_callers_address(const void* address);
+// For the handler of SIGSEGV: whether to return from it. A body that writes a variable may not go
+// on.
+bool resume_after_fault(const void* address, bool in_body);
+// Why a body faulted there, if it used something that only the caller has.
+std::optional<std::string> explain_fault(const void* address);
+
+// With Access::kRead: a place that something has tried to write since apply(), or null. Quick.
+const void* first_write();
+
+// With Access::kWrite: what has changed since apply(), which is empty if nothing has.
+Result<Buffer> written();
+
+// With Access::kWrite: a place that has changed, other than these guards' function-local statics,
+// or null.
+const void* first_write_beside(std::span<const void* const> guards);
+
+// Whether it is part of the static storage that apply() has set.
+bool is_static(const void* address);
+// Names the variable there, for a message.
+std::string describe(const void* address);
 
 }  // namespace tarn::globals

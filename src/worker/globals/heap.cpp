@@ -3,21 +3,13 @@
 #include <pthread.h>
 
 #include <atomic>
-#include <cstring>
-#include <map>
 #include <mutex>
 
 namespace tarn::globals::heap {
+
+constinit thread_local std::uint64_t allocations = 0;
+
 namespace {
-
-// Bounds what tracking costs a program that holds a great many small blocks.
-constexpr std::size_t kMaxLateBlocks = std::size_t{1} << 15;
-constexpr int kFilterBits = 16;
-
-struct Block {
-  std::size_t size = 0;
-  bool pinned = false;
-};
 
 // Allocation starts before constructors run and goes on after destructors, so this has neither.
 struct Tracker {
@@ -25,10 +17,8 @@ struct Tracker {
   std::span<const Range> own_modules;
   Range library;  // The module that holds this code.
   std::mutex mutex;
-  std::map<Address, Block>* blocks = nullptr;
-  std::atomic<std::size_t> room = 0;  // How many more blocks may be tracked in main.
-  // Counts tracked blocks by a hash of their address, so that most frees take no lock.
-  std::array<std::atomic<std::uint32_t>, std::size_t{1} << kFilterBits> filter{};
+  Arena* arena = nullptr;
+  std::vector<Address>* freed = nullptr;
 };
 constinit Tracker tracker;
 
@@ -38,42 +28,19 @@ struct Thread {
 };
 constinit thread_local Thread this_thread;
 
-std::atomic<std::uint32_t>& filter_of(Address block) {
-  return tracker.filter[(block * 0x9e3779b97f4a7c15) >> (64 - kFilterBits)];
-}
-
-bool may_be_tracked(const void* block) {
-  return filter_of(address_of(block)).load(std::memory_order_relaxed) != 0 &&
-         this_thread.locks == 0;
-}
-
-bool should_track(std::size_t size, Address caller) {
+std::optional<Zone> zone_for(Address caller) {
   const Phase now = phase();
-  if (now == Phase::kOff) return false;
-  const bool wanted = now == Phase::kBeforeMain
-                          ? !tracker.library.holds(caller)
-                          : find_range(tracker.own_modules, caller) != nullptr &&
-                                size <= kMaxLateBlockBytes &&
-                                tracker.room.load(std::memory_order_relaxed) > 0;
-  return wanted && this_thread.is_main && this_thread.locks == 0;
-}
-
-Block& add(const Lock& /*lock*/, Address begin, std::size_t size) {
-  const auto [entry, is_new] = tracker.blocks->insert_or_assign(begin, Block{size});
-  if (is_new) filter_of(begin).fetch_add(1, std::memory_order_relaxed);
-  return entry->second;
-}
-
-void* allocate_plain(std::size_t size, std::size_t alignment) {
-  if (alignment <= alignof(std::max_align_t)) return std::malloc(size);
-  void* block = nullptr;
-  return posix_memalign(&block, alignment, size) == 0 ? block : nullptr;
-}
-
-void* allocate_zeros(std::size_t size, std::size_t alignment) {
-  if (alignment <= alignof(std::max_align_t)) return std::calloc(size, 1);
-  void* block = allocate_plain(size, alignment);
-  return block != nullptr ? std::memset(block, 0, size) : nullptr;
+  // A worker's main thread runs no bodies.
+  if (now == Phase::kOff || this_thread.locks > 0 ||
+      this_thread.is_main == (now == Phase::kInBodies))
+    return std::nullopt;
+  if (find_range(tracker.own_modules, caller) != nullptr) {
+    return now == Phase::kBeforeMain ? Zone::kInitialisers
+           : now == Phase::kInMain   ? Zone::kMain
+                                     : Zone::kBodies;
+  }
+  if (now == Phase::kBeforeMain && !tracker.library.holds(caller)) return Zone::kSystemInitialisers;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -81,7 +48,8 @@ void* allocate_zeros(std::size_t size, std::size_t alignment) {
 void begin_tracking(std::span<const Range> own_modules) {
   tracker.own_modules = own_modules;
   tracker.library = *find_range(std::vector<Range>(modules()), address_of(&tracker));
-  tracker.blocks = new std::map<Address, Block>;
+  tracker.arena = new Arena(executable().begin);
+  tracker.freed = new std::vector<Address>;
   this_thread.is_main = true;
   const auto unlock = [] { tracker.mutex.unlock(); };
   pthread_atfork([] { tracker.mutex.lock(); }, unlock, unlock);
@@ -89,7 +57,8 @@ void begin_tracking(std::span<const Range> own_modules) {
 }
 
 void enter(Phase phase) {
-  tracker.room = kMaxLateBlocks;
+  const Lock lock;
+  tracker.freed->clear();
   tracker.phase.store(phase, std::memory_order_release);
 }
 
@@ -103,54 +72,38 @@ Lock::~Lock() {
   if (--this_thread.locks == 0) tracker.mutex.unlock();
 }
 
-std::optional<Range> find(const Lock& /*lock*/, Address pointer) {
-  auto entry = tracker.blocks->upper_bound(pointer);
-  if (entry == tracker.blocks->begin()) return std::nullopt;
-  --entry;
-  const Range block{entry->first, entry->first + entry->second.size};
-  return block.holds(pointer) ? std::optional(block) : std::nullopt;
+Arena& Lock::arena() const { return *tracker.arena; }
+
+const std::vector<Address>& Lock::freed() const { return *tracker.freed; }
+
+bool is_tracked(Address address) {
+  return Arena::may_hold(address) && tracker.arena != nullptr && tracker.arena->holds(address);
 }
 
-void pin(const Lock& lock, const Range& block) {
-  add(lock, block.begin, block.size()).pinned = true;
-}
-
-void forget(const Lock& /*lock*/, const Range& block) {
-  if (tracker.blocks->erase(block.begin) == 0) return;
-  filter_of(block.begin).fetch_sub(1, std::memory_order_relaxed);
+std::size_t size_of(const void* block) {
+  const Lock lock;
+  return lock.arena()
+      .find(address_of(block))
+      .value_or(lock.arena().slot_of(address_of(block)))
+      .size();
 }
 
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
-  if (!should_track(size, address_of(caller))) return allocate_plain(size, alignment);
-  const std::size_t rounded = (size + sizeof(Word) - 1) & ~(sizeof(Word) - 1);
-  // The spare byte keeps a pointer to the end from being one to the next block.
-  void* block = rounded >= size ? allocate_zeros(rounded + 1, alignment) : nullptr;
-  if (block != nullptr) {
+  if (const std::optional<Zone> zone = zone_for(address_of(caller))) {
     const Lock lock;
-    add(lock, address_of(block), rounded);
-    --tracker.room;
+    if (const auto block = lock.arena().allocate(*zone, size, alignment))
+      return block->area().data();
   }
-  return block;
+  if (alignment <= alignof(std::max_align_t)) return std::malloc(size);
+  void* block = nullptr;
+  return posix_memalign(&block, alignment, size) == 0 ? block : nullptr;
 }
 
 void release(void* block) {
-  if (may_be_tracked(block)) {
-    const Lock lock;
-    const auto entry = tracker.blocks->find(address_of(block));
-    if (entry != tracker.blocks->end()) {
-      if (entry->second.pinned) return;
-      forget(lock, {address_of(block)});
-      ++tracker.room;
-    }
-  }
-  std::free(block);
-}
-
-std::optional<std::size_t> tracked_size(const void* block) {
-  if (!may_be_tracked(block)) return std::nullopt;
+  if (!is_tracked(address_of(block))) return std::free(block);
   const Lock lock;
-  const auto entry = tracker.blocks->find(address_of(block));
-  return entry != tracker.blocks->end() ? std::optional(entry->second.size) : std::nullopt;
+  if (!lock.arena().release(address_of(block)) && phase() == Phase::kInBodies)
+    tracker.freed->push_back(address_of(block));
 }
 
 }  // namespace tarn::globals::heap

@@ -1,21 +1,18 @@
-// Knows where the heap blocks that a global may own begin and end.
+// Decides which heap blocks a global may own, and takes those from the arena.
 //
-// It tracks what the main thread allocates: before main, all but Tarn's own blocks, and afterwards
-// the small ones that the program's own modules ask of operator new. A tracked block starts as
-// zeros, so that it holds no stale pointers, and is a whole number of words.
+// They are what the main thread allocates before main, but for Tarn's own blocks; what the
+// program's own modules ask of operator new on that thread afterwards; and what they allocate in a
+// body whose changes go back to the caller.
 #pragma once
 
 #include <optional>
 
-#include "worker/globals/address_space.hpp"
 #include "worker/globals/allocate.hpp"
+#include "worker/globals/arena.hpp"
 
 namespace tarn::globals::heap {
 
-// After main starts, larger blocks are not tracked.
-inline constexpr std::size_t kMaxLateBlockBytes = std::size_t{1} << 20;
-
-enum class Phase : std::uint8_t { kOff, kBeforeMain, kInMain };
+enum class Phase : std::uint8_t { kOff, kBeforeMain, kInMain, kInBodies };
 
 // Enters kBeforeMain. The calling thread is taken to be the main thread. `own_modules` are sorted,
 // and must last.
@@ -23,22 +20,23 @@ void begin_tracking(std::span<const Range> own_modules);
 void enter(Phase phase);
 Phase phase();
 
-// No tracked block is freed while a Lock lives. Its thread's allocations are not tracked, and that
-// thread must not free a tracked block. Locks may nest.
+// No tracked block is freed while a Lock lives. Its thread's allocations are not tracked. Locks may
+// nest.
 class Lock {
  public:
   Lock();
   ~Lock();
   Lock(const Lock&) = delete;
   Lock& operator=(const Lock&) = delete;
+
+  Arena& arena() const;
+  // The caller's blocks that have been freed since kInBodies was entered.
+  const std::vector<Address>& freed() const;
 };
 
-std::optional<Range> find(const Lock& lock, Address pointer);
-
-// Tracks the block if need be, and makes freeing it do nothing until forget().
-void pin(const Lock& lock, const Range& block);
-void forget(const Lock& lock, const Range& block);
-
-std::optional<std::size_t> tracked_size(const void* block);
+// This needs no lock, and is async-signal-safe.
+bool is_tracked(Address address);
+// How much of a tracked block may be read.
+std::size_t size_of(const void* block);
 
 }  // namespace tarn::globals::heap

@@ -1,78 +1,103 @@
-// What the linker's --wrap option makes the executable call in place of the usual functions.
-#include <cxxabi.h>
+#include "worker/globals/hooks.hpp"
+
+#include <dlfcn.h>
 
 #include <cerrno>
 #include <cstring>
 
-#include "worker/globals/allocate.hpp"
 #include "worker/globals/heap.hpp"
-#include "worker/globals/local_statics.hpp"
+#include "worker/globals/linking.hpp"
 
 namespace {
 
 namespace heap = tarn::globals::heap;
 
-// Libraries free or grow blocks from malloc unseen, so these are tracked only where they must be.
-bool before_main() { return heap::phase() == heap::Phase::kBeforeMain; }
+// Main's blocks are left to malloc, which is quicker for the many that no global owns.
+bool is_tracking() {
+  const heap::Phase phase = heap::phase();
+  return phase == heap::Phase::kBeforeMain || phase == heap::Phase::kInBodies;
+}
+
+bool is_tracked(const void* block) { return heap::is_tracked(tarn::globals::address_of(block)); }
+
+void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
+  ++heap::allocations;
+  return heap::allocate(size, alignment, is_tracking() ? caller : nullptr);
+}
+
+void* reallocate(void* block, std::size_t size, const void* caller) {
+  void* moved = allocate(size, 1, caller);
+  if (moved != nullptr && block != nullptr) {
+    std::memcpy(moved, block, std::min(size, heap::size_of(block)));
+    heap::release(block);
+  }
+  return moved;
+}
+
+// The definition that this library hides.
+template <class Function>
+Function* next(Function*& found, const char* name) {
+  if (__atomic_load_n(&found, __ATOMIC_RELAXED) == nullptr)
+    __atomic_store_n(&found, reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name)), __ATOMIC_RELAXED);
+  return __atomic_load_n(&found, __ATOMIC_RELAXED);
+}
 
 }  // namespace
 
 #pragma GCC visibility push(default)
 extern "C" {
 
-void* __wrap_malloc(std::size_t size) {
-  ++heap::allocations;
-  return before_main() ? heap::allocate(size, 1, __builtin_return_address(0)) : std::malloc(size);
-}
+void* __wrap_malloc(std::size_t size) { return allocate(size, 1, __builtin_return_address(0)); }
 
 void* __wrap_calloc(std::size_t count, std::size_t size) {
-  ++heap::allocations;
   std::size_t bytes = 0;
-  if (!before_main() || __builtin_mul_overflow(count, size, &bytes)) {
+  if (!is_tracking() || __builtin_mul_overflow(count, size, &bytes)) {
+    ++heap::allocations;
     return std::calloc(count, size);
   }
-  void* block = heap::allocate(bytes, 1, __builtin_return_address(0));
-  return block != nullptr ? std::memset(block, 0, bytes) : nullptr;
+  void* block = allocate(bytes, 1, __builtin_return_address(0));
+  return block != nullptr && !is_tracked(block) ? std::memset(block, 0, bytes) : block;
 }
 
 void* __wrap_aligned_alloc(std::size_t alignment, std::size_t size) {
-  ++heap::allocations;
-  return before_main() ? heap::allocate(size, alignment, __builtin_return_address(0))
-                       : std::aligned_alloc(alignment, size);
+  return allocate(size, alignment, __builtin_return_address(0));
 }
 
 int __wrap_posix_memalign(void** block, std::size_t alignment, std::size_t size) {
-  ++heap::allocations;
-  if (!before_main()) return posix_memalign(block, alignment, size);
-  *block = heap::allocate(size, alignment, __builtin_return_address(0));
+  *block = allocate(size, alignment, __builtin_return_address(0));
   return *block != nullptr ? 0 : ENOMEM;
 }
 
 void* __wrap_realloc(void* block, std::size_t size) {
+  if (block == nullptr || is_tracked(block))
+    return reallocate(block, size, __builtin_return_address(0));
   ++heap::allocations;
-  const auto old_size = heap::tracked_size(block);
-  if (!old_size && block != nullptr) return std::realloc(block, size);
-  void* moved =
-      before_main() ? heap::allocate(size, 1, __builtin_return_address(0)) : std::malloc(size);
-  if (moved != nullptr && old_size) {
-    std::memcpy(moved, block, std::min(size, *old_size));
-    heap::release(block);
-  }
-  return moved;
+  return std::realloc(block, size);
 }
 
 void __wrap_free(void* block) { heap::release(block); }
 
-int __wrap___cxa_guard_acquire(std::int64_t* guard) {
-  const int first = abi::__cxa_guard_acquire(guard);
-  if (first != 0) tarn::globals::begin_local_static(guard);
-  return first;
+// Any library may be handed a tracked block to free or grow, as getline is. A sanitizer has these
+// two to itself.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+void free(void* block) noexcept {
+  static void (*found)(void*) = nullptr;
+  if (block == nullptr) return;
+  is_tracked(block) ? heap::release(block) : next(found, "free")(block);
 }
 
-void __wrap___cxa_guard_release(std::int64_t* guard) {
-  abi::__cxa_guard_release(guard);
-  tarn::globals::end_local_static(guard);
+void* realloc(void* block, std::size_t size) noexcept {
+  static void* (*found)(void*, std::size_t) = nullptr;
+  return is_tracked(block) ? reallocate(block, size, nullptr) : next(found, "realloc")(block, size);
 }
+#endif
 
 }  // extern "C"
 #pragma GCC visibility pop
+
+void tarn::globals::hook_malloc_in_own_libraries() {
+  redirect("malloc", __wrap_malloc);
+  redirect("calloc", __wrap_calloc);
+  redirect("realloc", __wrap_realloc);
+  redirect("free", __wrap_free);
+}

@@ -22,9 +22,13 @@ void flag_needed(const std::vector<Object>& objects, std::vector<bool>& flags) {
   }
 }
 
+// A sanitizer's runtime counts too.
 bool is_tarns(const Object& object) {
-  const std::string_view name = object.file_name();
-  return name.starts_with("libtarn_") || object.range().holds(reinterpret_cast<Address>(&is_tarns));
+  static constexpr std::array kPrefixes{"libtarn_", "libasan.", "libubsan.", "libtsan.",
+                                        "liblsan."};
+  const auto names_it = [&](const char* prefix) { return object.file_name().starts_with(prefix); };
+  return std::ranges::any_of(kPrefixes, names_it) ||
+         object.range().holds(reinterpret_cast<Address>(&is_tarns));
 }
 
 }  // namespace
@@ -45,11 +49,12 @@ Word Object::value_of(Elf64_Sxword tag) const {
   return entry != dynamic_.end() ? entry->d_un.d_val : 0;
 }
 
-// The C library relocates these addresses, unless they are in read-only memory.
+// The C library relocates these addresses, unless they are in read-only memory. Those of an object
+// that has been moved still lead to its first mapping.
 template <class T>
 const T* Object::table_of(Elf64_Sxword tag) const {
   const Address address = value_of(tag);
-  return reinterpret_cast<const T*>(address != 0 && address < base_ ? base_ + address : address);
+  return reinterpret_cast<const T*>(address != 0 && address >> 32 == 0 ? base_ + address : address);
 }
 
 std::string_view Object::text_at(std::size_t offset) const {
@@ -76,10 +81,32 @@ std::span<const Elf64_Rela> Object::relocations() const {
   return {table_of<Elf64_Rela>(DT_RELA), value_of(DT_RELASZ) / sizeof(Elf64_Rela)};
 }
 
+std::span<const Elf64_Rela> Object::call_relocations() const {
+  return {table_of<Elf64_Rela>(DT_JMPREL), value_of(DT_PLTRELSZ) / sizeof(Elf64_Rela)};
+}
+
+// An even entry names a word. An odd one has a bit for each of the next 63.
+std::vector<Address> Object::packed_relocations() const {
+  constexpr Elf64_Sxword kSize = 35;  // DT_RELRSZ and DT_RELR, which older headers lack.
+  constexpr Elf64_Sxword kTable = 36;
+  std::vector<Address> slots;
+  Address next = 0;
+  for (const Word entry : std::span(table_of<Word>(kTable), value_of(kSize) / sizeof(Word))) {
+    if (entry % 2 == 0) {
+      next = slots.emplace_back(base_ + entry) + sizeof(Word);
+      continue;
+    }
+    for (int bit = 1; bit < 64; ++bit, next += sizeof(Word)) {
+      if ((entry >> bit) % 2 != 0) slots.push_back(next);
+    }
+  }
+  return slots;
+}
+
 Range Object::jump_table() const {
-  const Address begin = address_of(table_of<Word>(DT_PLTGOT));
-  const std::size_t slots = 3 + value_of(DT_PLTRELSZ) / sizeof(Elf64_Rela);
-  return begin != 0 ? Range{begin, begin + slots * sizeof(Word)} : Range{};
+  if (call_relocations().empty()) return {};
+  const auto [first, last] = std::ranges::minmax(call_relocations(), {}, &Elf64_Rela::r_offset);
+  return {base_ + first.r_offset, base_ + last.r_offset + sizeof(Word)};
 }
 
 // Only the hash tables tell how many there are.
@@ -97,9 +124,7 @@ std::span<const Elf64_Sym> Object::symbols() const {
     return {first, last + std::size_t{1}};
   }
   // An object that exports nothing has an empty table, and uses each symbol in a relocation.
-  const std::span calls(table_of<Elf64_Rela>(DT_JMPREL),
-                        value_of(DT_PLTRELSZ) / sizeof(Elf64_Rela));
-  for (const auto& list : {relocations(), calls}) {
+  for (const auto& list : {relocations(), call_relocations()}) {
     for (const Elf64_Rela& entry : list)
       last = std::max<std::uint32_t>(last, ELF64_R_SYM(entry.r_info));
   }
@@ -148,6 +173,12 @@ std::vector<Object> program_objects() {
     if (needed[i] && !tarns[i]) kept.push_back(objects[i]);
   }
   return kept;
+}
+
+std::vector<Object> own_objects() {
+  std::vector<Object> objects = program_objects();
+  std::erase_if(objects, is_system_library);
+  return objects;
 }
 
 bool is_system_library(const Object& object) {

@@ -12,6 +12,22 @@
 
 namespace tarn::globals {
 
+#if defined(__x86_64__)
+inline constexpr unsigned kCopyRelocation = R_X86_64_COPY;
+inline constexpr unsigned kRelativeRelocation = R_X86_64_RELATIVE;
+inline constexpr unsigned kCallRelocation = R_X86_64_JUMP_SLOT;
+inline constexpr unsigned kTableRelocation = R_X86_64_GLOB_DAT;
+#elif defined(__aarch64__)
+inline constexpr unsigned kCopyRelocation = R_AARCH64_COPY;
+inline constexpr unsigned kRelativeRelocation = R_AARCH64_RELATIVE;
+inline constexpr unsigned kCallRelocation = R_AARCH64_JUMP_SLOT;
+inline constexpr unsigned kTableRelocation = R_AARCH64_GLOB_DAT;
+#endif
+
+inline bool is_variable(const Elf64_Sym& symbol) {
+  return symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT;
+}
+
 // Valid while the object stays loaded.
 class Object {
  public:
@@ -19,12 +35,15 @@ class Object {
 
   std::string_view path() const { return path_; }  // Empty for the executable.
   std::string_view file_name() const { return path_.substr(path_.rfind('/') + 1); }
+  const char* file() const { return path_.empty() ? "/proc/self/exe" : path_.data(); }
   Address base() const { return base_; }
   // Another build has another id.
   Range range() const;
 
   std::span<const Elf64_Phdr> segments() const { return segments_; }
   std::span<const Elf64_Rela> relocations() const;
+  std::span<const Elf64_Rela> call_relocations() const;
+  std::vector<Address> packed_relocations() const;  // The words that they name.
   Range jump_table() const;
 
   // Those that it exports or imports.
@@ -53,9 +72,11 @@ std::vector<Object> loaded_objects();
 // those that they need, such as the C library, are left out.
 std::vector<Object> program_objects();
 
+// Those of them that didn't come with the operating system.
+std::vector<Object> own_objects();
+
 // Whether it came with the operating system, so that nodes may have other builds of it.
 bool is_system_library(const Object& object);
-// Such a library's state may be in use while no body runs.
 bool starts_threads(const Object& library);
 
 }  // namespace tarn::globals

@@ -9,6 +9,9 @@ namespace {
 
 // The memory holds objects of every type.
 using AnyWord [[gnu::may_alias]] = Word;
+struct [[gnu::packed, gnu::may_alias]] UnalignedWord {
+  Word value;
+};
 
 TARN_UNSANITIZED std::size_t find_difference(const AnyWord* a, const AnyWord* b, std::size_t at,
                                              std::size_t size) {
@@ -50,7 +53,13 @@ std::size_t next_agreement(Area a, Area b, std::size_t from) {
 
 void copy_words(std::span<const Word> from, Word* to) { copy(from.data(), to, from.size()); }
 
-TARN_UNSANITIZED Word read_word(const Word& word) { return *static_cast<const AnyWord*>(&word); }
+TARN_UNSANITIZED Word read_unaligned(Address address) {
+  return reinterpret_cast<const UnalignedWord*>(address)->value;
+}
+
+TARN_UNSANITIZED void write_unaligned(Address address, Word word) {
+  reinterpret_cast<UnalignedWord*>(address)->value = word;
+}
 
 Snapshot::Snapshot(const std::vector<Area>& areas) {
   std::size_t words = 1;

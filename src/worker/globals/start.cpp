@@ -1,8 +1,9 @@
 #include "worker/globals/start.hpp"
 
 #include <absl/container/flat_hash_set.h>
-#include <xxhash.h>
+#include <sys/stat.h>
 
+#include "worker/globals/addresses.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
 #include "worker/globals/tables.hpp"
@@ -17,33 +18,21 @@ constexpr std::size_t kHugeTableBytes = std::size_t{1} << 20;
 
 Start* state = nullptr;  // Never destroyed, since destructors of globals may launch loops.
 
-// The areas' ids come from their order, and a block's id comes from the path to it, so neither
-// depends on addresses or on what else was allocated.
-std::uint64_t id_within(std::uint64_t outer, std::size_t index) {
-  return XXH3_64bits_withSeed(&index, sizeof index, outer);
-}
-
 std::vector<Range> reachable_blocks(const heap::Lock& lock) {
   std::vector<Range> blocks;
   absl::flat_hash_set<Address> seen;
-  const auto follow = [&](Area area, std::size_t index, std::uint64_t area_id) {
-    const Word word = read_word(area[index]);
-    auto block = may_be_pointer(word) ? heap::find(lock, word) : std::nullopt;
-    if (!block || !seen.insert(block->begin).second) return;
-    block->id = id_within(area_id, index);
-    blocks.push_back(*block);
+  const auto follow = [&](Area area) {
+    for (const Word& word : area) {
+      const auto block = lock.arena().find(read_word(word));
+      if (block && seen.insert(block->begin).second) blocks.push_back(*block);
+    }
   };
-  std::uint64_t area_id = 0;
   for (const Snapshot::Part& part : state->loaded.parts()) {
     for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
-      for (std::size_t i = begin; i < end; ++i) follow(part.live, i, area_id);
+      follow(part.live.subspan(begin, end - begin));
     });
-    ++area_id;
   }
-  for (std::size_t next = 0; next < blocks.size();) {
-    const Range block = blocks[next++];
-    for (std::size_t i = 0; i < block.area().size(); ++i) follow(block.area(), i, block.id);
-  }
+  for (std::size_t next = 0; next < blocks.size();) follow(blocks[next++].area());
   std::ranges::sort(blocks);
   return blocks;
 }
@@ -55,10 +44,9 @@ std::vector<Piece> initialised_pieces() {
   for (std::size_t area = 0; area < areas; ++area) {
     const auto [live, saved] = state->started.parts()[area];
     for (const Snapshot::Part& stretch : changed_stretches({state->loaded.parts()[area]})) {
-      Range pages = inner_pages(stretch.live);
+      const Range pages = inner_pages(stretch.live);
       if (pages.size() == 0) continue;
       const auto first = static_cast<std::size_t>(pages.area().data() - live.data());
-      pages.id = id_within(~area, first);
       pieces.push_back({pages, saved.subspan(first, pages.area().size()), false});
     }
   }
@@ -95,6 +83,7 @@ Origin origin_with(std::span<const Table> tables) {
 }  // namespace
 
 void mark_load() {
+  take_callers_addresses();
   state = new Start{.loaded = Snapshot(global_areas()), .own_modules = own_modules()};
   for (const Range& module : state->own_modules) state->build += module.id;
   std::ranges::sort(state->own_modules);
@@ -103,10 +92,12 @@ void mark_load() {
 
 void mark_start() {
   const heap::Lock lock;
+  struct stat threads {};  // Linux counts them in the folder's links, after the usual two.
+  state->has_threads = stat("/proc/self/task", &threads) == 0 && threads.st_nlink > 3;
   state->blocks = reachable_blocks(lock);
   std::vector<Area> areas = state->loaded.areas();
   for (const Range& block : state->blocks) {
-    heap::pin(lock, block);
+    lock.arena().pin(block.begin);
     areas.push_back(block.area());
   }
   state->started = Snapshot(areas);
@@ -119,7 +110,7 @@ void mark_start() {
       tables, [](const Table& table) { return table.bytes > kHugeTableBytes; });
   state->origins = {origin_with({large, tables.end()}), origin_with({huge, tables.end()}),
                     origin_with({})};
-  heap::enter(heap::Phase::kInMain);
+  heap::enter(has_callers_addresses() ? heap::Phase::kOff : heap::Phase::kInMain);
 }
 
 const Start& start() { return *state; }

@@ -23,6 +23,7 @@ struct Start {
   std::vector<Range> blocks;
   std::vector<Range> own_modules;  // Sorted.
   std::uint64_t build = 0;         // Tells builds of those modules apart.
+  bool has_threads = false;        // The initialisers have left some running.
   std::array<Origin, 3> origins;   // By Tables.
 
   const Origin& origin(Tables tables) const { return origins.at(static_cast<std::size_t>(tables)); }

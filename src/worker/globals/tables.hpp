@@ -17,11 +17,11 @@ struct Piece : Range {
 struct Table {
   std::vector<Piece> pieces;
   std::size_t bytes = 0;
-  std::uint64_t fingerprint = 0;  // Of the contents, wherever they and their targets lie.
+  std::uint64_t fingerprint = 0;  // Of their addresses and contents.
 };
 
 // Returns the smallest first. Nothing is known of untracked memory, so each pointer to it is erased
-// from the copies. It then counts as a change, and faults in a worker.
+// from the copies. It then counts as a change, so a worker gets the caller's bits.
 std::vector<Table> join_into_tables(std::vector<Piece> pieces);
 
 }  // namespace tarn::globals

@@ -6,16 +6,6 @@
 namespace tarn::globals {
 namespace {
 
-#if defined(__x86_64__)
-constexpr unsigned kCopyRelocation = R_X86_64_COPY;
-#elif defined(__aarch64__)
-constexpr unsigned kCopyRelocation = R_AARCH64_COPY;
-#endif
-
-bool is_variable(const Elf64_Sym& symbol) {
-  return symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT;
-}
-
 bool defines_variable(const Object& library, std::string_view name) {
   return std::ranges::any_of(library.symbols(), [&](const Elf64_Sym& symbol) {
     return is_variable(symbol) && library.name_of(symbol) == name;
@@ -61,25 +51,11 @@ RangeSet runtime_variables(const Object& executable, std::span<const Object> lib
   return ranges;
 }
 
-RangeSet variables_of_library(const Object& library) {
-  RangeSet data = data_of(library);
-  if (!starts_threads(library)) return data;
-  RangeSet exported;
-  for (const Elf64_Sym& symbol : library.symbols()) {
-    const Address begin = library.base() + symbol.st_value;
-    if (is_variable(symbol) && symbol.st_size > 0)
-      exported.add(round_down(begin), round_up(begin + symbol.st_size));
-  }
-  return data.without(data.without(exported));
-}
-
 }  // namespace
 
 std::vector<Range> own_modules() {
   std::vector<Range> ranges;
-  for (const Object& object : program_objects()) {
-    if (!is_system_library(object)) ranges.push_back(object.range());
-  }
+  for (const Object& object : own_objects()) ranges.push_back(object.range());
   return ranges;
 }
 
@@ -92,7 +68,7 @@ std::vector<Area> global_areas() {
   };
   add(data_of(objects[0]).without(runtime_variables(objects[0], libraries)));
   for (const Object& library : libraries) {
-    if (!is_system_library(library)) add(variables_of_library(library));
+    if (!is_system_library(library)) add(data_of(library));
   }
   return areas;
 }

@@ -11,8 +11,7 @@ namespace tarn::globals {
 std::vector<Range> own_modules();
 
 // Their .data and .bss, and any other library's variables that the executable names, but for those
-// of the C and C++ runtime. Of a library that starts threads, only the exported variables count:
-// the rest may be in use while no body runs.
+// of the C and C++ runtime.
 std::vector<Area> global_areas();
 
 }  // namespace tarn::globals

@@ -22,7 +22,7 @@ void configure_library() {
 
 std::string describe_library() {
   std::string text;
-  for (const int value : {hidden++, early[1], late.empty() ? 0 : late[99], kFromEnvironment})
+  for (const int value : {hidden, early[1], late.empty() ? 0 : late[99], kFromEnvironment})
     text += std::to_string(value) + " ";
   return text + std::to_string(static_cast<int>(named_by_the_program));
 }

@@ -50,7 +50,6 @@ std::array<double, 5 << 20> large;
 const char* label = "old";
 double (*function)(double) = nullptr;
 double* pointer = nullptr;
-FILE* stream = nullptr;
 
 std::vector<int> early{1, 2, 3};
 int* early_c = static_cast<int*>(std::calloc(4, sizeof(int)));
@@ -73,15 +72,6 @@ std::vector<int>& local_static() {
   return values;
 }
 
-int initialisations() {
-  static const int value = [] {
-    const int times = setting("TIMES") + 1;
-    setenv("TIMES", std::to_string(times).c_str(), 1);
-    return times;
-  }();
-  return value;
-}
-
 void change_scalars() {
   launch();
   launch();
@@ -97,8 +87,35 @@ void change_pointers() {
   label = "new";
   function = std::cbrt;
   pointer = &step;
-  stream = stdout;
   launch();
+}
+
+// Each number is kept a second time in a form that looks like no address.
+std::array<std::array<std::uintptr_t, 2>, 6> numbers;
+
+void keep_addresses_as_numbers() {
+  late.assign(10, 1);
+  const int local = 0;
+  auto* next = numbers.data();
+  for (const void* address : std::array<const void*, 6>{&step, early.data(), late.data(), &local,
+                                                        stdout, from_a_library}) {
+    const auto number = reinterpret_cast<std::uintptr_t>(address);
+    *next++ = {number, ~number};
+  }
+  launch();
+}
+
+std::string describe_numbers() {
+  return show(std::ranges::count_if(numbers, [](auto pair) { return pair[0] != ~pair[1]; }),
+              "changed,", std::ranges::count_if(numbers, [](auto pair) { return pair[0] != 0; }));
+}
+
+std::string catch_from_library() {
+  try {
+    return show(std::stoi("none"));
+  } catch (const std::invalid_argument& error) {
+    return error.what();
+  }
 }
 
 void change_in_place() {
@@ -198,7 +215,7 @@ constexpr std::array kScenarios{
     runtime::Scenario{"scalars", change_scalars,
                       [] { return show(step, count, flag, like_pointers[0], like_pointers[1]); }},
     runtime::Scenario{"pointers", change_pointers,
-                      [] { return show(label, function(27), pointer == &step, stream == stdout); }},
+                      [] { return show(label, function(27), pointer == &step); }},
     runtime::Scenario{"in_place", change_in_place,
                       [] { return show(early[1], early_c[3], title[0], names.at("one")); }},
     runtime::Scenario{"allocated", allocate_in_main,
@@ -208,8 +225,10 @@ constexpr std::array kScenarios{
                       }},
     runtime::Scenario{"spoiled", launch_for_spoiler, spoil_globals},
     runtime::Scenario{"local_static", change_local_static, [] { return show(local_static()[2]); }},
-    runtime::Scenario{"bodys_static", launch_for_spoiler,
-                      [] { return show(++step, initialisations()); }},
+    runtime::Scenario{"write", launch, [] { return show(++step); }},
+    runtime::Scenario{"write_owned", launch, [] { return show(++early[1]); }},
+    runtime::Scenario{"addresses", keep_addresses_as_numbers, describe_numbers},
+    runtime::Scenario{"exception", launch, catch_from_library},
     runtime::Scenario{"stack", point_to_stack,
                       [] { return count == 0 ? "unused" : show(*pointer); }},
     runtime::Scenario{"huge_vector", change_and_launch<[] { late.assign(1 << 20, 1); }>,

@@ -1,5 +1,6 @@
 #include "runtime.hpp"
 
+#include <cxxabi.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -18,19 +19,27 @@ int launches = 0;
 std::string next_file() { return folder + "/" + std::to_string(launches++); }
 
 void report_fault(int /*signal*/, siginfo_t* fault, void* /*context*/) {
-  const std::string_view text =
-      tarn::globals::is_callers_address(fault->si_addr) ? "caller's memory\n" : "crash\n";
-  _exit(write(STDOUT_FILENO, text.data(), text.size()) > 0 ? 0 : 1);
+  namespace globals = tarn::globals;
+  if (globals::resume_after_fault(fault->si_addr, gettid() == getpid())) return;
+  if (const void* written = globals::first_write()) {
+    std::cout << "wrote " << globals::describe(written) << std::endl;
+  } else {
+    std::cout << (globals::explain_fault(fault->si_addr) ? "caller's memory" : "crash")
+              << std::endl;
+  }
+  _exit(0);
 }
 
 [[noreturn]] void work(const Scenario& scenario) {
   struct sigaction action {};
   action.sa_sigaction = report_fault;
-  action.sa_flags = SA_SIGINFO;
+  action.sa_flags = SA_SIGINFO | SA_NODEFER;
   sigaction(SIGSEGV, &action, nullptr);
+  using enum tarn::globals::Access;
+  const auto access = std::getenv("MAY_WRITE") != nullptr ? kWrite : kRead;
   while (std::ifstream file{next_file()}) {
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
-    const tarn::Status status = tarn::globals::apply(tarn::Buffer::copy_of(bytes));
+    const tarn::Status status = tarn::globals::apply(tarn::Buffer::copy_of(bytes), access);
     std::cout << (status.ok() ? scenario.body() : status.message) << std::endl;
   }
   _exit(0);
@@ -55,6 +64,7 @@ int run(char** arguments, std::span<const Scenario> scenarios) {
   for (const Scenario& scenario : scenarios) {
     if (std::string_view(scenario.name) != arguments[2]) continue;
     if (std::string_view(arguments[1]) == "worker") work(scenario);
+    std::ofstream(folder + "/addresses") << tarn::globals::describe_addresses();
     scenario.caller();
     return 0;
   }
@@ -62,3 +72,8 @@ int run(char** arguments, std::span<const Scenario> scenarios) {
 }
 
 }  // namespace runtime
+
+extern "C" int __wrap___cxa_guard_acquire(std::int64_t* guard) {
+  return abi::__cxa_guard_acquire(guard);
+}
+extern "C" void __wrap___cxa_guard_release(std::int64_t* guard) { abi::__cxa_guard_release(guard); }

@@ -18,3 +18,8 @@ double weighted_sum(double first, const std::function<double()>& second) {
   const double other = second();
   return weight * (scratch + other);
 }
+
+long library_constant(long first) {
+  static const long kValue = first;
+  return kValue;
+}

@@ -1,0 +1,27 @@
+// Changes what the dynamic linker has done. No other thread may be using the objects meanwhile.
+#pragma once
+
+#include <vector>
+
+#include "worker/globals/objects.hpp"
+
+namespace tarn::globals {
+
+struct Move {
+  Object object;
+  Address shift = 0;
+};
+
+// Loads the objects again at other addresses, which must have been reserved, and makes every object
+// use them there. Their initialisers must not have run. Only words that a relocation record names
+// are changed. The old mappings stay, as the dynamic linker still reads its tables there.
+void move_objects(const std::vector<Move>& moves);
+
+// Makes the calls of `name` from the program's own modules go to `function`.
+void redirect(std::string_view name, Address function);
+template <class Function>
+void redirect(std::string_view name, Function* function) {
+  redirect(name, reinterpret_cast<Address>(function));
+}
+
+}  // namespace tarn::globals

@@ -1,0 +1,32 @@
+// Makes a worker fault when a body writes the program's static storage, or uses what only the
+// caller has.
+#pragma once
+
+#include "worker/globals/address_space.hpp"
+
+namespace tarn::globals {
+
+// There is one at a time, made and destroyed while no body runs.
+class Protection {
+ public:
+  // `variables` are sorted. Unless `watch`, they stay writable. `withheld` are pages.
+  Protection(std::vector<Range> variables, std::vector<Range> withheld, bool watch);
+  ~Protection();
+  Protection(const Protection&) = delete;
+  Protection& operator=(const Protection&) = delete;
+
+  // False if Linux refused, as it does beyond some 30,000 separate ranges.
+  bool holds() const { return holds_; }
+
+ private:
+  bool holds_ = true;
+};
+
+// The present Protection's variables, less what is withheld.
+std::vector<Range> readable_variables();
+
+// A library whose threads are already running can't be given the caller's state under them. This
+// stops those threads, and makes a body that calls the library fault.
+void disable_libraries_with_threads();
+
+}  // namespace tarn::globals

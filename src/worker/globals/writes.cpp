@@ -1,0 +1,76 @@
+#include "worker/globals/writes.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "worker/globals/addresses.hpp"
+#include "worker/globals/changes.hpp"
+#include "worker/globals/symbols.hpp"
+
+namespace tarn::globals {
+namespace {
+
+// Whether it may be a block that malloc gave to a system library, or a mapping of the worker's.
+bool points_into_worker(Word word, std::vector<Range>& mapped) {
+  if (word % alignof(std::max_align_t) != 0 || is_callers({word, word + 1})) return false;
+  if (mapped.empty()) mapped = mappings();
+  return find_range(mapped, word) != nullptr;
+}
+
+}  // namespace
+
+Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before) {
+  Arena& arena = lock.arena();
+  Writes writes{.freed = lock.freed()};
+  for (const Snapshot::Part& part : before.parts()) writes.runs.add_differences(part);
+  if (writes.runs.places.empty()) return Buffer();
+
+  absl::flat_hash_set<Address> seen;
+  std::vector<Range> mapped;
+  for (std::size_t next = 0; next < writes.runs.places.size();) {
+    for (const Word& place : writes.runs.places[next++].area()) {
+      const Word word = read_word(place);
+      if (!may_be_pointer(word)) continue;
+      if (!arena.holds(word) && points_into_worker(word, mapped)) {
+        return fault(Code::kBodyFailed,
+                     "the body made {} point to something that only its worker has, such as a file "
+                     "or a system library's memory. Make it a local variable",
+                     describe_variable(address_of(&place)));
+      }
+      const std::optional<Range> block = arena.find(word);
+      if (!block || arena.zone_of(word) != Zone::kBodies || arena.is_pinned(block->begin) ||
+          !seen.insert(block->begin).second)
+        continue;
+      writes.allocated.push_back(*block);
+      writes.runs.add(block->area());
+    }
+    if (writes.runs.words.size() * sizeof(Word) > kMaxCopiedTableBytes) {
+      return fault(Code::kBodyFailed,
+                   "the body wrote more than {} MiB of static data, such as {}, which is too much "
+                   "to bring back. Make a constant table a global, and scratch space a std::vector",
+                   kMaxCopiedTableBytes >> 20, describe_variable(writes.runs.places.back().begin));
+    }
+  }
+  for (const Range& block : writes.allocated) arena.pin(block.begin);
+  return wire::encode_flat(writes);
+}
+
+Address first_change(const Snapshot& before, std::span<const void* const> guards) {
+  RangeSet expected;
+  for (const void* guard : guards) {
+    expected.add(address_of(guard), address_of(guard) + sizeof(Word));
+    if (const auto variable = variable_guarded_by(address_of(guard)))
+      expected.add(variable->begin, variable->end);
+  }
+  for (const auto& [live, saved] : before.parts()) {
+    for (std::size_t at = 0; (at = next_difference(live, saved, at)) < live.size(); ++at) {
+      const Word changed = read_word(live[at]) ^ saved[at];
+      for (std::size_t byte = 0; byte < sizeof(Word); ++byte) {
+        const Address address = address_of(&live[at]) + byte;
+        if ((changed >> (8 * byte) & 0xff) != 0 && !expected.contains(address)) return address;
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace tarn::globals

@@ -1,0 +1,143 @@
+#include "worker/statics.hpp"
+
+#include <cxxabi.h>
+#include <dlfcn.h>
+
+#include "worker/globals/globals.hpp"
+#include "worker/globals/linking.hpp"
+#include "worker/run.hpp"
+
+namespace tarn::worker {
+namespace {
+
+globals::Access access_for(const StartLaunch& message) {
+  return message.serial || message.job.rehearsal ? globals::Access::kWrite : globals::Access::kRead;
+}
+
+Status needs_serial(const void* written) {
+  return fault(Code::kNeedsSerial,
+               "its body writes {}. To keep it parallel, make scratch space local "
+               "(in Fortran, compile with -frecursive), fill tables before the loop, and count "
+               "with reduce",
+               globals::describe(written));
+}
+
+// The launch whose fiber is running on this thread, if `guard` is the program's.
+Launch* launch_reaching(const void* guard) {
+  return Fibers::is_on_fiber() && globals::is_static(guard) ? &Run::current().launch() : nullptr;
+}
+
+// The initialisers that a rehearsal has reached. They nest, and a stencil's run on many threads.
+class Rehearsal {
+ public:
+  void reset() {
+    const std::lock_guard lock(mutex_);
+    guards_.clear();
+    running_ = 0;
+  }
+
+  void enter(const void* guard) {
+    const std::lock_guard lock(mutex_);
+    guards_.push_back(guard);
+    ++running_;
+  }
+
+  // Iterations will run again with the values in place, which is right only if nothing else has
+  // changed.
+  void leave(Launch& launch) {
+    const std::lock_guard lock(mutex_);
+    if (--running_ > 0 || launch.is_over()) return;
+    if (const void* other = globals::first_write_beside(guards_))
+      return launch.give_up(needs_serial(other));
+    Result<Buffer> values = globals::written();
+    if (!values.ok()) return launch.give_up(values.status());
+    launch.report({.status = {Code::kInitialises}, .statics = std::move(*values)});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<const void*> guards_;
+  int running_ = 0;
+};
+Rehearsal& rehearsal = *new Rehearsal;
+
+void leave_initialiser(Launch* launch) {
+  if (launch == nullptr || !launch->message().job.rehearsal) return;
+  rehearsal.leave(*launch);
+  if (launch->is_over()) Run::current().abandon();
+}
+
+// A library that was opened with dlopen has the worker's state, and not the caller's.
+void* look_up(void* library, const char* name) {
+  void* found = dlsym(library, name);
+  const auto holds_it = [&](const globals::Object& object) {
+    return object.range().holds(globals::address_of(found));
+  };
+  if (!Fibers::is_on_fiber() || std::ranges::any_of(globals::own_objects(), holds_it)) return found;
+  for (const globals::Object& object : globals::loaded_objects()) {
+    if (!holds_it(object) || is_system_library(object)) continue;
+    Run::current().launch().give_up(
+        fault(Code::kBodyFailed,
+              "the body looked for {} in {}, which was opened with dlopen, so a worker can't be "
+              "given its state. Link that library into the program",
+              name, object.file_name()));
+  }
+  if (Run::current().launch().is_over()) Run::current().abandon();
+  return found;
+}
+
+}  // namespace
+
+// The linker's --wrap option sends the executable's calls here.
+extern "C" int __wrap___cxa_guard_acquire(std::int64_t* guard) {
+  Launch* launch = launch_reaching(guard);
+  if (launch != nullptr && access_for(launch->message()) == globals::Access::kRead) {
+    launch->give_up({Code::kInitialises});
+    Run::current().abandon();
+  }
+  if (launch != nullptr && launch->message().job.rehearsal) rehearsal.enter(guard);
+  const int is_first = abi::__cxa_guard_acquire(guard);
+  if (is_first == 0) leave_initialiser(launch);
+  return is_first;
+}
+
+extern "C" void __wrap___cxa_guard_release(std::int64_t* guard) {
+  abi::__cxa_guard_release(guard);
+  leave_initialiser(launch_reaching(guard));
+}
+
+void statics::hook_own_modules() {
+  globals::redirect("__cxa_guard_acquire", __wrap___cxa_guard_acquire);
+  globals::redirect("__cxa_guard_release", __wrap___cxa_guard_release);
+  globals::redirect("dlsym", look_up);
+}
+
+bool statics::are_set_up(const StartLaunch& message) {
+  return globals::is_applied(message.job.globals, access_for(message));
+}
+
+Status statics::set_up(const StartLaunch& message) {
+  rehearsal.reset();
+  return globals::apply(message.job.globals, access_for(message));
+}
+
+void statics::check_for_writes(Launch& launch) {
+  const void* written = globals::first_write();
+  if (written != nullptr && !launch.is_over()) [[unlikely]]
+    launch.give_up(needs_serial(written));
+}
+
+void statics::conclude(const StartLaunch& message, Outcome& outcome) {
+  if (!outcome.status.ok() || outcome.failure || access_for(message) == globals::Access::kRead)
+    return;
+  if (!message.serial) {
+    if (const void* written = globals::first_write_beside({}))
+      outcome.status = needs_serial(written);
+    return;
+  }
+  Result<Buffer> written = globals::written();
+  outcome.status = written.status();
+  if (written.ok()) outcome.statics = std::move(*written);
+}
+
+}  // namespace tarn::worker

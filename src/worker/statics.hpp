@@ -1,0 +1,25 @@
+// Keeps a launch's use of static variables to what a serial loop would make of them.
+//
+// Bodies that run in parallel may only read them. One that writes makes its loop serial, and what
+// that writes goes back to the caller. One that reaches a function-local static's initialiser makes
+// the caller rehearse the loop up to there, take the value, and start again.
+#pragma once
+
+#include "worker/launch.hpp"
+
+namespace tarn::worker::statics {
+
+// Once, before any body runs.
+void hook_own_modules();
+
+// Whether the launch can start without set_up(), which must wait until no body runs.
+bool are_set_up(const StartLaunch& message);
+Status set_up(const StartLaunch& message);
+
+// After each run of a fiber.
+void check_for_writes(Launch& launch);
+
+// Adds what the launch has written to its last outcome.
+void conclude(const StartLaunch& message, Outcome& outcome);
+
+}  // namespace tarn::worker::statics
