@@ -274,3 +274,30 @@ A caller was cut off 37 ms after that step began, and 3 s is how long a lease la
 lost its snapshot, took a new one, and found that what it had read had changed. We did not confirm that it was the same
 caller. The manual promises that a step which writes nothing is untouched by other programs. The closure can't be run
 again, so a fix must keep the snapshot for longer, or fail with an error that names the lost lease. The test is unchanged.
+
+It was fixed later: see [a step's snapshot while its caller is silent](silent-callers.md).
+
+## Mending the tests that had been weakened
+
+A model that wrote none of those changes checked and mended them.
+
+**899404b did weaken the fault test.** Its diagnosis was right: a majority that answers a poll in the leader's term makes the answer
+legal. But refusing every poll took the caller's count of majorities out of the test. The proxy now lets polls through, and removes
+followers from the replies. Every leader still answers, and no majority can be counted. These runs had only that fault, on 4 nodes for 25 s, with seed 1:
+
+| caller | polls refused | followers removed |
+|---|---|---|
+| with `poll-without-majority` planted | not caught in 10 outages | **caught** within 9: an answer while no group had a majority |
+| as shipped | | no violation in 10 outages |
+
+**ac44597's shortcut test.** Its comment blamed counts that lapse in mid-round. With the original test restored, one of 12 runs under the
+address sanitizer hung, and had no shortcut at all in its second round. The cause is in the test: up to ten refusals double the price, and two
+tidyings bring it back only to 4 calls. The first round again allows one call to each worker, and the second exactly 4. Two new tests with no clock
+fix the prices themselves. It passed 40 runs of 40 under the address sanitizer, all at once, and CI runs it there again.
+
+**ac44597's dense rows.** An instrumented body can't be dense, so sanitizer builds now have a program whose bodies are not instrumented,
+on a runtime that is. It must use dense rows.
+
+**The 2 s wait for a full workspace** is gone. A worker answers `CloseWorkspace` once the workspace is freed, and the caller waits for that before
+any try that follows a lack of room. `TakesMoreThanItsDisksCouldSpillInOverlappedSteps` passed 30 runs of 30, and 3 of 15 with the wait
+taken out. A test that kept a worker busy for 4 s passed on the old code too, so it was not kept.
