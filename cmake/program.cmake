@@ -12,8 +12,7 @@ endif()
 target_compile_options(tarn_program_options INTERFACE --param=vect-max-version-for-alias-checks=100)
 # g++ can't inline a helper into a body once it has split the helper's arguments.
 target_compile_options(tarn_program_options INTERFACE --param=ipa-sra-max-replacements=0)
-target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit
-                    LINKER:--wrap=__errno_location)
+target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)
   target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})

@@ -28,6 +28,10 @@ the next uses, clears, and is then abandoned. Comparing after every iteration wo
 any `thread_local` its vectorised form. Write-protection costs nothing, once the linker has been made to give those
 variables whole pages. A library's can't be given any, and are compared, at about 3 ns an iteration.
 
+What a serial loop leaves goes back to the caller. Otherwise two loops that draw from one `thread_local` generator would
+get the same numbers. A map's nodes point back at the variable, whose address differs on each thread, so such a loop
+fails instead.
+
 ## Floating-point modes
 
 Reading MXCSR takes 5.3 ns on an EPYC, and an abandoned read would need it twice. So `<cfenv>` is interposed, and

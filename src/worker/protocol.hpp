@@ -130,8 +130,9 @@ struct Outcome {
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
   Buffer statics;  // What bodies wrote to static variables, for the caller.
+  std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics)
+              arrays_written, sites, traffic, statics, thread)
 
   void add(Outcome other);
 };

@@ -49,6 +49,10 @@ class Rehearsal {
     if (--running_ > 0 || launch.is_over()) return;
     if (const void* other = globals::first_write_beside(guards_))
       return launch.give_up(needs_serial(other));
+    if (ambient::capture_thread_locals() != launch.message().job.ambient.thread.thread_locals)
+      return launch.give_up(
+          {Code::kNeedsSerial,
+           "the body writes a thread_local variable. Make it a local variable of the body"});
     Result<Buffer> values = globals::written();
     if (!values.ok()) return launch.give_up(values.status());
     launch.report({.status = {Code::kInitialises}, .statics = std::move(*values)});
@@ -63,6 +67,7 @@ Rehearsal& rehearsal = *new Rehearsal;
 
 void leave_initialiser(Launch* launch) {
   if (launch == nullptr || !launch->message().job.rehearsal) return;
+  if (Run::current().ambient().has_objection()) Run::current().abandon();
   rehearsal.leave(*launch);
   if (launch->is_over()) Run::current().abandon();
 }
@@ -135,7 +140,9 @@ void statics::conclude(const StartLaunch& message, Outcome& outcome) {
       outcome.status = needs_serial(written);
     return;
   }
-  Result<Buffer> written = globals::written();
+  std::optional<ambient::Left> left = ambient::take_left();
+  Result<Buffer> written = left ? globals::written(left->places) : globals::written();
+  if (left) outcome.thread = std::move(left->state);
   outcome.status = written.status();
   if (written.ok()) outcome.statics = std::move(*written);
 }

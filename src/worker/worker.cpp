@@ -9,6 +9,7 @@
 #include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
+#include "worker/ambient/redirects.hpp"
 #include "worker/service.hpp"
 #include "worker/statics.hpp"
 
@@ -26,6 +27,7 @@ namespace {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   fit_buffer_pool(setup.memory_bytes);
   statics::hook_own_modules();
+  ambient::redirect_own_modules();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3, setup.threads);

@@ -127,6 +127,11 @@ Result checked_path(const void* code, const char* path, Result result) {
   return result;
 }
 
+int opened(const void* code, const char* path, int descriptor) {
+  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
+  return checked_path(code, path, descriptor);
+}
+
 }  // namespace
 
 // Defines `name`, with `real` for the function that it hides and `caller` for where it returns to.
@@ -190,12 +195,14 @@ TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separa
 #define TARN_OPEN(name)                                                                         \
   TARN_INTERPOSE(int, name, (const char* path, int flags, ...), std::va_list rest;              \
                  va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
-                 return checked_path(caller, path, real(path, flags, mode)))
+                 return opened(caller, path, real(path, flags, mode)))
 
 TARN_OPEN(open)
 TARN_OPEN(open64)
-TARN_PATH(int, __open_2, (const char* path, int flags), (path, flags))
-TARN_PATH(int, __open64_2, (const char* path, int flags), (path, flags))
+TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
+               return opened(caller, path, real(path, flags)))
+TARN_INTERPOSE(int, __open64_2, (const char* path, int flags),
+               return opened(caller, path, real(path, flags)))
 TARN_PATH(std::FILE*, fopen, (const char* path, const char* mode), (path, mode))
 TARN_PATH(std::FILE*, fopen64, (const char* path, const char* mode), (path, mode))
 TARN_PATH(DIR*, opendir, (const char* path), (path))
@@ -232,13 +239,3 @@ TARN_INTERPOSE(int, pthread_create,
                return real(thread, options, start, argument))
 
 }  // namespace tarn::ambient
-
-// The linker's --wrap option sends the executable's uses of errno here. The runtime's own are too
-// frequent to be interposed.
-extern "C" int* __wrap___errno_location() {
-  if (tarn::ambient::Ambient* ambient = tarn::ambient::Ambient::current())
-    ambient->ask_for_serial(
-        "the body uses errno, as std::stod and its kin do, and an earlier iteration may have set "
-        "it. Test results with std::isnan, and parse with std::from_chars");
-  return &errno;
-}

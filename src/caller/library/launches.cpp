@@ -70,6 +70,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
     if (Status status = globals::take_back(outcome.statics); !status.ok()) raise(what, status);
   }
   note_loop(what, program.connection->loop().now() - start, outcome);
+  if (outcome.thread && !operation.job.globals.empty()) outcome.thread->install();
   return std::move(outcome.partials);
 }
 

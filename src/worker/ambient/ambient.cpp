@@ -25,14 +25,19 @@ namespace {
 
 std::atomic<std::string*> refusal_by_a_thread = nullptr;
 
+// No other launch runs beside a serial one.
+std::mutex left_mutex;
+std::optional<Left> left;
+
 }  // namespace
 
 Ambient::Ambient(const Settings& settings, bool is_serial)
-    : settings_(settings),
+    : callers_(settings.thread),
       is_serial_(is_serial),
       is_watchful_(is_serial || thread_locals_.compares() || program_sets_modes_inline() ||
                    omp_get_level != nullptr) {
   runs_bodies = true;
+  if (is_serial) take_left();
   // Every core has a body to run already, and only this thread can use arrays.
   if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
 }
@@ -45,16 +50,32 @@ Ambient* Ambient::current() { return turn_taker; }
 
 Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient)
-    ambient.thread_locals_.load(ambient.settings_.thread_locals, ambient.is_serial_);
-  if (ambient.settings_.modes != Modes::kDefault) set_modes(ambient.settings_.modes);
+    ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
+  if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);
   held = {.environment = ambient.is_serial_, .known_flags = 0};
   has_news = ambient.objection_.has_value();
   turn_taker = &ambient;
 }
 
 Ambient::Turn::~Turn() {
-  if (std::exchange(turn_taker, nullptr)->settings_.modes != Modes::kDefault)
-    set_modes(Modes::kDefault);
+  Ambient& ambient = *std::exchange(turn_taker, nullptr);
+  if (std::exchange(ambient.has_run_in_turn_, false)) ambient.publish_left();
+  if (ambient.callers_.modes != Modes::kDefault) set_modes(Modes::kDefault);
+}
+
+// A launch is reported in a later turn than its last iteration's.
+void Ambient::publish_left() const {
+  std::fesetenv(&*left_environment_);
+  errno = left_error_number_;
+  ThreadState state = ThreadState::capture();
+  std::fesetenv(FE_DFL_ENV);
+  const std::lock_guard lock(left_mutex);
+  left = {std::move(state), thread_local_places()};
+}
+
+std::optional<Left> take_left() {
+  const std::lock_guard lock(left_mutex);
+  return std::exchange(left, std::nullopt);
 }
 
 void Ambient::begin_watchfully() {
@@ -66,7 +87,7 @@ void Ambient::begin_watchfully() {
     std::fesetenv(&*left_environment_);
   } else {
     std::feclearexcept(FE_ALL_EXCEPT);
-    fesetexcept(settings_.exception_flags);
+    fesetexcept(callers_.exception_flags);
   }
   errno = left_error_number_;
 }
@@ -75,15 +96,16 @@ void Ambient::end_watchfully() {
   if (!is_serial_) return end_iteration_watchfully();
   left_error_number_ = errno;
   std::fegetenv(&left_environment_.emplace());
-  set_modes(settings_.modes);
+  has_run_in_turn_ = true;
+  set_modes(callers_.modes);
   has_news |= refusal_by_a_thread != nullptr;
 }
 
 void Ambient::end_iteration_watchfully() {
   has_news |= refusal_by_a_thread != nullptr;
   if (is_serial_) return;
-  if ((held.environment || program_sets_modes_inline()) && current_modes() != settings_.modes) {
-    set_modes(settings_.modes);
+  if ((held.environment || program_sets_modes_inline()) && current_modes() != callers_.modes) {
+    set_modes(callers_.modes);
     ask_for_serial(
         "an iteration leaves the rounding mode, flush-to-zero or traps changed for the next. "
         "Restore them before it ends, or set them in main");
@@ -95,7 +117,7 @@ void Ambient::end_iteration_watchfully() {
 
 bool Ambient::is_as_it_began() const {
   return held.is_empty() && !has_news && thread_locals_.find_change() == nullptr &&
-         (!program_sets_modes_inline() || current_modes() == settings_.modes);
+         (!program_sets_modes_inline() || current_modes() == callers_.modes);
 }
 
 void Ambient::note_move() {
@@ -134,11 +156,11 @@ std::optional<Objection> Ambient::take_objection() {
   if (const std::unique_ptr<std::string> cause{refusal_by_a_thread.exchange(nullptr)})
     refuse(std::move(*cause));
   has_news = false;
-  if (!is_serial_ && thread_locals_.find_change() != nullptr) {
-    objection_ = {
-        "the body writes a thread_local variable, which the next iteration could read. Make it a "
-        "local variable of the body, or static if it is a constant",
-        true};
+  if (const std::byte* changed = is_serial_ ? nullptr : thread_locals_.find_change()) {
+    objection_ = {fmt::format("the body writes {}, which the next iteration could read. Make it a "
+                              "local variable of the body, or static if it is a constant",
+                              describe_thread_local(changed)),
+                  true};
   }
   return std::exchange(objection_, std::nullopt);
 }

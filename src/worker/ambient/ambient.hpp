@@ -5,6 +5,8 @@
 // docs/internals/ambient.md has the method.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cerrno>
 #include <cfenv>
 #include <optional>
@@ -72,7 +74,6 @@ class Ambient {
 
   // The one whose turn it is on this thread, or null.
   static Ambient* current();
-  const Settings& settings() const { return settings_; }
 
   // On a fiber, around any run of the user's code: a row, a shipped call or a tile. After an
   // iteration has been abandoned, begin() alone is enough.
@@ -115,6 +116,8 @@ class Ambient {
   void hold(Held more);
   void ask_for_serial(const char* cause);
   void refuse(std::string cause);
+  void note_opened(int descriptor) { opened_.insert(descriptor); }
+  bool has_opened(int descriptor) const { return opened_.contains(descriptor); }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);
@@ -127,18 +130,29 @@ class Ambient {
   bool is_as_it_began() const;
   void check_stack_is_private();
   void object(Objection objection);
+  void publish_left() const;
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool has_news = false;
 
-  const Settings& settings_;
+  const ThreadState& callers_;
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
   const bool is_watchful_;  // Some changes would make no call and no fault.
   std::optional<Objection> objection_;
   // What the latest iteration of a serial launch left.
   std::optional<std::fenv_t> left_environment_;
-  int left_error_number_ = settings_.error_number;
+  int left_error_number_ = callers_.error_number;
+  bool has_run_in_turn_ = false;
+  absl::flat_hash_set<int> opened_;
 };
+
+// What the last iteration of a serial launch has left, for the caller.
+struct Left {
+  ThreadState state;
+  std::vector<globals::Range> places;  // Of the thread's variables, which still hold those values.
+};
+// From any thread, once that launch has ended. Empty on a worker that ran none of it.
+std::optional<Left> take_left();
 
 // Whether a body started the calling thread.
 bool is_bodys_thread();

@@ -6,9 +6,19 @@
 namespace tarn::ambient {
 
 // Traps stay behind, as the runtime's own arithmetic runs under these modes too.
-Settings Settings::capture() {
+ThreadState ThreadState::capture() {
   return {without_traps(current_modes()), std::fetestexcept(FE_ALL_EXCEPT), errno,
-          capture_thread_locals(), capture_process_state()};
+          capture_thread_locals()};
+}
+
+void ThreadState::install() const {
+  assign_thread_locals(thread_locals);
+  const int traps = fegetexcept();
+  set_modes(modes);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  fesetexcept(exception_flags & ~traps);  // The x87 would trap at once.
+  feenableexcept(traps);
+  errno = error_number;
 }
 
 }  // namespace tarn::ambient

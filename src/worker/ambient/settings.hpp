@@ -7,19 +7,28 @@
 
 namespace tarn::ambient {
 
-struct Settings {
+struct ThreadState {
   Modes modes = Modes::kDefault;
   int exception_flags = 0;
   int error_number = 0;
   std::vector<ThreadValues> thread_locals;
-  ProcessState process;
-  TARN_FIELDS(modes, exception_flags, error_number, thread_locals, process)
+  TARN_FIELDS(modes, exception_flags, error_number, thread_locals)
 
   // The calling thread's.
-  static Settings capture();
+  static ThreadState capture();
+  // Makes it the calling thread's, but for which operations trap.
+  void install() const;
+};
+
+struct Settings {
+  ThreadState thread;
+  ProcessState process;
+  TARN_FIELDS(thread, process)
+
+  static Settings capture() { return {ThreadState::capture(), capture_process_state()}; }
 
   // Whether a new thread would compute the same.
-  bool is_as_new() const { return modes == Modes::kDefault && thread_locals.empty(); }
+  bool is_as_new() const { return thread.modes == Modes::kDefault && thread.thread_locals.empty(); }
 };
 
 }  // namespace tarn::ambient

@@ -1,5 +1,6 @@
 #include "worker/ambient/thread_locals.hpp"
 
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -7,7 +8,7 @@
 #include <cstring>
 
 #include "base/check.hpp"
-#include "worker/globals/objects.hpp"
+#include "worker/globals/symbols.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -21,6 +22,7 @@ Word thread_pointer() { return reinterpret_cast<Word>(__builtin_thread_pointer()
 // A module that is loaded with the program has its variables at one distance from every thread's
 // thread pointer.
 struct Module {
+  globals::Object object;
   Word distance = 0;
   std::size_t size = 0;
   std::span<const std::byte> initial;  // The rest start as zeros.
@@ -31,27 +33,18 @@ struct Module {
 };
 
 std::vector<Module> find_modules() {
-  struct Search {
-    std::vector<globals::Address> bases;
-    std::vector<Module> found;
-  } search;
-  for (const globals::Object& object : globals::program_objects())
-    if (!is_system_library(object)) search.bases.push_back(object.base());
-  const auto examine = [](dl_phdr_info* object, std::size_t, void* argument) {
-    auto& [bases, found] = *static_cast<Search*>(argument);
-    if (object->dlpi_tls_data == nullptr || std::ranges::count(bases, object->dlpi_addr) == 0)
-      return 0;
-    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+  std::vector<Module> found;
+  for (const globals::Object& object : globals::own_objects()) {
+    for (const Elf64_Phdr& segment : object.segments()) {
       if (segment.p_type != PT_TLS) continue;
-      const auto* initial = reinterpret_cast<const std::byte*>(object->dlpi_addr + segment.p_vaddr);
-      found.push_back({reinterpret_cast<Word>(object->dlpi_tls_data) - thread_pointer(),
+      const auto* initial = reinterpret_cast<const std::byte*>(object.base() + segment.p_vaddr);
+      found.push_back({object,
+                       object.thread_locals() - thread_pointer(),
                        segment.p_memsz,
                        {initial, segment.p_filesz}});
     }
-    return 0;
-  };
-  dl_iterate_phdr(examine, &search);
-  return search.found;
+  }
+  return found;
 }
 
 // Never destroyed, since destructors of globals may launch loops.
@@ -120,6 +113,25 @@ void assign_thread_locals(std::span<const ThreadValues> values) {
       std::memcpy(live.data() + offset + at, &word, sizeof word);
     }
   }
+}
+
+std::vector<globals::Range> thread_local_places() {
+  std::vector<globals::Range> places;
+  for (const Module& module : modules()) {
+    const Word begin = thread_pointer() + module.distance;
+    places.push_back({begin, begin + module.size});
+  }
+  return places;
+}
+
+std::string describe_thread_local(const std::byte* address) {
+  for (const Module& module : modules()) {
+    const Word offset = reinterpret_cast<Word>(address) - thread_pointer() - module.distance;
+    if (offset >= module.size) continue;
+    if (const std::optional<std::string> name = globals::name_thread_local(module.object, offset))
+      return fmt::format("the thread_local variable `{}`", *name);
+  }
+  return "a thread_local variable";
 }
 
 ThreadLocalWatch& ThreadLocalWatch::of_this_thread() {

@@ -5,9 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/wire.hpp"
+#include "worker/globals/address_space.hpp"
 
 namespace tarn::ambient {
 
@@ -27,6 +29,9 @@ struct ThreadValues {
 // The calling thread's.
 std::vector<ThreadValues> capture_thread_locals();
 void assign_thread_locals(std::span<const ThreadValues> values);
+std::vector<globals::Range> thread_local_places();
+// Such as "the thread_local variable `scratch`". Slow.
+std::string describe_thread_local(const std::byte* address);
 
 // Notices changes to one thread's. Pages that hold nothing else are write-protected, which costs
 // nothing until there is a write. What shares a page with other data has to be compared.

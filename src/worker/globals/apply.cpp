@@ -187,9 +187,10 @@ Status apply(const Buffer& captured, Access access) {
   return {};
 }
 
-Result<Buffer> written() {
+Result<Buffer> written(std::span<const Range> thread_locals) {
   const heap::Lock lock;
-  return worker.installation ? collect_writes(lock, worker.installation->installed()) : Buffer();
+  return worker.installation ? collect_writes(lock, worker.installation->installed(), thread_locals)
+                             : Buffer();
 }
 
 const void* first_write_beside(std::span<const void* const> guards) {

@@ -10,6 +10,7 @@
 
 #include "base/buffer.hpp"
 #include "base/status.hpp"
+#include "worker/globals/address_space.hpp"
 
 namespace tarn::globals {
 
@@ -58,7 +59,8 @@ std::optional<std::string> explain_fault(const void* address);
 const void* first_write();
 
 // With Access::kWrite: what has changed since apply(), which is empty if nothing has.
-Result<Buffer> written();
+// It takes in the heap blocks that these thread_local variables lead to.
+Result<Buffer> written(std::span<const Range> thread_locals = {});
 
 // With Access::kWrite: a place that has changed, other than these guards' function-local statics,
 // or null.

@@ -36,6 +36,7 @@ bool is_tarns(const Object& object) {
 Object::Object(const dl_phdr_info& loaded)
     : path_(loaded.dlpi_name),
       base_(loaded.dlpi_addr),
+      thread_locals_(address_of(loaded.dlpi_tls_data)),
       segments_(loaded.dlpi_phdr, loaded.dlpi_phnum) {
   for (const Elf64_Phdr& segment : segments_) {
     if (segment.p_type != PT_DYNAMIC) continue;

@@ -37,6 +37,7 @@ class Object {
   std::string_view file_name() const { return path_.substr(path_.rfind('/') + 1); }
   const char* file() const { return path_.empty() ? "/proc/self/exe" : path_.data(); }
   Address base() const { return base_; }
+  Address thread_locals() const { return thread_locals_; }  // Of the thread that listed it.
   // Another build has another id.
   Range range() const;
 
@@ -61,6 +62,7 @@ class Object {
 
   std::string_view path_;
   Address base_;
+  Address thread_locals_;
   std::span<const Elf64_Phdr> segments_;
   std::span<const Elf64_Dyn> dynamic_;
 };

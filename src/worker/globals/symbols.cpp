@@ -26,29 +26,34 @@ std::vector<T> read_table(int file, std::uint64_t offset, std::size_t bytes) {
   return table;
 }
 
-// Those of the module that holds `address`.
-std::vector<Symbol> variables_beside(Address address) {
+// The place of one of type STT_TLS is an offset among the object's thread_local variables.
+std::vector<Symbol> variables_of(const Object& object, unsigned type) {
   std::vector<Symbol> variables;
-  for (const Object& object : own_objects()) {
-    if (!object.range().holds(address)) continue;
-    const int file = open(object.file(), O_RDONLY | O_CLOEXEC);
-    for (const Elf64_Ehdr& header : read_table<Elf64_Ehdr>(file, 0, sizeof(Elf64_Ehdr))) {
-      const auto sections =
-          read_table<Elf64_Shdr>(file, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
-      for (const Elf64_Shdr& section : sections) {
-        if (section.sh_type != SHT_SYMTAB && section.sh_type != SHT_DYNSYM) continue;
-        const Elf64_Shdr& strings = sections.at(section.sh_link);
-        const auto names = read_table<char>(file, strings.sh_offset, strings.sh_size);
-        for (const auto& symbol : read_table<Elf64_Sym>(file, section.sh_offset, section.sh_size)) {
-          const Address begin = object.base() + symbol.st_value;
-          if (is_variable(symbol))
-            variables.push_back({{begin, begin + symbol.st_size}, &names.at(symbol.st_name)});
-        }
+  const int file = open(object.file(), O_RDONLY | O_CLOEXEC);
+  for (const Elf64_Ehdr& header : read_table<Elf64_Ehdr>(file, 0, sizeof(Elf64_Ehdr))) {
+    const auto sections =
+        read_table<Elf64_Shdr>(file, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
+    for (const Elf64_Shdr& section : sections) {
+      if (section.sh_type != SHT_SYMTAB && section.sh_type != SHT_DYNSYM) continue;
+      const Elf64_Shdr& strings = sections.at(section.sh_link);
+      const auto names = read_table<char>(file, strings.sh_offset, strings.sh_size);
+      for (const auto& symbol : read_table<Elf64_Sym>(file, section.sh_offset, section.sh_size)) {
+        const Address begin = (type == STT_TLS ? 0 : object.base()) + symbol.st_value;
+        if (symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == type)
+          variables.push_back({{begin, begin + symbol.st_size}, &names.at(symbol.st_name)});
       }
     }
-    close(file);
   }
+  close(file);
   return variables;
+}
+
+// Those of the module that holds `address`.
+std::vector<Symbol> variables_beside(Address address) {
+  for (const Object& object : own_objects()) {
+    if (object.range().holds(address)) return variables_of(object, STT_OBJECT);
+  }
+  return {};
 }
 
 std::optional<Symbol> variable_at(const std::vector<Symbol>& variables, Address address) {
@@ -59,11 +64,14 @@ std::optional<Symbol> variable_at(const std::vector<Symbol>& variables, Address 
 }
 
 // Compilers number a function's statics, as in work.3.
-std::optional<std::string> name_at(Address address) {
-  const std::optional<Symbol> variable = variable_at(variables_beside(address), address);
+std::optional<std::string> name_of(const std::optional<Symbol>& variable) {
   if (!variable) return std::nullopt;
   const std::string name = variable->name.substr(0, variable->name.find('.', 1));
   return name.starts_with("_Z") ? boost::core::demangle(name.c_str()) : name;
+}
+
+std::optional<std::string> name_at(Address address) {
+  return name_of(variable_at(variables_beside(address), address));
 }
 
 // A word of static storage that points into the same heap block.
@@ -87,6 +95,12 @@ std::string describe_variable(Address address) {
   }
   const std::optional<std::string> name = name_at(address);
   return name ? fmt::format("the static variable `{}`", *name) : "a static variable";
+}
+
+std::optional<std::string> name_thread_local(const Object& object, std::size_t offset) {
+  std::optional<Symbol> variable = variable_at(variables_of(object, STT_TLS), offset);
+  if (variable && variable->name.starts_with("_ZGV")) variable->name.erase(2, 2);
+  return variable && variable->name == "__tls_guard" ? std::nullopt : name_of(variable);
 }
 
 // The guard of _Zname is _ZGVname. Two files may each have a static of that name.

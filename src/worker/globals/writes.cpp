@@ -18,23 +18,36 @@ bool points_into_worker(Word word, std::vector<Range>& mapped) {
 
 }  // namespace
 
-Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before) {
+Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before,
+                              std::span<const Range> thread_locals) {
   Arena& arena = lock.arena();
   Writes writes{.freed = lock.freed()};
   for (const Snapshot::Part& part : before.parts()) writes.runs.add_differences(part);
-  if (writes.runs.places.empty()) return Buffer();
+  const auto is_thread_local = [&](Address address) {
+    return std::ranges::any_of(thread_locals, [=](const Range& in) { return in.holds(address); });
+  };
+  std::vector<Range> unscanned = writes.runs.places;
+  for (const Range& place : thread_locals)
+    unscanned.push_back({round_up(place.begin), std::max(round_up(place.begin), place.end)});
 
   absl::flat_hash_set<Address> seen;
   std::vector<Range> mapped;
-  for (std::size_t next = 0; next < writes.runs.places.size();) {
-    for (const Word& place : writes.runs.places[next++].area()) {
+  for (std::size_t next = 0; next < unscanned.size();) {
+    for (const Word& place : unscanned[next++].area()) {
       const Word word = read_word(place);
       if (!may_be_pointer(word)) continue;
+      if (is_thread_local(word)) {
+        if (is_thread_local(address_of(&place))) continue;
+        return fault(Code::kBodyFailed,
+                     "the body left a pointer to a thread_local variable, as a thread_local map, "
+                     "set or list does, and that can't be brought back. Make it static or local");
+      }
       if (!arena.holds(word) && points_into_worker(word, mapped)) {
         return fault(Code::kBodyFailed,
                      "the body made {} point to something that only its worker has, such as a file "
                      "or a system library's memory. Make it a local variable",
-                     describe_variable(address_of(&place)));
+                     is_thread_local(address_of(&place)) ? "a thread_local variable"
+                                                         : describe_variable(address_of(&place)));
       }
       const std::optional<Range> block = arena.find(word);
       if (!block || arena.zone_of(word) != Zone::kBodies || arena.is_pinned(block->begin) ||
@@ -42,6 +55,7 @@ Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before) {
         continue;
       writes.allocated.push_back(*block);
       writes.runs.add(block->area());
+      unscanned.push_back(*block);
     }
     if (writes.runs.words.size() * sizeof(Word) > kMaxCopiedTableBytes) {
       return fault(Code::kBodyFailed,
@@ -50,6 +64,7 @@ Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before) {
                    kMaxCopiedTableBytes >> 20, describe_variable(writes.runs.places.back().begin));
     }
   }
+  if (writes.runs.places.empty() && writes.freed.empty()) return Buffer();
   for (const Range& block : writes.allocated) arena.pin(block.begin);
   return wire::encode_flat(writes);
 }

@@ -8,7 +8,8 @@
 namespace tarn::globals {
 
 // The changed words, and the new heap blocks that they lead to, which are the caller's from now on.
-Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before);
+Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before,
+                              std::span<const Range> thread_locals);
 
 // A changed byte that is neither one of the guards nor in its variable, or 0.
 Address first_change(const Snapshot& before, std::span<const void* const> guards);

@@ -1,5 +1,7 @@
 // Bodies that use the state of their thread or process give what a plain loop gives, or fail.
+#include <fcntl.h>
 #include <fpu_control.h>
+#include <unistd.h>
 
 #include <cfenv>
 #include <clocale>
@@ -9,6 +11,8 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <map>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -105,13 +109,41 @@ TEST_F(Ambient, ThreadLocalsAreTheCallersAndReadInParallel) {
 
 TEST_F(Ambient, AThreadLocalCarriesOverToTheNextIteration) {
   const auto value = [](const auto& a, Index i) { return scale = scale / 2 + a(far(i)); };
-  EXPECT_THAT(expect_as_plain(value, [] { scale = 5; }), HasSubstr("thread_local"));
+  EXPECT_THAT(expect_as_plain(value, [] { scale = 5; }), HasSubstr("::scale`"));
   expect_as_plain(value, [] { scale = 6; });
   expect_as_plain([](const auto& a, Index i) { return (i == 9 ? ++scale : scale) + a(far(i)); });
   expect_as_plain([](const auto& a, Index i) {
     thread_local std::minstd_rand random;
     return call(a, far(i), [=] { return a(far(i)) + random() % 1000; });
   });
+}
+
+TEST_F(Ambient, ASerialLoopLeavesItsStateToTheCaller) {
+  static thread_local std::minstd_rand random;
+  static thread_local std::vector<Index> drawn;
+  static thread_local std::string text;
+  std::minstd_rand plain;
+  std::vector<Index> expected;
+  for (int loop = 0; loop < 3; ++loop) {
+    forall(spread(500), [](Index i) {
+      drawn.push_back(random());
+      text.assign(1 + i % 7, 'a');
+      std::fesetround(FE_UPWARD);
+    });
+    EXPECT_EQ(std::fegetround(), FE_UPWARD);
+    std::fesetround(FE_TONEAREST);
+    std::generate_n(std::back_inserter(expected), 500, std::ref(plain));
+    EXPECT_EQ(drawn, expected);
+    EXPECT_EQ(text, "aaa");
+  }
+  EXPECT_EQ(random, plain);
+  EXPECT_EQ(reduce(spread(1500), sum, [](Index i) { return drawn[i]; }),
+            std::reduce(expected.begin(), expected.end()));
+  EXPECT_THAT(refusal_of([] {
+                thread_local std::map<int, int> seen;
+                return ++seen[1];
+              }),
+              HasSubstr("Make it static"));
 }
 
 TEST_F(Ambient, AThreadLocalIsNotLeftHalfChanged) {
@@ -323,6 +355,12 @@ TEST_F(Ambient, TheCallersEnvironmentIsRefused) {
   setenv("MODEL_GAIN", "3", 1);
   EXPECT_THAT(refusal_of([] { return std::getenv("MODEL_GAIN") != nullptr; }),
               HasSubstr("MODEL_GAIN"));
+  const auto gain = [] {
+    static const bool kIsSet = std::getenv("MODEL_GAIN") != nullptr;
+    return kIsSet;
+  };
+  EXPECT_THAT(refusal_of(gain), HasSubstr("MODEL_GAIN"));
+  EXPECT_TRUE(gain());
   EXPECT_THAT(refusal_of([] { return setenv("MODEL_BIAS", "1", 1); }), HasSubstr("setenv"));
   expect_as_plain([](const auto& /*a*/, Index) { return std::getenv("MODEL_BIAS") == nullptr; });
 }
@@ -331,6 +369,20 @@ TEST_F(Ambient, TheCallersFilesAreRefused) {
   EXPECT_THAT(refusal_of([] { return std::ifstream("gain.txt").good(); }), HasSubstr("gain.txt"));
   EXPECT_THAT(refusal_of([] { return std::filesystem::exists("/home/nobody/gain.txt"); }),
               HasSubstr("gain.txt"));
+  const auto first_byte = [](int file) {
+    char byte = 0;
+    return pread(file, &byte, 1, 0) == 1 ? byte : -1;
+  };
+  const int mains = ::open("/proc/self/exe", O_RDONLY);
+  EXPECT_THAT(refusal_of([=] { return first_byte(mains); }), HasSubstr("descriptor"));
+  close(mains);
+  expect_as_plain([=](const auto& /*a*/, Index i) {
+    if (i % 4096 != 0) return 0;
+    const int own = ::open("/proc/self/exe", O_RDONLY);
+    const int byte = first_byte(own);
+    close(own);
+    return byte;
+  });
 }
 
 }  // namespace
