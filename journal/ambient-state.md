@@ -50,3 +50,12 @@ zone travels as its file, because a node without `tzdata` silently uses UTC.
 
 A serial loop could give its numbers, if the state went both ways. But that would make the commonest way to perturb a field run on one
 thread, and can't help `random_device`. It is refused, and `tarn::Random` is offered.
+
+## What went wrong
+
+A call was first taken for the body's unless it came straight from `libtarn.so`. But the pager starts its threads through
+libstdc++, on whichever fiber first needs them, so plain loops became serial once memory filled. The drawn bodies found it.
+The stack is now walked to the nearest frame that is Tarn's or the program's.
+
+A `static` whose initialiser called `getenv` was refused, but its wrong value had already gone back to the caller, which
+then agreed with the loop.
