@@ -12,8 +12,6 @@ from .kinds import KINDS, SHARES, draw
 from .runner import Outcome, running_clusters, settings, vector_widths
 
 CASES_IN_A_BATCH = 8
-# These find faults that are not yet fixed, and run only when named.
-PENDING = ["globals_like_pointers", "statics", "carried_state"]
 
 
 def options() -> argparse.Namespace:
@@ -33,7 +31,7 @@ def options() -> argparse.Namespace:
 
 def chosen_cases(names: list[str], seeds: range) -> list[Case]:
     cases = []
-    for name in names or [name for name in KINDS if name not in PENDING]:
+    for name in names or KINDS:
         if name in KINDS:
             numbers = range(seeds.start * SHARES[name], seeds.stop * SHARES[name])
             cases += [draw(name, seed) for seed in numbers]

@@ -1,0 +1,41 @@
+# Checking compiled bodies against a serial loop
+
+## The problem
+
+Twenty-two short programs gave wrong numbers under default settings, while every test passed. The random test of the
+time (`tests/library/scenarios/random.cpp`) has one body, which interprets a script. That body is never inlined,
+vectorised or abandoned, and has no types to mix, so most of those faults lay where it could not go.
+
+## Choices
+
+| question | options | chosen, and why |
+|---|---|---|
+| where bodies come from | templates composed in C++; source written by a script | source. The optimiser sees what a user would have typed, and a failure prints something that can be pasted |
+| the reference | the same lambda on Tarn with `TARN_SERIAL`; the same lambda on other arrays in one process; a second program | a second program, with no Tarn header. The first two share the proxy for an element, the compiler's options and the process's statics, each of which had been at fault. It also runs once for six runs on Tarn |
+| undefined behaviour | `-fwrapv`; track types and bounds | tracking. `-fwrapv` changes what the compiler can prove about an index, which is what dense rows rest on |
+| vector widths | a variable that the worker reads; defining `vector_level()` in the test's executable | the definition, so the product has no switch for tests. Each run checks through `lanes` that it took effect |
+| settings | all 60 combinations; six that rotate | six, as many bodies seemed worth more than many runs of one. `--every` does the rest |
+| a `?:` that may not compile | a program for each; `requires` | `requires`: the bare form is used wherever it compiles, and must then be right |
+
+## What went wrong on the way
+
+- `crash()` stored through a null pointer to a plain `int`. At `-O3` the store was removed, and Tarn was blamed.
+- Three of the first 72 runs of loops with writes sent their iterations to their data, and no failing loop did. A loop
+  is sent only if its first access is a scattered read of a large array. Most bodies now open with one, and each run
+  prints how many loops took each path.
+- At first eight programs shared five nodes of 32 MiB, and bodies with thread state had up to 260,000 iterations. Once
+  such loops ran serially, each read waited for its own round trip, and a run was stopped after nine minutes. Those
+  kinds now have small arrays, and the small cluster takes one program at a time.
+- A loop that runs serially is right, so it passed. That hid a false alarm, below, which showed only as a slow test. A
+  case with no state now fails if it runs serially.
+
+## What it found
+
+On the code before the fixes, it found these faults again without being steered to a seed: globals that look like
+pointers, written statics, the rounding mode in `main`, floating-point state across a read, state in `on`, inner steps,
+narrow sums, `ivdep` and fused multiplies. These were new:
+
+| fault | how it showed |
+|---|---|
+| the pager starts its threads from whichever body first fills memory, and that body was made serial for it | long loops on the small cluster took minutes |
+| with clang 22, no program that takes a floating-point `min` or `max` linked | it puts a template's constraint into the symbol, and the g++ 12 that builds the library doesn't |
