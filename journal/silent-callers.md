@@ -55,3 +55,7 @@ that says so.
 
 The simulator, with leases of 3 to 30 s, had no violation in 6,000 seeds before the change for missing blobs, or in 4,000 after it. After it,
 `fault-test --seed 203 --nodes 4 faults --count 65 --change-every 2` had no violation in 20,598 operations.
+
+`--seed 204 --nodes 5 faults --count 65 --seconds 100` then **failed** for another reason: while one disk was full, three loops failed because a new
+worker could not write its caller's time zone to a file. A worker now writes none if the zone is its machine's own, and otherwise reports a
+bad disk, so that another node is tried.

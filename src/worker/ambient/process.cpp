@@ -54,10 +54,14 @@ std::string current_zone() {
 
 Status adopt_zone(const std::string& zone) {
   std::string name = zone;
-  if (zone.starts_with(kZoneFileMagic)) {
+  // Usually it is this machine's own zone, and then a full disk is no obstacle.
+  static const auto& kOwnZone = *new std::string(zone_named("/etc/localtime"));
+  if (zone.starts_with(kZoneFileMagic) && zone == kOwnZone) {
+    name = "/etc/localtime";
+  } else if (zone.starts_with(kZoneFileMagic)) {
     name = fmt::format("{}/zone-{:x}", workers_folder(), hash_of(zone));
     if (!(std::ofstream(name, std::ios::binary) << zone << std::flush))
-      return fault(Code::kIo, "a worker could not write its time zone to {}", name);
+      return fault(Code::kCannotSpill, "a worker could not write its time zone to {}", name);
   }
   setenv("TZ", name.c_str(), 1);
   tzset();
