@@ -59,3 +59,4 @@ The simulator, with leases of 3 to 30 s, had no violation in 6,000 seeds before 
 `--seed 204 --nodes 5 faults --count 65 --seconds 100` then **failed** for another reason: while one disk was full, three loops failed because a new
 worker could not write its caller's time zone to a file. A worker now writes none if the zone is its machine's own, and otherwise reports a
 bad disk, so that another node is tried.
+The same command then had no violation in 7,946 operations, with one full disk among its faults. Its timing differs from run to run, so that is weak evidence.
