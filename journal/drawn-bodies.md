@@ -26,6 +26,9 @@ vectorised or abandoned, and has no types to mix, so most of those faults lay wh
 - At first eight programs shared five nodes of 32 MiB, and bodies with thread state had up to 260,000 iterations. Once
   such loops ran serially, each read waited for its own round trip, and a run was stopped after nine minutes. Those
   kinds now have small arrays, and the small cluster takes one program at a time.
+- The fused multiply-add, when put back, was missed: only 2 of 12 cases showed it. Most stencils stored their result
+  in a float or an integer, which hid its last bits. With an array of doubles, and more plain structs than
+  `std::complex`, 8 of 12 do.
 - A loop that runs serially is right, so it passed. That hid a false alarm, below, which showed only as a slow test. A
   case with no state now fails if it runs serially.
 

@@ -153,8 +153,8 @@ def steps(case: Case) -> None:
 
 
 def vectorised(case: Case, style: Style) -> None:
-    if case.dice.chance(0.5):
-        loops.stencil(case, style, MEDIUM)
+    if case.seed % 4 != 3:
+        loops.stencil(case, style, MEDIUM, F64)  # A narrower array would hide the last bits.
     else:
         loops.loop(case, style, MEDIUM)
 

@@ -89,10 +89,10 @@ def loop(case: Case, style: Style, sizes: Sizes) -> None:
     loop_over(case, style, domain(case, sizes))
 
 
-def stencil(case: Case, style: Style, sizes: Sizes) -> None:
+def stencil(case: Case, style: Style, sizes: Sizes, type: Type | None = None) -> None:
     dice, layout = case.dice, domain(case, sizes, cyclic=False)
     rank, radius = len(layout.shape), dice.choice([1, 1, 2, 3])
-    swept = case.output(layout, dice.choice([F32, F64, F64, dice.type()]), zeros=0)
+    swept = case.output(layout, type or dice.choice([F32, F64, F64, dice.type()]), zeros=0)
     inputs = [
         case.input(case.layout(layout.shape, False)) for _ in range(dice.choice([0, 0, 1, 2]))
     ]

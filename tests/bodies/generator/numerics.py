@@ -35,7 +35,7 @@ def multiply_add(body: Body) -> None:
     case.preparations.append(f"const int {count} = quotient({body.dice.randint(4, 16)}, 1);")
     case.preparations.append(f"const {type} {c} = quotient(4, 5), {s} = quotient(4, 7);")
     each = f"for (int n = 0; n < {count}; ++n)"
-    if body.dice.chance(0.5):
+    if body.dice.chance(0.3):
         body.add(f"std::complex<{type}> {z}[16];")
         u, v, turned = f"{z}[n].real()", f"{z}[n].imag()", f"*= std::complex<{type}>({c}, {s})"
     else:
