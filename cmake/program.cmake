@@ -2,6 +2,8 @@
 # take them from here.
 add_library(tarn_program_options INTERFACE)
 target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format -Wno-psabi)
+# An element would reach a variadic function as an address. `tarn c++` lets the warning's other cases pass.
+target_compile_options(tarn_program_options INTERFACE -Werror=conditionally-supported)
 # A large frame touches each of its pages in turn, so it can't jump the guard below a body's stack.
 target_compile_options(tarn_program_options INTERFACE -fstack-clash-protection)
 # These hold against -march: see detail/compiler.hpp. Stencils and lanes choose their own targets.

@@ -59,11 +59,29 @@ on 3 nodes of a busy machine, in three alternated runs:
 | `map` | 837, 1,186, 1,134 | 935, 1,011, 995 |
 | `chains` | 4.4, 5.8, 4.4 | 4.3, 6.1, 6.1 |
 
+## Functions of constants
+
+g++ folds a mathematical function of constants with correct rounding, which the C library may miss by one bit, and it
+turns `pow(x, 2)` into `x * x`, which differed from the library for 807 of a million arguments. What is constant depends
+on inlining and unrolling, so a body's dense and general versions could differ, and with them the layouts.
+
+| option | verdict |
+|---|---|
+| `-frounding-math` | stops the folding, but not the change to `pow`. And with it g++ 12.2 compiles `float t[] = {0.001914, 0.630539}` to -8.02e15 and 0.872 |
+| `-fno-builtin-exp` and so on | reasoned only. `std::exp(float)` names the built-in function itself, `constexpr double pi = std::acos(-1.0)` would stop compiling, and `x / std::log(2.0)` would call the library every time |
+| **an inline definition of each function, which calls the library under another name** | chosen. Literals are folded before inlining, so alike in all versions, and nothing else is. `pow` tests for the two exponents at run time |
+
+We also suspected the merging of `sin` and `cos` into `sincos`, but the library gave the same bits for 20 million arguments.
+
+## Variadic functions
+
+An element that is passed through `...` arrives as an address. Only `-Wconditionally-supported` sees it, and that also
+objects to the cast that every use of `dlsym` needs. So it is an error, and `tarn c++` compiles again without it if no
+message named an element. Returning elements by reference would have let a deleted constructor refuse the call, but
+`auto&& t = a(i)` would then dangle.
+
 ## What is left
 
-- An element passed to a variadic function that has no `format` attribute arrives as an address.
-  `-Werror=conditionally-supported` would refuse that, but also the cast that every use of `dlsym` needs.
 - A user's own overloads may choose differently for a class than for a number, as `std::pow` did.
-- g++ folds a mathematical function of constants with correct rounding, which the C library may miss by one bit:
-  `log(complex(1, 0.1))` does. Whether it folds depends on inlining, in serial code too. `-frounding-math` should stop
-  it, but would then differ from the same program compiled plainly. It was not tried.
+- A product or quotient of two complex constants is still folded with one rounding, and arithmetic on constants is folded
+  to nearest in any rounding mode. clang folds functions too, and takes no definition of a built-in one.

@@ -1,9 +1,13 @@
 // tarn c++
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -106,6 +110,59 @@ Arguments command_for(const Arguments& given) {
   return command;
 }
 
+struct Compiled {
+  bool succeeded = false;
+  std::string messages;
+};
+
+Result<Compiled> run(Arguments command) {
+  if (isatty(STDERR_FILENO) != 0 && find(command, "-f*diagnostics-color*") == nullptr)
+    command.emplace_back("-fdiagnostics-color=always");
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return os::system_fault(errno, "make a pipe");
+  const os::Descriptor messages(ends[0]);
+  const Result<pid_t> compiler =
+      os::spawn({.arguments = std::move(command),
+                 .descriptors = {STDIN_FILENO, STDOUT_FILENO, os::Descriptor(ends[1]).get()}});
+  if (!compiler.ok()) return compiler.status();
+  Compiled compiled;
+  std::array<char, 4096> part{};
+  for (ssize_t size = 0; (size = read(messages.get(), part.data(), part.size())) > 0;)
+    compiled.messages.append(part.data(), size);
+  int status = -1;
+  waitpid(*compiler, &status, 0);
+  compiled.succeeded = status == 0;
+  return compiled;
+}
+
+// g++ has one warning both for an element that is passed through `...`, where it arrives as an
+// address, and for harmless things such as the cast that dlsym() needs.
+Status build(Arguments command) {
+  const Result<Compiled> compiled = run(command);
+  if (!compiled.ok()) return compiled.status();
+  bool warned = false;
+  bool of_element = false;
+  for (const auto line : absl::StrSplit(compiled->messages, '\n')) {
+    if (!absl::StrContains(line, "-Werror=conditionally-supported") ||
+        absl::StrContains(line, "-Wunknown-warning-option"))
+      continue;
+    warned = true;
+    of_element |= absl::StrContains(line, "tarn::Element<");
+  }
+  // Standard input can't be read again.
+  if (!compiled->succeeded && warned && !of_element && !has(command, "-")) {
+    command.emplace_back("-Wno-conditionally-supported");
+    return os::become(command);
+  }
+  fmt::print(stderr, "{}", compiled->messages);
+  if (of_element)
+    return fault(Code::kInvalid,
+                 "a variadic function would get an element's address, not its value. Nothing was "
+                 "built; write +a(i) for a(i)");
+  if (!compiled->succeeded) return fault(Code::kInvalid, "the compiler failed");
+  return {};
+}
+
 Status compile(Arguments given) {
   if (given == Arguments{"--version"}) {
     fmt::print("{}\n", kVersion);
@@ -119,7 +176,7 @@ Status compile(Arguments given) {
   const bool only_show = std::erase(given, "--show") > 0;
   const Arguments command = command_for(given);
   if (Status checked = check(command); !checked.ok()) return checked;
-  if (!only_show) return os::become(command);
+  if (!only_show) return build(command);
   fmt::print("{}\n", fmt::join(command, " "));
   return {};
 }

@@ -73,6 +73,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"AutoAssigned", "auto t = a(0); t = 1.0;", "error"},
         {"AutoIncremented", "auto&& t = a(0); t += 1.0;", "error"},
         {"ElementInPrintf", "std::printf(\"%f\", a(0));", "-Werror=format"},
+        {"ElementInOwnVariadic", "double mean_of(int count, ...); mean_of(2, a(0), 1.0);", "+a(i)"},
         {"ElementOrInteger", "a(0) = v[0] > 0 ? a(1) : 0;", kChoice},
         {"FloatOrElement", "a(0) = v[0] > 0 ? NAN : a(1);", kChoice},
         {"FractionalIncrement", "tarn::Array<int, 1> n; n(0) += -0.5;", "floating-point increment"},
@@ -151,6 +152,8 @@ TEST(Compiling, AcceptsWhatTravels) {
     tarn::forall(line, [=](Index i) { a(i) = weights[i % 3] + numbers[i % 2]; });
     tarn::forall(line, [=](Index i) { a(i) = name[i]; });
     std::printf("%f", double(a(0)) + *p);
+    void* find_symbol();
+    reinterpret_cast<void (*)(int, ...)>(find_symbol())(1, +a(0));
   )",
                                   "-O3");
   EXPECT_EQ(outcome.exit_code, 0) << outcome;

@@ -9,6 +9,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "tarn/detail/unfolded_math.hpp"
+
 namespace tarn::detail::mixed_math {
 
 // An element's base, which leads unqualified calls here.

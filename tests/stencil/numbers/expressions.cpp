@@ -80,6 +80,40 @@ TEST(Numbers, MeetOtherTypesInMathematics) {
   EXPECT_AS_IN_SERIAL(fmod(n(i), f(i) + 1));
 }
 
+// With a constant count, the compiler can unroll this and then knows each argument.
+double series(double x, int count) {
+  double total = 0;
+#pragma GCC unroll 16
+  for (int k = 0; k < count; ++k) {
+    const double t = 0.1 * k;
+    total += std::cbrt(k + 2) * x - std::tanh(t) + std::sinh(static_cast<float>(t)) +
+             std::log(std::complex(1.0, t)).real();
+  }
+  return total;
+}
+
+TEST(Numbers, DoNotDependOnWhichArgumentsTheCompilerKnows) {
+  const volatile int hidden = 1;
+  const int one = hidden;
+  const Twin<double, 1> in("in", spread(20'000));
+  const auto a = in.array;
+  const auto out = fresh<double>("out", a.domain());
+  const auto expect_alike = [&](auto formula) {
+    forall(a.domain(), [=](Index i) { out(i) = formula(a(i), 1); });
+    std::vector<double> expected;
+    for (const double x : in.values) expected.push_back(formula(x, one));
+    EXPECT_TRUE(same_bits(out.get(), expected));
+  };
+  expect_alike([](double x, int n) { return series(x, 16 * n); });
+  expect_alike([](double /*x*/, int n) { return std::log(std::complex(1.0, 0.1 * n)).real(); });
+  expect_alike([](double x, int n) { return std::pow(x / 3, 2 * n); });
+  expect_alike([](double x, int n) { return std::pow(x / 3, -n); });
+  expect_alike([](float x, int n) -> double { return std::pow(x / 3, 2.F * n); });
+#ifndef __clang__
+  static_assert(std::acos(-1.0) > 3 && std::acos(-1) > 3 && std::acos(-1.F) > 3);
+#endif
+}
+
 TEST(Numbers, AreNotRoundedBeforeTheyAreAdded) {
   const auto a = fresh<float>("a", spread(64));
   const auto seen = fresh<float>("seen", spread(64));
@@ -122,6 +156,7 @@ TEST(Numbers, SumBeyondTheRangeOfTheirType) {
   EXPECT_EQ(reduce(grid, sum, element), 15'000);
   EXPECT_EQ(reduce(grid, nansum, [](Index, Index) { return INT32_MIN; }), 15'000LL * INT32_MIN);
   EXPECT_EQ(reduce(grid, std::tuple(sum, std::plus<>()), element), std::tuple(15'000, 15'000));
+  EXPECT_EQ(reduce(grid, sum, [](Index, Index) { return INT64_MAX; }), -15'000);
   const auto halve = [](double x, double y) { return x + y + 0.5; };
   EXPECT_EQ(reduce(grid, halve, element), 15'000 + 14'999 * 0.5);
 
