@@ -29,6 +29,10 @@ vectorised or abandoned, and has no types to mix, so most of those faults lay wh
 - The fused multiply-add, when put back, was missed: only 2 of 12 cases showed it. Most stencils stored their result
   in a float or an integer, which hid its last bits. With an array of doubles, and more plain structs than
   `std::complex`, 8 of 12 do.
+- So was the narrowing `?:`. The four cases that the tests run had six choices among them, and none set a bare element
+  against a narrower number. Each case now has five such statements, and 7 of 8 show it.
+- `ivdep` alone, put back, breaks nothing: the wrong code needs the AVX-512 version of a stencil, which g++ 12.2 no
+  longer makes. Its patch restores both. That version alone leaves the scratch arrays right.
 - A loop that runs serially is right, so it passed. That hid a false alarm, below, which showed only as a slow test. A
   case with no state now fails if it runs serially.
 
@@ -42,3 +46,15 @@ narrow sums, `ivdep` and fused multiplies. These were new:
 |---|---|
 | the pager starts its threads from whichever body first fills memory, and that body was made serial for it | long loops on the small cluster took minutes |
 | with clang 22, no program that takes a floating-point `min` or `max` linked | it puts a template's constraint into the symbol, and the g++ 12 that builds the library doesn't |
+
+## Other compilers
+
+No run gave a wrong number, so `tarn c++` refuses nothing more. All were on a processor with AVX-512.
+
+| compiler | flags | cases | notes |
+|---|---|---|---|
+| g++ 12.2 | `-O3`, `-O0` | 380 | |
+| g++ 12.2 | `-O3 -flto -march=native`, `-Os`, `-O2 -s` | 76 | stripped, two cases with a constant static ran serially, as the manual says |
+| g++ 16.2, from conda-forge | `-O3 -march=native` and `-O2`; for the kinds with state, `-O3` and `-O0` | 68 and 44 | its own linker needs `-Wl,--allow-shlib-undefined`, as it doesn't search Debian's libraries |
+| clang 14 | `-O3 -march=native`, `-O2` | 76 | |
+| clang 22 | as for g++ 16.2 | 68 and 44 | no loop sent its iterations to their data, though with the others dozens did. The cause is not known |

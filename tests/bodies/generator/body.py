@@ -145,10 +145,10 @@ class Body:
         if self.dice.chance(0.4):
             a, b = b, a
         if form == "choice":
-            return self._choice(a, b)
+            return self.choice(a, b)
         return arithmetic(a, self.dice.choice("++--**/"), b)
 
-    def _choice(self, a: Number, b: Number) -> Number:
+    def choice(self, a: Number, b: Number) -> Number:
         type = common(a.type, b.type)
         if not self.style.mixed:
             return ternary(self.condition(), cast(a, type), cast(b, type))

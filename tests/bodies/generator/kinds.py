@@ -162,7 +162,8 @@ def vectorised(case: Case, style: Style) -> None:
 @kind(2)
 def elements(case: Case) -> None:
     """Elements of any type meet other numbers, in ?: above all."""
-    loops.loop(case, replace(DENSE, mixed=True, depth=2, length=(3, 6), hashed=True), SHORT)
+    style = replace(DENSE, mixed=True, depth=2, length=(2, 4), hashed=True)
+    loops.loop(case, having(style, *[numerics.element_or_number] * 5), SHORT)
 
 
 @kind()

@@ -1,7 +1,7 @@
 """Arithmetic that a vectorising compiler could get wrong."""
 
-from .body import Body
-from .numbers import FLOATS, I32, Number, Type, cast, number
+from .body import LITERALS, Body
+from .numbers import F32, FLOATS, I32, Number, Type, cast, number
 
 
 def operands(body: Body, type: Type, count: int) -> list[Number]:
@@ -9,6 +9,12 @@ def operands(body: Body, type: Type, count: int) -> list[Number]:
     for name in named:
         body.add(f"const {type} {name} = {cast(body.read(), type)};")
     return named
+
+
+def element_or_number(body: Body) -> None:
+    """As in `i > 0 ? a(i - 1) : 0`."""
+    operands = [body.read(), body.dice.choice([*LITERALS, *body.values, number("NAN", F32)])]
+    body.keep(body.choice(*body.dice.sample(operands, 2)))
 
 
 def use_scratch(body: Body, name: str, type: Type) -> None:
