@@ -7,18 +7,23 @@
 
 namespace tarn {
 
-MutableBuffer::MutableBuffer(std::size_t size, std::size_t alignment)
-    : memory_(static_cast<std::byte*>(operator new (size, std::align_val_t{alignment})),
-              [alignment](std::byte* memory) {
-                operator delete (memory, std::align_val_t{alignment});
-              }),
-      size_(size) {}
+namespace {
 
-MutableBuffer MutableBuffer::for_transfer(std::size_t size) {
+std::shared_ptr<std::byte> allocate(std::size_t size, std::size_t alignment) {
   // A process that moves only small things never pays for a huge page.
   constexpr std::size_t kMostUnpooled = std::size_t{64} << 10;
-  if (size <= kMostUnpooled || size > kMostPooled) return MutableBuffer(size, kPageBytes);
-  return {take_buffer(size), size};
+  if (size > kMostUnpooled && size <= kMostPooled) return take_buffer(size);
+  return {static_cast<std::byte*>(operator new (size, std::align_val_t{alignment})),
+          [alignment](std::byte* memory) { operator delete (memory, std::align_val_t{alignment}); }};
+}
+
+}  // namespace
+
+MutableBuffer::MutableBuffer(std::size_t size, std::size_t alignment)
+    : MutableBuffer(allocate(size, alignment), size) {}
+
+MutableBuffer MutableBuffer::for_transfer(std::size_t size) {
+  return MutableBuffer(size, kPageBytes);
 }
 
 Buffer Buffer::copy_of(Bytes bytes) {

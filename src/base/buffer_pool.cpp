@@ -1,94 +1,73 @@
 #include "base/buffer_pool.hpp"
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
-#include <utility>
+#include <new>
 
-#include "base/check.hpp"
+#include "base/extent_set.hpp"
 
 namespace tarn {
 namespace {
 
 constexpr std::size_t kLeastPooled = std::size_t{8} << 10;
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
+constexpr std::size_t kLeastArenaBytes = std::size_t{32} << 20;
+constexpr std::size_t kMostArenaBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostSpareBytes = std::size_t{64} << 20;
 constexpr std::size_t kMemoryPerSpareByte = 32;
+constexpr std::size_t kMostTrimmedBytes = std::size_t{256} << 20;  // An event loop waits for it.
 
-std::size_t round_up(std::size_t size, std::size_t step) { return (size + step - 1) / step * step; }
-
-// The advice may fail, and then the pages are small ones or come when they are touched.
-std::byte* map_chunk(std::size_t size) {
-  const std::size_t mapped = size + kHugePageBytes;
-  void* start = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TARN_CHECK(start != MAP_FAILED);
-  const auto address = reinterpret_cast<std::uintptr_t>(start);
-  const std::size_t before = round_up(address, kHugePageBytes) - address;
-  std::byte* chunk = static_cast<std::byte*>(start) + before;
-  if (before > 0) munmap(start, before);
-  munmap(chunk + size, kHugePageBytes - before);
-  madvise(chunk, size, MADV_HUGEPAGE);
-  madvise(chunk, size, MADV_POPULATE_WRITE);
-  return chunk;
+std::size_t in_huge_pages(std::size_t size) {
+  return (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
 }
 
-// Buffers of all sizes are cut from the same chunks, each from the smallest gap that holds it.
+std::byte* start_of(Extent extent) {
+  return reinterpret_cast<std::byte*>(extent.offset);  // NOLINT(performance-no-int-to-ptr)
+}
+
+// Each buffer is cut from the smallest gap that holds it, in memory that has been used if possible.
 class Pool {
  public:
   std::byte* take(std::size_t size) {
-    std::unique_lock lock(mutex_);
-    if (by_size_.lower_bound({size, nullptr}) == by_size_.end()) {
-      const std::size_t chunk_size = round_up(size, kHugePageBytes);
-      lock.unlock();
-      std::byte* chunk = map_chunk(chunk_size);
-      lock.lock();
-      chunks_[chunk] = {chunk_size};
-      add_gap(chunk, chunk_size);
-    }
-    const auto [gap_size, start] = *by_size_.lower_bound({size, nullptr});
-    remove_gap(start, gap_size);
-    if (gap_size > size) add_gap(start + size, gap_size - size);
-    chunk_of(start)->second.needed = true;
-    return start;
+    const std::lock_guard lock(mutex_);
+    if (free_.largest() < size) add_arena(size);
+    const Extent extent{(spare_.largest() >= size ? spare_ : free_).best_fit(size).offset, size};
+    free_.remove(extent);
+    remove_spare(extent);
+    return start_of(extent);
   }
 
   void give_back(std::byte* start, std::size_t size) {
+    const Extent extent{reinterpret_cast<std::uintptr_t>(start), size};
     const std::lock_guard lock(mutex_);
-    const auto chunk = chunk_of(start);
-    if (const auto next = gaps_.find(start + size);
-        next != gaps_.end() && next->first < chunk->first + chunk->second.size) {
-      size += remove_gap(next->first, next->second);
+    free_.add(extent);
+    spare_.add(extent);
+    spare_bytes_ = spare_.bytes();
+    if (spare_.bytes() > most_spare_bytes_) release_huge_pages();
+  }
+
+  void release_beyond(std::size_t kept_bytes) {
+    while (spare_bytes_ > kept_bytes) {
+      const std::lock_guard lock(mutex_);
+      if (spare_.bytes() == 0) return;
+      // Slivers go first, as they are the least likely to be used again.
+      const Extent smallest = spare_.best_fit(1);
+      const std::uint64_t first =
+          std::max(smallest.offset, in_huge_pages(smallest.end()) - kHugePageBytes);
+      release({first, smallest.end() - first});
     }
-    if (const auto after = gaps_.lower_bound(start); after != gaps_.begin()) {
-      const auto [previous, previous_size] = *std::prev(after);
-      if (start != chunk->first && previous + previous_size == start) {
-        start = previous;
-        size += remove_gap(previous, previous_size);
-      }
-    }
-    add_gap(start, size);
-    if (spare_bytes_ > most_spare_bytes_ && size == chunk->second.size) unmap(chunk);
   }
 
   void trim() {
-    const std::lock_guard lock(mutex_);
-    for (auto chunk = chunks_.begin(); chunk != chunks_.end();) {
-      const auto [start, size] = std::pair(chunk->first, chunk->second.size);
-      const bool needed = std::exchange(chunk->second.needed, false);
-      if (!needed && by_size_.contains({size, start})) {
-        chunk = unmap(chunk);
-        continue;
-      }
-      // A small buffer that is kept for long must not keep a whole chunk in memory.
-      for (auto gap = gaps_.lower_bound(start);
-           !needed && gap != gaps_.end() && gap->first < start + size; ++gap) {
-        madvise(gap->first, gap->second, MADV_DONTNEED);
-      }
-      ++chunk;
-    }
+    std::unique_lock lock(mutex_);
+    const std::size_t kept_bytes = spare_.bytes() - std::min(least_spare_bytes_, kMostTrimmedBytes);
+    lock.unlock();
+    release_beyond(kept_bytes);
+    lock.lock();
+    least_spare_bytes_ = spare_.bytes();
   }
 
   void limit_spare(std::size_t bytes) {
@@ -96,38 +75,49 @@ class Pool {
     most_spare_bytes_ = bytes;
   }
 
+  std::size_t spare_bytes() const { return spare_bytes_; }
+
  private:
-  struct Chunk {
-    std::size_t size = 0;
-    bool needed = true;  // Since the last trim.
-  };
-  using Chunks = absl::btree_map<std::byte*, Chunk>;
-
-  Chunks::iterator chunk_of(std::byte* address) { return std::prev(chunks_.upper_bound(address)); }
-
-  void add_gap(std::byte* start, std::size_t size) {
-    gaps_.emplace(start, size);
-    by_size_.emplace(size, start);
-    spare_bytes_ += size;
+  // The advice may fail, and then the pages are small ones.
+  void add_arena(std::size_t least_bytes) {
+    const std::size_t size = std::max(in_huge_pages(least_bytes),
+                                      std::clamp(mapped_bytes_, kLeastArenaBytes, kMostArenaBytes));
+    void* pages = mmap(nullptr, size + kHugePageBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (pages == MAP_FAILED) throw std::bad_alloc();
+    const Extent arena{in_huge_pages(reinterpret_cast<std::uintptr_t>(pages)), size};
+    madvise(start_of(arena), size, MADV_HUGEPAGE);
+    free_.add(arena);
+    mapped_bytes_ += size;
   }
 
-  std::size_t remove_gap(std::byte* start, std::size_t size) {
-    gaps_.erase(start);
-    by_size_.erase({size, start});
-    spare_bytes_ -= size;
-    return size;
+  // Releasing part of a huge page would split it for as long as the rest is in use.
+  void release_huge_pages() {
+    const Extent largest = spare_.best_fit(spare_.largest());
+    const std::uint64_t end = largest.end() / kHugePageBytes * kHugePageBytes;
+    const std::uint64_t excess = std::min(spare_.bytes() - most_spare_bytes_, largest.size);
+    const std::uint64_t first =
+        std::max(in_huge_pages(largest.offset), end - in_huge_pages(excess));
+    if (first < end) release({first, end - first});
   }
 
-  Chunks::iterator unmap(Chunks::iterator chunk) {
-    munmap(chunk->first, remove_gap(chunk->first, chunk->second.size));
-    return chunks_.erase(chunk);
+  void release(Extent extent) {
+    madvise(start_of(extent), extent.size, MADV_DONTNEED);
+    remove_spare(extent);
   }
 
+  void remove_spare(Extent extent) {
+    spare_.remove(extent);
+    spare_bytes_ = spare_.bytes();
+    least_spare_bytes_ = std::min(least_spare_bytes_, spare_.bytes());
+  }
+
+  std::atomic<std::size_t> spare_bytes_ = 0;
   std::mutex mutex_;
-  Chunks chunks_;
-  absl::btree_map<std::byte*, std::size_t> gaps_;  // None crosses the end of a chunk.
-  absl::btree_set<std::pair<std::size_t, std::byte*>> by_size_;
-  std::size_t spare_bytes_ = 0;
+  ExtentSet free_;   // Of addresses.
+  ExtentSet spare_;  // The free ones that take memory.
+  std::size_t mapped_bytes_ = 0;
+  std::size_t least_spare_bytes_ = 0;  // Since the last trim.
   std::size_t most_spare_bytes_ = kMostSpareBytes;
 };
 
@@ -139,24 +129,31 @@ Pool& pool() {
 
 }  // namespace
 
+std::byte* take_pages(std::size_t size) { return pool().take(size); }
+void give_back_pages(std::byte* start, std::size_t size) { pool().give_back(start, size); }
+
 std::shared_ptr<std::byte> take_buffer(std::size_t size, std::size_t page_start) {
   if (size < kLeastPooled || size > kMostPooled) {
     const auto memory = std::make_shared_for_overwrite<std::byte[]>(size);
     return {memory, memory.get()};
   }
-  const std::size_t lead = round_up(page_start, kPageBytes) - page_start;
-  const std::size_t capacity = round_up(lead + size, kPageBytes);
-  std::byte* pages = pool().take(capacity);
+  const std::size_t lead = in_whole_pages(page_start) - page_start;
+  const std::size_t capacity = in_whole_pages(lead + size);
+  std::byte* pages = take_pages(capacity);
   return {pages + lead,
-          [pages, capacity](std::byte* /*buffer*/) { pool().give_back(pages, capacity); }};
+          [pages, capacity](std::byte* /*buffer*/) { give_back_pages(pages, capacity); }};
 }
+
+std::size_t spare_buffer_bytes() { return pool().spare_bytes(); }
+void limit_spare_buffers(std::size_t bytes) { pool().limit_spare(bytes); }
 
 void fit_buffer_pool(std::uint64_t memory_bytes) {
   if (memory_bytes == 0) return;
-  pool().limit_spare(
+  limit_spare_buffers(
       std::clamp(memory_bytes / kMemoryPerSpareByte, kHugePageBytes, kMostSpareBytes));
 }
 
+void release_spare_buffers(std::size_t kept_bytes) { pool().release_beyond(kept_bytes); }
 void trim_buffer_pool() { pool().trim(); }
 
 }  // namespace tarn

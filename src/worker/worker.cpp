@@ -6,7 +6,6 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/ambient/redirects.hpp"
@@ -25,7 +24,6 @@ namespace {
   mallopt(M_MMAP_THRESHOLD, std::max(part_of_memory(64, 32 << 20), 1 << 20));
   mallopt(M_TRIM_THRESHOLD, std::max(part_of_memory(16, 128 << 20), 2 << 20));
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
-  fit_buffer_pool(setup.memory_bytes);
   statics::hook_own_modules();
   ambient::redirect_own_modules();
 

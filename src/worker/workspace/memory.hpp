@@ -8,13 +8,8 @@
 
 namespace tarn::workspace {
 
-inline std::size_t in_whole_pages(std::size_t size) {
-  return (size + kPageBytes - 1) / kPageBytes * kPageBytes;
-}
-
-// Uninitialised memory, aligned to a cache line. From kPageBytes up it is whole pages. It is
-// reused, for any size, rather than returned to the system, because a page fault costs more than
-// most loops spend on a page; and it lies in huge pages where there are any.
+// Uninitialised memory, aligned to a cache line, that counts as blocks do against the worker's
+// allowance. From kPageBytes up it is whole pages of the buffer pool.
 class BlockMemory {
  public:
   explicit BlockMemory(std::size_t size);
@@ -31,11 +26,8 @@ class BlockMemory {
   std::size_t size_;
 };
 
-// Of the whole process: all BlockMemory, and what is kept for reuse.
+// All the BlockMemory of the process.
 std::size_t block_bytes_in_use();
-std::size_t block_bytes_spare();
-// Returns spare memory to the system, until it and what is in use come to at most `bytes`.
-void release_spare_beyond(std::size_t bytes);
 
 // Zeros that take no memory, for blocks that have never been written.
 Buffer zero_block(std::size_t size);

@@ -26,6 +26,7 @@ Time now() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 Pager::Pager(const Options& options) : spill_(options.folder, options.most_disk_bytes) {
+  limit_spare_buffers(kNoLimit);  // They may have whatever room the blocks leave.
   set_allowance(options.allowance_bytes);
 }
 
@@ -147,7 +148,7 @@ std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, k
 void Pager::stir() {
   const bool above_mark = is_above_mark();
   if (threads_.empty() &&
-      (above_mark || block_bytes_in_use() + block_bytes_spare() > allowance_ / 4)) {
+      (above_mark || block_bytes_in_use() + spare_buffer_bytes() > allowance_ / 4)) {
     for (int k = 0; k < kThreads; ++k)
       threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
   }
@@ -242,13 +243,13 @@ void Pager::upkeep(Lock& lock) {
   spill_.shrink();
   const std::size_t resident = os::private_memory(::getpid());
   const std::size_t other =
-      resident - std::min(resident, block_bytes_in_use() + block_bytes_spare());
+      resident - std::min(resident, block_bytes_in_use() + spare_buffer_bytes());
   lock.lock();
   other_bytes_ = std::max(other, other_bytes_ - other_bytes_ / 64);
   work_out_room();
   const std::size_t room = room_;
   lock.unlock();
-  release_spare_beyond(room);
+  release_spare_buffers(room - std::min(room, block_bytes_in_use()));
   lock.lock();
 }
 

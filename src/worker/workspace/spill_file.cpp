@@ -36,7 +36,7 @@ BlockMemory pages_for(const BlockMemory& memory) {
 
 // Repeats pread or pwrite until it has done all. Returns 0, or an error number.
 template <class Call>
-int transfer(Call call, const os::Descriptor& file, std::byte* bytes, storage::Extent extent) {
+int transfer(Call call, const os::Descriptor& file, std::byte* bytes, Extent extent) {
   for (std::uint64_t done = 0; done < extent.size;) {
     const ssize_t count = call(file.get(), bytes + done, extent.size - done,
                                static_cast<off_t>(extent.offset + done));
@@ -51,7 +51,7 @@ int transfer(Call call, const os::Descriptor& file, std::byte* bytes, storage::E
 
 Result<SpillFile::Entry> SpillFile::write(const BlockMemory& memory) {
   const Bytes bytes = memory.bytes();
-  const Result<storage::Extent> extent = take(in_whole_pages(bytes.size()));
+  const Result<Extent> extent = take(in_whole_pages(bytes.size()));
   if (!extent.ok()) return extent.status();
   const Entry entry{*extent, storage::checksum_of(bytes)};
   const BlockMemory pages = pages_for(memory);
@@ -90,10 +90,10 @@ void SpillFile::shrink() {
   if (file_bytes_ > 0 && ::ftruncate(file_.get(), 0) == 0) file_bytes_ = 0;
 }
 
-Result<storage::Extent> SpillFile::take(std::uint64_t size) {
+Result<Extent> SpillFile::take(std::uint64_t size) {
   const std::lock_guard growing(growing_);
   std::unique_lock lock(mutex_);
-  const storage::Extent extent = space_.take(size);
+  const Extent extent = space_.take(size);
   ++entries_;
   lock.unlock();
   Status status = file_ ? Status{} : open();

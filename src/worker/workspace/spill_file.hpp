@@ -14,7 +14,7 @@ namespace tarn::workspace {
 class SpillFile {
  public:
   struct Entry {
-    storage::Extent extent;
+    Extent extent;
     std::uint64_t checksum = 0;
   };
 
@@ -31,7 +31,7 @@ class SpillFile {
   void shrink();
 
  private:
-  Result<storage::Extent> take(std::uint64_t size);
+  Result<Extent> take(std::uint64_t size);
   // These need `growing_`.
   Status open();
   Status grow_to(std::uint64_t size);
