@@ -13,8 +13,9 @@ std::shared_ptr<std::byte> allocate(std::size_t size, std::size_t alignment) {
   // A process that moves only small things never pays for a huge page.
   constexpr std::size_t kMostUnpooled = std::size_t{64} << 10;
   if (size > kMostUnpooled && size <= kMostPooled) return take_buffer(size);
-  return {static_cast<std::byte*>(operator new (size, std::align_val_t{alignment})),
-          [alignment](std::byte* memory) { operator delete (memory, std::align_val_t{alignment}); }};
+  return {
+      static_cast<std::byte*>(operator new (size, std::align_val_t{alignment})),
+      [alignment](std::byte* memory) { operator delete (memory, std::align_val_t{alignment}); }};
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
-// A process's large buffers: blocks, and bytes on their way to or from a socket or a disk. Memory is
-// reused, for any size and purpose, because touching a fresh page costs more than most work on it.
-// It lies in huge pages where the system gives them, which a disk takes as one segment instead of
-// 512. Any thread may call these, or release a buffer.
+// A process's large buffers: blocks, and bytes on their way to or from a socket or a disk. Memory
+// is reused, for any size and purpose, because touching a fresh page costs more than most work on
+// it. It lies in huge pages where the system gives them, which a disk takes as one segment instead
+// of 512. Any thread may call these, or release a buffer.
 #pragma once
 
 #include <cstddef>

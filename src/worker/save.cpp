@@ -14,6 +14,8 @@ using workspace::BlockKey;
 
 constexpr std::size_t kMostBytesUploading = std::size_t{16} << 20;
 constexpr std::size_t kBytesPerTask = std::size_t{256} << 10;  // Small blocks are encoded together.
+constexpr std::uint32_t kTasksOnDisk =
+    2;  // Besides one for each core, while blocks may be spilled.
 // A save as small as this travels with the commit, as patches. Blobs would cost two more syncs.
 constexpr std::size_t kMostElementsLogged = 512;
 
@@ -43,7 +45,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
   void advance() {
     const std::size_t window = std::min(kMostBytesUploading, host_.cache.capacity_bytes() / 16);
-    while (done_ && next_ < keys_.size() && encoding_ < host_.threads && bytes_uploading_ <= window)
+    while (done_ && next_ < keys_.size() && encoding_ < most_tasks() && bytes_uploading_ <= window)
       encode_some();
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
@@ -53,6 +55,10 @@ class Save : public std::enable_shared_from_this<Save> {
   }
 
  private:
+  std::uint32_t most_tasks() const {
+    return host_.threads + (host_.cache.pager().is_paging() ? kTasksOnDisk : 0);
+  }
+
   void encode_some() {
     const auto batch = std::make_shared<std::vector<Encoded>>();
     for (std::size_t bytes = 0; next_ < keys_.size() && bytes < kBytesPerTask; ++next_) {
@@ -79,7 +85,7 @@ class Save : public std::enable_shared_from_this<Save> {
   // a tenth of a core. It needs threads of its own, as a thread can't raise its priority again.
   void offload(Task work, Task then) {
     if (!request_.overlapped) return host_.loop.offload(std::move(work), std::move(then));
-    static auto* const threads = new asio::thread_pool(host_.threads);
+    static auto* const threads = new asio::thread_pool(host_.threads + kTasksOnDisk);
     asio::post(*threads,
                [&loop = host_.loop, work = std::move(work), then = std::move(then)]() mutable {
                  pthread_setname_np(pthread_self(), "tarn-save");
@@ -92,7 +98,7 @@ class Save : public std::enable_shared_from_this<Save> {
   // Off the loop's thread.
   void encode(Encoded& block, codec::Encoder& encoder) const {
     const workspace::OpenArray& array = *workspace_->array(block.key.first);
-    const Result<workspace::Change> change = workspace_->take_change(
+    const Result<workspace::Edit> change = workspace_->take_change(
         block.key, request_.step, request_.after.number, request_.transaction);
     block.status = change.status();
     if (!change.ok()) return;
@@ -102,13 +108,17 @@ class Save : public std::enable_shared_from_this<Save> {
       block.patch.values.push_back(value);
     }
     if (change->whole.empty()) return;
+    const Result<Buffer> whole =
+        is_small_ ? change->whole.hold() : change->whole.encoded(array.shape, encoder);
+    block.status = whole.status();
+    if (!whole.ok()) return;
     if (!is_small_) {
-      block.blob = encoder.encode(array.shape, change->whole.bytes());
+      block.blob = *whole;
       return;
     }
     for (std::uint32_t offset = 0; offset < array.shape.elements(); ++offset) {
       block.patch.offsets.push_back(offset);
-      block.patch.values.push_back(array.load(change->whole.data(), offset));
+      block.patch.values.push_back(array.load(whole->data(), offset));
     }
   }
 

@@ -32,7 +32,8 @@ namespace {
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
-  workspace::Pager pager({setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes});
+  workspace::Pager pager(
+      {setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes, setup.threads});
   net::serve<node::SetAllowance>(
       *transport, [&](const net::Caller&, node::SetAllowance message, const Done<>& done) {
         pager.set_allowance(message.bytes);

@@ -36,10 +36,31 @@ TEST(BufferPool, BuffersKeepTheirBytesWhileOthersComeAndGo) {
   }
 }
 
+TEST(BufferPool, MemoryOfOneSizeServesAnother) {
+  release_spare_buffers(0);
+  std::vector<std::shared_ptr<std::byte>> buffers(16);
+  for (auto& buffer : buffers) buffer = take_buffer(std::size_t{256} << 10);
+  buffers.clear();
+  EXPECT_EQ(spare_buffer_bytes(), std::size_t{4} << 20);
+  std::byte* pages = take_pages(std::size_t{1} << 20);
+  EXPECT_EQ(spare_buffer_bytes(), std::size_t{3} << 20);
+  give_back_pages(pages, std::size_t{1} << 20);
+}
+
+TEST(BufferPool, KeepsLittleOfABurst) {
+  std::vector<std::shared_ptr<std::byte>> buffers(200);
+  for (auto& buffer : buffers) buffer = take_buffer(700'000);
+  buffers.clear();
+  EXPECT_LE(spare_buffer_bytes(), std::size_t{64} << 20);
+}
+
 TEST(BufferPool, AFewKeptBuffersHoldLittleMemory) {
   const std::uint64_t before = os::private_memory(getpid());
   std::vector<std::shared_ptr<std::byte>> buffers(2048);
-  for (auto& buffer : buffers) buffer = take_buffer(std::size_t{64} << 10);
+  for (auto& buffer : buffers) {
+    buffer = take_buffer(std::size_t{64} << 10);
+    std::fill_n(buffer.get(), std::size_t{64} << 10, std::byte{1});
+  }
   for (std::size_t k = 0; k < buffers.size(); ++k) {
     if (k % 32 != 0) buffers[k].reset();
   }

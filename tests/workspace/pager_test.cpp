@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "support/scratch.hpp"
@@ -89,6 +90,53 @@ TEST_F(Paging, KeepsWhatThreadsWriteToPagesOfAnySize) {
       }
     });
   }
+}
+
+constexpr codec::BlockShape kShape{ElementType::int64, {1, 1, 64, kSize / 64 / 8}};
+
+// Constant, smooth or random, by turns.
+std::vector<std::uint64_t> values_of_block(std::size_t number) {
+  std::vector<std::uint64_t> values(kShape.elements(), number);
+  if (number % 3 == 1) std::iota(values.begin(), values.end(), number);
+  if (number % 3 == 2) std::ranges::generate(values, std::mt19937_64(number));
+  return values;
+}
+
+TEST_F(Paging, GivesBlocksBackAndEncodedInWhateverFormTheyWereSpilled) {
+  start();
+  std::vector<Page> pages;
+  for (std::size_t k = 0; k < kPages; ++k) {
+    ASSERT_TRUE(pager->make_room(kSize).ok());
+    const Pager::Fresh fresh = pager->allocate(kShape);
+    std::memcpy(fresh.memory.data(), values_of_block(k).data(), kSize);
+    pages.push_back(fresh.page);
+  }
+  codec::Encoder encoder;
+  for (std::size_t k = 0; k < kPages; ++k) {
+    const Buffer expected = Buffer::adopt(values_of_block(k));
+    const MutableBuffer decoded(kSize);
+    const Result<Buffer> encoded = pages[k].encoded(kShape, encoder);
+    ASSERT_TRUE(encoded.ok() && codec::decode(kShape, encoded->bytes(), decoded.bytes()).ok());
+    EXPECT_TRUE(decoded.freeze() == expected) << k;
+    EXPECT_TRUE(*pages[k].hold() == expected) << k;
+    std::ranges::fill(pages[k].hold_to_write()->bytes(), static_cast<std::byte>(k));
+  }
+  for (std::size_t k = 0; k < kPages; ++k) EXPECT_TRUE(has(pages[k], k));
+}
+
+TEST(SpillEncoder, EncodesForASlowDiskAndOnlySamplesForAFastOne) {
+  const Buffer smooth = Buffer::adopt(values_of_block(1));
+  SpillEncoder encoder(1);
+  const auto count_encoded = [&](const Buffer& block, double disk_ns_per_byte) {
+    int count = 0;
+    for (int k = 0; k < 128; ++k)
+      count += encoder.encode(kShape, block.bytes(), disk_ns_per_byte).empty() ? 0 : 1;
+    return count;
+  };
+  EXPECT_EQ(count_encoded(smooth, 1e9), 128);
+  EXPECT_LE(count_encoded(smooth, 1e-9), 8);
+  EXPECT_GE(count_encoded(smooth, 1e9), 128 - 32);
+  EXPECT_EQ(count_encoded(Buffer::adopt(values_of_block(2)), 1e9), 0);
 }
 
 TEST_F(Paging, DropsLoosePagesAndNeverOneThatIsHeld) {

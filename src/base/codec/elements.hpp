@@ -53,8 +53,7 @@ inline std::size_t sample_index(std::size_t nth, std::size_t count) {
   return ((nth * 0x9e3779b97f4a7c15) >> 32) * count >> 32;
 }
 
-// Scratch memory for one call. The thread keeps it for the next, because the page faults of fresh
-// memory would cost as much as the encoding. A thread has one Workspace at a time.
+// Scratch memory for one call. Large pieces are from the buffer pool, and so are not fresh.
 class Workspace {
  public:
   // Vector loops may read, and write back unchanged, this far past the end of what they took.
@@ -63,18 +62,16 @@ class Workspace {
   Workspace() = default;
   Workspace(const Workspace&) = delete;
   Workspace& operator=(const Workspace&) = delete;
-  ~Workspace();
 
   // Uninitialised, and aligned for any vector.
   template <class T>
   T* take(std::size_t count) {
-    return reinterpret_cast<T*>(take_bytes(count * sizeof(T)));
+    return reinterpret_cast<T*>(
+        pieces_.emplace_back(count * sizeof(T) + kSlackWords * sizeof(Word), 64).data());
   }
 
  private:
-  std::byte* take_bytes(std::size_t size);
-
-  std::size_t taken_ = 0;
+  absl::InlinedVector<MutableBuffer, 8> pieces_;
 };
 
 // Refers to memory that outlives the buffer.

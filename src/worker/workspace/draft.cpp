@@ -17,10 +17,11 @@ std::size_t count_marks(Bytes marks) {
   return count + std::ranges::count(marks.subspan(next), std::byte{1});
 }
 
-Result<BlockMemory> hold_or_make(Page& page, Pager& pager, std::size_t size, bool zeroed) {
+// `form` is a size or a shape.
+Result<BlockMemory> hold_or_make(Page& page, Pager& pager, const auto& form, bool zeroed) {
   if (!page.empty()) return page.hold_to_write();
-  Pager::Fresh fresh = pager.allocate(size);
-  if (zeroed) std::memset(fresh.memory.data(), 0, size);
+  Pager::Fresh fresh = pager.allocate(form);
+  if (zeroed) std::memset(fresh.memory.data(), 0, fresh.page.size());
   page = std::move(fresh.page);
   return std::move(fresh.memory);
 }
@@ -102,7 +103,7 @@ std::size_t Draft::count_written() {
 }
 
 Result<BlockMemory> Draft::hold_values() {
-  return hold_or_make(values_, pager_, array_.shape.bytes(), size_ != array_.shape.elements());
+  return hold_or_make(values_, pager_, array_.shape, size_ != array_.shape.elements());
 }
 
 // The marks are counted while they are still in cache, and the next block reuses their memory.

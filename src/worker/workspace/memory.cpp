@@ -25,8 +25,9 @@ std::byte* map_pages(std::size_t size, int protection) {
 std::shared_ptr<std::byte> take_counted(std::size_t size) {
   const bool is_small = size < kPageBytes;
   const std::size_t taken = is_small ? size : in_whole_pages(size);
-  auto* memory = is_small ? static_cast<std::byte*>(operator new (size, std::align_val_t{kCacheLine}))
-                          : take_pages(taken);
+  auto* memory = is_small
+                     ? static_cast<std::byte*>(operator new (size, std::align_val_t{kCacheLine}))
+                     : take_pages(taken);
   bytes_in_use += taken;
   return {memory, [is_small, taken](std::byte* start) {
             bytes_in_use -= taken;

@@ -13,7 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kThreads = 4;  // As many writes keep a disk busy.
+// A thread that reads ahead may wait for room, so these many never do. They keep a disk busy.
+constexpr unsigned kSpareThreads = 3;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
 constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
@@ -25,17 +26,24 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Pager::Pager(const Options& options) : spill_(options.folder, options.most_disk_bytes) {
+Pager::Pager(const Options& options)
+    : cores_(std::max(options.cores, 1U)), spill_(options.folder, options.most_disk_bytes) {
   limit_spare_buffers(kNoLimit);  // They may have whatever room the blocks leave.
   set_allowance(options.allowance_bytes);
 }
 
 Pager::~Pager() { threads_.clear(); }
 
-Pager::Fresh Pager::allocate(std::size_t size) {
+Pager::Fresh Pager::allocate(std::size_t size) { return allocate(size, std::nullopt); }
+
+Pager::Fresh Pager::allocate(const codec::BlockShape& shape) {
+  return allocate(shape.bytes(), shape);
+}
+
+Pager::Fresh Pager::allocate(std::size_t size, const std::optional<codec::BlockShape>& shape) {
   BlockMemory memory(size);
   const Lock lock(mutex_);
-  Frame& frame = others_.emplace_back(Frame{this, size, std::move(memory)});
+  Frame& frame = others_.emplace_back(Frame{this, size, shape, std::move(memory)});
   frame.list = &others_;
   frame.position = std::prev(others_.end());
   stir();
@@ -87,7 +95,7 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
     frame.moving = true;
     const BlockMemory memory(frame.size);
     lock.unlock();
-    const Status status = spill_.read(*frame.spilled, memory);
+    const Status status = read_in(frame, memory);
     lock.lock();
     frame.moving = false;
     progressed_.notify_all();
@@ -99,6 +107,26 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
   }
   if (to_write && frame.spilled) spill_.erase(*std::exchange(frame.spilled, std::nullopt));
   return held(frame);
+}
+
+Result<SpillFile::Entry> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
+  const Bytes values = frame.memory->bytes();
+  const Buffer encoded =
+      frame.shape ? encoder.encode(*frame.shape, values, spill_.ns_per_byte()) : Buffer();
+  return spill_.write(encoded.empty() ? values : encoded.bytes());
+}
+
+Status Pager::read_in(const Frame& frame, const BlockMemory& memory) {
+  if (!frame.is_spilled_encoded()) return spill_.read(*frame.spilled, memory.bytes());
+  const Result<Buffer> encoded = read_spilled(*frame.spilled);
+  if (!encoded.ok()) return encoded.status();
+  return codec::decode(*frame.shape, encoded->bytes(), memory.bytes());
+}
+
+Result<Buffer> Pager::read_spilled(const SpillFile::Entry& entry) {
+  const auto bytes = MutableBuffer::for_transfer(entry.size);
+  if (Status status = spill_.read(entry, bytes.bytes()); !status.ok()) return status;
+  return bytes.freeze();
 }
 
 void Pager::settle(Frame& frame) {
@@ -149,7 +177,7 @@ void Pager::stir() {
   const bool above_mark = is_above_mark();
   if (threads_.empty() &&
       (above_mark || block_bytes_in_use() + spare_buffer_bytes() > allowance_ / 4)) {
-    for (int k = 0; k < kThreads; ++k)
+    for (unsigned k = 0; k < kSpareThreads + readers(); ++k)
       threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
   }
   if (!above_mark) return;
@@ -159,6 +187,7 @@ void Pager::stir() {
 
 void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   pthread_setname_np(pthread_self(), "tarn-pager");
+  SpillEncoder encoder(cores_);
   Lock lock(mutex_);
   for (Time next_upkeep; !stop.stop_requested();) {
     if (does_upkeep && now() >= next_upkeep) {
@@ -167,7 +196,7 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
     }
     if (is_above_mark() && idle_bytes_ < std::max(room_ / 4, 2 * least_idle_bytes()))
       note_shortage(lock);
-    if (evict_one(lock) || read_one_ahead(lock)) continue;
+    if (evict_one(lock, encoder) || read_one_ahead(lock)) continue;
     // It goes back to look after any wake-up, whatever the reason.
     auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };
     does_upkeep ? has_work_.wait_until(lock, stop, next_upkeep, is_woken)
@@ -175,7 +204,7 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   }
 }
 
-bool Pager::evict_one(Lock& lock) {
+bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
   if (!is_above_mark() || !has_idle_to_spare()) return false;
   const bool writes =
       !unwritten_.empty() && fault_.ok() &&
@@ -189,7 +218,7 @@ bool Pager::evict_one(Lock& lock) {
     leaving_bytes_ += frame.size;
     stir();
     lock.unlock();
-    const Result<SpillFile::Entry> entry = spill_.write(*frame.memory);
+    const Result<SpillFile::Entry> entry = write_out(frame, encoder);
     lock.lock();
     leaving_bytes_ -= frame.size;
     frame.moving = false;
@@ -201,18 +230,17 @@ bool Pager::evict_one(Lock& lock) {
   return true;
 }
 
-// One thread at most, as it may wait for the others to make room.
 bool Pager::read_one_ahead(Lock& lock) {
-  if (asked_ahead_.empty() || reading_ahead_) return false;
+  if (asked_ahead_.empty() || reading_ahead_ == readers()) return false;
   Frame& frame = *asked_ahead_.front();
   asked_ahead_.pop_front();
-  reading_ahead_ = true;
+  ++reading_ahead_;
   {
     const Result<BlockMemory> held = hold(lock, frame, false);  // Whoever needs it meets any fault.
     lock.unlock();
   }
   lock.lock();
-  reading_ahead_ = false;
+  --reading_ahead_;
   --frame.watchers;
   settle(frame);
   return true;
@@ -276,6 +304,20 @@ Result<Buffer> Page::hold() const {
 Result<BlockMemory> Page::hold_to_write() const {
   Pager::Lock lock(frame_->pager->mutex_);
   return frame_->pager->hold(lock, *frame_, true);
+}
+
+Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const {
+  if (frame_) {
+    Pager::Lock lock(frame_->pager->mutex_);
+    if (!frame_->memory && frame_->is_spilled_encoded()) {
+      const SpillFile::Entry entry = *frame_->spilled;
+      lock.unlock();
+      return frame_->pager->read_spilled(entry);
+    }
+  }
+  const Result<Buffer> values = hold();
+  if (!values.ok()) return values.status();
+  return encoder.encode(shape, values->bytes());
 }
 
 Buffer Page::hold_at_once() const {

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "base/scheduler.hpp"
+#include "worker/workspace/memory.hpp"
+#include "worker/workspace/spill_encoder.hpp"
 #include "worker/workspace/spill_file.hpp"
 
 namespace tarn::workspace {
@@ -24,6 +26,7 @@ class Pager {
     std::size_t allowance_bytes = 0;  // For the whole process, or 0 for no limit.
     os::Path folder;
     std::uint64_t most_disk_bytes = 0;  // Or 0 for no limit.
+    unsigned cores = 1;
   };
 
   explicit Pager(const Options& options);
@@ -34,6 +37,8 @@ class Pager {
   // make_room() first.
   struct Fresh;
   Fresh allocate(std::size_t size);
+  // The same for a block, which may be encoded when it goes to the disk.
+  Fresh allocate(const codec::BlockShape& shape);
 
   // Waits until this much more fits, or until all that is left in memory is held. It fails if the
   // disk does. Not for the loop's thread.
@@ -59,6 +64,7 @@ class Pager {
   struct Frame {
     Pager* pager = nullptr;
     std::size_t size = 0;
+    std::optional<codec::BlockShape> shape;
     std::optional<BlockMemory> memory;
     std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
     std::uint32_t keepers = 0;
@@ -68,8 +74,16 @@ class Pager {
     std::uint64_t used_at = 0;
     Frames* list = nullptr;
     Frames::iterator position;
+
+    bool is_spilled_encoded() const { return spilled && spilled->size < size; }
   };
   using Count = std::uint32_t Frame::*;
+
+  Fresh allocate(std::size_t size, const std::optional<codec::BlockShape>& shape);
+  // These are for a frame that is moving, and don't need the mutex.
+  Result<SpillFile::Entry> write_out(const Frame& frame, SpillEncoder& encoder);
+  Status read_in(const Frame& frame, const BlockMemory& memory);
+  Result<Buffer> read_spilled(const SpillFile::Entry& entry);
 
   // All but the first two need the mutex.
   void release(Frame& frame, Count count);
@@ -80,16 +94,19 @@ class Pager {
   // Puts a frame where its state says, which may end it.
   void settle(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
+  // One reads while the others decode.
+  unsigned readers() const { return cores_ + 1; }
   bool is_above_mark() const;
   std::size_t least_idle_bytes() const;
   bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
   void stir();
-  bool evict_one(Lock& lock);
+  bool evict_one(Lock& lock, SpillEncoder& encoder);
   bool read_one_ahead(Lock& lock);
   void note_shortage(Lock& lock);
   void upkeep(Lock& lock);
   void work_out_room();
 
+  const unsigned cores_;
   SpillFile spill_;
   std::atomic<std::size_t> allowance_;
   std::atomic<bool> paging_ = false;
@@ -110,7 +127,7 @@ class Pager {
   std::uint64_t uses_ = 0;
   Status fault_;  // Of the last write. No more are tried until somebody needs room.
   std::deque<Frame*> asked_ahead_;
-  bool reading_ahead_ = false;
+  unsigned reading_ahead_ = 0;
   std::vector<std::weak_ptr<Task>> watching_;
   Time last_shortage_;
   Time last_trim_;
@@ -136,6 +153,9 @@ class Page {
   // These may wait for the disk. They hold the bytes until the result is dropped.
   Result<Buffer> hold() const;
   Result<BlockMemory> hold_to_write() const;
+  // The block in the form that is saved, which it may already have on the disk. The page is not
+  // loose, and nobody may write it meanwhile.
+  Result<Buffer> encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const;
   // Empty unless they are in memory.
   Buffer hold_at_once() const;
   // Starts to read them, if they are on disk.

@@ -1,12 +1,14 @@
 #include "worker/workspace/spill_file.hpp"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <cstring>
 
+#include "base/buffer_pool.hpp"
 #include "store/storage/checksum.hpp"
 
 namespace tarn::workspace {
@@ -16,6 +18,7 @@ namespace {
 constexpr std::uint64_t kGrowthBytes = std::uint64_t{16} << 20;
 // A twentieth of the disk, up to this much, is left for the node's log and saved blocks.
 constexpr std::uint64_t kMostReservedBytes = std::uint64_t{4} << 30;
+constexpr double kRememberedBytes = 64 << 20;  // For the disk's speed.
 
 Status no_space(std::string_view reason) {
   return fault(Code::kCannotSpill,
@@ -29,46 +32,76 @@ Status disk_fault(int error, std::string_view action) {
   return {Code::kCannotSpill, os::system_fault(error, action).message + ". It has written nothing"};
 }
 
-// Direct I/O takes whole pages, which small blocks don't have.
-BlockMemory pages_for(const BlockMemory& memory) {
-  return memory.bytes().size() >= kPageBytes ? memory : BlockMemory(kPageBytes);
-}
-
-// Repeats pread or pwrite until it has done all. Returns 0, or an error number.
-template <class Call>
-int transfer(Call call, const os::Descriptor& file, std::byte* bytes, Extent extent) {
-  for (std::uint64_t done = 0; done < extent.size;) {
-    const ssize_t count = call(file.get(), bytes + done, extent.size - done,
-                               static_cast<off_t>(extent.offset + done));
-    if (count == 0) return EIO;
-    if (count < 0 && errno != EINTR) return errno;
-    done += std::max<ssize_t>(count, 0);
-  }
-  return 0;
+// Direct I/O takes only whole pages. The rest of the bytes go through a copy.
+std::size_t size_in_place(Bytes bytes) {
+  const bool is_aligned = reinterpret_cast<std::uintptr_t>(bytes.data()) % kPageBytes == 0;
+  return is_aligned ? bytes.size() / kPageBytes * kPageBytes : 0;
 }
 
 }  // namespace
 
-Result<SpillFile::Entry> SpillFile::write(const BlockMemory& memory) {
-  const Bytes bytes = memory.bytes();
+template <class Call>
+int SpillFile::transfer(Call call, Extent extent, std::span<const Bytes> pieces) {
+  note_transfer(1, 0);
+  int error = 0;
+  for (std::uint64_t done = 0; done < extent.size && error == 0;) {
+    absl::InlinedVector<iovec, 2> vectors;
+    std::size_t to_skip = done;
+    for (const Bytes piece : pieces) {
+      const std::size_t skipped = std::min(to_skip, piece.size());
+      to_skip -= skipped;
+      if (skipped < piece.size())
+        vectors.push_back({const_cast<std::byte*>(piece.data()) + skipped, piece.size() - skipped});
+    }
+    const ssize_t count = call(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
+                               static_cast<off_t>(extent.offset + done));
+    if (count == 0) error = EIO;
+    if (count < 0 && errno != EINTR) error = errno;
+    done += std::max<ssize_t>(count, 0);
+  }
+  note_transfer(-1, extent.size);
+  return error;
+}
+
+void SpillFile::note_transfer(int more_running, std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const Time now = std::chrono::steady_clock::now();
+  if (transfers_running_ > 0)
+    busy_ns_ += std::chrono::duration<double, std::nano>(now - last_noted_).count();
+  last_noted_ = now;
+  transfers_running_ += more_running;
+  bytes_moved_ += static_cast<double>(bytes);
+  if (bytes_moved_ < kRememberedBytes) return;
+  busy_ns_ /= 2;
+  bytes_moved_ /= 2;
+}
+
+double SpillFile::ns_per_byte() {
+  const std::lock_guard lock(mutex_);
+  return bytes_moved_ == 0 ? 0 : busy_ns_ / bytes_moved_;
+}
+
+Result<SpillFile::Entry> SpillFile::write(Bytes bytes) {
   const Result<Extent> extent = take(in_whole_pages(bytes.size()));
   if (!extent.ok()) return extent.status();
-  const Entry entry{*extent, storage::checksum_of(bytes)};
-  const BlockMemory pages = pages_for(memory);
-  if (pages.data() != memory.data()) std::memcpy(pages.data(), bytes.data(), bytes.size());
-  const int error = transfer(::pwrite, file_, pages.data(), *extent);
+  const Entry entry{*extent, bytes.size(), storage::checksum_of(bytes)};
+  const std::size_t in_place = size_in_place(bytes);
+  const auto rest = MutableBuffer::for_transfer(extent->size - in_place);
+  std::fill(std::ranges::copy(bytes.subspan(in_place), rest.data()).out, rest.data() + rest.size(),
+            std::byte{0});
+  const int error = transfer(::pwritev, *extent, {{bytes.first(in_place), rest.bytes()}});
   if (error == 0) return entry;
   erase(entry);
   return disk_fault(error, "put unsaved writes on a node's disk");
 }
 
-Status SpillFile::read(const Entry& entry, const BlockMemory& memory) const {
-  const BlockMemory pages = pages_for(memory);
-  if (const int error = transfer(::pread, file_, pages.data(), entry.extent))
+Status SpillFile::read(const Entry& entry, std::span<std::byte> bytes) {
+  const std::size_t in_place = size_in_place(bytes);
+  const auto rest = MutableBuffer::for_transfer(entry.extent.size - in_place);
+  if (const int error = transfer(::preadv, entry.extent, {{bytes.first(in_place), rest.bytes()}}))
     return disk_fault(error, "read unsaved writes back from a node's disk");
-  if (pages.data() != memory.data())
-    std::memcpy(memory.data(), pages.data(), memory.bytes().size());
-  if (storage::checksum_of(memory.bytes()) == entry.checksum) return {};
+  std::copy_n(rest.data(), bytes.size() - in_place, bytes.data() + in_place);
+  if (storage::checksum_of(bytes) == entry.checksum) return {};
   return fault(Code::kCannotSpill,
                "unsaved writes came back changed from {}. It has written nothing. Check that disk, "
                "and run it again",

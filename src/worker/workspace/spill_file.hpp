@@ -3,9 +3,10 @@
 
 #include <mutex>
 
+#include "base/buffer.hpp"
 #include "base/os/file.hpp"
+#include "base/scheduler.hpp"
 #include "store/storage/free_space.hpp"
-#include "worker/workspace/memory.hpp"
 
 namespace tarn::workspace {
 
@@ -15,6 +16,7 @@ class SpillFile {
  public:
   struct Entry {
     Extent extent;
+    std::size_t size = 0;
     std::uint64_t checksum = 0;
   };
 
@@ -23,14 +25,20 @@ class SpillFile {
       : folder_(std::move(folder)), most_bytes_(most_bytes) {}
 
   // Fails at the limit, or rather than take the last of the disk from its node.
-  Result<Entry> write(const BlockMemory& memory);
-  // `memory` has the size that was written. Fails if the bytes have changed.
-  Status read(const Entry& entry, const BlockMemory& memory) const;
+  Result<Entry> write(Bytes bytes);
+  // `bytes` has the entry's size. Fails if they have changed.
+  Status read(const Entry& entry, std::span<std::byte> bytes);
   void erase(const Entry& entry);
   // Gives its space back to the file system, if it holds nothing.
   void shrink();
+  // For how long the disk has lately been busy for each byte, or 0 before it has moved any.
+  double ns_per_byte();
 
  private:
+  // Makes a system call that moves an extent, and times it. Returns 0, or an error number.
+  template <class Call>
+  int transfer(Call call, Extent extent, std::span<const Bytes> pieces);
+  void note_transfer(int more_running, std::uint64_t bytes);
   Result<Extent> take(std::uint64_t size);
   // These need `growing_`.
   Status open();
@@ -44,6 +52,10 @@ class SpillFile {
   std::mutex mutex_;
   storage::FreeSpace space_;
   std::uint64_t entries_ = 0;
+  int transfers_running_ = 0;
+  Time last_noted_;
+  double busy_ns_ = 0;
+  double bytes_moved_ = 0;
 };
 
 }  // namespace tarn::workspace

@@ -10,7 +10,6 @@ constexpr std::size_t kOverlayEntryBytes = 32;
 constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
 constexpr std::size_t kMemoryPerOwnWrite = 512;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
-constexpr std::size_t kSavedAhead = 3;
 constexpr std::size_t kMostSavedPerMemory = 8;
 
 void sort_without_repeats(std::vector<BlockKey>& keys) {
@@ -95,18 +94,12 @@ std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
   written_.erase(step);
   lock.unlock();
   sort_without_repeats(keys);
-  for (std::size_t k = 0; pager_.is_paging() && k + kSavedAhead < keys.size(); ++k) {
-    Block& held = block(keys[k]);
-    const std::lock_guard pending(held.pending_mutex);
-    held.saved_later = keys[k + kSavedAhead];
-  }
   return keys;
 }
 
-Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
-                                      const blocks::Stamp& stamp) {
+Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                                    const blocks::Stamp& stamp) {
   Block& held = block(key);
-  ask_ahead_of_saving(held, step, launch);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
   Edit edit = std::move(held.unsaved[step]);
@@ -114,32 +107,19 @@ Result<Change> Workspace::take_change(const BlockKey& key, std::uint32_t step, s
   recount(held);
   if (held.unsaved.empty())
     saved_bytes_ += held.contents.size() - std::exchange(held.saved_bytes, held.contents.size());
-  if (edit.whole.empty()) return Change{{}, std::move(edit.overlay), edit.uses_old};
+  if (edit.whole.empty()) return edit;
 
-  Result<Buffer> whole = edit.whole.hold();
-  if (whole.ok() && !edit.overlay.empty()) {
+  if (!edit.overlay.empty()) {
+    const Result<Buffer> whole = edit.whole.hold();
+    if (!whole.ok()) return whole.status();
     const Result<Page> contents = merged(key, *whole, edit.overlay);
     if (!contents.ok()) return contents.status();
-    edit.whole = *contents;
-    whole = edit.whole.hold();
+    edit = {.whole = *contents, .uses_old = edit.uses_old};
   }
-  if (!whole.ok()) return whole.status();
   // A version that a later step has replaced would only take up memory.
   if (held.unsaved.empty())
     cache_.remember(array(key.first)->spec.id, key.second, stamp, edit.whole);
-  return Change{std::move(*whole), {}, edit.uses_old};
-}
-
-void Workspace::ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch) {
-  std::unique_lock pending(saved.pending_mutex);
-  const std::optional<BlockKey> key = std::exchange(saved.saved_later, std::nullopt);
-  pending.unlock();
-  if (!key) return;
-  Block& later = block(*key);
-  const std::unique_lock lock(later.contents_mutex, std::try_to_lock);
-  if (!lock || !apply_before(*key, later, launch, true).ok()) return;
-  if (const auto edit = later.unsaved.find(step); edit != later.unsaved.end())
-    edit->second.whole.ask_ahead();
+  return edit;
 }
 
 Workspace::Block* Workspace::find(const BlockKey& key) {
@@ -256,7 +236,7 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
 
 Result<Page> Workspace::merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay) {
   if (Status status = pager_.make_room(beneath.size()); !status.ok()) return status;
-  const Pager::Fresh fresh = pager_.allocate(beneath.size());
+  const Pager::Fresh fresh = pager_.allocate(array(key.first)->shape);
   copy_with_overlay(*array(key.first), beneath, overlay, fresh.memory);
   return fresh.page;
 }

@@ -30,13 +30,6 @@ struct Turn {
 
 using BlockKey = std::pair<Slot, BlockNumber>;
 
-// An Edit whose block is held in memory.
-struct Change {
-  Buffer whole;
-  Overlay overlay;
-  bool uses_old = false;
-};
-
 // Any thread may call it, but those that can fail may wait for the disk or the store, and are not
 // for the loop's. They fail with kCannotSpill if the unsaved writes fit neither memory nor disk,
 // and with kLimit if so many blocks are written that their records take three quarters of the
@@ -63,11 +56,11 @@ class Workspace : public Snapshot {
   bool is_covered(const BlockKey& key, std::uint32_t launch);
 
   std::vector<BlockKey> written_in(std::uint32_t step);
-  // What a step, whose launches all come before `launch`, did to a block. It is given once, and a
-  // whole block stays in memory until it is dropped. The cache notes that the block will have
-  // `stamp` if its transaction commits.
-  Result<Change> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
-                             const blocks::Stamp& stamp);
+  // What a step, whose launches all come before `launch`, did to a block: all of it or an overlay,
+  // not both. It is given once. The cache notes that the block will have `stamp` if its transaction
+  // commits.
+  Result<Edit> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
+                           const blocks::Stamp& stamp);
 
  private:
   struct Block {
@@ -81,7 +74,6 @@ class Workspace : public Snapshot {
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
-    std::optional<BlockKey> saved_later;  // What to read ahead when this is saved.
   };
 
   Block* find(const BlockKey& key);
@@ -100,7 +92,6 @@ class Workspace : public Snapshot {
   Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
   void recount(Block& block);
 
-  void ask_ahead_of_saving(Block& saved, std::uint32_t step, std::uint32_t launch);
   Status check_limits(std::uint32_t step);
   bool has_many_lists() const;
   Status pack_lists();

@@ -27,11 +27,13 @@ const auto kNoRoom = AllOf(HasSubstr("--disk allows 160 MiB"), HasSubstr("--memo
 
 TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
   const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
-  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) = 1; }); }), kNoRoom);
-  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i ^ 1) = 1; }); }), kNoRoom);
-  EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) += 1; }); }), kNoRoom);
-  // These are few, but each block that they change is held whole.
-  EXPECT_THAT(error_from([&] { forall(Domain{4 * kMebi}, [=](Index i) { a(i * 32) = 1; }); }),
+  const auto error_of = [&](auto body) { return error_from([&] { forall(a.domain(), body); }); };
+  EXPECT_THAT(error_of([=](Index i) { a(i) = mix(i, 1); }), kNoRoom);
+  EXPECT_THAT(error_of([=](Index i) { a(i ^ 1) = mix(i, 1); }), kNoRoom);
+  EXPECT_THAT(error_of([=](Index i) { a(i) += mix(i, 1); }), kNoRoom);
+  EXPECT_THAT(error_of([=](Index i) {
+                if (i % 2 == 0) a(i) = mix(i, 1);
+              }),
               kNoRoom);
   EXPECT_THAT(a.get({{0}, {100}}), Each(0));
 }
@@ -55,7 +57,7 @@ TEST(SmallMemory, LetsAStepGoOnAfterARefusal) {
   const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
   step([&] {
     a(0) = 5;
-    EXPECT_THAT(error_from([&] { forall(a.domain(), [=](Index i) { a(i) = 1; }); }), kNoRoom);
+    EXPECT_THAT(error_from([&] { fill(a, 0, a.domain().size(), 1); }), kNoRoom);
     a(1) = a(0);
   });
   EXPECT_THAT(a.get({{0}, {3}}), ElementsAre(5, 5, 0));
@@ -89,7 +91,7 @@ TEST(SmallMemory, TakesMoreThanItHoldsInOverlappedSteps) {
   EXPECT_EQ(reduce(Domain{16}, sum, [=](Index slab) { return a(slab * kSlab); }), 16);
 }
 
-// The values compress to almost nothing, but not until they are saved.
+// The values compress to almost nothing, but may be spilled as they are.
 TEST(SmallMemory, TakesMoreThanItsDisksCouldSpillInOverlappedSteps) {
   constexpr Index kSlab = 6 * kMebi;
   const Line a = fresh<std::uint64_t>("a", spread(12 * kSlab, kMebi / 8));
