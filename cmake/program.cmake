@@ -14,6 +14,10 @@ endif()
 target_compile_options(tarn_program_options INTERFACE --param=vect-max-version-for-alias-checks=100)
 # g++ can't inline a helper into a body once it has split the helper's arguments.
 target_compile_options(tarn_program_options INTERFACE --param=ipa-sra-max-replacements=0)
+# The runtime counts allocations, to know which iterations it may abandon.
+foreach(name malloc calloc realloc aligned_alloc posix_memalign)
+  target_compile_options(tarn_program_options INTERFACE -fno-builtin-${name})
+endforeach()
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)

@@ -151,6 +151,9 @@ class Element : detail::mixed_math::Operand {
       *reinterpret_cast<T*>(target.values + place_ * sizeof(T)) = value;
       *reinterpret_cast<detail::Mark*>(target.marks + place_) = detail::Mark::kWritten;
       context.written |= bit();
+    } else if (own && inside_ && context.log.next != context.log.end &&
+               context.targets[slot_].is_logged) {
+      log(detail::Write::Kind::kAssignment, value);
     } else {
       detail::assign(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(value));
     }
@@ -159,16 +162,19 @@ class Element : detail::mixed_math::Operand {
   // NOLINTEND(performance-no-int-to-ptr)
 
   [[gnu::always_inline]] void add(T increment) const {
-    detail::IncrementLog& log = detail::context.increments;
-    const detail::Bits bits = detail::to_bits(increment);
-    if (inside_ && log.next != log.end && log.allowed[slot_] == detail::Mark::kWritten) [[likely]] {
-      *log.next++ = {slot_, static_cast<std::uint32_t>(block_), static_cast<std::uint32_t>(place_),
-                     bits};
-      ++log.own;
-      detail::context.written |= bit();
+    const detail::WriteLog& writes = detail::context.log;
+    if (inside_ && writes.next != writes.end &&
+        writes.may_increment[slot_] == detail::Mark::kWritten) [[likely]] {
+      log(detail::Write::Kind::kIncrement, increment);
     } else {
-      detail::add(slot_, index_[0], index_[1], index_[2], index_[3], bits);
+      detail::add(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(increment));
     }
+  }
+
+  [[gnu::always_inline]] void log(detail::Write::Kind kind, T value) const {
+    detail::context.log.add({slot_, kind, static_cast<std::uint32_t>(block_),
+                             static_cast<std::uint32_t>(place_), detail::to_bits(value)});
+    detail::context.written |= bit();
   }
 
   // An operand, in the type in which C++ would add it to a T.

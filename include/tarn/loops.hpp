@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "tarn/detail/kernel.hpp"
+#include "tarn/detail/records.hpp"
 #include "tarn/domain.hpp"
 
 namespace tarn {
@@ -14,6 +15,7 @@ template <int Rank, class State>
 inline constexpr Kernel kLoopKernel{.load = load<State>,
                                     .unload = unload<State>,
                                     .run_row = run_row<Rank, State, void>,
+                                    .run_records = run_records<Rank, State, void>,
                                     .run_dense_row = dense::run_row<Rank, State, void>};
 
 template <int Rank, class Body, class... Arguments>

@@ -159,7 +159,12 @@ struct Extreme : Reducer {
     }
     const Index position =
         extreme_position(element_type_of<T>, values, stretch.count, kGreatest, kSkipNan);
-    return {values[position], stretch.lattice.at(stretch.begin + position)};
+    Partial<T> best{values[position], stretch.at(position)};
+    // In a list, the first of those that tie may have any index.
+    for (Index k = position + 1; stretch.listed != nullptr && k < stretch.count; ++k)
+      if (!(values[k] < best.value || values[k] > best.value))
+        merge<T>(best, {values[k], stretch.at(k)});
+    return best;
   }
 
   template <class T>

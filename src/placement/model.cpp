@@ -25,18 +25,10 @@ constexpr double kInDemand = 1.5;       // Times the mean, and more than chance 
 constexpr double kCopyingBurden = 1.5;  // An owner in demand also has to send copies.
 constexpr double kFullLinkNs = 10e6;    // Shorter delays may be only the scheduler's.
 constexpr double kMostReuse = 16;
-constexpr double kLeastReuse = 0.25;  // A copy may serve the next loop too.
-constexpr std::uint32_t kMostHolders = 64;
+constexpr double kLeastReuse = 0.25;    // A copy may serve the next loop too.
 constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
 constexpr double kCallsByChance = 2;    // That name a block, and say nothing of those to come.
 constexpr double kCopyNs = 50e3;        // The processor's time for a copy, besides its bytes.
-
-std::uint64_t mix(std::uint64_t value) {
-  value = (value ^ (value >> 31)) * 0x9e3779b97f4a7c15;
-  return (value ^ (value >> 29)) * 0xbf58476d1ce4e5b9;
-}
-
-std::uint32_t below(std::uint64_t limit, std::uint32_t bits) { return (bits * limit) >> 32; }
 
 // What a nanosecond of a node's time costs the loop. The longest queue decides when the loop ends.
 double price_of(double crowding) { return std::max(1.0, crowding * crowding); }
@@ -107,7 +99,7 @@ Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& cal
 // One more holder would take its share of the calls to come at the plain price. Copies travel side
 // by side, so their round trips cost nothing.
 void Model::add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price) {
-  if (saving_ns <= 0 || use.holders == kMostHolders) return;
+  if (saving_ns <= 0 || use.holders == Holding::kRanks) return;
   const double copy_ns = kCopyNs + static_cast<double>(call.block_bytes) * links_.ns_per_byte();
   const double callers = sharers_ * loop_.threads;
   const Peer& owner = peer(call.owner);
@@ -210,32 +202,11 @@ double Model::copy_ns(std::size_t block_bytes) const {
 // Holders form a tree by rank. A node asks one of lower rank, or any of the first few if it has
 // none.
 NodeId Model::copy_source(NodeId owner, std::uint64_t block_key) const {
-  constexpr std::uint32_t kBranches = 4;
   if (!is_in_demand(owner)) return owner;
-  const std::uint32_t rank = rank_of(block_key, loop_.self);
+  const std::uint32_t rank = Holding(loop_.nodes, block_key).rank_of(loop_.self);
   if (rank == 0) return owner;
-  return holder(block_key, rank < kMostHolders ? (rank - 1) / kBranches
-                                               : number(loop_.self) % (kBranches + 1));
-}
-
-// Going by rank first keeps these requests from forming a cycle with the others.
-NodeId Model::copy_source(NodeId owner, std::uint64_t block_key,
-                          std::span<const Share> shares) const {
-  std::pair first(rank_of(block_key, loop_.self), loop_.self);
-  for (const Share& share : shares)
-    if (share.node != owner) first = std::min(first, {rank_of(block_key, share.node), share.node});
-  return first.second == loop_.self ? owner : first.second;
-}
-
-std::uint32_t Model::rank_of(std::uint64_t block_key, NodeId node) const {
-  std::uint32_t rank = 0;
-  while (rank < kMostHolders && holder(block_key, rank) != node) ++rank;
-  return rank;
-}
-
-// Every caller ranks the same nodes to hold a block's copies, so few copies are made.
-NodeId Model::holder(std::uint64_t block_key, std::uint32_t rank) const {
-  return loop_.nodes[below(loop_.nodes.size(), mix(block_key * kMostHolders + rank + 1) >> 32)];
+  return holder(block_key, rank < Holding::kRanks ? (rank - 1) / Holding::kBranches
+                                                  : number(loop_.self) % (Holding::kBranches + 1));
 }
 
 void Model::assign(NodeId node, double work_ns) {

@@ -11,10 +11,10 @@
 
 #include "base/ids.hpp"
 #include "placement/average.hpp"
+#include "placement/holding.hpp"
 #include "placement/links.hpp"
 #include "placement/policy.hpp"
 #include "placement/reach.hpp"
-#include "placement/spread.hpp"
 
 namespace tarn::placement {
 
@@ -96,8 +96,6 @@ class Model {
   // Where to ask for a copy: the owner or, if that is in far more demand than others, a holder that
   // passes copies on. Such requests never form a cycle.
   NodeId copy_source(NodeId owner, std::uint64_t block_key) const;
-  // The same for a block that a plan shares out: the one holder that asks the owner.
-  NodeId copy_source(NodeId owner, std::uint64_t block_key, std::span<const Share> shares) const;
 
   // Work is set aside for a node, as a call joins a batch.
   void assign(NodeId node, double work_ns);
@@ -152,8 +150,9 @@ class Model {
   Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
                     double owner_price) const;
   Choice settled(Priced priced, const Call& call) const;
-  NodeId holder(std::uint64_t block_key, std::uint32_t rank) const;
-  std::uint32_t rank_of(std::uint64_t block_key, NodeId node) const;
+  NodeId holder(std::uint64_t block_key, std::uint32_t rank) const {
+    return Holding(loop_.nodes, block_key).holder(rank);
+  }
   std::uint64_t draw();
 
   const Loop loop_;

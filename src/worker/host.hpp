@@ -2,8 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "net/transport.hpp"
+#include "placement/links.hpp"
 #include "store/client/client.hpp"
 #include "worker/workspace/block_cache.hpp"
 
@@ -18,12 +20,10 @@ struct Host {
   workspace::BlockCache& cache;
   Task wake_threads;  // Makes those that run bodies look at their launches again.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
-  std::atomic<std::uint32_t> loans = 0;      // Of other workers' pieces.
 
-  bool has_idle_thread() const {
-    constexpr std::int64_t kIdleBacklogNs = 2'000'000;
-    return loans < threads && backlog_ns < kIdleBacklogNs * threads;
-  }
+  // What the loop's thread has measured in earlier launches.
+  placement::Links links;
+  std::map<const detail::Kernel*, float> record_ns;
 };
 
 }  // namespace tarn::worker

@@ -23,21 +23,25 @@ class Once {
     known->reply ? done(*known->reply) : known->askers.push_back(std::move(done));
     if (!is_first) return nullptr;
     return [request = known](Result<Reply> reply) {
-      request->reply = std::move(reply);
-      for (const Done<Reply>& asker : std::exchange(request->askers, {})) asker(*request->reply);
+      if (!request->reply) request->answer(std::move(reply));
     };
   }
 
-  // For a request whose sender has had the reply, and so ignores those to later copies.
-  void forget_reply(std::uint64_t id) {
-    if (const auto known = requests_.find(id); known != requests_.end())
-      known->second->reply = fault(Code::kBusy, "it was answered before");
+  // Answers those that are still under way, for good.
+  void fail_all(const Status& status) {
+    for (auto& [id, request] : requests_)
+      if (!request->reply) request->answer(status);
   }
 
  private:
   struct Request {
     std::optional<Result<Reply>> reply;
     std::vector<Done<Reply>> askers;
+
+    void answer(Result<Reply> result) {
+      reply = std::move(result);
+      for (const Done<Reply>& asker : std::exchange(askers, {})) asker(*reply);
+    }
   };
 
   std::map<std::uint64_t, std::shared_ptr<Request>> requests_;

@@ -25,11 +25,18 @@ void SiteReport::add(const SiteReport& other) {
   fetch_ns += other.fetch_ns;
 }
 
-void Traffic::add(const Traffic& other) {
+void Moved::add(const Moved& other) {
+  iterations += other.iterations;
+  iteration_bytes += other.iteration_bytes;
   elements_fetched += other.elements_fetched;
   bytes_copied += other.bytes_copied;
-  iterations_moved += other.iterations_moved;
-  iterations_sent += other.iterations_sent;
+  write_bytes += other.write_bytes;
+}
+
+void Traffic::add(const Traffic& other) {
+  for (const auto& [name, moved] : other.arrays) arrays[name].add(moved);
+  decisions.add(other.decisions);
+  iterations_lent += other.iterations_lent;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;
@@ -58,6 +65,7 @@ void Outcome::add(Outcome other) {
   arrays_written.merge(other.arrays_written);
   for (const auto& [source, report] : other.sites) sites[source].add(report);
   traffic.add(other.traffic);
+  census.add(std::move(other.census));
 }
 
 Buffer AddressForm::pack(std::span<const std::uint64_t> addresses) const {

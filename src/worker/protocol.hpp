@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "net/transport.hpp"
-#include "placement/policy.hpp"
+#include "placement/planner.hpp"
 #include "worker/ambient/settings.hpp"
 #include "worker/code_address.hpp"
+#include "worker/exchange/router.hpp"
 #include "worker/stencil/plan.hpp"
 #include "worker/workspace/workspace.hpp"
 
@@ -97,19 +98,30 @@ struct SiteReport {
   void add(const SiteReport& other);
 };
 
-// What else a launch moved and measured.
-struct Traffic {
+// What crossed the network for the sake of one array.
+struct Moved {
+  std::uint64_t iterations = 0;  // To its blocks.
+  std::uint64_t iteration_bytes = 0;
   std::uint64_t elements_fetched = 0;
   std::uint64_t bytes_copied = 0;
-  std::uint64_t iterations_moved = 0;
-  std::uint64_t iterations_sent = 0;  // To their data.
+  std::uint64_t write_bytes = 0;
+  TARN_FIELDS(iterations, iteration_bytes, elements_fetched, bytes_copied, write_bytes)
+
+  void add(const Moved& other);
+};
+
+// What else a launch moved and measured.
+struct Traffic {
+  std::map<std::string, Moved> arrays;  // By name.
+  placement::Decisions decisions;
+  std::uint64_t iterations_lent = 0;
   std::uint64_t threads = 0;
   double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
   double ns_per_byte = 0;
   double queued_ns = 0;  // How long a single call waited for a thread, and then took.
   double ran_ns = 0;
-  TARN_FIELDS(elements_fetched, bytes_copied, iterations_moved, iterations_sent, threads,
-              round_trip_ns, ns_per_byte, queued_ns, ran_ns)
+  TARN_FIELDS(arrays, decisions, iterations_lent, threads, round_trip_ns, ns_per_byte, queued_ns,
+              ran_ns)
 
   void add(const Traffic& other);
 };
@@ -131,8 +143,10 @@ struct Outcome {
   Traffic traffic;
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
+  // Unless this shows that the launch has ended, the rest is incomplete.
+  placement::Census census;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread)
+              arrays_written, sites, traffic, statics, thread, census)
 
   void add(Outcome other);
 };
@@ -144,9 +158,9 @@ struct StandIn {
   TARN_FIELDS(silent, node)
 };
 
-// Goes to every home of the workspace, and every runner. A worker replies once its own iterations
-// have ended and their writes have reached their homes, and goes on serving the others.
-// It may be sent again, with more stand-ins.
+// Goes to every home of the workspace, and every runner. A worker replies once it has nothing to
+// do and its writes have reached their homes, and goes on serving the others. In a loop it may
+// reply sooner, with a census. It may be sent again, with more stand-ins.
 struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -167,6 +181,16 @@ struct StartLaunch {
   bool serial = false;
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
               job, stand_ins, serial)
+  using Reply = Outcome;
+};
+
+// Answers a census of all the launch's workers. They reply as they do to StartLaunch.
+struct FollowPlan {
+  static constexpr net::Method kMethod = 651;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  placement::Plan plan;
+  TARN_FIELDS(launch, plan)
   using Reply = Outcome;
 };
 
@@ -303,91 +327,18 @@ struct PieceRef {
   TARN_FIELDS(block_or_chunk, begin, count)
 };
 
-// Lends some of a loop's pieces. The reply comes once their writes have reached their homes.
-struct RunPieces {
-  static constexpr net::Method kMethod = 620;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  LaunchRef launch;
-  std::uint64_t id = 0;  // Random, so that a duplicate is known.
-  std::vector<PieceRef> pieces;
-  TARN_FIELDS(launch, id, pieces)
-  struct Reply {
-    bool idle = false;  // It would take more.
-    Outcome outcome;
-    TARN_FIELDS(idle, outcome)
-  };
-};
-
-// Iterations that run at the block that they need first. See visits.hpp.
-struct RunVisits {
+// The reply comes once all its parcels have been taken in where they are going.
+struct SendBundle {
   static constexpr net::Method kMethod = 650;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  static constexpr std::uint64_t kMostSources = std::uint64_t{1} << (32 - kOffsetBits);
-
-  // A block, and how many of the next visitors are for it.
-  struct Stop {
-    std::uint32_t block;
-    std::uint32_t count;
-  };
-  struct Visitor {
-    std::uint32_t iteration;
-    std::uint32_t place;  // The low bits of its element's, from the block's shifted address.
-
-    static Visitor of(std::size_t source, Index position) {
-      return {static_cast<std::uint32_t>(source << kOffsetBits | position), 0};
-    }
-    std::size_t source() const { return iteration >> kOffsetBits; }
-    Index position() const { return iteration & ((1U << kOffsetBits) - 1); }
-  };
-  // Each visitor's own element of one array.
-  struct Column {
-    Slot slot = 0;
-    Buffer values;
-    Buffer marks;  // Empty if all were assigned.
-    TARN_FIELDS(slot, values, marks)
-  };
-
   LaunchRef launch;
-  std::uint64_t id = 0;                 // Random, so that a duplicate is known.
-  std::vector<std::uint64_t> answered;  // Earlier IDs, whose replies need not be kept.
-  NodeId origin{};
-  Slot slot = 0;
-  bool calls = false;                  // They begin with an `on`, and not with a read.
-  bool returns_elements = false;       // The origin is the home of their own elements.
-  std::vector<std::uint64_t> sources;  // The loop's blocks, or an ordered reduction's chunks.
-  Buffer stops;
-  Buffer visitors;
-  TARN_FIELDS(launch, id, answered, origin, slot, calls, returns_elements, sources, stops, visitors)
-  struct Reply {
-    std::vector<Column> columns;
-    Buffer results;  // A reduction's values.
-    Index lowest_failure = 0;
-    Outcome outcome;  // Empty if a later report will answer for them.
-    TARN_FIELDS(columns, results, lowest_failure, outcome)
-  };
-
-  Index stop_count() const { return static_cast<Index>(stops.size() / sizeof(Stop)); }
-  Index count() const { return static_cast<Index>(visitors.size() / sizeof(Visitor)); }
-  Stop stop(Index k) const { return entry<Stop>(stops, k); }
-  Visitor visitor(Index k) const { return entry<Visitor>(visitors, k); }
-
-  template <class Entry>
-  static Entry entry(const Buffer& entries, Index k) {
-    const std::byte* in = entries.data() + k * sizeof(Entry);
-    return detail::unpack<Entry>(in);
-  }
+  std::uint64_t id = 0;  // Random, so that a duplicate is known.
+  exchange::Bundle bundle;
+  TARN_FIELDS(launch, id, bundle)
+  using Reply = Nothing;
 };
 
-// From a worker that has nothing to do. The reply says whether it has been sent visitors.
-struct OfferHelp {
-  static constexpr net::Method kMethod = 651;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  LaunchRef launch;
-  NodeId helper{};
-  TARN_FIELDS(launch, helper)
-  using Reply = bool;
-};
-
+// The caller's own writes.
 struct Deliver {
   static constexpr net::Method kMethod = 604;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -431,6 +382,11 @@ struct GetProgress {
   using Reply = std::optional<double>;
   TARN_FIELDS()
 };
+
+// The same number on every worker.
+inline std::uint64_t key_of(const workspace::OpenArray& array, BlockNumber block) {
+  return number(array.spec.id) << 32 ^ block;
+}
 
 std::size_t bytes_in(const workspace::BlockWrites& writes);
 void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more);

@@ -9,8 +9,11 @@ namespace {
 
 constexpr std::size_t kMostBranches = 32;
 
-net::Request start_on(net::Address worker, const Buffer& launch) {
-  return {worker, StartLaunch::kMethod, StartLaunch::kLane, {launch}};
+net::Request passed_on(net::Address worker, const RelayLaunch& request) {
+  return {worker,
+          request.is_plan ? FollowPlan::kMethod : StartLaunch::kMethod,
+          StartLaunch::kLane,
+          {request.message}};
 }
 
 // The user's operator may be slow, and the loop's thread must go on answering.
@@ -26,12 +29,16 @@ void merge_and_reply(Host& host, const Job& job, Outcome outcome, Done<Outcome> 
 
 }  // namespace
 
-std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& launch) {
+std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& launch,
+                                          const std::optional<placement::Plan>& plan) {
   // A relay merges on a thread that has none of the caller's settings. Without a job it doesn't.
   const Job& job = launch.job;
-  RelayLaunch branch{.patience_ms = launch.patience_ms,
-                     .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
-                     .launch = wire::encode_flat(launch)};
+  RelayLaunch branch{
+      .patience_ms = launch.patience_ms,
+      .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
+      .is_plan = plan.has_value(),
+      .message = plan ? wire::encode_flat(FollowPlan{{launch.workspace, launch.turn.launch}, *plan})
+                      : wire::encode_flat(launch)};
   std::vector<net::Request> requests;
   std::span<const NodeId> nodes = launch.nodes;
   for (std::size_t left = std::min(nodes.size(), kMostBranches); left > 0; --left) {
@@ -39,8 +46,7 @@ std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& 
     nodes = nodes.subspan(run.size());
     branch.nodes.assign(run.begin(), run.end());
     const net::Address first{run.front(), program};
-    requests.push_back(run.size() == 1 ? start_on(first, branch.launch)
-                                       : net::request(first, branch));
+    requests.push_back(run.size() == 1 ? passed_on(first, branch) : net::request(first, branch));
   }
   return requests;
 }
@@ -50,7 +56,7 @@ void relay(Host& host, RelayLaunch request, Done<Outcome> done) {
   std::vector<net::Request> requests;
   requests.reserve(request.nodes.size());
   for (const NodeId node : request.nodes)
-    requests.push_back(start_on({node, host.self.program}, request.launch));
+    requests.push_back(passed_on({node, host.self.program}, request));
   const net::CallOptions options{.patience = std::chrono::milliseconds(request.patience_ms)};
   const std::size_t count = requests.size();
   host.transport.call_each(

@@ -1,10 +1,10 @@
 #include "worker/service.hpp"
 
+#include "worker/execute/thread_scheduler.hpp"
+#include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/relay.hpp"
-#include "worker/run.hpp"
 #include "worker/save.hpp"
-#include "worker/serve_blocks.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -65,25 +65,15 @@ Service::Service(Host& host) : host_(host) {
   serve_in_launch<RunCalls>([this](const auto& launch, RunCalls calls, auto done) {
     run_calls(launch, std::move(calls), std::move(done));
   });
-  serve_in_launch<RunPieces>([this](const auto& launch, const RunPieces& loan, auto done) {
-    run_pieces(launch, loan, std::move(done));
-  });
-  serve_in_launch<RunVisits>([this](const auto& launch, RunVisits visits, auto done) {
-    run_visits(launch, std::move(visits), std::move(done));
-  });
-  serve_in_launch<OfferHelp>([this](const auto& launch, const OfferHelp& offer, Done<bool> done) {
-    if (launch->pieces() == nullptr || offer.helper == host_.self.node) return done(false);
-    // If the launch is over before the thread gets to it, the offer is refused.
-    const std::shared_ptr<bool> taken(
-        new bool(false),
-        [reply = from_any_thread(host_.loop, std::move(done))](const bool* answer) mutable {
-          reply(*std::unique_ptr<const bool>(answer));
-        });
-    executors_[next_executor_++ % executors_.size()]->post(
-        launch, [taken, helper = offer.helper](Run& run) { *taken = run.relief().accept(helper); });
-  });
-  serve_in_launch<Deliver>([](const auto& launch, Deliver delivery, Done<> done) {
-    launch->accept(std::move(delivery), std::move(done));
+  const auto take_in = [](const auto& launch, auto request, Done<> done) {
+    launch->loop_side().courier.accept(std::move(request), std::move(done));
+  };
+  serve_in_launch<SendBundle>(take_in);
+  serve_in_launch<Deliver>(take_in);
+  serve_in_launch<FollowPlan>([](const auto& launch, const FollowPlan& request, auto done) {
+    auto& [courier, reporter] = launch->loop_side();
+    if (reporter.is_new(request.plan)) courier.follow(request.plan);
+    reporter.ask(Duration(request.plan.budget_ns), std::move(done));
   });
   connect();
 }
@@ -106,7 +96,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   Open& open = open_[ref.workspace];
   if (open.launch && open.launch->ref() >= ref) {
     if (open.launch->ref() != ref) return done(over());
-    accept_stand_ins(open.launch, message.stand_ins);
+    for (const StandIn& stand_in : message.stand_ins) open.launch->accept(stand_in);
     return open.launch->reply_to(std::move(done));
   }
 
@@ -125,29 +115,13 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (open.launch) open.launch->give_up(over());
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
-  open.loans = {};
-  open.visits = {};
   if (previous) open.launch->keep_copies_of(*previous);
   open.launch->begin();
   for (std::size_t k = 0; k < open.launch->threads(); ++k)
     executors_[k]->start(open.launch, k == 0);
-  accept_stand_ins(open.launch, open.launch->message().stand_ins);
+  for (const StandIn& stand_in : open.launch->message().stand_ins) open.launch->accept(stand_in);
   open.launch->reply_to(std::move(done));
   release_early(ref);
-}
-
-// A loan of nothing makes a thread that has finished look at the launch's pieces again.
-void Service::accept_stand_ins(const std::shared_ptr<Launch>& launch,
-                               const std::vector<StandIn>& stand_ins) {
-  for (const StandIn& stand_in : stand_ins) {
-    if (!launch->accept(stand_in)) continue;
-    for (const auto& executor : executors_) {
-      auto loan = std::make_shared<Loan>(
-          launch, std::vector<Piece>{},
-          [launch](RunPieces::Reply reply) { launch->report(std::move(reply.outcome)); });
-      executor->post(launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
-    }
-  }
 }
 
 // The launch may not have come yet, if the silent node was to relay it.
@@ -211,7 +185,7 @@ void Service::serve_in_launch(Handler handler) {
     find(ref, [handler, sender, message = std::move(message),
                done = std::move(done)](Result<std::shared_ptr<Launch>> launch) mutable {
       if (!launch.ok()) return done(launch.status());
-      if (sender && !(*launch)->peers().admit(*sender, is_pure(message))) return done(over());
+      if (sender && !(*launch)->peers().admit(*sender, kIsPure<Message>)) return done(over());
       handler(*launch, std::move(message), std::move(done));
     });
   });
@@ -230,41 +204,8 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
   auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),
                                           from_any_thread<RunCalls::Reply>(host_.loop, reply));
   executors_[next_executor_++ % executors_.size()]->post(
-      launch, [batch = std::move(batch)](Run& run) { run.serve(batch); });
-}
-
-void Service::run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
-                         Done<RunPieces::Reply> done) {
-  if (request.pieces.empty())
-    return done(RunPieces::Reply{.idle = launch->has_finished() && host_.has_idle_thread()});
-  done = open_.at(launch->ref().workspace).loans.admit(request.id, std::move(done));
-  if (!done) return;
-  std::vector<Piece> pieces;
-  for (const PieceRef& ref : request.pieces) {
-    const std::optional<Piece> piece =
-        launch->pieces() != nullptr ? launch->pieces()->find(ref) : std::nullopt;
-    if (!piece)
-      return done(fault(Code::kInvalid, "a worker was lent iterations that its loop doesn't have"));
-    pieces.push_back(*piece);
-  }
-  auto loan = std::make_shared<Loan>(launch, std::move(pieces),
-                                     from_any_thread(host_.loop, std::move(done)));
-  executors_[next_executor_++ % executors_.size()]->post(
-      launch, [loan = std::move(loan)](Run& run) { run.borrow(loan); });
-}
-
-void Service::run_visits(const std::shared_ptr<Launch>& launch, RunVisits visits,
-                         Done<RunVisits::Reply> done) {
-  Once<RunVisits::Reply>& once = open_.at(launch->ref().workspace).visits;
-  for (const std::uint64_t id : visits.answered) once.forget_reply(id);
-  done = once.admit(visits.id, std::move(done));
-  if (!done) return;
-  if (!Party::fits(*launch, visits))
-    return done(fault(Code::kInvalid, "a worker was sent iterations that its loop doesn't have"));
-  auto party = std::make_shared<Party>(launch, std::move(visits),
-                                       from_any_thread(host_.loop, std::move(done)));
-  executors_[next_executor_++ % executors_.size()]->post(
-      launch, [party = std::move(party)](Run& run) { run.host(party); });
+      launch,
+      [batch = std::move(batch)](ThreadScheduler& thread) { thread.served_calls().add(batch); });
 }
 
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "worker/executor.hpp"
-#include "worker/launch.hpp"
+#include "worker/execute/executor.hpp"
+#include "worker/launch/launch.hpp"
 #include "worker/once.hpp"
 
 namespace tarn::worker {
@@ -21,16 +21,12 @@ class Service {
   struct Open {
     std::shared_ptr<workspace::Workspace> workspace;
     std::shared_ptr<Launch> launch;  // The latest.
-    Once<RunPieces::Reply> loans;    // In that launch.
-    Once<RunVisits::Reply> visits;   // Likewise.
     Once<SaveStep::Reply> saves;
   };
   using WithLaunch = Done<std::shared_ptr<Launch>>;
 
   void connect();
   void start(StartLaunch message, Done<Outcome> done);
-  void accept_stand_ins(const std::shared_ptr<Launch>& launch,
-                        const std::vector<StandIn>& stand_ins);
   AskAbout::Reply tell_about(const AskAbout& request) const;
   bool stop_bodies();
   Result<const detail::Kernel*> prepare(const StartLaunch& message);
@@ -40,10 +36,6 @@ class Service {
   template <class Message, class Handler>
   void serve_in_launch(Handler handler);
   void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
-  void run_visits(const std::shared_ptr<Launch>& launch, RunVisits visits,
-                  Done<RunVisits::Reply> done);
-  void run_pieces(const std::shared_ptr<Launch>& launch, const RunPieces& request,
-                  Done<RunPieces::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
   std::shared_ptr<workspace::Workspace> make_workspace(workspace::WorkspaceSpec spec);
   void close(std::uint64_t workspace, Done<> done);

@@ -3,9 +3,9 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/linking.hpp"
-#include "worker/run.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -24,7 +24,8 @@ Status needs_serial(const void* written) {
 
 // The launch whose fiber is running on this thread, if `guard` is the program's.
 Launch* launch_reaching(const void* guard) {
-  return Fibers::is_on_fiber() && globals::is_static(guard) ? &Run::current().launch() : nullptr;
+  return Fibers::is_on_fiber() && globals::is_static(guard) ? &ThreadScheduler::current().launch()
+                                                            : nullptr;
 }
 
 // The initialisers that a rehearsal has reached. They nest, and a stencil's run on many threads.
@@ -67,9 +68,10 @@ Rehearsal& rehearsal = *new Rehearsal;
 
 void leave_initialiser(Launch* launch) {
   if (launch == nullptr || !launch->message().job.rehearsal) return;
-  if (Run::current().ambient().has_objection()) Run::current().abandon();
+  if (ThreadScheduler::current().ambient().has_objection())
+    ThreadScheduler::current().fibers().quit();
   rehearsal.leave(*launch);
-  if (launch->is_over()) Run::current().abandon();
+  if (launch->is_over()) ThreadScheduler::current().fibers().quit();
 }
 
 // A library that was opened with dlopen has the worker's state, and not the caller's.
@@ -81,13 +83,13 @@ void* look_up(void* library, const char* name) {
   if (!Fibers::is_on_fiber() || std::ranges::any_of(globals::own_objects(), holds_it)) return found;
   for (const globals::Object& object : globals::loaded_objects()) {
     if (!holds_it(object) || is_system_library(object)) continue;
-    Run::current().launch().give_up(
+    ThreadScheduler::current().launch().give_up(
         fault(Code::kBodyFailed,
               "the body looked for {} in {}, which was opened with dlopen, so a worker can't be "
               "given its state. Link that library into the program",
               name, object.file_name()));
   }
-  if (Run::current().launch().is_over()) Run::current().abandon();
+  if (ThreadScheduler::current().launch().is_over()) ThreadScheduler::current().fibers().quit();
   return found;
 }
 
@@ -98,7 +100,7 @@ extern "C" int __wrap___cxa_guard_acquire(std::int64_t* guard) {
   Launch* launch = launch_reaching(guard);
   if (launch != nullptr && access_for(launch->message()) == globals::Access::kRead) {
     launch->give_up({Code::kInitialises});
-    Run::current().abandon();
+    ThreadScheduler::current().fibers().quit();
   }
   if (launch != nullptr && launch->message().job.rehearsal) rehearsal.enter(guard);
   const int is_first = abi::__cxa_guard_acquire(guard);

@@ -5,7 +5,7 @@
 // the caller rehearse the loop up to there, take the value, and start again.
 #pragma once
 
-#include "worker/launch.hpp"
+#include "worker/launch/launch.hpp"
 
 namespace tarn::worker::statics {
 

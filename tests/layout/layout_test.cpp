@@ -47,7 +47,7 @@ TEST_F(RandomLayout, GroupsShareOutEveryIndexOnce) {
     const Layout layout = next_layout();
     std::vector<int> visits(layout.size());
     for (const GroupId group : layout.groups()) {
-      const auto [grid, begin, count] = layout.blocks_of(group);
+      const auto [grid, begin, count, listed] = layout.blocks_of(group);
       for (Index k = begin; k < begin + count; ++k) {
         const BlockNumber block = layout.block_at(grid.at(k));
         ASSERT_EQ(layout.group_of(block), group);

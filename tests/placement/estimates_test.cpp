@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "placement/lending.hpp"
 #include "placement/links.hpp"
 #include "placement/queues.hpp"
 #include "placement/reach.hpp"
@@ -51,28 +50,6 @@ TEST(RecentReach, HoldsRecentCallsAndForgetsAnOutlier) {
   EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 5000)));
   for (int k = 0; k < 600; ++k) reach.add(usual);
   EXPECT_EQ(reach.along(1), (std::pair<std::int64_t, std::int64_t>(-3, 0)));
-}
-
-TEST(Lending, MovesOnlyIterationsThatAreWorthIt) {
-  const Pace behind{.started = 10'000, .left = 90'000, .elapsed_ns = 100e6, .cpu_ns = 50e6};
-  EXPECT_GT(iterations_to_lend(behind), 1000);
-  Pace cheap = behind;
-  cheap.cpu_ns = 1e5;
-  EXPECT_EQ(iterations_to_lend(cheap), 0);
-  Pace nearly_done = behind;
-  nearly_done.left = 100;
-  EXPECT_EQ(iterations_to_lend(nearly_done), 0);
-  Pace far_away = behind;
-  far_away.round_trip_ns = 50e6;
-  EXPECT_EQ(iterations_to_lend(far_away), 0);
-  EXPECT_EQ(iterations_to_lend({.left = 1000}), 0);
-}
-
-TEST(Lending, SharesTheLastIterationsOut) {
-  EXPECT_EQ(
-      iterations_to_lend(
-          {.started = 10'000, .left = 1600, .elapsed_ns = 200e6, .cpu_ns = 50e6, .borrowers = 14}),
-      101);
 }
 
 constexpr NodeId kOwner{4};

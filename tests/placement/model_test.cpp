@@ -214,19 +214,22 @@ TEST(Model, RequestsForCopiesLeadToTheOwner) {
   EXPECT_LT(direct, 300);
 }
 
-TEST(Model, OneOfAPlansHoldersAsksTheOwnerAndTheRestAskIt) {
-  const NodeId owner{5};
-  const std::vector<Share> shares{{owner, 1}, {NodeId{2}, 1}, {NodeId{7}, 1}, {NodeId{9}, 1}};
+TEST(Holding, OneHolderAsksTheOwnerAndTheRestFormATree) {
+  std::vector<NodeId> nodes;
+  for (std::uint32_t node = 0; node < 100; ++node) nodes.push_back(NodeId{node});
+  const std::span holders = std::span(nodes).subspan(10, 30);
   for (std::uint64_t block = 0; block < 20; ++block) {
-    std::map<NodeId, NodeId> sources;
-    for (const std::uint32_t self : {2, 7, 9})
-      sources[NodeId{self}] = Caller(self).model.copy_source(owner, block, shares);
-    int direct = 0;
-    for (const auto& [node, source] : sources) {
-      direct += source == owner ? 1 : 0;
-      EXPECT_TRUE(source == owner || sources.at(source) == owner);
+    const Holding holding(nodes, block);
+    std::map<std::optional<NodeId>, int> asked;
+    for (const NodeId node : holders) {
+      ++asked[holding.source_among(holders, node)];
+      int steps = 0;
+      for (std::optional next = node; next && steps < 10; ++steps)
+        next = holding.source_among(holders, *next);
+      EXPECT_LE(steps, 4);
     }
-    EXPECT_EQ(direct, 1);
+    EXPECT_EQ(asked[std::nullopt], 1);
+    for (const auto& [source, count] : asked) EXPECT_LE(count, 4);
   }
 }
 

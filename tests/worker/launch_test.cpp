@@ -1,4 +1,4 @@
-#include "worker/launch.hpp"
+#include "worker/launch/launch.hpp"
 
 #include <gtest/gtest.h>
 
@@ -57,13 +57,13 @@ TEST(Launch, ARepeatedDeliveryIsAnsweredWithTheFirstAndCountsOnce) {
     ++answers;
   };
 
-  launch(0)->accept(increment(1), count);
+  launch(0)->loop_side().courier.accept(increment(1), count);
   const std::shared_ptr<Launch> second = launch(1);
-  second->accept(increment(2), count);
-  second->accept(increment(2), count);
+  second->loop_side().courier.accept(increment(2), count);
+  second->loop_side().courier.accept(increment(2), count);
   EXPECT_EQ(answers, 1);
   while (answers < 3) loop.run_one();
-  second->accept(increment(2), count);
+  second->loop_side().courier.accept(increment(2), count);
   EXPECT_EQ(answers, 4);
   EXPECT_EQ(workspace->array(kSlot)->load(workspace->read({kSlot, 0}, 2)->data(), 0), 2);
 }

@@ -58,6 +58,7 @@ enum class Mark : std::uint8_t { kUnwritten, kWritten };
 struct Target {
   std::uintptr_t values = 0;
   std::uintptr_t marks = 0;
+  bool is_logged = false;  // It has no such place, and goes to the WriteLog.
 };
 
 // The one block that a call may read in the versions below.
@@ -81,20 +82,27 @@ enum class Version : std::uint8_t {
   kUnchecked  // It takes that for granted, so its loops can be vectorised.
 };
 
-// A `+=`, as a body notes it.
-struct Increment {
+// A `+=`, or an assignment of the iteration's own element, as a body notes it.
+struct Write {
+  enum class Kind : std::uint32_t { kIncrement, kAssignment };
   Slot slot;
+  Kind kind;
   std::uint32_t block;
   std::uint32_t place;  // The low bits, from the block's shifted address.
   Bits bits;
 };
 
-// Increments wait here until it is full, and are then passed on together.
-struct IncrementLog {
-  Increment* next = nullptr;
-  Increment* end = nullptr;
-  const Mark* allowed = nullptr;  // By slot.
-  std::uint64_t own = 0;          // How many of the latest are the running iteration's.
+// Writes wait here until it is full, and are then passed on together.
+struct WriteLog {
+  Write* next = nullptr;
+  Write* end = nullptr;
+  const Mark* may_increment = nullptr;  // By slot.
+  std::uint64_t own = 0;                // How many of the latest are the running iteration's.
+
+  [[gnu::always_inline]] void add(const Write& write) {
+    *next++ = write;
+    ++own;
+  }
 };
 
 // The running iteration.
@@ -107,7 +115,7 @@ struct Context {
   Point4 index{};
   bool attention = false;  // end_iteration() must be called.
   bool in_body = false;
-  IncrementLog increments;
+  WriteLog log;
   Window window;
 };
 
@@ -143,7 +151,7 @@ Bits fetch_add(Slot slot, const Point4& index, Bits increment);
 Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desired);
 
 // Passes on the iteration's writes. It does not return if the iteration was ever suspended, because
-// the rest of its row has then been run by another fiber.
+// the rest of its row or list has then been run by another fiber.
 void end_iteration();
 
 }  // namespace tarn::detail

@@ -40,11 +40,14 @@ struct Lattice {
   }
 };
 
-// Some consecutive positions of a lattice.
+// Some positions of a lattice: consecutive ones, or those of a list in any order.
 struct Stretch {
   Lattice lattice;
   Index begin = 0;
   Index count = 0;
+  const Index* listed = nullptr;
+
+  Point4 at(Index k) const { return lattice.at(listed != nullptr ? listed[k] : begin + k); }
 };
 
 // Iterations along the last axis. Context::index holds the other axes.
@@ -55,6 +58,7 @@ struct Row {
   std::byte* results = nullptr;
 };
 
+struct RecordList;
 struct SweepBox;
 
 // A call's other versions. Each is for when version() will name it.
@@ -73,6 +77,8 @@ struct Kernel {
   const void* (*load)(const std::byte* packed) = nullptr;
   void (*unload)(const void* state) = nullptr;
   void (*run_row)(const void* state, const Row& row) = nullptr;
+  // May be null, and then no iteration is shipped.
+  void (*run_records)(const void* state, RecordList& list) = nullptr;
   // As dense::run_row. May be null.
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
   // Each iteration reads on and on, so few share the wait for a read.
@@ -192,8 +198,7 @@ void unload(const void* state) {
 }
 
 // Stores each iteration's value as a `Result`, unless that is void. Inlining the body's helper
-// functions lets the compiler hoist their address arithmetic, and the runtime replay an iteration
-// rather than suspend it.
+// functions lets the compiler hoist their address arithmetic.
 template <int Rank, class State, class Result>
 [[gnu::flatten]] void run_row(const void* state, const Row& row) {
   // With several axes, a local copy lets the work for all but the last be done once for the row.
@@ -208,7 +213,7 @@ template <int Rank, class State, class Result>
   for (index[Rank - 1] = row.first; index[Rank - 1] != end; index[Rank - 1] += step) {
     current.index[kMaxRank - 1] = index[Rank - 1];
     current.written = 0;
-    current.increments.own = 0;
+    current.log.own = 0;
     if constexpr (std::is_void_v<Result>) {
       bound(index);
     } else {

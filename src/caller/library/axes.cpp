@@ -3,7 +3,7 @@
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/loops/open_step.hpp"
-#include "worker/run.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
 namespace {
@@ -169,12 +169,12 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
 }
 
 void expect_no_writes() {
-  worker::Run& run = worker::Run::current();
-  if (!run.has_written()) return;
+  worker::ThreadScheduler& thread = worker::ThreadScheduler::current();
+  if (!thread.writes().has_written()) return;
   constexpr const char* kWhy =
       "it reduces along axes, and its body writes an array. To keep it parallel, make those writes "
       "in a forall of their own";
-  run.launch().ask_for_serial(kWhy);
+  thread.launch().ask_for_serial(kWhy);
   throw Error(kWhy);
 }
 

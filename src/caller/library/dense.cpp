@@ -1,7 +1,7 @@
 // What the dense version of a loop's row calls.
 #include "tarn/detail/dense.hpp"
 
-#include "worker/run.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail::dense {
 
@@ -12,8 +12,10 @@ bool premise() noexcept { return true; }
 bool unknown() noexcept { return true; }
 
 void leave_row(Index at, Slot slot, Index distance) {
-  worker::Run::current().dense_rows().leave_row(at, slot, distance);
+  worker::ThreadScheduler::current().dense_rows().leave_row(at, slot, distance);
 }
-void examine() { worker::Run::current().dense_rows().examine(__builtin_return_address(0)); }
+void examine() {
+  worker::ThreadScheduler::current().dense_rows().examine(__builtin_return_address(0));
+}
 
 }  // namespace tarn::detail::dense

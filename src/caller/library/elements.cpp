@@ -2,7 +2,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "tarn/error.hpp"
-#include "worker/run.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
 
@@ -52,25 +52,35 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
 }  // namespace
 
 Bits read(Slot slot, Index i, Index j, Index k, Index l) {
-  const ambient::Kept kept;
-  return context.in_body ? worker::Run::current().read(slot, i, j, k, l)
+  const worker::InRuntime in_runtime;
+  return context.in_body ? worker::ThreadScheduler::current().reads().read(slot, {i, j, k, l})
                          : read_in_caller(slot, i, j, k, l);
 }
 
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
-  const ambient::Kept kept;
-  return worker::Run::current().read_absent(slot, block, place, __builtin_return_address(0));
+  worker::ThreadScheduler& thread = worker::ThreadScheduler::current();
+  const worker::View* view = thread.launch().view(slot);
+  if (view == nullptr) [[unlikely]]
+    thread.fibers().refuse_index(view, 0, 0, 0, 0);
+  if (Bits value = 0;
+      thread.fibers().state().kind == worker::FiberState::Kind::kRecords &&
+      thread.records().serve(*view, block, place, __builtin_return_address(0), value))
+    return value;
+  const worker::InRuntime in_runtime;
+  return thread.reads().read_absent(*view, block, place);
 }
 
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
-  const ambient::Kept kept;
-  if (context.in_body) return worker::Run::current().assign(slot, {i, j, k, l}, value);
+  const worker::InRuntime in_runtime;
+  if (context.in_body)
+    return worker::ThreadScheduler::current().writes().assign(slot, {i, j, k, l}, value);
   in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
 }
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
-  const ambient::Kept kept;
-  if (context.in_body) return worker::Run::current().add(slot, {i, j, k, l}, increment);
+  const worker::InRuntime in_runtime;
+  if (context.in_body)
+    return worker::ThreadScheduler::current().writes().add(slot, {i, j, k, l}, increment);
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
             false);
 }
@@ -85,6 +95,6 @@ Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desire
                    true);
 }
 
-void end_iteration() { worker::Run::current().end_iteration(); }
+void end_iteration() { worker::ThreadScheduler::current().fibers().end_iteration(); }
 
 }  // namespace tarn::detail

@@ -1,7 +1,7 @@
 // The entry points of forall, reduce and on.
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
-#include "worker/run.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
 namespace {
@@ -9,6 +9,7 @@ namespace {
 using library::checked;
 using library::job_for;
 using library::run;
+using worker::ThreadScheduler;
 
 }  // namespace
 
@@ -37,24 +38,27 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
-  const ambient::Kept kept;
-  return worker::Run::current().calls().place(kernel, anchor, packed_size,
-                                              __builtin_return_address(0));
+  return ThreadScheduler::current().calls().place_call(kernel, anchor, packed_size,
+                                                       __builtin_return_address(0));
 }
 const std::byte* ship_call() {
   const ambient::Kept kept;
-  return worker::Run::current().calls().ship();
+  return ThreadScheduler::current().calls().ship_call();
 }
-Version version() noexcept { return worker::Run::version(); }
+Version version() noexcept { return worker::WindowCalls::version(); }
 Bits traced_value(std::uint64_t /*place*/) noexcept { leave_window(); }
 bool effects_remain() noexcept { leave_window(); }
-void examine_window() { worker::Run::current().examine_window(__builtin_return_address(0)); }
-void leave_window() { worker::Run::current().leave_window(); }
+void examine_window() {
+  ThreadScheduler::current().windows().examine_window(__builtin_return_address(0));
+}
+void leave_window() { ThreadScheduler::current().windows().leave_window(); }
 void end_call() {
   const ambient::Kept kept;
-  worker::Run::current().end_call();
+  ThreadScheduler::current().meter().end_call();
 }
-void fail_call() { worker::Run::current().fail_with_current_exception(); }
-std::byte* result_space(std::size_t size) { return worker::Run::current().result_space(size); }
+void fail_call() { ThreadScheduler::current().fibers().fail_with_current_exception(); }
+std::byte* result_space(std::size_t size) {
+  return ThreadScheduler::current().calls().result_space(size);
+}
 
 }  // namespace tarn::detail

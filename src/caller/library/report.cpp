@@ -46,12 +46,26 @@ void print_site(const std::string& source, const worker::SiteReport& site) {
 }
 
 void print_traffic(const worker::Traffic& traffic) {
-  if (traffic.iterations_sent > 0)
-    fmt::print(stderr, "tarn:   {} iterations sent to their data\n", traffic.iterations_sent);
-  if (traffic.elements_fetched + traffic.bytes_copied + traffic.iterations_moved > 0)
+  for (const auto& [name, moved] : traffic.arrays) {
+    if (moved.iterations + moved.elements_fetched + moved.bytes_copied + moved.write_bytes == 0)
+      continue;
+    fmt::print(
+        stderr,
+        "tarn:   \"{}\": {} iterations shipped in {} bytes, {} elements fetched, {} bytes of "
+        "blocks copied, {} bytes of writes sent\n",
+        name, moved.iterations, moved.iteration_bytes, moved.elements_fetched, moved.bytes_copied,
+        moved.write_bytes);
+  }
+  const placement::Decisions& decisions = traffic.decisions;
+  if (decisions.waves == 0) return;
+  fmt::print(stderr, "tarn:   {} plans, {} sweeps of the disks", decisions.waves, decisions.sweeps);
+  if (decisions.unbalanced_ns > 0)
     fmt::print(stderr,
-               "tarn:   {} elements fetched, {} bytes of blocks copied, {} iterations moved\n",
-               traffic.elements_fetched, traffic.bytes_copied, traffic.iterations_moved);
+               "; {} copies and {} lent iterations, to bring the busiest workers from {:.3f} s "
+               "down to {:.3f}",
+               decisions.copies, traffic.iterations_lent, decisions.unbalanced_ns * 1e-9,
+               decisions.balanced_ns * 1e-9);
+  fmt::print(stderr, "\n");
 }
 
 // Its keys are for scripts.
@@ -63,7 +77,7 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
              "to_copy={} {}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
-             outcome.traffic.iterations_moved, calls.here, calls.fetched, calls.shipped,
+             outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
              calls.shipped_to_copy, loop);
 }
 

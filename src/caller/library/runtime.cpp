@@ -10,8 +10,8 @@
 #include "base/version/version.hpp"
 #include "caller/library/report.hpp"
 #include "tarn/error.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
-#include "worker/run.hpp"
 #include "worker/worker.hpp"
 
 namespace tarn::library {
@@ -94,7 +94,7 @@ void before_main(const char* built_with) {
 
 loops::Program& program(std::string_view what) {
   if (detail::context.in_body)
-    worker::Run::current().refuse(
+    worker::ThreadScheduler::current().fibers().refuse(
         fmt::format("{} can't be used inside a body. A body may read, assign and += elements, and "
                     "call tarn::on",
                     what));
@@ -146,11 +146,11 @@ loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot) {
 // The linker's --wrap=exit sends the program's calls here. In a body, one fails only its loop.
 extern "C" [[noreturn]] void __wrap_exit(int code) {
   if (!tarn::detail::context.in_body) std::exit(code);
-  tarn::worker::Run& run = tarn::worker::Run::current();
+  tarn::worker::ThreadScheduler& thread = tarn::worker::ThreadScheduler::current();
   try {
-    run.refuse(fmt::format("the body called exit({})", code), true);
+    thread.fibers().refuse(fmt::format("the body called exit({})", code), true);
   } catch (const tarn::Error&) {
     // The body's frames can't be unwound, as exit() is declared not to throw.
   }
-  run.abandon();
+  thread.fibers().quit();
 }

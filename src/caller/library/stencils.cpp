@@ -1,7 +1,7 @@
 // The entry points of the stencil form and of tarn::lanes.
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
-#include "worker/run.hpp"
+#include "worker/execute/thread_scheduler.hpp"
 #include "worker/stencil/plan.hpp"
 
 namespace tarn::detail {
@@ -52,8 +52,8 @@ void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& sten
 }
 
 std::byte* lane_space(const LaneKernel& kernel) {
-  return worker::Run::current().lanes().space(kernel);
+  return worker::ThreadScheduler::current().lanes().space(kernel);
 }
-const std::byte* run_in_lane() { return worker::Run::current().lanes().join(); }
+const std::byte* run_in_lane() { return worker::ThreadScheduler::current().lanes().join(); }
 
 }  // namespace tarn::detail

@@ -265,18 +265,30 @@ Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
 // on from where they are, or repeat their replies.
 Outcome Crew::see_through(worker::StartLaunch message) {
   const Time began = program_.connection->loop().now();
+  for (const ArrayId array : message.written)
+    for (const workspace::ArraySpec& spec : snapshot_.spec().arrays)
+      if (spec.id == array) placement::forget(holders_, spec.slot);
+  placement::Planner planner({message.policy, message.nodes}, holders_,
+                             began.time_since_epoch().count());
+  std::optional<placement::Plan> plan;
   while (true) {
     // A node whose link is full answers pings late, but the others go on hearing from it.
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(node, silence / 2, message);
       return heard ? silence + silence / 2 : can_spare ? Duration{} : grace(began);
     };
-    Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message), add_up,
-                                         {message.nodes, grace_for});
+    const double asked_ns = now_ns(program_);
+    Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message, plan),
+                                         add_up, {message.nodes, grace_for});
+    plan = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
+                               : std::nullopt;
+    if (plan) continue;
+    outcome.traffic.decisions = planner.decisions();
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
         !ask_about(*outcome.suspect, {}, message).can_spare)
       return outcome;
     find_stand_in(*outcome.suspect, message);
+    planner.lose(*outcome.suspect);
   }
 }
 

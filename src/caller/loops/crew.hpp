@@ -77,6 +77,7 @@ class Crew {
   const Duration least_patience_;
   std::atomic<Duration> stake_{};
   std::atomic<std::uint32_t> launches_ = 0;
+  placement::Holders holders_;
   std::set<ArrayId> written_;  // By the last launch.
   bool reading_ = false;       // The last launch was an idle one, and wrote nothing.
   std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.

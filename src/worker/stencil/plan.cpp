@@ -236,7 +236,7 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
 std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups) {
   std::vector<Region> regions;
   for (const GroupId group : groups) {
-    const auto [blocks, begin, count] = layout.blocks_of(group);
+    const auto [blocks, begin, count, listed] = layout.blocks_of(group);
     for (Index position = begin; position < begin + count; ++position) {
       const Lattice indices = layout.indices_of(layout.block_at(blocks.at(position)));
       regions.push_back({indices.first, indices.count});

@@ -16,15 +16,6 @@ Outbox::Pending& Outbox::start(const OpenArray& array, BlockNumber block) {
   return pending_.back();
 }
 
-void Outbox::add(std::span<const detail::Increment> increments, const Snapshot& snapshot) {
-  for (const auto& [slot, block, place, bits] : increments) {
-    Pending* pending = find(slot, block);
-    if (pending == nullptr) [[unlikely]]
-      pending = &start(*snapshot.array(slot), block);
-    add(*pending, place - pending->shift, term_of(pending->type, bits));
-  }
-}
-
 void Outbox::merge(Increments& increments) {
   listed_bytes_ -= increments.listed_bytes();
   increments.merge();

@@ -10,7 +10,7 @@
 
 namespace tarn::workspace {
 
-// What detail::Increment::place holds beyond an offset.
+// What detail::Write::place holds beyond an offset.
 inline std::uint32_t low_shift(const OpenArray& array, BlockNumber block) {
   return array.layout.is_cyclic() ? 0 : static_cast<std::uint32_t>(array.layout.shift_of(block));
 }
@@ -28,8 +28,13 @@ class Outbox {
     for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
   }
 
-  // Their arrays must be in the snapshot.
-  void add(std::span<const detail::Increment> increments, const Snapshot& snapshot);
+  // Its array must be in the snapshot.
+  void add(const detail::Write& increment, const Snapshot& snapshot) {
+    Pending* pending = find(increment.slot, increment.block);
+    if (pending == nullptr) [[unlikely]]
+      pending = &start(*snapshot.array(increment.slot), increment.block);
+    add(*pending, increment.place - pending->shift, term_of(pending->type, increment.bits));
+  }
 
   // Whether it is time to send, for one who may hold about this much.
   bool is_full(std::size_t most_bytes) const;

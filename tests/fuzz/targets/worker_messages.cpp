@@ -11,9 +11,9 @@ template <class... Message>
 using WithReplies = AnyOf<globals::Changes, Message..., typename Message::Reply...>;
 using Messages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
-                worker::FetchBlock, worker::RunCalls, worker::RunPieces, worker::RunVisits,
-                worker::Deliver, worker::SaveStep, worker::CloseWorkspace, worker::GetProgress,
-                worker::OfferHelp, worker::RelayLaunch>;
+                worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
+                worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
+                worker::RelayLaunch>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.

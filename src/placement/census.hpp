@@ -1,0 +1,91 @@
+// What the workers of a running loop have counted and measured, and the plan that answers it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tarn::placement {
+
+// The block that some iterations need, and whether they need it for an `on`.
+struct BlockRef {
+  std::uint32_t slot = 0;
+  std::uint32_t block = 0;
+  bool calls = false;
+  TARN_FIELDS(slot, block, calls)
+
+  auto operator<=>(const BlockRef&) const = default;
+};
+
+struct Demand {
+  NodeId owner{};
+  std::uint32_t block_bytes = 0;
+  float iterations = 0;
+  TARN_FIELDS(owner, block_bytes, iterations)
+};
+
+using Demands = std::map<BlockRef, Demand>;
+
+// Times are by the clock, and for the worker as a whole. Each is 0 until it has been measured.
+struct WorkerLoad {
+  NodeId node{};
+  std::uint32_t threads = 0;
+  bool is_busy = false;
+  bool is_scouting = false;
+  bool is_paced = false;             // It reads its blocks from the disk, in sweeps,
+  bool awaits_sweep = false;         // and has work for the next.
+  std::uint64_t delivered = 0;       // How often work that it sent has reached another worker.
+  float held_ns = 0;                 // From the plan's arrival to this count.
+  std::int64_t iterations_left = 0;  // That have not started.
+  float iteration_ns = 0;
+  float iteration_cpu_ns = 0;
+  std::int64_t records = 0;  // That wait here.
+  float record_ns = 0;
+  float part_bytes = 0;  // What a call reads.
+  float ns_per_byte = 0;
+  Demands longest_queues;
+  TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
+              iterations_left, iteration_ns, iteration_cpu_ns, records, record_ns, part_bytes,
+              ns_per_byte, longest_queues)
+};
+
+struct Census {
+  std::vector<WorkerLoad> workers;  // Those that finished with no exchange of work are left out.
+  Demands forecast;                 // From samples of the iterations that are being scouted.
+  TARN_FIELDS(workers, forecast)
+
+  void add(Census other) {
+    std::move(other.workers.begin(), other.workers.end(), std::back_inserter(workers));
+    for (const auto& [block, demand] : other.forecast)
+      if (const auto [known, is_new] = forecast.emplace(block, demand); !is_new)
+        known->second.iterations += demand.iterations;
+  }
+};
+
+// How the worker that runs an iteration gets at its block.
+enum class Access : std::uint8_t { kAtHome, kOnCopy, kFetching };
+
+struct Transfer {
+  BlockRef block;
+  NodeId from{};
+  NodeId to{};
+  Access access = Access::kOnCopy;
+  float amount = 0;
+  TARN_FIELDS(block, from, to, access, amount)
+};
+
+struct Plan {
+  std::uint32_t wave = 0;
+  std::uint32_t sweep = 0;       // How many sweeps of the disk a worker may have begun.
+  std::int64_t budget_ns = 0;    // A worker that is still busy answers after this long.
+  bool has_routes = false;       // If so, they replace the earlier ones.
+  std::vector<Transfer> routes;  // Of records to come. An amount is a fraction of the block's.
+  std::vector<Transfer> moves;   // Of that many records that wait.
+  std::vector<Transfer> loans;   // Of that many iterations that have not started.
+  TARN_FIELDS(wave, sweep, budget_ns, has_routes, routes, moves, loans)
+};
+
+}  // namespace tarn::placement

@@ -1,0 +1,80 @@
+// Steers one loop: it answers each census of the workers with a plan, until the loop has ended.
+//
+// It touches no clock or socket. docs/cost-model.md gives the reasoning.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <set>
+#include <span>
+
+#include "placement/balance.hpp"
+#include "placement/census.hpp"
+#include "placement/policy.hpp"
+
+namespace tarn::placement {
+
+// The nodes that were given a copy of a block, by slot and block. It outlasts loops.
+using Holders = std::map<std::pair<std::uint32_t, std::uint32_t>, std::set<NodeId>>;
+// For an array that has been written.
+void forget(Holders& holders, std::uint32_t slot);
+
+// What the plans of a loop did, and what they expected of it.
+struct Decisions {
+  std::uint64_t waves = 0;
+  std::uint64_t sweeps = 0;
+  std::uint64_t copies = 0;
+  double unbalanced_ns = 0;  // The time left, summed over the plans that shifted work,
+  double balanced_ns = 0;    // and what they brought it down to.
+  TARN_FIELDS(waves, sweeps, copies, unbalanced_ns, balanced_ns)
+
+  void add(const Decisions& other);
+};
+
+class Planner {
+ public:
+  struct Loop {
+    Policy policy;
+    std::vector<NodeId> nodes;  // In order.
+  };
+
+  // How long workers that are busy wait before they give their first census.
+  static std::int64_t first_budget_ns(const Policy& policy, std::size_t nodes);
+
+  Planner(Loop loop, Holders& holders, std::uint64_t seed);
+
+  // Nothing once every iteration has ended. `taken_ns` is how long the census took to gather.
+  std::optional<Plan> answer(const Census& census, double taken_ns);
+  // The node's counts no longer stand.
+  void lose(NodeId node);
+
+  const Decisions& decisions() const { return decisions_; }
+
+ private:
+  using Loads = std::vector<WorkerLoad>;  // One for each node.
+
+  std::optional<std::size_t> position_of(NodeId node) const;
+  Loads loads_in(const Census& census) const;
+  bool may_shift(const BlockRef& block) const;
+  std::vector<Capacity> capacities(const Loads& loads, bool calls) const;
+  std::optional<Work> work_for(const BlockRef& block, const Demand& demand, NodeId node,
+                               const Loads& loads) const;
+  std::vector<Shift> choose(std::span<const Capacity> nodes, std::span<const Work> work,
+                            double least_gain_ns);
+  Transfer transfer_for(const BlockRef& block, const Work& work, const Shift& shift);
+
+  std::vector<Transfer> routes(const Demands& forecast, const Loads& loads);
+  std::vector<Transfer> moves(const Loads& loads);
+  std::vector<Transfer> loans(const Loads& loads);
+  double budget_ns(const Loads& loads) const;
+
+  Loop loop_;
+  Holders& holders_;
+  std::minstd_rand random_;
+  Decisions decisions_;
+  Demands forecast_;
+  std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last census.
+  double overhead_ns_ = 0;                      // Of a wave.
+};
+
+}  // namespace tarn::placement

@@ -1,0 +1,1 @@
+tarn_part(exchange tarn_workspace tarn_placement tarn_net)

@@ -1,0 +1,208 @@
+#include "worker/exchange/block_queues.hpp"
+
+#include <algorithm>
+
+namespace tarn::exchange {
+namespace {
+
+// A sweep needs a page of each packing in memory at once.
+constexpr std::size_t kPagesPerPacking = 32;
+constexpr std::size_t kSmallestPage = std::size_t{32} << 10;
+constexpr std::size_t kLargestPage = std::size_t{1} << 20;
+constexpr std::size_t kMostWrites = std::size_t{1} << 18;
+
+}  // namespace
+
+Status Slice::hold() {
+  for (const Extent& extent : packed) extent.page.ask_ahead();
+  for (const Extent& extent : std::exchange(packed, {})) {
+    const Result<Buffer> page = extent.page.hold();
+    if (!page.ok()) return page.status();
+    loose.push_back(page->slice(extent.offset, extent.size));
+  }
+  return {};
+}
+
+// A run keeps all of its batch in memory, so bytes count as loose until no run is.
+void BlockQueues::add(Batch batch, bool is_own) {
+  const std::lock_guard lock(mutex_);
+  std::size_t added = 0;
+  auto queue = queues_.begin();
+  for (Run& run : batch.runs) {
+    const QueueKey key = QueueKey::of(batch.type, run.block, run.access);
+    queue = queues_.try_emplace(queue, key, Slice{key});
+    const std::size_t count = run.records.size() / batch.type.bytes();
+    queue->second.count += count;
+    queue->second.own += is_own ? count : 0;
+    queue->second.loose.push_back(std::move(run.records));
+    added += count;
+    ++queue;
+  }
+  count_ += added;
+  if (batch.type.kind != RecordType::Kind::kWrite) iterations_ += added;
+  loose_runs_ += batch.runs.size();
+  loose_bytes_ += added * batch.type.bytes() + batch.runs.size() * 2 * sizeof(Buffer);
+}
+
+// Neighbours share a page, so a sweep reads each page once, as in merging the runs of a sort.
+Status BlockQueues::pack(std::size_t most_bytes) {
+  const std::lock_guard packing(packing_);
+  const std::size_t bytes = loose_bytes_;
+  if (bytes <= most_bytes) return {};
+  const std::size_t size =
+      std::clamp(std::bit_floor(most_bytes / kPagesPerPacking), kSmallestPage, kLargestPage);
+  QueueKey next;
+  for (bool more = true; more;) {
+    if (Status status = pager_.make_room(size); !status.ok()) return status;
+    more = pack_into(pager_.allocate(size), next);
+  }
+  const std::lock_guard lock(mutex_);
+  loose_bytes_ -= std::min(bytes, loose_bytes_.load());
+  return {};
+}
+
+bool BlockQueues::pack_into(const workspace::Pager::Fresh& page, QueueKey& next) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t room = page.page.size();
+  std::size_t used = 0;
+  for (auto entry = queues_.lower_bound(next); entry != queues_.end(); ++entry) {
+    Slice& queue = entry->second;
+    next = entry->first;
+    const std::size_t first = used;
+    const std::size_t size = next.type.bytes();
+    while (!queue.loose.empty() && used + size <= room) {
+      Buffer& run = queue.loose.back();
+      const std::size_t fitting = std::min(run.size(), (room - used) / size * size);
+      std::memcpy(page.memory.data() + std::exchange(used, used + fitting), run.data(), fitting);
+      run = run.slice(fitting, run.size() - fitting);
+      if (!run.empty()) continue;
+      queue.loose.pop_back();
+      --loose_runs_;
+    }
+    if (used > first)
+      queue.packed.push_back(
+          {page.page, static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(used - first)});
+    if (!queue.loose.empty()) return true;
+    queue.loose.shrink_to_fit();
+  }
+  return false;
+}
+
+void BlockQueues::pace() {
+  const std::lock_guard lock(mutex_);
+  if (!is_paced_.exchange(true)) cursor_.reset();
+}
+
+bool BlockQueues::allow_sweeps(std::uint32_t count) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(sweeps_, count) == count) return false;
+  cursor_ = QueueKey{};
+  return is_paced_;
+}
+
+std::optional<Slice> BlockQueues::take(std::size_t most) {
+  const std::lock_guard lock(mutex_);
+  if (!cursor_) return std::nullopt;
+  auto queue = queues_.lower_bound(*cursor_);
+  if (queue == queues_.end() && is_paced_) {
+    cursor_.reset();
+    return std::nullopt;
+  }
+  if (queue == queues_.end()) queue = queues_.begin();
+  if (queue == queues_.end()) return std::nullopt;
+  // What comes back for the same block, with more values or fewer, is still in time.
+  cursor_ = queue->first;
+  cursor_->type = {};
+  return cut(queue, queue->first.writes ? kMostWrites : most);
+}
+
+std::vector<Slice> BlockQueues::take_loose(const placement::BlockRef& block, std::size_t most) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Slice> slices;
+  for (const Access access : {Access::kAtHome, Access::kOnCopy, Access::kFetching}) {
+    QueueKey key{false,
+                 access,
+                 block.slot,
+                 block.block,
+                 {block.slot, block.calls ? RecordType::Kind::kCall : RecordType::Kind::kRead}};
+    for (; key.type.carried <= kMostCarried && most > 0; ++key.type.carried) {
+      const auto queue = queues_.find(key);
+      if (queue == queues_.end()) continue;
+      std::size_t bytes = 0;
+      for (const Buffer& run : queue->second.loose) bytes += run.size();
+      if (bytes == 0) continue;
+      slices.push_back(cut(queue, std::min(most, bytes / key.type.bytes())));
+      most -= slices.back().count;
+    }
+  }
+  return slices;
+}
+
+Slice BlockQueues::cut(absl::btree_map<QueueKey, Slice>::iterator queue, std::size_t most) {
+  Slice& rest = queue->second;
+  Slice slice{rest.key, std::min(most, rest.count)};
+  slice.own = rest.own * slice.count / rest.count;
+  std::size_t wanted = slice.count * rest.key.type.bytes();
+  while (wanted > 0 && !rest.loose.empty()) {
+    Buffer& run = rest.loose.back();
+    const std::size_t size = std::min(wanted, run.size());
+    wanted -= size;
+    if (size < run.size()) {
+      slice.loose.push_back(run.slice(0, size));
+      run = run.slice(size, run.size() - size);
+      break;
+    }
+    slice.loose.push_back(std::move(run));
+    rest.loose.pop_back();
+    if (--loose_runs_ == 0) loose_bytes_ = 0;
+  }
+  while (wanted > 0) {
+    Extent& extent = rest.packed.back();
+    const auto size = static_cast<std::uint32_t>(std::min<std::size_t>(wanted, extent.size));
+    wanted -= size;
+    extent.size -= size;
+    slice.packed.push_back({extent.page, extent.offset + extent.size, size});
+    if (extent.size == 0) rest.packed.pop_back();
+  }
+  count_ -= slice.count;
+  if (!slice.key.writes) iterations_ -= slice.count;
+  rest.own -= slice.own;
+  rest.count -= slice.count;
+  if (rest.count == 0) queues_.erase(queue);
+  return slice;
+}
+
+std::vector<QueueKey> BlockQueues::look_ahead(std::size_t count) {
+  std::vector<QueueKey> keys;
+  std::vector<workspace::Page> pages;
+  std::unique_lock lock(mutex_);
+  if (!cursor_) return keys;
+  std::pair last(cursor_->slot, cursor_->block);
+  for (auto queue = queues_.lower_bound(*cursor_); queue != queues_.end(); ++queue) {
+    const std::pair block(queue->first.slot, queue->first.block);
+    if (std::exchange(last, block) == block) continue;
+    if (keys.size() == count) break;
+    keys.push_back(queue->first);
+    const std::vector<Extent>& packed = queue->second.packed;
+    if (keys.size() == 1 && !packed.empty()) pages.push_back(packed.back().page);
+  }
+  lock.unlock();
+  for (const workspace::Page& page : pages) page.ask_ahead();
+  return keys;
+}
+
+std::vector<std::pair<QueueKey, std::size_t>> BlockQueues::longest(std::size_t count) const {
+  std::vector<std::pair<QueueKey, std::size_t>> all;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, queue] : queues_)
+      if (!key.writes) all.emplace_back(key, queue.count);
+  }
+  count = std::min(count, all.size());
+  std::ranges::partial_sort(all, all.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
+                            [](const auto& entry) { return entry.second; });
+  all.resize(count);
+  return all;
+}
+
+}  // namespace tarn::exchange

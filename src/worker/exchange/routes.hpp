@@ -1,0 +1,30 @@
+// Where records go: to their block's home, unless a plan has shared the block out.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "worker/exchange/records.hpp"
+
+namespace tarn::exchange {
+
+// It never changes, so any thread may use it.
+class Routes {
+ public:
+  Routes() = default;
+  explicit Routes(std::span<const placement::Transfer> routes);
+
+  // The workers, other than its home, that are to have a copy of a block.
+  std::vector<NodeId> holders_of(const placement::BlockRef& block) const;
+
+  // Makes one batch for each worker. `dither`, in [0, 1), rounds the shares of short runs fairly.
+  std::vector<std::pair<NodeId, Buffer>> deal(RecordType type, const RecordSorter::Sorted& sorted,
+                                              absl::FunctionRef<NodeId(std::uint32_t)> home_of,
+                                              double dither) const;
+
+ private:
+  using Shares = absl::InlinedVector<placement::Transfer, 1>;
+  absl::flat_hash_map<std::tuple<std::uint32_t, std::uint32_t, bool>, Shares> shares_;
+};
+
+}  // namespace tarn::exchange

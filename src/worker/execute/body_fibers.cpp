@@ -1,0 +1,260 @@
+#include "worker/execute/body_fibers.hpp"
+
+#include <cxxabi.h>
+#include <malloc.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "tarn/error.hpp"
+#include "worker/execute/thread_scheduler.hpp"
+#include "worker/globals/globals.hpp"
+#include "worker/statics.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+using Kind = FiberState::Kind;
+
+constexpr unsigned kRecoverySeconds = 2;
+
+// The Itanium C++ ABI's __cxa_eh_globals.
+struct ExceptionState {
+  void* caught = nullptr;
+  unsigned uncaught = 0;
+};
+
+std::string cause_of(const Fibers::Crash& crash) {
+  if (crash.stack_overflow)
+    return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
+                       kBodyStackBytes >> 20);
+  if (crash.signal == SIGSEGV) {
+    if (std::optional<std::string> cause = globals::explain_fault(crash.address)) return *cause;
+  }
+  std::string cause =
+      fmt::format("the body crashed with signal {} ({})", crash.signal, sigdescr_np(crash.signal));
+  if (crash.signal == SIGSEGV)
+    cause += fmt::format(" at address {}. Pointers into the caller's memory mean nothing in a body",
+                         crash.address);
+  return cause;
+}
+
+}  // namespace
+
+BodyFibers::BodyFibers(ThreadScheduler& thread)
+    : thread_(thread),
+      launch_(thread.launch()),
+      fibers_(thread.executor().fibers()),
+      exceptions_(abi::__cxa_get_globals()),
+      no_targets_(launch_.message().slots) {}
+
+template <void (BodyFibers::*kBody)()>
+void BodyFibers::enter(void* self) {
+  auto& fibers = *static_cast<BodyFibers*>(self);
+  try {
+    (fibers.*kBody)();
+  } catch (...) {
+    fibers.fail_with_current_exception();
+  }
+  fibers.fibers_.finish();
+}
+
+void BodyFibers::set_context() {
+  context.targets = state_.targets != nullptr ? state_.targets : no_targets_.data();
+  thread_.writes().open_log();
+}
+
+void BodyFibers::start(FiberState state) {
+  state_ = state;
+  context.written = 0;
+  context.attention = false;
+  set_context();
+  static constexpr std::array<void (*)(void*), 6> kEntries{
+      enter<&BodyFibers::run_rows>, enter<&BodyFibers::run_records>, nullptr,
+      enter<&BodyFibers::run_call>, enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>};
+  stopped(fibers_.start(kEntries[static_cast<std::size_t>(state.kind)], this));
+}
+
+void BodyFibers::resume(Parked& parked, const void* value) {
+  --suspended_;
+  stopped(fibers_.resume(parked, value));
+}
+
+void BodyFibers::run_rows() {
+  Cursor& cursor = thread_.cursor();
+  DenseRows& dense_rows = thread_.dense_rows();
+  while (cursor.find_row()) {
+    Index count = cursor.row().count;
+    if (!dense_rows.skips(count)) {
+      state_.kind = Kind::kDense;
+      count = dense_rows.run(cursor);
+      state_.kind = Kind::kRows;
+    }
+    detail::Row row = cursor.row();
+    row.count = count;
+    if (count > 0) {
+      thread_.ambient().begin();
+      launch_.kernel().run_row(launch_.state(), row);
+      thread_.ambient().end();
+    }
+    cursor.skip(count);
+    dense_rows.note_general(count);
+  }
+}
+
+void BodyFibers::run_records() { RecordRunner::drive(thread_.records()); }
+
+void BodyFibers::run_call() { thread_.served_calls().run(*state_.batch, state_.position); }
+
+void BodyFibers::run_fold() {
+  const OpenPiece& piece = *state_.piece;
+  context.index = piece.piece.iterations.lattice.at(piece.piece.iterations.begin);
+  context.written = ~std::uint64_t{0};
+  Partial partial{.first_chunk = piece.piece.chunk};
+  launch_.kernel().fold(launch_.state(), piece.results.data(), piece.piece.iterations,
+                        partial.bytes);
+  thread_.partials().add(std::move(partial));
+}
+
+void BodyFibers::run_tile() {
+  context.index = state_.tile->region.first;
+  context.written = ~std::uint64_t{0};
+  if (launch_.sweeps()->sweep(*state_.tile) == Sweeps::Result::kBeyondRadius)
+    fail("the body reached beyond the stencil's radius", false);
+  thread_.ambient().end();
+}
+
+void BodyFibers::end_iteration() {
+  thread_.ambient().end_iteration();
+  if (thread_.ambient().has_objection()) [[unlikely]]
+    fibers_.finish();
+  if (state_.writes != nullptr) {
+    const InRuntime in_runtime;
+    thread_.writes().pass_on(launch_.pieces()->layout().position_of(context.index));
+  }
+  if (state_.kind == Kind::kIteration) fibers_.finish();
+}
+
+void BodyFibers::detach_iteration() {
+  if (state_.kind == Kind::kRows) {
+    ++state_.piece->holders;
+    thread_.cursor().finish_iteration();
+  } else if (state_.kind == Kind::kRecords) {
+    thread_.records().detach();
+  } else {
+    return;
+  }
+  state_.kind = Kind::kIteration;
+  context.attention = true;
+}
+
+const void* BodyFibers::suspend(Parked& into) {
+  detach_iteration();
+  thread_.writes().take_back_logged();
+  if (state_.sample != nullptr) [[unlikely]]
+    thread_.meter().pause();
+  auto& exceptions = *static_cast<ExceptionState*>(exceptions_);
+  const struct {
+    FiberState state;
+    Point4 index;
+    std::uint64_t written;
+    ExceptionState exceptions;
+  } saved{state_, context.index, context.written, std::exchange(exceptions, {})};
+  thread_.ambient().note_suspension();
+
+  const void* value = fibers_.suspend(into);
+
+  state_ = saved.state;
+  context.index = saved.index;
+  context.written = saved.written;
+  context.attention = true;
+  set_context();
+  exceptions = saved.exceptions;
+  if (state_.sample != nullptr) [[unlikely]]
+    thread_.meter().carry_on();
+  return value;
+}
+
+void BodyFibers::stopped(Fibers::Ending ending) {
+  statics::check_for_writes(launch_);
+  thread_.ambient().note_stop();
+  if (thread_.ambient().has_objection()) [[unlikely]]
+    heed_objection();
+  context.tables = launch_.tables();
+  if (ending == Fibers::Ending::kCrashed) {
+    // If the body died holding the allocator's lock, this ends the worker rather than hang it.
+    alarm(kRecoverySeconds);
+    mallinfo2();  // It takes every such lock.
+    *static_cast<ExceptionState*>(exceptions_) = {};
+    fail(cause_of(fibers_.last_crash()), true);
+    alarm(0);
+  }
+  thread_.writes().close_log();
+  thread_.records().fold_if_full();
+  if (ending == Fibers::Ending::kSuspended) {
+    ++suspended_;
+    thread_.reads().send_full();
+    thread_.parts().send_full();
+    thread_.calls().send_full();
+    thread_.lanes().run_full();
+  } else if (!launch_.is_over()) {
+    end_fiber();
+  }
+}
+
+void BodyFibers::heed_objection() {
+  std::optional<ambient::Objection> objection = thread_.ambient().take_objection();
+  if (!objection) return;
+  if (objection->allows_serial) return launch_.ask_for_serial(std::move(objection->cause));
+  fail(std::move(objection->cause), true);
+}
+
+// Fibers that ran rows end at their piece's end, or at a failure, which makes the rest needless.
+void BodyFibers::end_fiber() {
+  thread_.writes().drop_unlogged();
+  if (state_.sample != nullptr) thread_.meter().drop_sample();
+  if (state_.kind == Kind::kRows) return thread_.cursor().leave_piece();
+  if (state_.kind == Kind::kCall) return thread_.served_calls().end(*state_.batch, state_.position);
+  if (state_.kind != Kind::kIteration) return;
+  state_.piece != nullptr ? thread_.cursor().release(*state_.piece)
+                          : thread_.records().end_detached();
+}
+
+void BodyFibers::fail(std::string cause, bool crashed) {
+  if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
+  if (state_.kind == Kind::kCall)
+    return state_.batch->fail(state_.position, {0, std::move(cause), crashed});
+  const Index iteration = launch_.pieces()->layout().position_of(context.index);
+  launch_.note_failure(iteration);
+  thread_.outcome().add({.failure = Failure{iteration, std::move(cause), crashed}});
+}
+
+void BodyFibers::refuse(std::string cause, bool crashed) {
+  fail(cause, crashed);
+  throw Error(cause);
+}
+
+[[gnu::noinline]] void BodyFibers::refuse_index(const View* view, Index i, Index j, Index k,
+                                                Index l) {
+  refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
+}
+
+void BodyFibers::fail_with_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    fail(fmt::format("the body threw: {}", error.what()), false);
+  } catch (...) {
+    fail("the body threw something that is not a std::exception", false);
+  }
+}
+
+void BodyFibers::check_size(const char* what, std::size_t size) {
+  if (size > kMaxPackedBytes) [[unlikely]]
+    refuse(fmt::format("{} take {} bytes, and the limit is {} MiB. Keep large data in an array",
+                       what, size, kMaxPackedBytes >> 20));
+}
+
+}  // namespace tarn::worker

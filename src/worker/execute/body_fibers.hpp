@@ -1,0 +1,114 @@
+// The life of a fiber that runs the user's code: how it starts, is suspended, ends and fails.
+#pragma once
+
+#include "worker/ambient/ambient.hpp"
+#include "worker/execute/cursor.hpp"
+#include "worker/execute/fiber.hpp"
+#include "worker/globals/allocate.hpp"
+#include "worker/workspace/own_writes.hpp"
+
+namespace tarn::worker {
+
+class Incoming;
+class ThreadScheduler;
+struct CallSample;
+
+// Every way from a body into the runtime that may lock or allocate has one, so that the body sees
+// neither, and can still be abandoned afterwards.
+class InRuntime {
+ public:
+  InRuntime() = default;
+  InRuntime(const InRuntime&) = delete;
+  ~InRuntime() { globals::heap::allocations = allocations_; }
+
+ private:
+  const ambient::Kept kept_;
+  const std::uint64_t allocations_ = globals::heap::allocations;
+};
+
+// What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
+struct FiberState {
+  enum class Kind : std::uint8_t {
+    kRows,       // Runs the cursor's iterations.
+    kRecords,    // Runs those of the RecordRunner's list.
+    kIteration,  // Was either, and only finishes one.
+    kCall,
+    kFold,
+    kTile,
+    kDense,  // Is kRows, but in the kernel's dense version.
+  };
+  Kind kind = Kind::kRows;
+  std::uint16_t depth = 0;                  // Of calls.
+  std::uint32_t position = 0;               // A call's in its batch.
+  const detail::Target* targets = nullptr;  // Null if it has no elements of its own.
+  union {
+    OpenPiece* piece = nullptr;  // Null for an iteration of a list.
+    Incoming* batch;
+    const stencil_form::Tile* tile;
+  };
+  workspace::OwnWrites* writes = nullptr;
+  CallSample* sample = nullptr;
+  void** window_exit = nullptr;
+};
+
+class BodyFibers {
+ public:
+  explicit BodyFibers(ThreadScheduler& thread);
+
+  // From the scheduler. Each runs a fiber until it stops.
+  void start(FiberState state);
+  void resume(Parked& parked, const void* value);
+  std::size_t suspended() const { return suspended_; }
+
+  // From a fiber.
+  FiberState& state() { return state_; }
+  bool is_in_shipped_call() const { return state_.kind == FiberState::Kind::kCall; }
+  const void* suspend(Parked& into);
+  // Leaves the rest of the row or list to another fiber.
+  void detach_iteration();
+  void end_iteration();
+
+  const View& checked_view(Slot slot, const Point4& index) {
+    const View* view = launch_.view(slot);
+    if (view == nullptr || !view->array->layout.contains(index)) [[unlikely]]
+      refuse_index(view, index[0], index[1], index[2], index[3]);
+    return *view;
+  }
+  void check_may_wait() {
+    if (state_.kind >= FiberState::Kind::kFold) [[unlikely]]
+      refuse(
+          "a stencil's body or a reduction's operator may do only arithmetic: it can't use arrays, "
+          "tarn::on or tarn::lanes");
+  }
+  void check_size(const char* what, std::size_t size);
+  // These fail the loop, and throw so that the body unwinds.
+  [[noreturn]] void refuse(std::string cause, bool crashed = false);
+  [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
+  void fail_with_current_exception();
+  // Ends the fiber of a launch that has been given up.
+  [[noreturn]] void quit() { fibers_.finish(); }
+
+ private:
+  template <void (BodyFibers::*kBody)()>
+  static void enter(void* self);
+  void set_context();
+  void run_rows();
+  void run_records();
+  void run_call();
+  void run_fold();
+  void run_tile();
+  void stopped(Fibers::Ending ending);
+  void heed_objection();
+  void end_fiber();
+  void fail(std::string cause, bool crashed);
+
+  ThreadScheduler& thread_;
+  Launch& launch_;
+  Fibers& fibers_;
+  void* const exceptions_;  // This thread's C++ exception state.
+  const std::vector<detail::Target> no_targets_;
+  FiberState state_;
+  std::size_t suspended_ = 0;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,254 @@
+#include "worker/execute/calls.hpp"
+
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using Kind = placement::Choice::Kind;
+
+constexpr std::size_t kBatchCalls = 256;
+constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
+constexpr double kBatchWorkNs = 4e6;
+constexpr double kManyReads = 256;
+constexpr std::size_t kLargestCallInWindow = 1024;
+constexpr double kLongCallNs = 2000;
+constexpr double kMostWorkAwaitedNs = 250e6;
+constexpr double kFewestCallsPerNode = 4;  // Under way, however long they are.
+
+}  // namespace
+
+std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor& anchor,
+                             std::size_t size, const void* return_address) {
+  using CallPlace = RecordRunner::CallPlace;
+  BodyFibers& fibers = thread_.fibers();
+  fibers.check_may_wait();
+  const View& view = fibers.checked_view(anchor.slot, anchor.index);
+  fibers.check_size("a call's arguments", size);
+  const BlockNumber block = view.array->layout.place_of(anchor.index).block;
+  const CallPlace place =
+      fibers.state().kind == FiberState::Kind::kRecords
+          ? thread_.records().place_call(
+                view, block, view.array->layout.shifted_place_of(anchor.index), return_address)
+          : CallPlace::kAsUsual;
+
+  const InRuntime in_runtime;
+  Site& site = site_of(kernel, anchor.source, size);
+  if (!thread_.ambient().may_move()) {
+    count(site, {Kind::kHere}, size);
+    thread_.meter().begin_call(*site.estimates);
+    return nullptr;
+  }
+  if (place == CallPlace::kAsUsual) return choose(site, view, anchor, block, size);
+  if (place == CallPlace::kFetching) {
+    count(site, {Kind::kFetch}, size);
+    thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
+    return nullptr;
+  }
+  const bool is_home = thread_.reads().route(view, block).home == thread_.launch().host().self.node;
+  const Kind at_origin = is_home ? Kind::kHere : Kind::kCopy;
+  const Kind elsewhere = is_home ? Kind::kShip : Kind::kShipToCopy;
+  count(site, {thread_.records().counts_as_own() ? at_origin : elsewhere},
+        exchange::RecordType{}.bytes());
+  if (std::exchange(block_, {anchor.slot, block}) != block_ && site.estimates->reads.measured())
+    thread_.launch().exchange().part_bytes =
+        static_cast<float>(site.estimates->reads.value() * site.estimates->bytes_per_read.value());
+  shipping_ = nullptr;
+  arguments_.resize(size);
+  return arguments_.data();
+}
+
+std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anchor,
+                         BlockNumber block, std::size_t size) {
+  const FiberState& fiber = thread_.fibers().state();
+  if (fiber.kind == FiberState::Kind::kRows && fiber.depth == 0)
+    thread_.scout().note_miss(view, block, true);
+  Reads::Route& route = thread_.reads().route(view, block);
+  const placement::Choice choice =
+      thread_.model().choose(*site.estimates, route.use,
+                             {.owner = route.home,
+                              .block_key = key_of(*view.array, block),
+                              .block_bytes = view.array->shape.bytes(),
+                              .bytes = size,
+                              .block_is_here = route.kept || view.find(block) != nullptr,
+                              .blocks = view.array->layout.block_count(),
+                              .is_left_over = thread_.scout().leaves_calls()});
+  count(site, choice, size);
+  const bool stays = choice.node == thread_.launch().host().self.node;
+  const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;
+  // A long call is queued even here, so that it runs with the others that name its block.
+  const bool is_long = site.estimates->body_ns.measured() &&
+                       site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
+  if (choice.kind == Kind::kFetch) {
+    thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
+    return nullptr;
+  }
+  if (stays && (!is_long || thread_.launch().pieces() == nullptr)) {
+    if (copies) thread_.reads().copy(view, block);
+    thread_.meter().begin_call(*site.estimates);
+    return nullptr;
+  }
+
+  Batch& batch = site.batches[choice.node];
+  batch.site = &site;
+  batch.node = choice.node;
+  batch.is_urgent |= thread_.fibers().is_in_shipped_call();
+  batch.load_ns += site.estimates->body_ns.value();
+  thread_.model().assign(choice.node, site.estimates->body_ns.value());
+  shipping_ = &batch;
+  return batch.records.begin({.size = static_cast<std::uint32_t>(size),
+                              .slot = anchor.slot,
+                              .block = static_cast<std::uint32_t>(block),
+                              .copies = copies});
+}
+
+const std::byte* Calls::ship_call() {
+  if (shipping_ == nullptr) return call_at_block();
+  Batch& batch = *shipping_;
+  thread_.writes().export_to(batch.records);
+  if (batch.fibers.count() + 1 >= kBatchCalls ||
+      batch.records.size() + result_bytes(batch) >= kBatchBytes || batch.load_ns >= kBatchWorkNs)
+    full_ = &batch;
+  const CallRecord result(static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers)));
+  if (result.header.state != CallHeader::State::kOk) [[unlikely]]
+    thread_.fibers().refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
+                            result.header.state == CallHeader::State::kCrashed);
+  thread_.writes().drop_unlogged();
+  thread_.writes().import_from(result);
+  return result.bytes;
+}
+
+// The call is copied to the stack, because it may be suspended and then have to start again.
+const std::byte* Calls::call_at_block() {
+  const Site& site = *last_site_;
+  const std::byte* call = arguments_.data();
+  const bool is_small = arguments_.size() <= kLargestCallInWindow;
+  if (is_small)
+    call = static_cast<std::byte*>(std::memcpy(alloca(arguments_.size()), call, arguments_.size()));
+  thread_.meter().begin_call(*site.estimates, false);
+  try {
+    if (!is_small || !thread_.windows().try_call(*site.kernel, workspace::BlockKey(block_), call))
+      site.kernel->call(call);
+  } catch (...) {
+    thread_.meter().end_call();
+    thread_.fibers().fail_with_current_exception();
+    throw;
+  }
+  thread_.meter().end_call();
+  return result_.data();
+}
+
+std::byte* Calls::result_space(std::size_t size) {
+  thread_.fibers().check_size("a call's results", size);
+  const FiberState& fiber = thread_.fibers().state();
+  if (fiber.kind == FiberState::Kind::kCall) return fiber.batch->begin_result(fiber.position, size);
+  result_.resize(std::max(result_.size(), size));
+  return result_.data();
+}
+
+bool Calls::read_much() const {
+  return shipping_ == nullptr && last_site_ != nullptr && last_site_->estimates->reads.measured() &&
+         last_site_->estimates->reads.value() >= kManyReads;
+}
+
+Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
+                            std::size_t size) {
+  const int size_class = placement::size_class(size);
+  if (last_site_ != nullptr && last_site_->kernel == &kernel &&
+      last_site_->size_class == size_class)
+    return *last_site_;
+  Site& site = sites_[{&kernel, size_class}];
+  if (site.kernel == nullptr)
+    site = {&kernel, size_class, address_of(kernel), source,
+            &thread_.executor().site(kernel, size)};
+  last_site_ = &site;
+  return site;
+}
+
+void Calls::count(Site& site, const placement::Choice& choice, std::size_t size) {
+  SiteReport& report = site.report;
+  if (choice.kind == Kind::kShip || choice.kind == Kind::kShipToCopy) {
+    ++(choice.kind == Kind::kShip ? report.shipped : report.shipped_to_copy);
+    report.bytes_shipped += size;
+  } else {
+    ++(choice.kind == Kind::kHere ? report.here : report.fetched);
+  }
+  report.priced += choice.ship_ns > 0 ? 1 : 0;
+  report.ship_ns += choice.ship_ns;
+  report.fetch_ns += choice.fetch_ns;
+}
+
+void Calls::begin_slice() {
+  const Launch& launch = thread_.launch();
+  thread_.model().observe(launch.pieces() != nullptr ? launch.pieces()->progress() : 0.5,
+                          static_cast<double>(launch.host().backlog_ns));
+}
+
+bool Calls::has_enough_under_way() const {
+  if (last_site_ == nullptr) return false;
+  const auto nodes = static_cast<double>(thread_.launch().message().nodes.size());
+  return thread_.model().work_awaited_ns() >
+         std::max(kMostWorkAwaitedNs,
+                  kFewestCallsPerNode * nodes * last_site_->estimates->body_ns.value());
+}
+
+std::size_t Calls::result_bytes(const Batch& batch) {
+  return batch.fibers.count() *
+         static_cast<std::size_t>(batch.site->estimates->result_bytes.value());
+}
+
+// While iterations are held back, each reply lets a few start. Their calls wait for company, unless
+// the node would run out of work, or batches would shrink to single calls.
+bool Calls::send_all() {
+  const bool more_will_come = !thread_.cursor().is_exhausted();
+  bool sent = false;
+  for (auto& [kernel, site] : sites_) {
+    for (auto& [node, batch] : site.batches) {
+      if (batch.fibers.count() == 0 || (more_will_come && batch.requests > 0 && !batch.is_urgent))
+        continue;
+      send(batch);
+      sent = true;
+    }
+  }
+  return sent;
+}
+
+void Calls::send(Batch& batch) {
+  const std::size_t reply_bytes = result_bytes(batch);
+  ++batch.requests;
+  const bool is_nested = std::exchange(batch.is_urgent, false);
+  const RunCalls calls{thread_.launch().ref(), thread_.launch().host().self.node,
+                       batch.site->address,    static_cast<std::uint32_t>(batch.fibers.count()),
+                       batch.records.take(),   known_[{batch.node, is_nested}]};
+  thread_.replies().request<RunCalls>(
+      batch.node, calls,
+      {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
+      [this, &batch, is_nested, estimates = batch.site->estimates](RunCalls::Reply& reply) {
+        --batch.requests;
+        if (reply.given_up) {
+          thread_.launch().report(std::move(*reply.given_up));
+          return Answers{};
+        }
+        if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
+        if (reply.reads >= 0) estimates->reads.add(reply.reads);
+        estimates->result_bytes.add(static_cast<double>(
+            reply.records.size() / reply.offsets.size()));  // NOLINT(bugprone-integer-division)
+        for (const workspace::BlockKey& key : reply.read) thread_.reads().note(key, is_nested);
+        known_[{batch.node, is_nested}] = reply.known;
+        return Answers{.values = std::move(reply.records), .offsets = std::move(reply.offsets)};
+      });
+}
+
+void Calls::report(Outcome& outcome) {
+  for (auto& [key, site] : sites_) {
+    SiteReport report = std::exchange(site.report, {});
+    report.body_ns = site.estimates->body_ns.value() * static_cast<double>(report.calls());
+    report.reads = site.estimates->reads.value() * static_cast<double>(report.calls());
+    std::string name = fmt::format("{}:{}", site.source.file, site.source.line);
+    if (site.size_class > 0)
+      name += fmt::format(", from {} bytes of arguments", placement::least_size(site.size_class));
+    outcome.sites[name].add(report);
+  }
+}
+
+}  // namespace tarn::worker

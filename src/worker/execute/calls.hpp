@@ -1,0 +1,81 @@
+// One thread's `on` calls: where each runs, and the batches of those that are shipped.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "placement/model.hpp"
+#include "worker/execute/call_records.hpp"
+#include "worker/execute/fiber.hpp"
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+class ThreadScheduler;
+
+class Calls {
+ public:
+  explicit Calls(ThreadScheduler& thread) : thread_(thread) {}
+
+  // From a fiber, as their namesakes in detail.
+  std::byte* place_call(const detail::Kernel& kernel, const detail::Anchor& anchor,
+                        std::size_t size, const void* return_address);
+  const std::byte* ship_call();
+  std::byte* result_space(std::size_t size);
+  // Whether the latest read so much that their reads of one block, though mixed with others', are
+  // dense.
+  bool read_much() const;
+
+  // From the scheduler.
+  void begin_slice();
+  // Whether new iterations should wait, so that their calls are placed on newer facts.
+  bool has_enough_under_way() const;
+  void send_full() {
+    if (full_ != nullptr) send(*std::exchange(full_, nullptr));
+  }
+  bool send_all();
+  // Adds what has happened since the last report.
+  void report(Outcome& outcome);
+
+ private:
+  struct Site;
+  struct Batch {
+    Site* site = nullptr;
+    NodeId node{};
+    CallRecords records;
+    Parked fibers;
+    double load_ns = 0;
+    std::uint32_t requests = 0;  // On their way.
+    bool is_urgent = false;      // Another worker waits for one of its calls.
+  };
+  struct Site {
+    const detail::Kernel* kernel = nullptr;
+    int size_class = 0;
+    CodeAddress address;
+    detail::SourceLine source;
+    placement::Site* estimates = nullptr;
+    SiteReport report;
+    absl::node_hash_map<NodeId, Batch> batches;
+  };
+
+  std::byte* choose(Site& site, const View& view, const detail::Anchor& anchor, BlockNumber block,
+                    std::size_t size);
+  const std::byte* call_at_block();
+  Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
+  static void count(Site& site, const placement::Choice& choice, std::size_t size);
+  static std::size_t result_bytes(const Batch& batch);
+  void send(Batch& batch);
+
+  ThreadScheduler& thread_;
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, Site> sites_;
+  // Kept apart for batches with nested calls, whose reads go into this worker's log too.
+  absl::flat_hash_map<std::pair<NodeId, bool>, RunCalls::LogMark> known_;
+  Site* last_site_ = nullptr;
+  Batch* shipping_ = nullptr;  // Null for the call that a record came to make,
+  workspace::BlockKey block_;  // about this block.
+  std::vector<std::byte> arguments_;
+  std::vector<std::byte> result_;
+  Batch* full_ = nullptr;
+};
+
+}  // namespace tarn::worker

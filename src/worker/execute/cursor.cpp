@@ -1,0 +1,103 @@
+#include "worker/execute/cursor.hpp"
+
+#include <algorithm>
+
+namespace tarn::worker {
+
+Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
+  const Slot slot = array.spec.slot;
+  if (dense[slot]) return {};
+  Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
+  if (!space.ok()) return space.status();
+  dense[slot] = std::move(*space);
+  if (array.layout.is_cyclic()) return {};
+  const std::uint64_t shift = array.layout.shift_of(*block);
+  inlined[slot] = {
+      reinterpret_cast<std::uintptr_t>(dense[slot]->values()) - shift * array.element_size,
+      reinterpret_cast<std::uintptr_t>(dense[slot]->marks()) - shift};
+  return {};
+}
+
+std::optional<Piece> Cursor::next_piece() {
+  std::optional<Piece> piece = std::exchange(rest_, std::nullopt);
+  if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr)
+    piece = launch_.pieces()->next();
+  exhausted_ = !piece;
+  return piece;
+}
+
+std::optional<Piece> Cursor::take(Index most) {
+  // Cuts a piece short, and keeps the rest for later.
+  const auto cut = [this](Piece& piece, Index count) {
+    if (count >= piece.iterations.count) return;
+    rest_ = piece;
+    rest_->iterations.begin += count;
+    rest_->iterations.count -= count;
+    piece.iterations.count = count;
+  };
+  if (piece_ != nullptr) {
+    const Index left = std::exchange(after_row_, 0) + std::exchange(row_.count, 0);
+    started_ -= left;
+    cut(piece_->piece, piece_->piece.iterations.count - left);
+    leave_piece();
+  }
+  std::optional<Piece> piece = next_piece();
+  if (!piece) return std::nullopt;
+  cut(*piece, most);
+  started_ += piece->iterations.count;
+  return piece;
+}
+
+bool Cursor::open_next_piece() {
+  const std::optional<Piece> next = next_piece();
+  if (!next) return false;
+  started_ += next->iterations.count;
+
+  if (spare_.empty()) spare_.push_back(&pieces_.emplace_back());
+  piece_ = spare_.back();
+  spare_.pop_back();
+  if (!targets_ || targets_->block != next->block)
+    targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots);
+  piece_->piece = *next;
+  piece_->targets = targets_;
+  piece_->holders = 1;
+  const auto& [lattice, begin, count, listed] = next->iterations;
+  piece_->results.resize(
+      std::max(piece_->results.size(), count * value_size_ / sizeof(std::max_align_t) + 1));
+
+  constexpr int kLast = kMaxRank - 1;
+  index_ = lattice.at(begin);
+  row_ = {index_[kLast], std::min(count, lattice.count[kLast] - begin % lattice.count[kLast]),
+          lattice.step[kLast], reinterpret_cast<std::byte*>(piece_->results.data())};
+  after_row_ = count - row_.count;
+  return true;
+}
+
+bool Cursor::find_row() {
+  constexpr int kLast = kMaxRank - 1;
+  if (row_.count == 0) {
+    if (after_row_ == 0) return false;
+    const detail::Lattice& lattice = piece_->piece.iterations.lattice;
+    for (int a = kLast - 1; a >= 0; --a) {
+      index_[a] += lattice.step[a];
+      if (index_[a] < lattice.first[a] + lattice.count[a] * lattice.step[a]) break;
+      index_[a] = lattice.first[a];
+    }
+    row_.first = lattice.first[kLast];
+    row_.count = std::min(after_row_, lattice.count[kLast]);
+    after_row_ -= row_.count;
+  }
+  detail::context.index = {index_[0], index_[1], index_[2], row_.first};
+  return !follows_failure();
+}
+
+OpenPiece* Cursor::take_ended() {
+  if (ended_.empty()) return nullptr;
+  OpenPiece* piece = ended_.back();
+  ended_.pop_back();
+  piece->targets.reset();
+  spare_.push_back(piece);
+  return piece;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,98 @@
+// Walks a thread through a loop's pieces, row by row.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+// Where the iterations in one block write their own elements, by slot.
+struct BlockTargets {
+  BlockTargets(std::optional<BlockNumber> number, Slot slots)
+      : block(number), inlined(slots), dense(slots) {}
+
+  // Makes sure of the space for an array that is laid out like the loop. It may wait for the disk.
+  Status open(Launch& launch, const workspace::OpenArray& array);
+
+  std::optional<BlockNumber> block;
+  std::vector<detail::Target> inlined;
+  std::vector<std::optional<workspace::DenseWrites>> dense;
+};
+
+// A piece with iterations that have not ended.
+struct OpenPiece {
+  Piece piece;
+  std::shared_ptr<BlockTargets> targets;
+  std::vector<std::max_align_t> results;  // A reduction's values.
+  Index holders = 0;  // Its suspended iterations, and the cursor while it is there.
+};
+
+class Cursor {
+ public:
+  explicit Cursor(Launch& launch) : launch_(launch), value_size_(launch.kernel().value_size) {}
+
+  // Null between pieces.
+  OpenPiece* piece() const { return piece_; }
+  bool open_next_piece();
+  bool is_exhausted() const { return exhausted_; }
+  // For when the launch may have more pieces.
+  void look_again() { exhausted_ = false; }
+  // Gives up to `most` of the next iterations, for someone else to run.
+  std::optional<Piece> take(Index most);
+  // About how many it has started or given.
+  Index started() const { return started_ - after_row_ - row_.count; }
+
+  // Moves to iterations that have still to run, and sets Context::index for them. False at the
+  // piece's end.
+  bool find_row();
+  const detail::Row& row() const { return row_; }
+  // Moves past some of that row.
+  void skip(Index count) {
+    row_.first += count * row_.step;
+    row_.count -= count;
+    row_.results += count * value_size_;
+  }
+  // Moves past the iteration in Context::index.
+  void finish_iteration() { skip(done_in_row() + 1); }
+  // Whether the iteration in Context::index need not run.
+  bool follows_failure() const {
+    return launch_.has_failed() && launch_.pieces()->layout().position_of(detail::context.index) >=
+                                       launch_.lowest_failure();
+  }
+  void leave_piece() { release(*std::exchange(piece_, nullptr)); }
+
+  void release(OpenPiece& piece) {
+    if (--piece.holders == 0) ended_.push_back(&piece);
+  }
+  // A piece whose iterations have all ended, or null. It is valid until the next is opened.
+  OpenPiece* take_ended();
+  bool has_open_pieces() const { return spare_.size() < pieces_.size(); }
+
+ private:
+  std::optional<Piece> next_piece();
+  Index done_in_row() const {
+    const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
+    return row_.step == 1 ? distance : distance / row_.step;
+  }
+
+  Launch& launch_;
+  const std::size_t value_size_;
+  std::list<OpenPiece> pieces_;
+  std::vector<OpenPiece*> ended_;
+  std::vector<OpenPiece*> spare_;
+  std::shared_ptr<BlockTargets> targets_;
+  std::optional<Piece> rest_;  // Of a piece that was cut short.
+  Index started_ = 0;
+  bool exhausted_ = false;
+
+  OpenPiece* piece_ = nullptr;
+  Point4 index_{};  // Its last axis is in `row_`.
+  detail::Row row_;
+  Index after_row_ = 0;  // The iterations left in the piece.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,102 @@
+#include "worker/execute/dense_rows.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "tarn/detail/vectors.hpp"
+#include "worker/execute/frames.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+
+constexpr int kLast = kMaxRank - 1;
+constexpr Index kWidestMargin = 64;
+constexpr Index kWorthwhile = 16;  // Iterations that pay for leaving a row.
+constexpr Index kLongestPause = Index{1} << 16;
+
+[[gnu::noipa]] bool call_with_exit(void** exit, const Launch& launch, Index count, void* results) {
+  if (__builtin_setjmp(exit) != 0) return false;
+  launch.kernel().run_dense_row(launch.state(), count, results);
+  return true;
+}
+
+bool has_vectors() {
+#ifdef __x86_64__
+  static const bool kHas = detail::vector_level() > 0;
+  return kHas;
+#else
+  return true;
+#endif
+}
+
+}  // namespace
+
+DenseRows::DenseRows(const Launch& launch) : launch_(launch) {
+  if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors()) give_up();
+}
+
+Index DenseRows::run(Cursor& cursor) {
+  const detail::Row& row = cursor.row();
+  if (!examined_) attempt(0, nullptr);
+  if (row.step != 1) give_up();
+  if (pause_ > 0) return std::min(pause_, row.count);
+  const detail::Lattice& lattice = cursor.piece()->piece.iterations.lattice;
+  const Index begin = lattice.first[kLast] + before_;
+  const Index end = lattice.first[kLast] + lattice.count[kLast] - after_;
+  if (row.first < begin) return std::min(begin - row.first, row.count);
+  if (row.first >= end) return row.count;
+
+  for (Index count = std::min(end - row.first, row.count);;) {
+    const Index first = row.first;
+    const Index margins = before_ + after_;
+    const Index done = attempt(count, row.results) ? count : exit_.at - first;
+    cursor.skip(done);
+    if (done >= kWorthwhile) next_pause_ = 1;
+    if (done == count) return row.first == end ? row.count : 0;
+    count = cut_for(exit_, first, count) - done;
+    if (before_ + after_ > margins) return 0;
+    if (count < kShortestRow) break;
+    context.index[kLast] = row.first;
+  }
+  pause_ = std::exchange(next_pause_, std::min(2 * next_pause_, kLongestPause));
+  return 0;
+}
+
+bool DenseRows::attempt(Index count, std::byte* results) {
+  // Any access that the compiler has left in its general form goes to the runtime, which refuses
+  // it.
+  context.written = ~std::uint64_t{0};
+  const bool ended = call_with_exit(jump_.data(), launch_, count, results);
+  context.written = 0;
+  return ended;
+}
+
+// How many of the iterations that were tried would not have left in that way.
+Index DenseRows::cut_for(const Exit& exit, Index first, Index count) {
+  const View* view = launch_.view(exit.slot);
+  if (view == nullptr) return 0;
+  if (exit.distance < 0 && exit.distance >= -kWidestMargin)
+    before_ = std::max(before_, -exit.distance);
+  if (exit.distance <= kWidestMargin) after_ = std::max(after_, exit.distance);
+
+  const catalog::LayoutSpec& spec = view->array->spec.layout;
+  const auto read = static_cast<Index>(static_cast<std::uint64_t>(first) + exit.distance);
+  if (read < 0 || read >= spec.extents[kLast]) return 0;
+  const Index fitting =
+      std::min(spec.block[kLast] - read % spec.block[kLast], spec.extents[kLast] - read);
+  return fitting < count ? fitting : 0;
+}
+
+void DenseRows::leave_row(Index at, Slot slot, Index distance) {
+  exit_ = {at, slot, distance};
+  __builtin_longjmp(jump_.data(), 1);
+}
+
+void DenseRows::examine(const void* return_address) {
+  TARN_CHECK(!std::exchange(examined_, true));  // Or a version that ruled itself out has been run.
+  if (!is_bare_frame(return_address, reinterpret_cast<const void*>(&call_with_exit))) give_up();
+}
+
+}  // namespace tarn::worker

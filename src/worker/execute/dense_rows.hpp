@@ -1,0 +1,54 @@
+// Runs as much of a thread's rows as it can in the kernel's dense version, and learns from each
+// time that it is left which iterations to give to the general one.
+#pragma once
+
+#include <array>
+#include <limits>
+
+#include "worker/execute/cursor.hpp"
+
+namespace tarn::worker {
+
+class DenseRows {
+ public:
+  explicit DenseRows(const Launch& launch);
+
+  // Whether the next `count` iterations go to the general version without more ado.
+  bool skips(Index count) const { return count < kShortestRow || count <= pause_; }
+  // The general version has run these to the end. So a pause lasts while its reads still miss.
+  void note_general(Index count) { pause_ = std::max<Index>(pause_ - count, 0); }
+  // On a fiber. Moves the cursor past what it runs of the cursor's row, and returns how many of the
+  // next iterations the general version must run.
+  Index run(Cursor& cursor);
+  // For a body that has failed. The general version then meets the failure, at its true index.
+  void give_up() { pause_ = kForEver; }
+
+  // As their namesakes in detail::dense.
+  [[noreturn]] void leave_row(Index at, Slot slot, Index distance);
+  void examine(const void* return_address);
+
+ private:
+  static constexpr Index kShortestRow = 8;
+  static constexpr Index kForEver = std::numeric_limits<Index>::max();
+
+  struct Exit {
+    Index at = 0;
+    Slot slot = detail::kNoSlot;
+    Index distance = 0;
+  };
+
+  bool attempt(Index count, std::byte* results);
+  Index cut_for(const Exit& exit, Index first, Index count);
+
+  const Launch& launch_;
+  std::array<void*, 5> jump_{};  // For __builtin_setjmp.
+  bool examined_ = false;
+  Exit exit_;
+  Index pause_ = 0;  // Iterations until the next try.
+  Index next_pause_ = 1;
+  // How far bodies read along the row, and so into other blocks from the ends of this one's.
+  Index before_ = 0;
+  Index after_ = 0;
+};
+
+}  // namespace tarn::worker

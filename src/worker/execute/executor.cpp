@@ -1,0 +1,67 @@
+#include "worker/execute/executor.hpp"
+
+#include <algorithm>
+
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+
+Executor::Executor() {
+  std::thread([this] { work(); }).detach();
+}
+
+void Executor::start(std::shared_ptr<Launch> launch, bool first) {
+  enqueue([this, launch = std::move(launch), first] {
+    launches_.push_back(std::make_shared<ThreadScheduler>(*this, launch, first));
+  });
+}
+
+void Executor::post(std::shared_ptr<Launch> launch, std::function<void(ThreadScheduler&)> task) {
+  enqueue([this, launch = std::move(launch), task = std::move(task)] {
+    const auto found = std::ranges::find_if(
+        launches_, [&](const auto& part) { return &part->launch() == launch.get(); });
+    if (found != launches_.end() && !launch->is_over()) task(**found);
+  });
+}
+
+void Executor::wake() {
+  enqueue([] {});
+}
+
+void Executor::enqueue(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    has_tasks_ = true;
+  }
+  posted_.notify_one();
+}
+
+void Executor::work() {
+  pthread_setname_np(pthread_self(), ambient::kThreadName);
+  PinnedBlocks::take_seat();
+  Fibers fibers;
+  fibers_ = &fibers;
+  bool busy = false;
+  while (true) {
+    if (!busy || has_tasks_) run_tasks(!busy);
+    std::erase_if(launches_, [](const auto& part) { return part->launch().is_over(); });
+    busy = false;
+    for (const auto& part : launches_) busy |= part->advance();
+  }
+}
+
+void Executor::run_tasks(bool wait) {
+  std::unique_lock lock(mutex_);
+  if (wait) {
+    is_working_ = false;
+    posted_.wait(lock, [this] { return !tasks_.empty(); });
+    is_working_ = true;
+  }
+  const std::vector<Task> tasks = std::exchange(tasks_, {});
+  has_tasks_ = false;
+  lock.unlock();
+  for (const Task& task : tasks) task();
+}
+
+}  // namespace tarn::worker

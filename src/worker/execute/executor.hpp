@@ -1,0 +1,62 @@
+// One thread that runs bodies. It takes turns among launches, so that none waits for another to
+// end.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "placement/model.hpp"
+#include "worker/execute/fiber.hpp"
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+class ThreadScheduler;
+
+// It lasts as long as the process.
+class Executor {
+ public:
+  Executor();
+
+  // Any thread may call these. `task` is given this thread's part of the launch, unless that is
+  // over.
+  void start(std::shared_ptr<Launch> launch, bool first);
+  void post(std::shared_ptr<Launch> launch, std::function<void(ThreadScheduler&)> task);
+  void wake();
+  // If not, it will run no body of a launch that is over now.
+  bool is_working() const { return is_working_; }
+
+  // For its own thread.
+  Fibers& fibers() const { return *fibers_; }
+  placement::Links& links() { return links_; }
+  std::uint64_t random() { return random_(); }
+  placement::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
+    return sites_[{&kernel, placement::size_class(call_bytes)}];
+  }
+
+ private:
+  void enqueue(Task task);
+  [[noreturn]] void work();
+  void run_tasks(bool wait);
+
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::vector<Task> tasks_;
+  std::atomic<bool> has_tasks_ = false;
+  std::atomic<bool> is_working_ = false;
+
+  Fibers* fibers_ = nullptr;
+  placement::Links links_;
+  std::mt19937_64 random_{std::random_device{}()};
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;
+  std::vector<std::shared_ptr<ThreadScheduler>> launches_;
+};
+
+}  // namespace tarn::worker

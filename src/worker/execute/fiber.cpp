@@ -1,0 +1,246 @@
+#include "worker/execute/fiber.hpp"
+
+#include <execinfo.h>
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/context/detail/fcontext.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <mutex>
+#include <new>
+
+#include "base/check.hpp"
+#include "worker/ambient/ambient.hpp"
+#include "worker/globals/globals.hpp"
+
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.
+extern "C" int __sigaction(int, const struct sigaction*, struct sigaction*) noexcept;
+constexpr auto kSetHandler = __sigaction;
+#else
+constexpr auto kSetHandler = sigaction;
+#endif
+
+namespace tarn::worker {
+namespace {
+
+using boost::context::detail::jump_fcontext;
+using boost::context::detail::make_fcontext;
+using boost::context::detail::transfer_t;
+
+// One mapping holds, from the bottom: the signal handler's stack, a guard, and the fibers' stack.
+constexpr std::size_t kSignalStackBytes = std::size_t{256} << 10;
+
+// A program's own frames touch each page, and so meet any guard. A library's may not, so the guard
+// is larger than any local array that could be of use. It takes addresses, but no memory.
+std::size_t mapping_bytes() {
+  static const std::size_t kGuardBytes = [] {
+    rlimit addresses{};
+    getrlimit(RLIMIT_AS, &addresses);
+    return std::bit_floor(
+        std::clamp<rlim_t>(addresses.rlim_cur / 1024, 64 << 20, rlim_t{16} << 30));
+  }();
+  return kSignalStackBytes + kGuardBytes + kBodyStackBytes;
+}
+
+constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
+constexpr std::size_t kHeaderBytes = 16;  // Holds a parked stack's size, and keeps it aligned.
+
+struct Stack {
+  const void* bottom = nullptr;
+  std::size_t size = 0;
+};
+
+// AddressSanitizer clears its marks from frames that a throw skips only if it knows which stack is
+// in use. Returns the one that it knew before.
+Stack tell_sanitizer([[maybe_unused]] Stack next) {
+  Stack previous;
+#ifdef __SANITIZE_ADDRESS__
+  void* fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&fake_stack, next.bottom, next.size);
+  __sanitizer_finish_switch_fiber(fake_stack, &previous.bottom, &previous.size);
+#endif
+  return previous;
+}
+
+}  // namespace
+
+struct alignas(16) Parked::Chunk {
+  Chunk* next = nullptr;
+  std::size_t capacity = 0;
+  std::size_t begin = 0;
+  std::size_t end = 0;
+
+  std::byte* data() { return reinterpret_cast<std::byte*>(this + 1); }
+
+  // The last freed is the first reused, while it is still in cache.
+  [[gnu::tls_model("initial-exec")]] static inline thread_local Chunk* spare = nullptr;
+  [[gnu::tls_model("initial-exec")]] static inline thread_local std::size_t bytes_in_use = 0;
+
+  static Chunk* make(std::size_t size) {
+    const std::size_t capacity = std::max(size, kChunkBytes);
+    bytes_in_use += capacity;
+    void* memory =
+        capacity == kChunkBytes && spare != nullptr ? std::exchange(spare, spare->next) :
+                                                    operator new(sizeof(Chunk) + capacity);
+    return new (memory) Chunk{.capacity = capacity};
+  }
+
+  // Returns the next.
+  Chunk* release() {
+    bytes_in_use -= capacity;
+    Chunk* following = next;
+    if (capacity == kChunkBytes) {
+      next = std::exchange(spare, this);
+    } else {
+      operator delete(this);
+    }
+    return following;
+  }
+};
+
+Parked& Parked::operator=(Parked&& other) noexcept {
+  std::swap(oldest_, other.oldest_);
+  std::swap(newest_, other.newest_);
+  std::swap(count_, other.count_);
+  return *this;
+}
+
+Parked::~Parked() {
+  while (oldest_ != nullptr) oldest_ = oldest_->release();
+}
+
+struct Fibers::Switch {
+  [[gnu::tls_model("initial-exec")]] static inline thread_local Fibers* current = nullptr;
+
+  static void enter(transfer_t from) {
+    Fibers& fibers = *current;
+    fibers.scheduler_ = from.fctx;
+    fibers.entry_(fibers.argument_);
+  }
+
+  // A crash in a body ends only its fiber. Any other is the runtime's, and ends the process.
+  static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+    if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
+    if (signal == SIGSEGV && globals::resume_after_fault(info->si_addr, is_on_fiber())) return;
+    Fibers* fibers = current;
+    if (!is_on_fiber()) {
+      std::signal(signal, SIG_DFL);
+      std::array<void*, 12> frames{};
+      backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+      std::raise(signal);
+      return;
+    }
+    const auto* address = static_cast<const std::byte*>(info->si_addr);
+    fibers->crash_ = {signal, address,
+                      signal == SIGSEGV && address >= fibers->mapping_ && address < fibers->top_};
+    fibers->leave(Ending::kCrashed);
+  }
+
+  static void catch_crashes() {
+    struct sigaction action {};
+    action.sa_sigaction = on_signal;
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
+    for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP})
+      kSetHandler(signal, &action, nullptr);
+  }
+};
+
+Fibers::Fibers()
+    : mapping_(static_cast<std::byte*>(mmap(nullptr, mapping_bytes(), PROT_NONE,
+                                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
+      top_(mapping_ + mapping_bytes()) {
+  TARN_CHECK(mapping_ != MAP_FAILED);
+  TARN_CHECK(mprotect(mapping_, kSignalStackBytes, PROT_READ | PROT_WRITE) == 0);
+  TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes, PROT_READ | PROT_WRITE) == 0);
+  const stack_t signal_stack{.ss_sp = mapping_, .ss_flags = 0, .ss_size = kSignalStackBytes};
+  TARN_CHECK(sigaltstack(&signal_stack, nullptr) == 0);
+  Switch::current = this;
+  Switch::catch_crashes();
+}
+
+Fibers::~Fibers() {
+  Switch::current = nullptr;
+  const stack_t none{.ss_sp = nullptr, .ss_flags = SS_DISABLE, .ss_size = 0};
+  sigaltstack(&none, nullptr);
+  munmap(mapping_, mapping_bytes());
+}
+
+bool Fibers::is_on_fiber() {
+  return Switch::current != nullptr && Switch::current->scheduler_ != nullptr;
+}
+
+std::size_t Fibers::parked_bytes() { return Parked::Chunk::bytes_in_use; }
+
+Fibers::Ending Fibers::start(void (*entry)(void*), void* argument) {
+  entry_ = entry;
+  argument_ = argument;
+  return run(make_fcontext(top_, kBodyStackBytes, Switch::enter), nullptr);
+}
+
+Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
+  Parked::Chunk& chunk = *parked.oldest_;
+  const std::byte* record = chunk.data() + chunk.begin;
+  std::size_t size = 0;
+  std::memcpy(&size, record, sizeof size);
+  std::memcpy(top_ - size, record + kHeaderBytes, size);
+  chunk.begin += kHeaderBytes + size;
+  --parked.count_;
+  if (chunk.begin == chunk.end) {
+    parked.oldest_ = chunk.release();
+    if (parked.oldest_ == nullptr) parked.newest_ = nullptr;
+  }
+  return run(top_ - size, value);
+}
+
+Fibers::Ending Fibers::run(void* fiber, const void* value) {
+  const Stack own = tell_sanitizer({top_ - kBodyStackBytes, kBodyStackBytes});
+  const auto* bottom =
+      static_cast<const std::byte*>(jump_fcontext(fiber, const_cast<void*>(value)).fctx);
+  scheduler_ = nullptr;
+  tell_sanitizer(own);
+  if (ending_ == Ending::kCrashed) bottom = top_ - kBodyStackBytes;
+  ASAN_UNPOISON_MEMORY_REGION(bottom, top_ - bottom);
+  if (ending_ == Ending::kSuspended) park(bottom);
+  return ending_;
+}
+
+void Fibers::park(const std::byte* bottom) {
+  Parked& parked = *parking_;
+  const auto size = static_cast<std::size_t>(top_ - bottom);
+  Parked::Chunk* chunk = parked.newest_;
+  if (chunk == nullptr || chunk->end + kHeaderBytes + size > chunk->capacity) {
+    Parked::Chunk* fresh = Parked::Chunk::make(kHeaderBytes + size);
+    (chunk == nullptr ? parked.oldest_ : chunk->next) = fresh;
+    parked.newest_ = chunk = fresh;
+  }
+  std::byte* record = chunk->data() + chunk->end;
+  std::memcpy(record, &size, sizeof size);
+  std::memcpy(record + kHeaderBytes, bottom, size);
+  chunk->end += kHeaderBytes + size;
+  ++parked.count_;
+}
+
+const void* Fibers::suspend(Parked& into) {
+  parking_ = &into;
+  ending_ = Ending::kSuspended;
+  const transfer_t back = jump_fcontext(scheduler_, nullptr);
+  scheduler_ = back.fctx;
+  return back.data;
+}
+
+void Fibers::finish() { leave(Ending::kFinished); }
+
+void Fibers::leave(Ending ending) {
+  ending_ = ending;
+  jump_fcontext(scheduler_, nullptr);
+  __builtin_unreachable();
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,75 @@
+#include "worker/execute/incoming.hpp"
+
+namespace tarn::worker {
+
+Incoming::Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel,
+                   std::uint32_t count, Buffer records, std::function<void(RunCalls::Reply)> reply)
+    : launch_(std::move(launch)),
+      kernel_(kernel),
+      records_(std::move(records)),
+      arrived_(launch_->host().loop.now()),
+      reply_(std::move(reply)),
+      offsets_(count) {
+  for (const std::byte* next = records_.data(); calls_.size() < count;
+       next = CallRecord(next).end())
+    calls_.push_back(next);
+}
+
+Incoming::~Incoming() {
+  launch_->host().backlog_ns -= expected_ns_;
+  if (reply_) reply_({.given_up = launch_->why_over()});
+}
+
+void Incoming::expect(double body_ns) {
+  expected_ns_ = static_cast<std::int64_t>(body_ns * static_cast<double>(offsets_.size()));
+  launch_->host().backlog_ns += expected_ns_;
+}
+
+std::byte* Incoming::begin_result(std::uint32_t position, std::size_t size) {
+  offsets_[position] = results_.size();
+  return results_.begin({.size = static_cast<std::uint32_t>(size)});
+}
+
+bool Incoming::end(std::uint32_t position) {
+  if (const auto failed = failures_.empty() ? failures_.end() : failures_.find(position);
+      failed != failures_.end()) {
+    const Failure& failure = failed->second;
+    offsets_[position] = results_.size();
+    std::byte* cause = results_.begin(
+        {.state = failure.crashed ? CallHeader::State::kCrashed : CallHeader::State::kFailed,
+         .size = static_cast<std::uint32_t>(failure.cause.size())});
+    std::memcpy(cause, failure.cause.data(), failure.cause.size());
+  }
+  return ++ended_ == offsets_.size();
+}
+
+void Incoming::reply(const placement::Site& site) {
+  const auto known = [](const placement::Average& average) {
+    return average.measured() ? static_cast<float>(average.value()) : -1;
+  };
+  launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
+  std::exchange(reply_, nullptr)({launch_->load_since(arrived_), known(site.body_ns),
+                                  known(site.reads), offsets_, results_.take()});
+}
+
+void CallQueue::add(Incoming& batch) {
+  for (std::uint32_t position = 0; position < batch.count(); ++position) {
+    const CallHeader header = batch.call(position).header;
+    std::vector<Call>& calls = by_block_[{header.slot, header.block}];
+    if (calls.empty()) order_.emplace_back(header.slot, header.block);
+    calls.push_back({&batch, position});
+  }
+}
+
+std::optional<CallQueue::Call> CallQueue::take() {
+  if (current_.empty()) {
+    if (order_.empty()) return std::nullopt;
+    current_ = std::move(by_block_.extract(order_.front()).mapped());
+    order_.pop_front();
+  }
+  const Call call = current_.back();
+  current_.pop_back();
+  return call;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,205 @@
+#include "worker/execute/iteration_writes.hpp"
+
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+using detail::Write;
+using layout::Place;
+using Kind = FiberState::Kind;
+
+constexpr std::size_t kLoggedWrites = 512;
+
+}  // namespace
+
+IterationWrites::IterationWrites(ThreadScheduler& thread)
+    : thread_(thread),
+      launch_(thread.launch()),
+      fiber_(thread.fibers().state()),
+      most_own_writes_(launch_.workspace().most_own_writes()),
+      may_increment_(launch_.message().slots) {}
+
+void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
+  const View& view = thread_.fibers().checked_view(slot, index);
+  const Place place = view.array->layout.place_of(index);
+  if (index != context.index) return own_writes(slot).assign(slot, place, value);
+  const bool is_first = (context.written & bit_of(slot)) == 0;
+  if (is_first && own_element(view, place, true).value == nullptr &&
+      context.targets[slot].is_logged && log(*view.array, place, Write::Kind::kAssignment, value))
+    return;
+  assign(view, place, value);
+}
+
+void IterationWrites::assign(const View& view, Place place, Bits value) {
+  const Slot slot = view.array->spec.slot;
+  take_back_logged();
+  const OwnElement own = is_listed(slot, place) ? OwnElement{} : own_element(view, place, true);
+  if (own.value == nullptr) return own_writes(slot).assign(slot, place, value);
+  view.array->store(own.value, 0, value);
+  *own.mark = detail::Mark::kWritten;
+  context.written |= bit_of(slot);
+}
+
+void IterationWrites::add(Slot slot, const Point4& index, Bits increment) {
+  const workspace::OpenArray& array = *thread_.fibers().checked_view(slot, index).array;
+  const Place place = array.layout.place_of(index);
+  may_increment_[slot] = detail::Mark::kWritten;
+  if (!log(array, place, Write::Kind::kIncrement, increment))
+    own_writes(slot).add(array, place, workspace::term_of(array.spec.type, increment));
+}
+
+// False if the iteration may not use the log, or has had its share of it.
+bool IterationWrites::log(const workspace::OpenArray& array, Place place, Write::Kind kind,
+                          Bits bits) {
+  detail::WriteLog& log = context.log;
+  if (fiber_.kind >= Kind::kFold || log.own >= kLoggedWrites / 2) return false;
+  if (log_.empty()) {
+    log_.resize(kLoggedWrites);
+    open_log();
+  }
+  if (log.next == log.end) drain_log();
+  log.add({array.spec.slot, kind, static_cast<std::uint32_t>(place.block),
+           place.offset + workspace::low_shift(array, place.block), bits});
+  context.written |= bit_of(array.spec.slot);
+  return true;
+}
+
+Bits IterationWrites::read(const View& view, Place place) {
+  thread_.fibers().check_may_wait();
+  if (fiber_.sample != nullptr) ++fiber_.sample->reads;
+  take_back_logged();
+  const auto beneath = [&] {
+    const OwnElement own = own_element(view, place, false);
+    return own.is_assigned() ? view.array->load(own.value, 0) : thread_.reads().read(view, place);
+  };
+  return fiber_.writes != nullptr ? fiber_.writes->read(*view.array, place, beneath) : beneath();
+}
+
+bool IterationWrites::has_written() {
+  take_back_logged();
+  for (Slot slot = 0; slot < launch_.message().slots; ++slot) {
+    const View* view = launch_.view(slot);
+    if (view != nullptr && view->array->layout.contains(context.index) &&
+        has_written(*view, view->array->layout.place_of(context.index)))
+      return true;
+  }
+  return fiber_.writes != nullptr && !fiber_.writes->entries().empty();
+}
+
+void IterationWrites::open_log() {
+  context.log = {log_.data(), log_.data() + (fiber_.kind < Kind::kFold ? log_.size() : 0),
+                 may_increment_.data()};
+}
+
+void IterationWrites::close_log() {
+  // A shipped call that has any left has failed.
+  if (fiber_.kind == Kind::kCall) context.log.next -= context.log.own;
+  context.log.own = 0;
+  if (context.log.next != log_.data()) drain_log();
+  context.log = {};
+}
+
+// All but the running iteration's.
+void IterationWrites::drain_log() {
+  detail::WriteLog& log = context.log;
+  Write* own = log.next - log.own;
+  RecordOutbox& records = thread_.record_outbox();
+  for (const Write& write : std::span(log_.data(), own)) {
+    write.kind == Write::Kind::kIncrement ? outbox_.add(write, launch_.workspace())
+                                          : records.add_write(write);
+  }
+  log.next = std::copy(own, log.next, log_.data());
+}
+
+void IterationWrites::take_back() {
+  detail::WriteLog& log = context.log;
+  const std::uint64_t count = std::exchange(log.own, 0);
+  log.next -= count;
+  for (const Write& write : std::span(log.next, count)) {
+    const workspace::OpenArray& array = *launch_.view(write.slot)->array;
+    const Place place{write.block, write.place - workspace::low_shift(array, write.block)};
+    workspace::OwnWrites& writes = own_writes(write.slot);
+    write.kind == Write::Kind::kIncrement
+        ? writes.add(array, place, workspace::term_of(array.spec.type, write.bits))
+        : writes.assign(write.slot, place, write.bits);
+  }
+}
+
+workspace::OwnWrites& IterationWrites::own_writes(Slot slot) {
+  thread_.fibers().check_may_wait();
+  take_back_logged();
+  context.written |= bit_of(slot);
+  context.attention = true;
+  if (fiber_.writes == nullptr) fiber_.writes = own_writes_.take();
+  if (fiber_.writes->entries().size() > most_own_writes_) [[unlikely]]
+    thread_.fibers().refuse(
+        fmt::format("one iteration may write at most {} elements here. Spread them over a forall",
+                    most_own_writes_));
+  return *fiber_.writes;
+}
+
+IterationWrites::OwnElement IterationWrites::own_element(const View& view, Place place,
+                                                         bool create) {
+  if (fiber_.kind > Kind::kIteration || fiber_.piece == nullptr) return {};
+  const workspace::OpenArray& array = *view.array;
+  BlockTargets& targets = *fiber_.piece->targets;
+  const std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
+  if (targets.block != place.block) return {};
+  if (!dense && (!create || array.spec.layout != launch_.pieces()->layout().spec())) return {};
+  if (!dense && thread_.reads().route(view, place.block).home != launch_.host().self.node) {
+    targets.inlined[array.spec.slot].is_logged = !array.layout.is_cyclic();
+    return {};
+  }
+  const Place own = array.layout.place_of(context.index);
+  if (own.block != place.block || own.offset != place.offset) return {};
+  if (!targets.open(launch_, array).ok()) thread_.fibers().quit();
+  return {dense->values() + place.offset * array.element_size, dense->marks() + place.offset};
+}
+
+void IterationWrites::export_to(CallRecords& records) {
+  take_back_logged();
+  if (context.written == 0) return;
+  for (Slot slot = 0; fiber_.kind != Kind::kCall && slot < launch_.message().slots; ++slot) {
+    const View* view = (context.written & bit_of(slot)) != 0 ? launch_.view(slot) : nullptr;
+    if (view == nullptr || !view->array->layout.contains(context.index)) continue;
+    const Place place = view->array->layout.place_of(context.index);
+    if (const OwnElement own = own_element(*view, place, false); own.is_assigned())
+      records.add({slot, place, view->array->load(own.value, 0)});
+  }
+  if (fiber_.writes == nullptr) return;
+  for (const auto& entry : fiber_.writes->entries()) records.add(entry);
+}
+
+void IterationWrites::import_from(const CallRecord& record) {
+  record.for_each_write([this](Slot slot, Place place, bool is_term, Bits bits) {
+    const View& view = *launch_.view(slot);
+    is_term ? own_writes(slot).add(*view.array, place, bits) : assign(view, place, bits);
+  });
+}
+
+void IterationWrites::pass_on(Index iteration) {
+  if (fiber_.writes == nullptr) return;
+  for (const auto& entry : fiber_.writes->entries())
+    outbox_.add(*launch_.view(entry.slot)->array, entry, iteration);
+  release_own_writes();
+}
+
+void IterationWrites::release_own_writes() {
+  fiber_.writes->clear();
+  own_writes_.give(std::exchange(fiber_.writes, nullptr));
+}
+
+void IterationWrites::send_if_full() {
+  if (outbox_.is_full(launch_.working_bytes() / (launch_.is_paging() ? 4 : 1))) send_all();
+}
+
+bool IterationWrites::send_all() {
+  std::vector<workspace::BlockWrites> writes = outbox_.take();
+  if (writes.empty() || launch_.has_failed()) return false;
+  launch_.exchange().send(std::move(writes), thread_.outcome());
+  return true;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,91 @@
+// The running iteration's writes, and one thread's on their way to their homes.
+//
+// An iteration assigns its own element of an array that is laid out like the loop in place, if this
+// is the block's home. If not, that assignment goes to a log that all iterations share, as their
+// increments do. It takes these back if it looks at them or is suspended. All its other writes wait
+// in its OwnWrites until it ends.
+#pragma once
+
+#include "worker/execute/body_fibers.hpp"
+#include "worker/execute/call_records.hpp"
+#include "worker/execute/pool.hpp"
+#include "worker/workspace/outbox.hpp"
+
+namespace tarn::worker {
+
+inline std::uint64_t bit_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
+
+class IterationWrites {
+ public:
+  explicit IterationWrites(ThreadScheduler& thread);
+
+  // From a fiber.
+  void assign(Slot slot, const Point4& index, Bits value);
+  void add(Slot slot, const Point4& index, Bits increment);
+  // An element of an array that the iteration may have written.
+  Bits read(const View& view, layout::Place place);
+  // Whether the iteration has written that element, or any. Context::written may say so when it has
+  // not. The first leaves out what is in the log.
+  bool has_written(const View& view, layout::Place place) {
+    return is_listed(view.array->spec.slot, place) || own_element(view, place, false).is_assigned();
+  }
+  bool has_written();
+  // Moves the iteration's from the log to its OwnWrites.
+  void take_back_logged() {
+    if (detail::context.log.own > 0) take_back();
+  }
+  // They go with a shipped call, and come back with its result.
+  void export_to(CallRecords& records);
+  void import_from(const CallRecord& record);
+  // Ends the iteration's OwnWrites, one way or the other.
+  void pass_on(Index iteration);
+  void drop_unlogged() {
+    if (fiber_.writes != nullptr) [[unlikely]]
+      release_own_writes();
+  }
+  // Undoes all but what was written in place.
+  void drop_all() {
+    detail::context.log.next -= std::exchange(detail::context.log.own, 0);
+    drop_unlogged();
+  }
+
+  // Around each run of a fiber.
+  void open_log();
+  void close_log();
+
+  // From the scheduler.
+  void send_if_full();
+  bool send_all();
+
+ private:
+  // Where an iteration assigns its own element in place. Both are null if it can't.
+  struct OwnElement {
+    std::byte* value = nullptr;
+    detail::Mark* mark = nullptr;
+
+    bool is_assigned() const { return mark != nullptr && *mark == detail::Mark::kWritten; }
+  };
+
+  bool is_listed(Slot slot, layout::Place place) const {
+    return fiber_.writes != nullptr && fiber_.writes->find(slot, place) != nullptr;
+  }
+  void assign(const View& view, layout::Place place, Bits value);
+  bool log(const workspace::OpenArray& array, layout::Place place, detail::Write::Kind kind,
+           Bits bits);
+  void drain_log();
+  void take_back();
+  workspace::OwnWrites& own_writes(Slot slot);
+  void release_own_writes();
+  OwnElement own_element(const View& view, layout::Place place, bool create);
+
+  ThreadScheduler& thread_;
+  Launch& launch_;
+  FiberState& fiber_;
+  const std::size_t most_own_writes_;
+  std::vector<detail::Write> log_;  // Context::log points into it.
+  std::vector<detail::Mark> may_increment_;
+  Pool<workspace::OwnWrites> own_writes_;
+  workspace::Outbox outbox_;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,232 @@
+#include "worker/execute/reads.hpp"
+
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kBatchReads = 1024;
+// A block's reads so far are projected over the rest of the loop, but by no more than this factor.
+constexpr double kMostProjection = 8;
+
+}  // namespace
+
+Reads::Reads(ThreadScheduler& thread)
+    : thread_(thread), routes_(thread.launch().message().slots), copy_after_ns_(routes_.size()) {}
+
+void Reads::begin_slice() {
+  const Launch& launch = thread_.launch();
+  most_copying_ = launch.working_bytes() / 2;
+  miss_ns_ = static_cast<float>(thread_.model().miss_ns(thread_.concurrency()));
+  const double progress = launch.pieces() != nullptr ? launch.pieces()->progress() : 1;
+  // Long iterations take turns, which makes their dense reads look scattered.
+  const double share =
+      launch.kernel().has_long_iterations || thread_.calls().read_much() ? kScatteredShare : 1;
+  for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
+    if (copy_after_ns_[spec.slot] == kAtOnce) continue;
+    const double copy_ns = thread_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
+    copy_after_ns_[spec.slot] =
+        static_cast<float>(share * copy_ns * std::max(progress, 1 / kMostProjection));
+  }
+}
+
+Bits Reads::read(Slot slot, const Point4& index) {
+  const View& view = thread_.fibers().checked_view(slot, index);
+  if (const std::byte* value = read_from_part(view, index)) return view.array->load(value, 0);
+  const layout::Place place = view.array->layout.place_of(index);
+  return (detail::context.written & bit_of(slot)) == 0 ? read(view, place)
+                                                       : thread_.writes().read(view, place);
+}
+
+// Null unless the call fetches, and its part has the element as the iteration sees it.
+const std::byte* Reads::read_from_part(const View& view, const Point4& index) {
+  CallSample* call = thread_.fibers().state().sample;
+  const Slot slot = view.array->spec.slot;
+  if (call == nullptr || !call->part || call->part->slot != slot) return nullptr;
+  thread_.writes().take_back_logged();
+  if (thread_.writes().has_written(view, view.array->layout.place_of(index))) return nullptr;
+  return thread_.parts().read(*call->part, *call->site, view, index);
+}
+
+Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shifted) {
+  Route& known = route(view, block);
+  const layout::Place place{block, static_cast<std::uint32_t>(shifted) - known.shift};
+  const FiberState& fiber = thread_.fibers().state();
+  if (fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
+      (known.batch != nullptr || thread_.launch().is_on_disk(view.array->spec.slot)))
+    thread_.scout().note_miss(view, block, false);
+  Batch* batch = batch_for(view, block, known);
+  if (batch != nullptr) return await(*batch, place);
+  const Bits value = read_whole(view, place);
+  if (fiber.kind == FiberState::Kind::kRecords)
+    thread_.records().note_read(view.array->spec.slot, block, shifted, value);
+  return value;
+}
+
+Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known) {
+  if (view.find(block) != nullptr) return nullptr;
+  const Slot slot = view.array->spec.slot;
+  if (!known.noted || (is_serving_ && !known.logged)) [[unlikely]]
+    note(known, {slot, block}, false);
+  if (known.batch == nullptr) return batch_for_disk({slot, block}, known);
+  // Scattered reads of a copy would miss the cache one by one, which costs about what gathering
+  // them does.
+  known.spent_ns +=
+      std::exchange(last_route_, &known) == &known ? miss_ns_ : kScatteredShare * miss_ns_;
+  if (++known.misses == kHotMisses) [[unlikely]]
+    spread(known, view, block);
+  return known.spent_ns > copy_after_ns_[slot] ? nullptr : known.batch;
+}
+
+Bits Reads::await(Batch& batch, layout::Place place) {
+  batch.addresses.push_back(address_of(place));
+  ++awaited_;
+  last_route_->spent_ns += miss_ns_ / 2;  // Suspending costs more.
+  if (batch.addresses.size() == kBatchReads) full_ = &batch;
+  const auto* value = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
+  return detail::unpack<Bits>(value);
+}
+
+void Reads::note(const workspace::BlockKey& key, bool logs) {
+  unreported_.push_back(key);
+  if (logs) thread_.launch().read_log().add(key);
+}
+
+void Reads::note(Route& known, const workspace::BlockKey& key, bool comes_to_hand) {
+  const bool logs = !known.logged && (comes_to_hand || thread_.fibers().is_in_shipped_call());
+  known.logged |= logs;
+  if (!std::exchange(known.noted, true) || logs) note(key, logs);
+}
+
+[[gnu::noinline]] Bits Reads::read_whole(const View& view, layout::Place place) {
+  copy(view, place.block);
+  return view.array->load(view.find(place.block), place.offset);
+}
+
+void Reads::copy(const View& view, BlockNumber block) {
+  if (view.find(block) != nullptr) return;
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  Route& known = route(view, block);
+  note(known, key, true);
+  Launch& launch = thread_.launch();
+  if (launch.bring(key)) return;
+  known.kept = false;
+  thread_.meter().note_wait();
+  if (known.batch == nullptr) {
+    if (!launch.load(key).ok()) thread_.fibers().quit();
+    return;
+  }
+  const auto [waiting, first] = copying_.try_emplace(key);
+  if (first) {
+    const NodeId source = thread_.model().copy_source(known.home, key_of(*view.array, block));
+    const std::size_t bytes = view.array->shape.bytes();
+    bytes_copying_ += bytes;
+    const auto copy = std::make_shared<Buffer>();
+    const auto wake =
+        thread_.later([this, key, copy, bytes, exchange = thread_.model().sent(source, 0, bytes),
+                       sent = launch.host().loop.now()](ThreadScheduler& thread) {
+          const Duration taken = thread.launch().host().loop.now() - sent;
+          thread.model().answered(exchange, {exchange.bytes, static_cast<double>(taken.count())});
+          bytes_copying_ -= bytes;
+          thread.replies().wake(std::move(copying_.extract(key).mapped()), {std::move(*copy)});
+        });
+    launch.fetch_copy(key, source, [copy, wake](Buffer contents) {
+      *copy = std::move(contents);
+      wake();
+    });
+  }
+  thread_.fibers().suspend(waiting->second);
+  // The copy is held until all who waited have resumed.
+  if (!launch.load(key).ok()) thread_.fibers().quit();
+  known.spent_ns = 0;  // If it leaves memory, another must be earned.
+}
+
+std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,
+                                            std::size_t bytes) {
+  const Slot slot = view.array->spec.slot;
+  Route& known = route(view, block);
+  note(known, {slot, block}, false);
+  known.spent_ns +=
+      static_cast<float>(static_cast<double>(bytes) * thread_.model().links().ns_per_byte());
+  if (known.spent_ns > copy_after_ns_[slot]) copy(view, block);
+  return view.find(block) == nullptr ? std::optional(known.home) : std::nullopt;
+}
+
+Reads::Route& Reads::locate(const View& view, BlockNumber block) {
+  const Slot slot = view.array->spec.slot;
+  if (routes_[slot].data() == nullptr)
+    routes_[slot] = workspace::BlockTable<Route>(view.array->layout.block_count());
+  const workspace::Home* home = thread_.launch().home_of({slot, block});
+  if (home == nullptr) thread_.fibers().quit();
+  Route& known = routes_[slot][block];
+  known.located = true;
+  known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
+  known.home = home->node;
+  if (home->node == thread_.launch().host().self.node || thread_.launch().is_serial()) return known;
+  known.kept = thread_.launch().has_kept({slot, block});
+  if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
+  known.batch = &batch_to(home->node, slot);
+  return known;
+}
+
+Reads::Batch& Reads::batch_to(NodeId node, Slot slot) {
+  Batch& batch = batches_[{node, slot}];
+  batch.node = node;
+  batch.slot = slot;
+  return batch;
+}
+
+// A hot block of an owner in demand is read from one copy elsewhere, which every reader picks
+// alike.
+void Reads::spread(Route& known, const View& view, BlockNumber block) {
+  if (known.batch != nullptr)
+    known.batch = &batch_to(thread_.model().copy_source(known.home, key_of(*view.array, block)),
+                            view.array->spec.slot);
+}
+
+// A part batch waits while replies are due that will fill it further.
+bool Reads::send_all() {
+  if (sent_ > kMostAwaited / 2) return false;
+  bool sent = false;
+  for (auto& [key, batch] : batches_) {
+    if (batch.requests > 0 || batch.addresses.empty()) continue;
+    send(batch);
+    sent = true;
+  }
+  return sent;
+}
+
+// The first read of a block waits for it, which suits a loop that goes through its blocks in turn.
+// One that comes back to a block after it has left memory shares the loader's next read of it.
+Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
+  Launch& launch = thread_.launch();
+  last_route_ = &known;
+  if (!std::exchange(known.loaded, true) || launch.is_serial() || launch.bring(key) ||
+      !launch.is_paging())
+    return nullptr;
+  return &batch_to(launch.host().self.node, key.first);
+}
+
+void Reads::send(Batch& batch) {
+  const View& view = *thread_.launch().view(batch.slot);
+  const std::size_t count = batch.addresses.size();
+  const Gather gather{thread_.launch().ref(), batch.slot,
+                      AddressForm(*view.array).pack(batch.addresses)};
+  batch.addresses.clear();
+  sent_ += count;
+  ++batch.requests;
+  const double load_ns = thread_.model().assign_reads(batch.node, count);
+  if (batch.node != thread_.launch().host().self.node)
+    thread_.moved(view).elements_fetched += count;
+  thread_.replies().request<Gather>(
+      batch.node, gather,
+      {std::move(batch.fibers), load_ns, gather.addresses.size(), count * sizeof(Bits)},
+      [this, &batch, count](Gather::Reply& reply) {
+        awaited_ -= count;
+        sent_ -= count;
+        --batch.requests;
+        return Answers{.values = std::move(reply.values), .stride = sizeof(Bits)};
+      });
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,118 @@
+// One thread's reads of blocks that are not at hand, by iterations that stay here: batched by home,
+// or turned into a copy of the block.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <vector>
+
+#include "placement/model.hpp"
+#include "worker/execute/fiber.hpp"
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+class ThreadScheduler;
+
+class Reads {
+ public:
+  struct Batch {
+    NodeId node{};
+    Slot slot = 0;
+    std::vector<std::uint64_t> addresses;
+    Parked fibers;
+    std::uint32_t requests = 0;  // On their way.
+  };
+
+  // What this thread knows of a block in this launch. All zeros at first.
+  struct Route {
+    Batch* batch;    // Null if this worker is its home.
+    float spent_ns;  // On reading single elements of it.
+    placement::BlockUse use;
+    std::uint32_t misses;
+    std::uint32_t shift;  // The low bits of Layout::shift_of().
+    NodeId home;
+    bool located;
+    bool kept;    // An earlier launch left a copy.
+    bool noted;   // As read,
+    bool logged;  // and in the launch's ReadLog.
+    bool loaded;  // This thread has had it at hand.
+  };
+
+  explicit Reads(ThreadScheduler& thread);
+
+  // From a fiber, which they may suspend.
+  Bits read(Slot slot, const Point4& index);
+  Bits read_absent(const View& view, BlockNumber block, std::uint64_t shifted);
+  // As the snapshot has it.
+  Bits read(const View& view, layout::Place place) {
+    Batch* batch = batch_for(view, place.block, route(view, place.block));
+    return batch != nullptr ? await(*batch, place) : read_whole(view, place);
+  }
+  // Counts a miss of another home's block, and says whether those have cost as much as a copy.
+  bool has_earned_copy(const View& view, BlockNumber block) {
+    return batch_for(view, block, route(view, block)) == nullptr;
+  }
+  void copy(const View& view, BlockNumber block);
+  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is once its parts
+  // have cost enough.
+  std::optional<NodeId> source_of_part(const View& view, BlockNumber block, std::size_t bytes);
+  Route& route(const View& view, BlockNumber block) {
+    workspace::BlockTable<Route>& table = routes_[view.array->spec.slot];
+    return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);
+  }
+
+  // From the scheduler.
+  void begin_slice();
+  // From now on, each block of the array is copied at its first miss.
+  void copy_eagerly(Slot slot) { copy_after_ns_[slot] = kAtOnce; }
+  void send_full() {
+    if (full_ != nullptr) send(*std::exchange(full_, nullptr));
+  }
+  bool send_all();
+  std::size_t awaited() const { return awaited_; }
+  // Whether so many reads are on their way that no more iterations should start.
+  bool is_crowded() const { return awaited_ >= kMostAwaited || bytes_copying_ > most_copying_; }
+  static constexpr std::size_t kMostAwaited = 1 << 14;
+
+  // A block is logged if a shipped call has read it, or could do so unseen as it is at hand.
+  void note(const workspace::BlockKey& key, bool logs);
+  // Shipped calls have come to this thread.
+  void begin_serving() { is_serving_ = true; }
+  // The blocks read since this thread's last report.
+  std::vector<workspace::BlockKey>& unreported() { return unreported_; }
+
+ private:
+  static constexpr float kAtOnce = -1;
+  static constexpr float kScatteredShare = 0.02F;
+  static constexpr std::uint32_t kHotMisses = 1500;
+
+  // Null if the block is at hand, or should be brought there.
+  Batch* batch_for(const View& view, BlockNumber block, Route& known);
+  Bits read_whole(const View& view, layout::Place place);
+  Bits await(Batch& batch, layout::Place place);
+  const std::byte* read_from_part(const View& view, const Point4& index);
+  Route& locate(const View& view, BlockNumber block);
+  Batch& batch_to(NodeId node, Slot slot);
+  void spread(Route& known, const View& view, BlockNumber block);
+  void note(Route& known, const workspace::BlockKey& key, bool comes_to_hand);
+  void send(Batch& batch);
+  Batch* batch_for_disk(const workspace::BlockKey& key, Route& known);
+
+  ThreadScheduler& thread_;
+  std::vector<workspace::BlockTable<Route>> routes_;  // By slot.
+  absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
+  Batch* full_ = nullptr;
+  Route* last_route_ = nullptr;
+  absl::node_hash_map<workspace::BlockKey, Parked> copying_;
+  std::vector<workspace::BlockKey> unreported_;
+  std::size_t awaited_ = 0;
+  std::size_t bytes_copying_ = 0;
+  std::size_t most_copying_ = 0;
+  std::size_t sent_ = 0;  // The part of those that are on their way.
+  bool is_serving_ = false;
+  float miss_ns_ = 0;
+  std::vector<float> copy_after_ns_;  // By slot.
+};
+
+}  // namespace tarn::worker

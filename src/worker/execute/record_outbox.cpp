@@ -1,0 +1,60 @@
+#include "worker/execute/record_outbox.hpp"
+
+#include "worker/execute/body_fibers.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using exchange::RecordSorter;
+using exchange::RecordType;
+
+// A sorter should fit the processor's cache, and yet give each block a run of some length.
+constexpr std::size_t kLeastBytes = std::size_t{512} << 10;
+constexpr std::size_t kBytesPerBlock = 256;
+constexpr std::size_t kMostBytes = std::size_t{16} << 20;
+constexpr std::size_t kFewestRecords = 64;
+constexpr std::size_t kLargeSorters = 3;  // Later ones are this many times smaller.
+
+}  // namespace
+
+RecordSorter& RecordOutbox::with_room(RecordType type) {
+  if (const auto found = sorters_.find(type); found != sorters_.end()) {
+    if (found->second.is_full()) send(found->second);
+    return found->second;
+  }
+  const InRuntime in_runtime;
+  const std::uint64_t blocks = launch_.workspace().array(type.slot)->layout.block_count();
+  const std::size_t room = launch_.working_bytes() / 8;
+  const std::size_t bytes =
+      sorters_.size() < kLargeSorters
+          ? std::min(std::clamp(blocks * kBytesPerBlock, kLeastBytes, kMostBytes), room)
+          : std::min(kLeastBytes, room / sorters_.size());
+  const std::size_t capacity = bytes / (type.bytes() + sizeof(std::uint32_t));
+  return sorters_.try_emplace(type, type, std::max(capacity, kFewestRecords)).first->second;
+}
+
+void RecordOutbox::send(RecordSorter& sorter) {
+  const InRuntime in_runtime;
+  launch_.exchange().send(sorter, outcome_);
+}
+
+const RecordSorter* RecordOutbox::fullest() const {
+  const RecordSorter* best = nullptr;
+  for (const auto& [type, sorter] : sorters_)
+    if (type.kind != RecordType::Kind::kWrite &&
+        sorter.size() > (best != nullptr ? best->size() : 0))
+      best = &sorter;
+  return best;
+}
+
+bool RecordOutbox::send_all() {
+  bool sent = false;
+  for (auto& [type, sorter] : sorters_) {
+    if (sorter.size() == 0) continue;
+    send(sorter);
+    sent = true;
+  }
+  return sent;
+}
+
+}  // namespace tarn::worker

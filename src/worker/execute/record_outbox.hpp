@@ -1,0 +1,48 @@
+// Gathers the records that one thread makes, until there are enough of a type to sort and send.
+#pragma once
+
+#include <map>
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+class RecordOutbox {
+ public:
+  // What it sends is counted in `outcome`.
+  RecordOutbox(Launch& launch, Outcome& outcome) : launch_(launch), outcome_(outcome) {}
+
+  // The space for a record. It may send earlier ones, and so wait for the disk.
+  exchange::Word* add(exchange::RecordType type, std::uint32_t block) {
+    if (!(type == last_type_) || last_->is_full()) [[unlikely]]
+      last_ = &with_room(last_type_ = type);
+    return last_->add(block);
+  }
+  void add_write(const detail::Write& write) {
+    if (write.slot != written_slot_ || written_->is_full()) [[unlikely]]
+      written_ = &with_room({written_slot_ = write.slot, exchange::RecordType::Kind::kWrite});
+    exchange::Word* record = written_->add(write.block);
+    record[0] = write.place;
+    std::memcpy(record + 1, &write.bits, sizeof write.bits);
+  }
+
+  // The one with the most iterations, or null.
+  const exchange::RecordSorter* fullest() const;
+  // Returns whether there were any.
+  bool send_all();
+
+ private:
+  exchange::RecordSorter& with_room(exchange::RecordType type);
+  void send(exchange::RecordSorter& sorter);
+
+  Launch& launch_;
+  Outcome& outcome_;
+  std::map<exchange::RecordType, exchange::RecordSorter> sorters_;
+  // No array has the slot that these begin with.
+  exchange::RecordType last_type_;
+  exchange::RecordSorter* last_ = nullptr;
+  Slot written_slot_ = detail::kNoSlot;
+  exchange::RecordSorter* written_ = nullptr;
+};
+
+}  // namespace tarn::worker

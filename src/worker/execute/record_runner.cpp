@@ -1,0 +1,311 @@
+#include "worker/execute/record_runner.hpp"
+
+#include "worker/execute/frames.hpp"
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::context;
+using exchange::RecordType;
+using exchange::Word;
+using Purpose = RecordRunner::Listing::Purpose;
+
+constexpr int kMostHintBits = 24;
+constexpr double kTurnNs = 300e3;
+constexpr std::size_t kTurnUntimed = 64;
+constexpr double kMostRecordGrowth = 2;
+constexpr std::size_t kFewestJudged = 64;
+
+// It tells a carried value from that of another element, which a body that is not a function of its
+// index and the snapshot might ask for the second time.
+Word tag_of(Slot slot, BlockNumber block, std::uint64_t place) {
+  return static_cast<Word>(place + block * 0x9e3779b1 + slot * 0x85ebca6bU);
+}
+
+std::uint64_t wide_at(const Word* words) {
+  std::uint64_t wide = 0;
+  std::memcpy(&wide, words, sizeof wide);
+  return wide;
+}
+
+}  // namespace
+
+RecordRunner::RecordRunner(ThreadScheduler& thread)
+    : thread_(thread),
+      launch_(thread.launch()),
+      record_ns_(thread.executor().site(launch_.kernel(), 0).body_ns) {
+  if (launch_.pieces() == nullptr) return;
+  list_.code = detail::IndexCode::of(launch_.pieces()->layout().spec().extents, kMostHintBits);
+  list_.hint_mask = (1U << list_.code.spare_bits) - 1;
+  hint_drop_ = std::max(0, kOffsetBits - list_.code.spare_bits);
+}
+
+// Most loops never need this.
+void RecordRunner::prepare() {
+  const Slot slots = launch_.message().slots;
+  const layout::Layout& loop = launch_.pieces()->layout();
+  targets_.resize(slots);
+  for (const workspace::ArraySpec& array : launch_.workspace().spec().arrays)
+    targets_[array.slot].is_logged = array.layout == loop.spec() && !loop.is_cyclic();
+  empty_tables_.assign(slots, launch_.empty_table());
+  list_.allocations = &globals::heap::allocations;
+  if (const std::size_t size = launch_.kernel().value_size; size > 0) {
+    values_.resize(2 * kMostInTurn * size / sizeof(std::max_align_t));
+    iterations_.resize(2 * kMostInTurn);
+    list_.values = values_.data();
+    list_.iterations = iterations_.data();
+  }
+}
+
+Word* RecordRunner::space_for(std::size_t words) {
+  constexpr std::size_t kWidest = RecordType{.carried = exchange::kMostCarried}.words();
+  const std::size_t bytes = (words + (detail::RecordList::kAhead + 1) * kWidest) * sizeof(Word);
+  if (!space_ || space_->bytes().size() < bytes) space_.emplace(std::bit_ceil(bytes));
+  return reinterpret_cast<Word*>(space_->data());
+}
+
+void RecordRunner::begin(Listing listing, std::size_t count) {
+  if (targets_.empty()) prepare();
+  listing_ = std::move(listing);
+  count_ = count;
+  shipped_ = 0;
+  taken_ns_ = 0;
+  is_rerun_ = false;
+  const bool is_queued = listing_.purpose == Purpose::kQueued;
+  logs_ = listing_.purpose == Purpose::kScout ||
+          (is_queued && misses_often_[std::min<std::size_t>(listing_.type.carried, 2)]);
+  list_.words = is_queued ? listing_.type.words() : RecordType{}.words();
+  list_.block = reinterpret_cast<std::uintptr_t>(space_->data());
+  list_.hint_scale = list_.stream_end = 0;
+  if (!listing_.contents.empty() && listing_.type.kind == RecordType::Kind::kRead) {
+    const workspace::OpenArray& array = *launch_.view(listing_.type.slot)->array;
+    list_.block = reinterpret_cast<std::uintptr_t>(listing_.contents.data());
+    list_.hint_shift = workspace::low_shift(array, *listing_.block) >> hint_drop_;
+    list_.hint_scale = array.element_size << hint_drop_;
+    // Dependent reads mostly fall near the first, so the block is brought in ahead of the records.
+    list_.stream = list_.block;
+    if (listing_.streams) list_.stream_end = list_.block + listing_.contents.size();
+  }
+  start_list(count);
+}
+
+void RecordRunner::start_list(std::size_t count) {
+  list_.next = reinterpret_cast<const Word*>(space_->data());
+  end_ = list_.next + count * list_.words;
+  filtered_below_ = std::numeric_limits<Index>::max();
+  has_list_ = true;
+}
+
+bool RecordRunner::run_some() {
+  if (!has_list_) return false;
+  const double began_ns = launch_.age_ns();
+  const std::size_t most = listing_.purpose == Purpose::kScout ? kMostInTurn
+                           : record_ns_.measured()
+                               ? static_cast<std::size_t>(kTurnNs / record_ns_.value()) + 1
+                               : kTurnUntimed;
+  if (launch_.lowest_failure() < filtered_below_) drop_after_failure();
+  list_.end = list_.next +
+              std::min<std::size_t>(std::min(most, kMostInTurn) * list_.words, end_ - list_.next);
+  tables_ = launch_.tables();
+  const bool is_blind = logs_ || list_.words > RecordType{}.words();
+  list_.tables = is_blind ? empty_tables_.data() : tables_;
+  while (list_.next != list_.end && !launch_.is_over() &&
+         launch_.lowest_failure() == filtered_below_) {
+    context.index = {};
+    thread_.fibers().start({.kind = FiberState::Kind::kRecords, .targets = targets_.data()});
+    thread_.replies().resume_ready();
+  }
+  taken_ns_ += launch_.age_ns() - began_ns;
+  if (list_.next == end_) end_list();
+  return true;
+}
+
+void RecordRunner::end_list() {
+  has_list_ = false;
+  if (listing_.purpose != Purpose::kQueued) return;
+  const std::size_t missed = missed_.size() / list_.words;
+  if (!is_rerun_ && count_ >= kFewestJudged)
+    misses_often_[std::min<std::size_t>(listing_.type.carried, 2)] =
+        3 * (logs_ ? shipped_ : missed) > count_;
+  if (missed > 0) {
+    std::ranges::copy(missed_, space_for(missed_.size()));
+    missed_.clear();
+    logs_ = is_rerun_ = true;
+    return start_list(missed);
+  }
+  listing_.contents = {};
+  record_ns_.add_time(taken_ns_ / static_cast<double>(count_), kMostRecordGrowth);
+  launch_.exchange().records_run += static_cast<std::int64_t>(count_);
+  launch_.exchange().records_ns += static_cast<std::int64_t>(taken_ns_);
+}
+
+void RecordRunner::drop_after_failure() {
+  filtered_below_ = launch_.lowest_failure();
+  auto* const first = reinterpret_cast<Word*>(space_->data());
+  Word* kept = first;
+  for (const Word* record = list_.next; record != end_; record += list_.words) {
+    if (launch_.pieces()->layout().position_of(list_.code.index_in(wide_at(record))) >=
+        filtered_below_)
+      continue;
+    std::memmove(kept, record, list_.words * sizeof(Word));
+    kept += list_.words;
+  }
+  list_.next = first;
+  end_ = kept;
+}
+
+void RecordRunner::fold() {
+  const auto count = static_cast<Index>(std::exchange(list_.results, 0));
+  if (count == 0 || launch_.has_failed()) return;
+  Partial partial;
+  launch_.kernel().fold(launch_.state(), list_.values,
+                        {list_.code.lattice(), 0, count, list_.iterations}, partial.bytes);
+  thread_.partials().add(std::move(partial));
+}
+
+// An abandoned iteration comes back here with a jump, and the list goes on with the next. Returning
+// from a function after such a jump would cost a mispredicted branch for each.
+[[gnu::noipa]] void RecordRunner::drive(RecordRunner& self) {
+  __builtin_setjmp(self.exit_.data());
+  self.thread_.ambient().begin();
+  self.launch_.kernel().run_records(self.launch_.state(), self.list_);
+  self.thread_.ambient().end();
+}
+
+bool RecordRunner::serve(const View& view, BlockNumber block, std::uint64_t place, const void* from,
+                         Bits& value) {
+  const Slot slot = view.array->spec.slot;
+  const std::size_t carried = (list_.words - 2) / 3;
+  if (list_.reads < carried) {
+    const Word* entry = running() + 2 + 3 * list_.reads;
+    if (entry[0] != tag_of(slot, block, place)) [[unlikely]] {
+      stay();
+      return false;
+    }
+    if (++list_.reads == carried && !logs_) context.tables = tables_;
+    value = wide_at(entry + 1);
+    return true;
+  }
+  if (list_.reads == kStaying) return false;
+  const bool is_scouted = listing_.purpose == Purpose::kScout && slot == listing_.type.slot &&
+                          listing_.type.kind == RecordType::Kind::kRead &&
+                          !is_own_block(slot, block);
+  if ((is_scouted || (view.shifted[block] == 0 && lacks(view, block))) && may_leave(from))
+    leave_for(RecordType::Kind::kRead, slot, block, place);
+  if (view.shifted[block] == 0) return false;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): as in an inlined read.
+  const auto* address =
+      reinterpret_cast<const std::byte*>(view.shifted[block] + place * view.array->element_size);
+  value = view.array->load(address, 0);
+  note_read(slot, block, place, value);
+  return true;
+}
+
+void RecordRunner::note_read(Slot slot, BlockNumber block, std::uint64_t place, Bits value) {
+  if (!logs_ || list_.reads == kStaying) return;
+  if (list_.reads == exchange::kMostCarried) return stay();
+  Word* entry = logged_.data() + 3 * list_.reads++;
+  entry[0] = tag_of(slot, block, place);
+  std::memcpy(entry + 1, &value, sizeof value);
+}
+
+// Whether it is better to go to a block that is not at hand. If not, it may bring the block.
+bool RecordRunner::lacks(const View& view, BlockNumber block) {
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  if (listing_.purpose == Purpose::kInPlace || is_own_block(key.first, block)) return false;
+  if (listing_.purpose == Purpose::kProbe) return true;
+  const bool is_scattered = listing_.purpose == Purpose::kQueued && key.first == listing_.type.slot;
+  const bool came_for_it = is_scattered && block == listing_.block && !listing_.contents.empty();
+  if (is_scattered && logs_ && !came_for_it) return true;
+
+  const InRuntime in_runtime;
+  if (came_for_it) launch_.take(key, listing_.contents);
+  if (launch_.bring(key)) {
+    thread_.reads().note(key, true);
+    return false;
+  }
+  const workspace::Home* home = launch_.home_of(key);
+  if (home == nullptr) return false;
+  if (home->node == launch_.host().self.node) return launch_.is_on_disk(key.first);
+  return is_scattered || !thread_.reads().has_earned_copy(view, block);
+}
+
+RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber block,
+                                                 std::uint64_t place, const void* from) {
+  const Slot slot = view.array->spec.slot;
+  const bool is_first = list_.reads != kStaying;
+  const bool is_awaited =
+      listing_.type.kind == RecordType::Kind::kCall && slot == listing_.type.slot;
+  const bool ships =
+      listing_.purpose == Purpose::kProbe
+          ? thread_.scout().may_ship_calls()
+          : listing_.purpose == Purpose::kScout && is_awaited && thread_.scout().ships_next_call();
+  if (is_first && ships && !is_own_block(slot, block) && may_leave(from))
+    leave_for(RecordType::Kind::kCall, slot, block, place);
+  stay();
+  if (!is_first || !is_awaited || listing_.purpose != Purpose::kQueued || block != listing_.block)
+    return CallPlace::kAsUsual;
+  if (listing_.contents.empty()) return CallPlace::kFetching;
+  if (view.find(block) == nullptr) {
+    const InRuntime in_runtime;
+    launch_.take({slot, block}, listing_.contents);
+  }
+  return CallPlace::kAtItsBlock;
+}
+
+bool RecordRunner::may_leave(const void* from) {
+  return globals::heap::allocations == list_.allocations_before &&
+         (from == bare_[0] || from == bare_[1] || is_bare(from)) && thread_.ambient().may_move();
+}
+
+// The frame must be the kernel's own, with the whole body inlined.
+[[gnu::noinline]] bool RecordRunner::is_bare(const void* from) {
+  const InRuntime in_runtime;
+  const auto [entry, is_new] = examined_.try_emplace(from, false);
+  if (is_new) entry->second = is_bare_frame(from, reinterpret_cast<const void*>(&drive));
+  if (entry->second) bare_ = {from, bare_[0]};
+  return entry->second;
+}
+
+void RecordRunner::stay() {
+  list_.reads = kStaying;
+  context.tables = tables_;
+}
+
+void RecordRunner::detach() {
+  stay();
+  ++detached_;
+}
+
+// It returns only if the iteration would gain nothing by the move.
+void RecordRunner::leave_for(RecordType::Kind kind, Slot slot, BlockNumber block,
+                             std::uint64_t place) {
+  const RecordType type{slot, kind, static_cast<std::uint16_t>(list_.reads)};
+  const Word* const record = running();
+  if (logs_) [[likely]] {
+    const std::size_t words = list_.words;
+    if (listing_.purpose == Purpose::kQueued && type.words() == words) return stay();
+    Word* out = thread_.record_outbox().add(type, static_cast<std::uint32_t>(block));
+    out[0] = (record[0] & ~list_.hint_mask) | ((place >> hint_drop_) & list_.hint_mask);
+    out[1] = record[1];
+    if (type.carried > 0) {
+      std::copy(record + 2, record + words, out + 2);
+      std::copy(logged_.data() + words - 2, logged_.data() + type.words() - 2, out + words);
+    }
+    ++shipped_;
+  } else {
+    const InRuntime in_runtime;
+    if (listing_.purpose == Purpose::kProbe) {
+      thread_.scout().note_probed(wide_at(record), type.block(static_cast<std::uint32_t>(block)));
+    } else {
+      missed_.insert(missed_.end(), record, list_.next);
+    }
+  }
+  thread_.writes().drop_all();
+  leave();
+}
+
+void RecordRunner::leave() { __builtin_longjmp(exit_.data(), 1); }
+
+}  // namespace tarn::worker

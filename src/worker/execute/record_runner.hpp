@@ -1,0 +1,134 @@
+// Runs lists of iterations, and makes a record of each that lacks a block.
+//
+// Such an iteration is *abandoned*: left with a jump, and run again from its start where the block
+// is. That is safe only while it has done nothing that must be undone. Its record carries the
+// values that it has read, which are seen by *logging*: running it with empty tables of blocks, so
+// that every read comes here. One that misses without logging is first run again with it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tarn/detail/records.hpp"
+#include "worker/execute/record_outbox.hpp"
+
+namespace tarn::worker {
+
+class ThreadScheduler;
+struct FiberState;
+
+class RecordRunner {
+ public:
+  struct Listing {
+    enum class Purpose : std::uint8_t {
+      kProbe,    // Notes each iteration's first miss, and leaves it to the scout.
+      kScout,    // Ships each iteration at its first use of the type's array, here or not.
+      kQueued,   // Runs records of that type for one block.
+      kInPlace,  // Ships none.
+    };
+    Purpose purpose = Purpose::kInPlace;
+    exchange::RecordType type;
+    // The records' block; or else the loop's, which the iterations lie in.
+    std::optional<BlockNumber> block;
+    Buffer contents;       // Of the records' block, unless their calls are to fetch.
+    bool streams = false;  // The records are in order of place, and many.
+    std::size_t own = 0;   // How many started on this worker.
+  };
+  // How a call is made.
+  enum class CallPlace : std::uint8_t { kAsUsual, kAtItsBlock, kFetching };
+
+  explicit RecordRunner(ThreadScheduler& thread);
+
+  // From the scheduler.
+
+  // Only for a loop whose iterations may be shipped.
+  const detail::IndexCode& code() const { return list_.code; }
+  // An element's offset in its block, from a record's first word, perhaps without its lowest bits.
+  std::uint32_t offset_in(exchange::Word word, std::uint32_t shift) const {
+    return ((word - (shift >> hint_drop_)) & list_.hint_mask) << hint_drop_;
+  }
+  // Space for the next list, which begin() then starts.
+  exchange::Word* space_for(std::size_t words);
+  void begin(Listing listing, std::size_t count);
+  // Runs a little of the list, and returns whether any was left.
+  bool run_some();
+  bool is_busy() const { return has_list_ || detached_ > 0; }
+  // Of the last list.
+  std::size_t shipped() const { return shipped_; }
+  // What a queued record takes.
+  const placement::Average& record_ns() const { return record_ns_; }
+  // Folds a reduction's values into the thread's partial result.
+  void fold();
+  void fold_if_full() {
+    if (list_.results >= kMostInTurn) fold();
+  }
+
+  // On a fiber.
+
+  static void drive(RecordRunner& self);
+  // These two are for a fiber of a list, at a read or `on` that the kernel made from `from`. They
+  // don't return if the iteration is abandoned. The first gives false if the read must wait.
+  bool serve(const View& view, BlockNumber block, std::uint64_t place, const void* from,
+             Bits& value);
+  CallPlace place_call(const View& view, BlockNumber block, std::uint64_t place, const void* from);
+  // What a read that had to wait gave.
+  void note_read(Slot slot, BlockNumber block, std::uint64_t place, Bits value);
+  // Whether the running iteration started on this worker, as far as the report goes.
+  bool counts_as_own() { return listing_.own > 0 && listing_.own-- > 0; }
+  // The running iteration ends on a fiber of its own, and then calls end_detached().
+  void detach();
+  void end_detached() { --detached_; }
+
+ private:
+  static constexpr std::size_t kMostInTurn = 2048;
+  static constexpr std::uint32_t kStaying = ~0U;  // As RecordList::reads.
+
+  const exchange::Word* running() const { return list_.next - list_.words; }
+  void prepare();
+  void start_list(std::size_t count);
+  void end_list();
+  void drop_after_failure();
+  bool is_own_block(Slot slot, BlockNumber block) const {
+    return listing_.purpose != Listing::Purpose::kQueued && listing_.block == block &&
+           targets_[slot].is_logged;
+  }
+  bool lacks(const View& view, BlockNumber block);
+  bool may_leave(const void* from);
+  bool is_bare(const void* from);
+  void stay();
+  void leave_for(exchange::RecordType::Kind kind, Slot slot, BlockNumber block,
+                 std::uint64_t place);
+  [[noreturn, gnu::noinline]] void leave();
+
+  ThreadScheduler& thread_;
+  Launch& launch_;
+  placement::Average& record_ns_;
+  std::vector<detail::Target> targets_;
+  std::vector<const std::uintptr_t*> empty_tables_;
+  int hint_drop_ = 0;
+
+  Listing listing_;
+  detail::RecordList list_;
+  bool has_list_ = false;
+  bool logs_ = false;
+  const exchange::Word* end_ = nullptr;
+  std::size_t count_ = 0;
+  std::size_t shipped_ = 0;
+  std::size_t detached_ = 0;
+  double taken_ns_ = 0;
+  Index filtered_below_ = 0;
+  std::optional<workspace::BlockMemory> space_;
+  std::vector<exchange::Word> missed_;  // Records to run again with logging.
+  bool is_rerun_ = false;
+  std::array<bool, 3> misses_often_{};  // By the values carried.
+  std::vector<std::max_align_t> values_;
+  std::vector<Index> iterations_;
+
+  // The running iteration's values beyond those that it carried.
+  std::array<exchange::Word, 3 * exchange::kMostCarried> logged_{};
+  const std::uintptr_t* const* tables_ = nullptr;  // The thread's real ones.
+  std::array<void*, 5> exit_{};                    // For __builtin_setjmp.
+  std::array<const void*, 2> bare_{};              // The latest that were found to be.
+  absl::flat_hash_map<const void*, bool> examined_;
+};
+
+}  // namespace tarn::worker

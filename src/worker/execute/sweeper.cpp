@@ -1,0 +1,184 @@
+#include "worker/execute/sweeper.hpp"
+
+#include <numeric>
+
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using exchange::RecordType;
+using exchange::Word;
+using placement::Access;
+
+// A slice can't be moved to another worker, so it must not take long.
+constexpr double kSliceNs = 3e6;
+constexpr std::size_t kUntimedSlice = 64;
+constexpr std::size_t kLargestSlice = 1 << 15;
+constexpr std::size_t kMostBlocksAhead = 4;  // And one for each thread.
+
+constexpr std::size_t kLineBytes = 64;
+constexpr int kPageBits = 12;  // Reads are in order of this many elements.
+constexpr std::size_t kMostBuckets = 1024;
+// With a record for this many bytes of a block, reading all of it in order beats missing the cache.
+constexpr std::size_t kBytesPerRead = 256;
+constexpr std::size_t kBytesPerCall = 16 << 10;
+
+Word word_at(const std::byte* record) { return detail::unpack<Word>(record); }
+
+template <class Value>
+bool store(Bytes records, const workspace::DenseWrites& into, std::uint32_t shift,
+           std::size_t elements) {
+  constexpr std::size_t kSize = RecordType{.kind = RecordType::Kind::kWrite}.bytes();
+  constexpr std::size_t kAhead = 16 * kSize;
+  std::byte* const values = into.values();
+  detail::Mark* const marks = into.marks();
+  for (std::size_t at = 0; at < records.size(); at += kSize) {
+    if (at + kAhead < records.size())
+      __builtin_prefetch(values + (word_at(&records[at + kAhead]) - shift) * sizeof(Value), 1);
+    const std::uint32_t offset = word_at(&records[at]) - shift;
+    if (offset >= elements) return false;
+    std::memcpy(values + offset * sizeof(Value), &records[at + sizeof(Word)], sizeof(Value));
+    marks[offset] = detail::Mark::kWritten;
+  }
+  return true;
+}
+
+}  // namespace
+
+Sweeper::Sweeper(ThreadScheduler& thread) : thread_(thread), launch_(thread.launch()) {}
+
+std::size_t Sweeper::slice_size() const {
+  const placement::Average& record_ns = thread_.records().record_ns();
+  if (!record_ns.measured()) return kUntimedSlice;
+  return std::min({static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
+                   launch_.working_bytes() / 64 + 1});
+}
+
+bool Sweeper::advance() {
+  if (awaits_copy_) return false;
+  if (!slice_) {
+    exchange::BlockQueues& queues = launch_.exchange().queues();
+    if (queues.empty() || !(slice_ = queues.take(slice_size()))) return false;
+    if (block() != last_block_) read_ahead();
+  }
+  if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
+  const workspace::OpenArray& array = *launch_.view(block().first)->array;
+  if (Status status = slice_->hold(); !status.ok()) {
+    launch_.give_up(std::move(status));
+  } else {
+    slice_->key.writes ? write(array) : run(array);
+  }
+  last_block_ = block();
+  slice_.reset();
+  return true;
+}
+
+void Sweeper::read_ahead() {
+  const std::size_t fitting = launch_.working_bytes() * launch_.threads() / 2 /
+                              launch_.view(block().first)->array->shape.bytes();
+  for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
+           std::min(kMostBlocksAhead + launch_.threads(), fitting))) {
+    if (next.writes || next.access == Access::kFetching) continue;
+    if (next.access == Access::kAtHome) {
+      launch_.ask_ahead({next.slot, next.block});
+    } else if (launch_.hold_at_once({next.slot, next.block}).empty()) {
+      launch_.fetch_copy({next.slot, next.block},
+                         launch_.exchange().source_of(next.type.block(next.block)),
+                         [](const Buffer&) {});
+    }
+  }
+}
+
+// False if it is yet to come, or the launch has been given up.
+bool Sweeper::get_block() {
+  const workspace::BlockKey key = block();
+  if (contents_.empty()) contents_ = launch_.hold_at_once(key);
+  if (!contents_.empty()) return true;
+  if (launch_.is_home_of(key)) {
+    const Result<Buffer> held = launch_.hold(key);
+    if (held.ok()) contents_ = *held;
+    return held.ok();
+  }
+  awaits_copy_ = true;
+  const auto copy = std::make_shared<Buffer>();
+  launch_.fetch_copy(key, launch_.exchange().source_of(slice_->key.type.block(slice_->key.block)),
+                     [copy, wake = thread_.later([this, copy](ThreadScheduler&) {
+                       contents_ = std::move(*copy);
+                       awaits_copy_ = false;
+                     })](Buffer contents) {
+                       *copy = std::move(contents);
+                       wake();
+                     });
+  return false;
+}
+
+void Sweeper::write(const workspace::OpenArray& array) {
+  if (launch_.has_failed()) return;
+  const Result<workspace::DenseWrites> dense = launch_.dense_writes(block());
+  if (!dense.ok()) return;
+  const std::uint32_t shift = workspace::low_shift(array, block().second);
+  bool fits = true;
+  with_element_type(array.spec.type, [&](auto value) {
+    for (const Buffer& run : slice_->loose)
+      fits &= store<decltype(value)>(run.bytes(), *dense, shift, array.shape.elements());
+  });
+  if (!fits) launch_.give_up(fault(Code::kInvalid, "a worker was sent writes that fit no block"));
+}
+
+template <class BucketOf>
+void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, BucketOf bucket_of) {
+  RecordRunner& runner = thread_.records();
+  const RecordType type = slice_->key.type;
+  const std::uint32_t shift = workspace::low_shift(array, block().second);
+  const auto bucket = [&](const std::byte* record) {
+    return std::min<std::size_t>(bucket_of(runner.offset_in(word_at(record), shift)), buckets - 1);
+  };
+  Word* const out = runner.space_for(slice_->count * type.words());
+  starts_.assign(buckets, 0);
+  std::uint32_t* const starts = starts_.data();
+  exchange::with_words(type.words(), [&](auto words) {
+    const std::size_t size = words * sizeof(Word);
+    for (const Buffer& run : slice_->loose)
+      for (const std::byte *at = run.data(), *end = at + run.size(); at != end; at += size)
+        ++starts[bucket(at)];
+    std::exclusive_scan(starts, starts + buckets, starts, 0U);
+    for (const Buffer& run : slice_->loose)
+      for (const std::byte *at = run.data(), *end = at + run.size(); at != end; at += size)
+        std::memcpy(out + starts[bucket(at)]++ * words, at, words * sizeof(Word));
+  });
+}
+
+void Sweeper::run(const workspace::OpenArray& array) {
+  const RecordType type = slice_->key.type;
+  const std::size_t bytes = array.shape.bytes();
+  if (!contents_.empty()) {
+    launch_.take(block(), contents_);
+    thread_.reads().note(block(), true);
+  }
+  if (type.kind == RecordType::Kind::kRead) {
+    sort(array, (array.shape.elements() >> kPageBits) + 1,
+         [](std::uint32_t offset) { return offset >> kPageBits; });
+  } else {
+    // A call reads around its element, and mostly further along the slow axes, of which a block has
+    // less. So calls overlap most when they are in order of the fast axes first.
+    const auto per_line = static_cast<std::uint32_t>(kLineBytes / array.element_size);
+    const auto row = static_cast<std::uint32_t>(array.spec.layout.block[3]);
+    const auto rows = static_cast<std::uint32_t>(array.spec.layout.block[2]);
+    const std::size_t places = (row + per_line - 1) / per_line * rows;
+    const auto coarseness = std::bit_width((places - 1) / std::min(kMostBuckets, slice_->count));
+    sort(array, (places >> coarseness) + 1, [=](std::uint32_t offset) {
+      return (offset % row / per_line * rows + offset / row % rows) >> coarseness;
+    });
+    // These are loads, because a processor drops most of a long run of prefetches.
+    if (block() != last_block_ && slice_->count * kBytesPerCall >= bytes)
+      for (std::size_t line = 0; line < contents_.size(); line += kLineBytes)
+        static_cast<void>(*static_cast<const volatile std::byte*>(contents_.data() + line));
+  }
+  thread_.records().begin(
+      {RecordRunner::Listing::Purpose::kQueued, type, block().second, std::exchange(contents_, {}),
+       slice_->count * kBytesPerRead >= bytes, slice_->own},
+      slice_->count);
+}
+
+}  // namespace tarn::worker

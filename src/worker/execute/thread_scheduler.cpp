@@ -1,0 +1,122 @@
+#include "worker/execute/thread_scheduler.hpp"
+
+namespace tarn::worker {
+namespace {
+
+// No iteration starts while this much is suspended, or on its way from other workers.
+constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
+constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
+
+constexpr int kFibersPerTurn = 256;
+
+}  // namespace
+
+ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> launch, bool first)
+    : executor_(executor),
+      launch_(std::move(launch)),
+      model_({launch_->message().policy, launch_->host().self.node, launch_->message().nodes,
+              launch_->host().threads},
+             executor.links(), executor.random()) {
+  if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
+    launch_->give_up(std::move(status));
+  const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
+  if (first && single != nullptr && single->runner == launch_->host().self.node)
+    served_calls_.begin_single_call();
+}
+
+bool ThreadScheduler::advance() {
+  running = this;
+  const ambient::Ambient::Turn turn(ambient_);
+  detail::context.tables = launch_->tables();
+  detail::context.in_body = true;
+  detail::context.window = {};
+  const std::uint64_t epoch = launch_->work_epoch();
+  if (std::exchange(seen_epoch_, epoch) != epoch) cursor_.look_again();
+  reads_.begin_slice();
+  calls_.begin_slice();
+  if (fold_ended() || replies_.resume_ready()) return true;
+  // Both get a turn, or a node in demand would start its own iterations only after everybody
+  // else's.
+  const bool served = served_calls_.start_some();
+  if (start_tile() || start_work() || served) return true;
+  bool sent = reads_.send_all();
+  sent |= parts_.send_all();
+  return calls_.send_all() || lanes_.run_all() || sent || rest_if_done(epoch);
+}
+
+std::size_t ThreadScheduler::concurrency() const {
+  const bool starts_more = !cursor_.is_exhausted() && launch_->pieces() != nullptr &&
+                           !launch_->kernel().has_long_iterations;
+  if (starts_more) return Reads::kMostAwaited;
+  return std::min<std::size_t>(Reads::kMostAwaited, fibers_.suspended() + reads_.awaited() +
+                                                        launch_->exchange().queues().iterations());
+}
+
+// The first test lets one iteration run however much other launches on this thread have parked.
+bool ThreadScheduler::has_room_to_wait() {
+  const std::size_t room = launch_->working_bytes() / 2;
+  writes_.send_if_full();
+  return (fibers_.suspended() == 0 || Fibers::parked_bytes() < std::min(kMostParkedBytes, room)) &&
+         !reads_.is_crowded() && replies_.bytes_awaited() < std::min(kMostBytesAwaited, room) &&
+         launch_->exchange().has_credit() && !calls_.has_enough_under_way();
+}
+
+// The longer that records wait, the more of them share each pass over their block.
+bool ThreadScheduler::start_work() {
+  if (!has_room_to_wait()) return false;
+  if (records_.run_some()) return true;
+  if (launch_->exchange().has_long_queues() && sweeper_.advance()) return true;
+  return (scout_.is_active() ? scout_.advance() : start_rows()) || sweeper_.advance();
+}
+
+bool ThreadScheduler::start_rows() {
+  if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
+  for (int turn = 0;
+       turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
+       replies_.bytes_awaited() < kMostBytesAwaited && !reads_.is_crowded() && !launch_->is_over();
+       ++turn)
+    fibers_.start({.kind = FiberState::Kind::kRows,
+                   .targets = cursor_.piece()->targets->inlined.data(),
+                   .piece = cursor_.piece()});
+  return true;
+}
+
+bool ThreadScheduler::start_tile() {
+  Sweeps* sweeps = launch_->sweeps();
+  const stencil_form::Tile* tile = sweeps != nullptr ? sweeps->next_tile() : nullptr;
+  if (tile != nullptr) fibers_.start({.kind = FiberState::Kind::kTile, .tile = tile});
+  return tile != nullptr;
+}
+
+bool ThreadScheduler::fold_ended() {
+  OpenPiece* piece = cursor_.take_ended();
+  if (piece == nullptr) return false;
+  if (launch_->kernel().fold != nullptr && !launch_->has_failed())
+    fibers_.start({.kind = FiberState::Kind::kFold, .piece = piece});
+  return true;
+}
+
+// Calls that it serves for other workers don't count, as their iterations keep those workers busy.
+bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
+  if (rested_at_ == epoch || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
+      cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy())
+    return false;
+  if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
+  if (record_outbox_.send_all() || writes_.send_all()) return true;
+  // Records may have been passed over for want of credit.
+  if (sweeper_.advance()) return true;
+
+  records_.fold();
+  for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
+    outcome_.read[launch_->view(slot)->array->spec.id].add(block);
+  for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
+  calls_.report(outcome_);
+  if (!std::exchange(rested_at_, epoch))
+    outcome_.traffic.add({.threads = 1,
+                          .round_trip_ns = model_.links().round_trip_ns(),
+                          .ns_per_byte = model_.links().ns_per_byte()});
+  launch_->rest(epoch, std::exchange(outcome_, {}));
+  return true;
+}
+
+}  // namespace tarn::worker

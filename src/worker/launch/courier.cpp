@@ -1,0 +1,184 @@
+#include "worker/launch/courier.hpp"
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using exchange::Parcel;
+
+constexpr std::size_t kWindowShare = 16;  // Of the worker's allowance.
+constexpr std::size_t kLargestWindowBytes = std::size_t{16} << 20;
+
+Status misfit(const char* what) {
+  return fault(Code::kInvalid, "a worker was sent {} that its loop doesn't have", what);
+}
+
+}  // namespace
+
+// What must be taken in off the loop's thread, as it may wait for the disk.
+struct Courier::Intake {
+  std::vector<workspace::BlockWrites> writes;
+  bool packs = false;
+};
+
+exchange::Router& Courier::router() {
+  if (router_) return *router_;
+  const auto take_in = [this](const std::vector<Parcel>& parcels, Task taken) {
+    Intake intake;
+    for (const Parcel& parcel : parcels)
+      if (Status status = unpack(parcel, intake); !status.ok()) return launch_.give_up(status);
+    finish(std::move(intake), [this, taken = std::move(taken)](const Result<Nothing>& result) {
+      result.ok() ? taken() : launch_.give_up(result.status());
+    });
+  };
+  return router_.emplace(
+      launch_.host().self.node, launch_.message().nodes,
+      std::min(launch_.pager().allowance() / kWindowShare, kLargestWindowBytes),
+      exchange::Router::Ports{std::bind_front(&Courier::transmit, this), take_in});
+}
+
+void Courier::send(std::vector<Parcel> parcels, Task arrived) {
+  if (!is_closed_) router().send(std::move(parcels), std::move(arrived));
+}
+
+void Courier::transmit(NodeId node, exchange::Bundle bundle, Task arrived) {
+  Host& host = launch_.host();
+  std::size_t bytes = 0;
+  for (const Parcel& parcel : bundle.parcels) bytes += parcel.bytes.size();
+  launch_.call<SendBundle>(node, {launch_.ref(), host.loop.random(), std::move(bundle)},
+                           [this, &host, bytes, mark = host.links.begin(node),
+                            arrived = std::move(arrived)](Nothing, Duration taken) {
+                             host.links.end(mark, bytes, static_cast<double>(taken.count()));
+                             if (!is_closed_) arrived();
+                           });
+}
+
+void Courier::accept(SendBundle request, Done<> done) {
+  if (is_closed_) return done(launch_.why_over().status);
+  done = requests_.admit(request.id, std::move(done));
+  if (done) router().receive(std::move(request.bundle), [done] { done(Nothing{}); });
+}
+
+void Courier::accept(Deliver delivery, Done<> done) {
+  done = requests_.admit(delivery.id, std::move(done));
+  if (!done) return;
+  Intake intake;
+  const Status status = admit(std::move(delivery.writes), intake);
+  status.ok() ? finish(std::move(intake), std::move(done)) : done(status);
+}
+
+Status Courier::unpack(const Parcel& parcel, Intake& intake) {
+  if (parcel.kind == Parcel::Kind::kWrites) {
+    auto writes = wire::decode<std::vector<workspace::BlockWrites>>(parcel.bytes);
+    return writes ? admit(std::move(*writes), intake) : misfit("writes");
+  }
+  if (launch_.pieces() == nullptr || launch_.sweeps() != nullptr) return misfit("iterations");
+  if (parcel.kind == Parcel::Kind::kPieces) {
+    const auto pieces = wire::decode<std::vector<PieceRef>>(parcel.bytes);
+    if (!pieces || !launch_.pieces()->borrow(*pieces)) return misfit("iterations");
+    launch_.add_work();
+    return {};
+  }
+  std::optional<exchange::Batch> batch = exchange::Batch::parse(parcel.bytes);
+  const workspace::OpenArray* array = batch ? launch_.workspace().array(batch->type.slot) : nullptr;
+  if (array == nullptr || std::ranges::any_of(batch->runs, [&](const exchange::Run& run) {
+        return run.block >= array->layout.block_count();
+      }))
+    return misfit("records");
+  intake.packs |= launch_.exchange().file(std::move(*batch), false);
+  return {};
+}
+
+Status Courier::admit(std::vector<workspace::BlockWrites> writes, Intake& intake) {
+  workspace::Workspace& workspace = launch_.workspace();
+  for (workspace::BlockWrites& block : writes) {
+    const workspace::OpenArray* array = workspace.array(block.slot);
+    if (array == nullptr || !block.fit(*array)) return misfit("writes");
+    if (intake.writes.empty() &&
+        workspace.takes_writes_at_once({block.slot, block.block}, launch_.ref().number)) {
+      if (Status status = launch_.keep(std::move(block)); !status.ok()) return status;
+    } else {
+      intake.writes.push_back(std::move(block));
+    }
+  }
+  return {};
+}
+
+// The reply waits too, which holds the sender back.
+void Courier::finish(Intake intake, Done<> done) {
+  if (intake.writes.empty() && !intake.packs) return done(Nothing{});
+  const auto status = std::make_shared<Status>();
+  const std::shared_ptr<Launch> launch = launch_.shared_from_this();
+  launch_.host().loop.offload(
+      [launch, status, intake = std::move(intake)]() mutable {
+        if (intake.packs) *status = launch->exchange().pack();
+        for (std::size_t k = 0; k < intake.writes.size() && status->ok(); ++k)
+          *status = launch->keep(std::move(intake.writes[k]));
+      },
+      [launch, status, done = std::move(done)] { status->ok() ? done(Nothing{}) : done(*status); });
+}
+
+void Courier::follow(const placement::Plan& plan) {
+  if (is_closed_ || launch_.pieces() == nullptr) return;
+  Exchange& exchange = launch_.exchange();
+  exchange.follow_routes(plan);
+  if (exchange.queues().allow_sweeps(plan.sweep)) launch_.add_work();
+  const NodeId self = launch_.host().self.node;
+  for (const std::vector<placement::Transfer>* transfers : {&plan.routes, &plan.moves}) {
+    for (const placement::Transfer& transfer : *transfers) {
+      const auto [slot, block, calls] = transfer.block;
+      const workspace::OpenArray* array = launch_.workspace().array(slot);
+      if (array == nullptr || block >= array->layout.block_count())
+        return launch_.give_up(misfit("a plan for blocks"));
+      // Copies of blocks on disk would not stay in memory until they are needed.
+      if (transfer.to == self && transfer.access == placement::Access::kOnCopy &&
+          !launch_.is_on_disk(slot))
+        launch_.obtain({slot, block}, exchange.source_of(transfer.block), [](const auto&) {});
+    }
+  }
+  for (const placement::Transfer& transfer : plan.moves)
+    if (transfer.from == self) move(transfer);
+  for (const placement::Transfer& loan : plan.loans)
+    if (loan.from == self) lend(loan);
+}
+
+void Courier::move(const placement::Transfer& move) {
+  Exchange& exchange = launch_.exchange();
+  std::vector<Parcel> parcels;
+  Outcome outcome;
+  Moved& moved = outcome.traffic.arrays[launch_.workspace().array(move.block.slot)->spec.name];
+  for (exchange::Slice& slice :
+       exchange.queues().take_loose(move.block, static_cast<std::size_t>(move.amount))) {
+    const exchange::RecordType type = slice.key.type;
+    exchange::BatchWriter batch(
+        type, exchange::BatchWriter::bytes_for(slice.loose.size(), slice.count * type.bytes()));
+    for (const Buffer& run : slice.loose) batch.add(move.block.block, move.access, run.bytes());
+    parcels.push_back({move.to, Parcel::Kind::kRecords, batch.finish()});
+    moved.iterations += slice.count;
+    moved.iteration_bytes += parcels.back().bytes.size();
+  }
+  exchange.post(std::move(parcels));
+  launch_.report(std::move(outcome));
+}
+
+void Courier::lend(const placement::Transfer& loan) {
+  const std::vector<PieceRef> pieces = launch_.pieces()->lend(static_cast<Index>(loan.amount));
+  if (pieces.empty()) return;
+  Outcome outcome;
+  for (const PieceRef& piece : pieces) outcome.traffic.iterations_lent += piece.count;
+  launch_.report(std::move(outcome));
+  launch_.exchange().post({{loan.to, Parcel::Kind::kPieces, wire::encode_flat(pieces)}});
+}
+
+void Courier::replace(const StandIn& stand_in) {
+  if (!is_closed_) router().replace(stand_in.silent, stand_in.node);
+}
+
+void Courier::close() {
+  is_closed_ = true;
+  router_.reset();
+  requests_.fail_all(launch_.why_over().status);
+}
+
+}  // namespace tarn::worker

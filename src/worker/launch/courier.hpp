@@ -1,0 +1,46 @@
+// Sends one launch's parcels through the router, and takes in those that come.
+#pragma once
+
+#include <optional>
+
+#include "placement/links.hpp"
+#include "worker/once.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+class Launch;
+
+// It lives on the loop's thread.
+class Courier {
+ public:
+  explicit Courier(Launch& launch) : launch_(launch) {}
+
+  // `arrived` is not called if the launch is given up.
+  void send(std::vector<exchange::Parcel> parcels, Task arrived);
+  void accept(SendBundle request, Done<> done);
+  void accept(Deliver delivery, Done<> done);
+  // Carries out this worker's part of a plan.
+  void follow(const placement::Plan& plan);
+  void replace(const StandIn& stand_in);
+  // Refuses all that is under way.
+  void close();
+
+ private:
+  struct Intake;
+
+  exchange::Router& router();
+  void transmit(NodeId node, exchange::Bundle bundle, Task arrived);
+  Status unpack(const exchange::Parcel& parcel, Intake& intake);
+  Status admit(std::vector<workspace::BlockWrites> writes, Intake& intake);
+  void finish(Intake intake, Done<> done);
+  void move(const placement::Transfer& move);
+  void lend(const placement::Transfer& loan);
+
+  Launch& launch_;
+  std::optional<exchange::Router> router_;  // Made when it is first needed.
+  Once<Nothing> requests_;
+  bool is_closed_ = false;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,186 @@
+#include "worker/launch/exchange.hpp"
+
+#include <cmath>
+
+#include "placement/holding.hpp"
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using exchange::Parcel;
+using Kind = exchange::RecordType::Kind;
+
+// These are shares of the worker's allowance.
+constexpr std::size_t kLooseShare = 8;
+constexpr std::size_t kCreditShare = 16;
+constexpr std::size_t kMostLooseBytes = std::size_t{256} << 20;
+constexpr std::size_t kMostCreditBytes = std::size_t{16} << 20;  // For each thread.
+
+// Of all workers together, and of each.
+constexpr std::size_t kSampled = 1 << 16;
+constexpr std::size_t kLeastSample = 256;
+constexpr std::size_t kLargestSample = 4096;
+
+}  // namespace
+
+Exchange::Exchange(Launch& launch)
+    : launch_(launch),
+      queues_(launch.pager()),
+      credit_bytes_(std::min(launch.pager().allowance() / kCreditShare,
+                             kMostCreditBytes * launch.host().threads)) {}
+
+std::size_t Exchange::most_loose_bytes() const {
+  return std::min(launch_.pager().allowance() / kLooseShare, kMostLooseBytes);
+}
+
+bool Exchange::has_long_queues() const {
+  return queues_.iterations() * sizeof(std::uint64_t) > most_loose_bytes() / 2;
+}
+
+// If there is none the launch has been given up, and it no longer matters where anything goes.
+NodeId Exchange::home_of(Slot slot, BlockNumber block) const {
+  const workspace::Home* home = launch_.home_of({slot, block});
+  return home != nullptr ? home->node : launch_.host().self.node;
+}
+
+void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
+  constexpr double kGoldenRatio = 0.6180339887498949;
+  const exchange::RecordType type = records.type();
+  const workspace::OpenArray& array = *launch_.workspace().array(type.slot);
+  const double dither = std::fmod(kGoldenRatio * (number(launch_.host().self.node) + deals_++), 1);
+  Moved& moved = outcome.traffic.arrays[array.spec.name];
+  std::vector<Parcel> parcels;
+  std::optional<Buffer> own;
+  std::size_t count = records.size();
+  for (auto& [node, bytes] : routes()->deal(
+           type, records.sort(array.layout.block_count()),
+           [&](std::uint32_t block) { return home_of(type.slot, block); }, dither)) {
+    if (node == launch_.host().self.node) {
+      own = std::move(bytes);
+      continue;
+    }
+    (type.kind == Kind::kWrite ? moved.write_bytes : moved.iteration_bytes) += bytes.size();
+    parcels.push_back({node, Parcel::Kind::kRecords, std::move(bytes)});
+  }
+  post(std::move(parcels));
+  if (own && !launch_.is_over()) {
+    exchange::Batch batch = *exchange::Batch::parse(*own);
+    for (const exchange::Run& run : batch.runs) count -= run.records.size() / type.bytes();
+    if (Status status = file(std::move(batch), true) ? pack() : Status{}; !status.ok())
+      launch_.give_up(status);
+  }
+  if (type.kind != Kind::kWrite) moved.iterations += count;
+}
+
+void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome) {
+  Outcome touched;
+  auto messages = address_writes(std::move(writes), launch_.workspace(), launch_.ref(), touched);
+  if (!touched.status.ok()) return launch_.report(std::move(touched));
+  outcome.add(std::move(touched));
+  std::vector<Parcel> parcels;
+  for (const auto& [node, delivery] : messages) {
+    if (node == launch_.host().self.node) continue;
+    for (const workspace::BlockWrites& block : delivery.writes)
+      outcome.traffic.arrays[launch_.workspace().array(block.slot)->spec.name].write_bytes +=
+          bytes_in(block);
+    parcels.push_back({node, Parcel::Kind::kWrites, wire::encode_flat(delivery.writes)});
+  }
+  post(std::move(parcels));
+  for (auto& [node, delivery] : messages)
+    for (std::size_t k = 0; node == launch_.host().self.node && k < delivery.writes.size(); ++k)
+      if (Status status = launch_.keep(std::move(delivery.writes[k])); !status.ok())
+        return launch_.give_up(status);
+}
+
+// Writes are applied as they arrive, and so wake nobody.
+void Exchange::post(std::vector<Parcel> parcels) {
+  if (parcels.empty()) return;
+  std::size_t bytes = 0;
+  for (const Parcel& parcel : parcels) bytes += parcel.bytes.size();
+  const bool wakes = parcels.front().kind != Parcel::Kind::kWrites;
+  unarrived_bytes_ += bytes;
+  launch_.on_loop([this, parcels = std::move(parcels), bytes, wakes](LaunchLoop& loop) mutable {
+    loop.courier.send(std::move(parcels), [this, &loop, bytes, wakes] {
+      delivered_ += wakes ? 1 : 0;
+      if (unarrived_bytes_.fetch_sub(bytes) >= credit_bytes_ && has_credit())
+        launch_.host().wake_threads();
+      loop.reporter.review();
+    });
+  });
+}
+
+bool Exchange::file(exchange::Batch batch, bool is_own) {
+  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own))
+    queues_.pace();
+  queues_.add(std::move(batch), is_own);
+  launch_.add_work();
+  return queues_.loose_bytes() > most_loose_bytes();
+}
+
+std::size_t Exchange::sample_size() const {
+  if (forecast_state_ != Forecast::kNone) return 0;
+  return std::clamp(kSampled / launch_.message().nodes.size(), kLeastSample, kLargestSample);
+}
+
+placement::Demand Exchange::demand_for(const placement::BlockRef& block, double iterations) const {
+  return {home_of(block.slot, block.block),
+          static_cast<std::uint32_t>(launch_.workspace().array(block.slot)->shape.bytes()),
+          static_cast<float>(iterations)};
+}
+
+void Exchange::forecast(const exchange::RecordSorter& sample, Index scouted, Index shipped) {
+  const std::size_t count = std::min(sample.size(), sample_size());
+  const double each = static_cast<double>(launch_.pieces()->left() + scouted) /
+                      static_cast<double>(scouted) * static_cast<double>(shipped) /
+                      static_cast<double>(std::max<std::size_t>(count, 1));
+  std::vector<std::uint32_t> blocks(sample.blocks().begin(),
+                                    sample.blocks().begin() + static_cast<std::ptrdiff_t>(count));
+  std::ranges::sort(blocks);
+  placement::Demands demands;
+  for (auto next = blocks.begin(); next != blocks.end();) {
+    const auto end = std::upper_bound(next, blocks.end(), *next);
+    const placement::BlockRef block = sample.type().block(*next);
+    demands.emplace_hint(demands.end(), block,
+                         demand_for(block, each * static_cast<double>(end - next)));
+    next = end;
+  }
+  const std::lock_guard lock(mutex_);
+  if (forecast_state_ != Forecast::kNone) return;
+  forecast_ = std::move(demands);
+  forecast_state_ = Forecast::kMade;
+  launch_.on_loop([](LaunchLoop& loop) { loop.reporter.review(); });
+}
+
+placement::Demands Exchange::take_forecast() {
+  const std::lock_guard lock(mutex_);
+  if (forecast_state_ == Forecast::kMade) forecast_state_ = Forecast::kTaken;
+  return std::exchange(forecast_, {});
+}
+
+bool Exchange::awaits_routes() const {
+  const Forecast state = forecast_state_;
+  return state == Forecast::kMade || state == Forecast::kTaken;
+}
+
+void Exchange::follow_routes(const placement::Plan& plan) {
+  const std::lock_guard lock(mutex_);
+  if (plan.has_routes) routes_ = std::make_shared<exchange::Routes>(plan.routes);
+  if (forecast_state_ != Forecast::kTaken) return;
+  forecast_state_ = Forecast::kAnswered;
+  launch_.host().wake_threads();
+}
+
+std::shared_ptr<const exchange::Routes> Exchange::routes() const {
+  const std::lock_guard lock(mutex_);
+  return routes_;
+}
+
+NodeId Exchange::source_of(const placement::BlockRef& block) const {
+  const placement::Holding holding(launch_.message().nodes,
+                                   key_of(*launch_.workspace().array(block.slot), block.block));
+  return holding.source_among(routes()->holders_of(block), launch_.host().self.node)
+      .value_or(home_of(block.slot, block.block));
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,82 @@
+// One launch's exchange of records, writes and pieces with the other workers, as the caller's plans
+// direct it.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "worker/exchange/block_queues.hpp"
+#include "worker/exchange/routes.hpp"
+#include "worker/once.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+class Launch;
+
+// The part that the threads which run bodies use. Any thread may call it.
+class Exchange {
+ public:
+  explicit Exchange(Launch& launch);
+
+  exchange::BlockQueues& queues() { return queues_; }
+  // Whether so many records wait that running some should come before making more.
+  bool has_long_queues() const;
+
+  // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
+  void send(exchange::RecordSorter& records, Outcome& outcome);
+  void send(std::vector<workspace::BlockWrites> writes, Outcome& outcome);
+  void post(std::vector<exchange::Parcel> parcels);
+  // Without credit, a thread should start nothing that makes more. It is woken when there is some.
+  bool has_credit() const { return unarrived_bytes_ < credit_bytes_; }
+  bool has_unarrived() const { return unarrived_bytes_ > 0; }
+  std::uint64_t delivered() const { return delivered_; }
+
+  // Queues records that fit the launch, and wakes the threads. If it returns true, pack() is due,
+  // which may wait for the disk.
+  bool file(exchange::Batch batch, bool is_own);
+  Status pack() { return queues_.pack(most_loose_bytes()); }
+
+  // How many scouted iterations make a sample; none once a thread has given one.
+  std::size_t sample_size() const;
+  // So many of a thread's iterations were scouted and shipped, and `sample` holds the latest.
+  void forecast(const exchange::RecordSorter& sample, Index scouted, Index shipped);
+  placement::Demands take_forecast();
+  bool has_forecast() const { return forecast_state_ == Forecast::kMade; }
+  // Until the plan that answers the forecast, scouted records should stay.
+  bool awaits_routes() const;
+  // Takes the plan's routes, if it has any. It ends the wait either way.
+  void follow_routes(const placement::Plan& plan);
+  // The worker to ask for a copy of another home's block, so that the home sends it only once.
+  NodeId source_of(const placement::BlockRef& block) const;
+  placement::Demand demand_for(const placement::BlockRef& block, double iterations) const;
+
+  // What the threads have measured.
+  std::atomic<std::uint32_t> scouts = 0;  // Threads that are scouting.
+  std::atomic<std::int64_t> records_run = 0;
+  std::atomic<std::int64_t> records_ns = 0;  // By the clock.
+  std::atomic<float> part_bytes = 0;
+
+ private:
+  enum class Forecast : std::uint8_t { kNone, kMade, kTaken, kAnswered };
+
+  NodeId home_of(Slot slot, BlockNumber block) const;
+  std::shared_ptr<const exchange::Routes> routes() const;
+  std::size_t most_loose_bytes() const;
+
+  Launch& launch_;
+  exchange::BlockQueues queues_;
+  const std::size_t credit_bytes_;
+  std::atomic<std::size_t> unarrived_bytes_ = 0;
+  std::atomic<std::uint64_t> delivered_ = 0;
+  std::atomic<std::uint32_t> deals_ = 0;
+  std::atomic<Forecast> forecast_state_ = Forecast::kNone;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const exchange::Routes> routes_ = std::make_shared<exchange::Routes>();
+  placement::Demands forecast_;
+};
+
+}  // namespace tarn::worker

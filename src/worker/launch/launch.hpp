@@ -1,0 +1,221 @@
+// One launch on one worker: what its threads share, and what it serves to other workers.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <limits>
+#include <memory>
+#include <mutex>
+
+#include "worker/host.hpp"
+#include "worker/launch/courier.hpp"
+#include "worker/launch/exchange.hpp"
+#include "worker/launch/loader.hpp"
+#include "worker/launch/peers.hpp"
+#include "worker/launch/pieces.hpp"
+#include "worker/launch/pinned_blocks.hpp"
+#include "worker/launch/read_log.hpp"
+#include "worker/launch/reporter.hpp"
+#include "worker/launch/sweeps.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// The parts of a launch that only the loop's thread may use.
+struct LaunchLoop {
+  Courier courier;
+  Reporter reporter;
+};
+
+// Any thread may call it, except where a member says otherwise.
+class Launch : public std::enable_shared_from_this<Launch> {
+ public:
+  // `kernel` is null for an idle launch.
+  Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
+         const detail::Kernel* kernel);
+  ~Launch();
+
+  Host& host() const { return host_; }
+  workspace::Workspace& workspace() const { return *workspace_; }
+  const StartLaunch& message() const { return message_; }
+  double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
+  LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
+  const detail::Kernel& kernel() const { return *kernel_; }
+  const void* state() const { return state_; }
+  Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
+  Exchange& exchange() { return exchange_; }
+  workspace::Pager& pager() const { return pager_; }
+  ReadLog& read_log() { return read_log_; }
+  Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
+
+  bool is_serial() const { return message_.serial; }
+  // How many of the worker's threads take part, from the first.
+  std::uint32_t threads() const { return kernel_ == nullptr ? 0 : is_serial() ? 1 : host_.threads; }
+  // Gives the launch up, unless it is serial already. The caller then replaces the workers, prints
+  // "LOOP runs serially, on one thread: WHY", and runs it again as StartLaunch::serial says. A
+  // stencil fails instead. Not for a signal handler.
+  void ask_for_serial(std::string why) {
+    if (!is_serial()) give_up({Code::kNeedsSerial, std::move(why)});
+  }
+
+  // The calling thread's. Null for a slot that is not in the snapshot.
+  const View* view(Slot slot) const { return pinned_[PinnedBlocks::seat()].view(slot); }
+  // A thread that runs bodies asks for these between fibers, and may then let blocks go.
+  const std::uintptr_t* const* tables();
+  const std::uintptr_t* empty_table() const { return no_blocks_.data(); }
+
+  // Null, once the launch has been given up, if the block's group is not in the snapshot.
+  const workspace::Home* home_of(const workspace::BlockKey& key);
+  // A block of this home, which stays in memory until the buffer is dropped. It may wait for the
+  // disk or the store, so it is not for the loop's thread. A fault gives the launch up.
+  Result<Buffer> hold(const workspace::BlockKey& key);
+  // Like hold(), but brings the block to this thread's hand. It stays there at least until the
+  // thread brings another, or its fiber is suspended or ends. A serial launch may load any block.
+  Status load(const workspace::BlockKey& key);
+  // Like load(), if that needs no wait: the block, or a copy of another home's, is in memory.
+  bool bring(const workspace::BlockKey& key);
+  // Starts to read a block of this home into memory, as it will soon be held or loaded.
+  void ask_ahead(const workspace::BlockKey& key);
+  // How much one thread may hold at once, in blocks and in buffers of its own.
+  std::size_t working_bytes() const;
+  // Whether a home's share of the array is too large to stay in its memory.
+  bool is_on_disk(Slot slot) const;
+  bool is_paging() const { return pager_.is_paging(); }
+  bool is_home_of(const workspace::BlockKey& key) const;
+  // A block of this home, or a copy of another's. Empty unless it is in memory.
+  Buffer hold_at_once(const workspace::BlockKey& key);
+  // Like obtain(), from any thread. `done` runs on the loop's, with nothing after a fault.
+  void fetch_copy(const workspace::BlockKey& key, std::optional<NodeId> source,
+                  std::function<void(Buffer)> done);
+  // Brings contents that obtain() gave to this thread's hand.
+  void take(const workspace::BlockKey& key, Buffer contents);
+  // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`
+  // if that is for one of its own threads.
+  void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
+  // For the loader: whether a block was asked for ahead, and nobody has begun to read it since.
+  bool take_asked(const workspace::BlockKey& key);
+  // `received` is empty for zeros.
+  Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
+  // Whether an earlier launch left a copy of another home's block, though it may have left memory
+  // since. It is brought to hand only when it is wanted, so that the read is noted.
+  bool has_kept(const workspace::BlockKey& key) const { return kept_.contains(key); }
+  // Space for this launch's own elements of a block of this home. It is held as by hold().
+  Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
+  // The same without marks, for a launch that writes every element of the block, or fails.
+  Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
+  // Takes other writes to a block of this home. It too may wait.
+  Status keep(workspace::BlockWrites writes);
+
+  // Calls another worker. `done` runs on the loop's thread; after a fault it doesn't, and the
+  // launch is given up.
+  template <class Message>
+  void call(NodeId node, const Message& message,
+            std::function<void(typename Message::Reply, Duration)> done) {
+    send({net::request({node, host_.self.program}, message), kIsPure<Message>,
+          [done = std::move(done)](Buffer bytes, Duration taken) {
+            auto reply = net::parse<typename Message::Reply>(std::move(bytes));
+            if (reply.ok()) done(std::move(*reply), taken);
+            return reply.status();
+          }});
+  }
+
+  void on_loop(std::function<void(LaunchLoop&)> task);
+
+  // On the loop's thread.
+  LaunchLoop& loop_side() { return loop_side_; }
+  void keep_copies_of(Launch& previous);  // Before it begins.
+  void begin();
+  Peers& peers() { return peers_; }
+  void accept(const StandIn& stand_in);
+  void note_caller(NodeId node);
+  void reply_to(Done<Outcome> done);
+
+  // Iterations above this need not run.
+  Index lowest_failure() const { return lowest_failure_.load(std::memory_order_relaxed); }
+  bool has_failed() const { return lowest_failure() != std::numeric_limits<Index>::max(); }
+  void note_failure(Index iteration);
+
+  // An outcome that is not ok gives the launch up at once.
+  void report(Outcome outcome);
+  // The epoch moves on whenever the threads are given more to do. Each rests when it has nothing,
+  // naming the epoch that it saw before it looked.
+  void add_work();
+  std::uint64_t work_epoch() const { return epoch_; }
+  bool has_added_work() const { return epoch_ > 0; }
+  void rest(std::uint64_t epoch, Outcome outcome);
+  // Whether all its threads rest, and all that they sent has arrived.
+  bool is_idle();
+  // All that has been reported.
+  Outcome outcome();
+  // What to tell the worker whose request arrived then.
+  Load load_since(Time arrived) const;
+  void give_up(Status status, std::optional<NodeId> suspect = {}) {
+    report({.status = std::move(status), .suspect = suspect});
+  }
+  bool is_over() const { return over_.load(std::memory_order_relaxed); }
+  Outcome why_over();
+
+  // As GetProgress gives it.
+  std::optional<double> progress() const {
+    const auto* loop = std::get_if<Loop>(&message_.kind);
+    if (loop == nullptr || loop->stencil || !pieces_) return std::nullopt;
+    return pieces_->progress();
+  }
+
+ private:
+  void send(Peers::Call call);
+  std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
+  Result<Buffer> await_copy(const workspace::BlockKey& key);
+  const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
+  void read_ahead_of(const workspace::BlockKey& key);
+  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
+  template <class T>
+  Result<T> or_give_up(Result<T> result) {
+    if (!result.ok()) give_up(result.status());
+    return result;
+  }
+
+  Host& host_;
+  const Time arrived_ = host_.loop.now();
+  const std::shared_ptr<workspace::Workspace> workspace_;
+  const StartLaunch message_;
+  const detail::Kernel* kernel_;
+  const void* state_ = nullptr;
+  std::unique_ptr<Pieces> pieces_;
+  std::unique_ptr<Sweeps> sweeps_;
+  workspace::Pager& pager_ = host_.cache.pager();
+  ReadLog read_log_{host_.self.node};
+  workspace::BlockTable<std::uintptr_t> no_blocks_;
+  std::vector<PinnedBlocks> pinned_;  // By seat.
+  std::shared_ptr<Task> on_shortage_;
+  Exchange exchange_{*this};
+  // Copies are loose pages, as they can be fetched again.
+  using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;
+  Copies kept_;
+  std::atomic<std::size_t> copy_count_ = 0;
+  std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
+  std::atomic<std::uint64_t> epoch_ = 0;
+  std::atomic<bool> over_ = false;
+  std::atomic<std::uint32_t> caller_count_ = 0;
+
+  std::mutex mutex_;
+  Copies copies_;
+  std::vector<workspace::BlockKey> copied_;          // In order, for every thread to bring to hand.
+  absl::flat_hash_set<workspace::BlockKey> loaded_;  // Or asked for, while reading ahead is of use.
+  absl::flat_hash_set<workspace::BlockKey> asked_;
+  absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
+  Outcome outcome_;
+  std::uint64_t rested_epoch_ = 0;  // The latest that any thread has rested in,
+  std::uint32_t resting_ = 0;       // and how many have.
+
+  // The loop's thread owns the rest.
+  Loader loader_{*this};
+  std::optional<std::uint64_t> concluded_at_;  // The epoch.
+  absl::flat_hash_set<NodeId> callers_;
+  Peers peers_{*this};
+  LaunchLoop loop_side_{Courier(*this), Reporter(*this)};
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,115 @@
+#include "worker/launch/loader.hpp"
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::uint32_t kReadsBeyondThreads = 2;
+constexpr std::size_t kMostReadAhead = 1024;
+
+}  // namespace
+
+void Loader::read(const Key& key, Done<Buffer> done) {
+  const auto [waiting, is_new] = waiting_.try_emplace(key);
+  waiting->second.push_back(std::move(done));
+  if (is_new) to_read_.insert(key);
+  start_reads();
+}
+
+void Loader::read_ahead(const Key& key) {
+  to_read_ahead_.push_back(key);
+  if (to_read_ahead_.size() > kMostReadAhead) {
+    launch_.take_asked(to_read_ahead_.front());
+    to_read_ahead_.pop_front();
+  }
+  start_reads();
+}
+
+void Loader::start_reads() {
+  while (reads_ < launch_.host().threads + kReadsBeyondThreads && !launch_.is_over()) {
+    if (!to_read_.empty()) {
+      const auto next = to_read_.upper_bound(last_read_);
+      last_read_ = next == to_read_.end() ? *to_read_.begin() : *next;
+      to_read_.erase(last_read_);
+      start_read(last_read_);
+    } else if (!to_read_ahead_.empty()) {
+      const Key key = to_read_ahead_.front();
+      to_read_ahead_.pop_front();
+      if (launch_.take_asked(key) && waiting_.try_emplace(key).second) start_read(key);
+    } else {
+      return;
+    }
+  }
+}
+
+void Loader::start_read(const Key& key) {
+  ++reads_;
+  const auto result = std::make_shared<Result<Buffer>>(Buffer());
+  launch_.host().loop.offload(
+      [launch = launch_.shared_from_this(), key, result] {
+        *result = launch->workspace().read(key, launch->ref().number);
+      },
+      [this, launch = launch_.shared_from_this(), key, result] {
+        --reads_;
+        // A block that was only read ahead may never be needed.
+        const auto waiting = waiting_.find(key);
+        if (!result->ok() && waiting != waiting_.end() && !waiting->second.empty())
+          launch->give_up(result->status());
+        finish(key, *result);
+        start_reads();
+      });
+}
+
+void Loader::copy(const Key& key, NodeId source, bool may_queue, Done<Buffer> done) {
+  const auto [waiting, is_new] = waiting_.try_emplace(key);
+  waiting->second.push_back(std::move(done));
+  if (is_new) to_copy_.emplace(key, source);
+  if (!may_queue && to_copy_.erase(key) > 0) start_copy(key, source);
+  start_copies();
+}
+
+void Loader::start_copies() {
+  while (!to_copy_.empty() &&
+         bytes_copying_ < launch_.working_bytes() / 2 * launch_.host().threads) {
+    const auto next = to_copy_.extract(to_copy_.begin());
+    start_copy(next.key(), next.mapped());
+  }
+}
+
+void Loader::start_copy(const Key& key, NodeId source) {
+  const std::size_t size = launch_.view(key.first)->array->shape.bytes();
+  if (copying_.insert(key).second) bytes_copying_ += size;
+  launch_.call<FetchBlock>(source, {launch_.ref(), key.first, key.second},
+                           [this, key, size](const FetchBlock::Reply& reply, Duration) {
+                             if (copying_.erase(key) == 0) return;
+                             bytes_copying_ -= size;
+                             finish(key, launch_.keep_copy(key, reply.contents));
+                             start_copies();
+                           });
+}
+
+void Loader::ask_homes_again() {
+  absl::btree_set<Key> keys = std::exchange(copying_, {});
+  for (const auto& [key, source] : std::exchange(to_copy_, {})) keys.insert(key);
+  bytes_copying_ = 0;
+  for (const Key& key : keys) {
+    const NodeId home = launch_.home_of(key)->node;
+    home == launch_.host().self.node ? void(to_read_.insert(key)) : start_copy(key, home);
+  }
+  start_reads();
+}
+
+void Loader::finish(const Key& key, const Result<Buffer>& result) {
+  const auto waiting = waiting_.extract(key);
+  if (waiting.empty()) return;
+  for (const Done<Buffer>& done : waiting.mapped()) done(result);
+}
+
+void Loader::fail_all(const Status& status) {
+  to_read_.clear();
+  to_copy_.clear();
+  while (!waiting_.empty()) finish(Key(waiting_.begin()->first), status);
+}
+
+}  // namespace tarn::worker

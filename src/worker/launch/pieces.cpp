@@ -1,0 +1,121 @@
+#include "worker/launch/pieces.hpp"
+
+#include <algorithm>
+
+#include "worker/partials.hpp"
+
+namespace tarn::worker {
+namespace {
+
+static_assert(kOrderedChunk <= kPieceIterations);
+
+constexpr Index kFewestPiecesPerThread = 64;
+
+}  // namespace
+
+Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
+    : layout_(loop.layout), ordered_(cut != Cut::kBlocks) {
+  std::set<NodeId> runners;
+  for (const auto& [group, runner] : loop.runners) {
+    if (ordered_) runners.insert(runners.end(), runner);
+    if (runner != self) continue;
+    blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
+    total_ += blocks_.front().count * layout_.block_elements();
+  }
+  piece_iterations_ =
+      std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
+  if (!ordered_ || !runners.contains(self)) return;
+
+  const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
+  const Index position = std::distance(runners.begin(), runners.find(self));
+  next_chunk_ = chunks * position / std::ssize(runners);
+  end_chunk_ = chunks * (position + 1) / std::ssize(runners);
+  total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;
+}
+
+std::optional<Piece> Pieces::next() {
+  const std::lock_guard lock(mutex_);
+  std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks();
+  for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next();
+  if (!piece && !borrowed_.empty()) {
+    piece = borrowed_.back();
+    borrowed_.pop_back();
+  }
+  handed_out_ = piece ? handed_out_ + piece->iterations.count : total_.load();
+  return piece;
+}
+
+void Pieces::adopt(std::unique_ptr<Pieces> other) {
+  const std::lock_guard lock(mutex_);
+  total_ += other->total_;
+  adopted_.push_back(std::move(other));
+}
+
+std::vector<PieceRef> Pieces::lend(Index iterations) {
+  std::vector<PieceRef> pieces;
+  while (iterations > 0) {
+    const std::optional<Piece> piece = next();
+    if (!piece) break;
+    pieces.push_back(piece->ref());
+    iterations -= piece->iterations.count;
+    lent_ += piece->iterations.count;
+  }
+  return pieces;
+}
+
+bool Pieces::borrow(std::span<const PieceRef> pieces) {
+  const std::lock_guard lock(mutex_);
+  for (auto ref = pieces.rbegin(); ref != pieces.rend(); ++ref) {
+    const std::optional<Piece> piece = find(*ref);
+    if (!piece) return false;
+    borrowed_.push_back(*piece);
+    total_ += piece->iterations.count;
+  }
+  return true;
+}
+
+std::optional<Piece> Pieces::find(const PieceRef& ref) const {
+  const std::uint64_t number = ref.block_or_chunk;
+  if (ordered_) {
+    if (std::cmp_greater_equal(number, layout::divide_up(layout_.size(), kOrderedChunk)))
+      return std::nullopt;
+    return chunk(static_cast<Index>(number));
+  }
+  if (number >= layout_.block_count()) return std::nullopt;
+  const detail::Lattice indices = layout_.indices_of(number);
+  if (ref.begin < 0 || ref.count < 1 ||
+      ref.count > std::min(indices.size() - ref.begin, kPieceIterations))
+    return std::nullopt;
+  return Piece{{indices, ref.begin, ref.count}, number};
+}
+
+Piece Pieces::chunk(Index number) const {
+  const Index begin = number * kOrderedChunk;
+  return {
+      {{.count = layout_.spec().extents}, begin, std::min(kOrderedChunk, layout_.size() - begin)},
+      std::nullopt,
+      static_cast<std::uint64_t>(number)};
+}
+
+std::optional<Piece> Pieces::next_chunk() {
+  if (next_chunk_ == end_chunk_) return std::nullopt;
+  return chunk(next_chunk_++);
+}
+
+std::optional<Piece> Pieces::next_in_blocks() {
+  while (rest_.iterations.count == 0) {
+    if (blocks_.empty()) return std::nullopt;
+    detail::Stretch& group = blocks_.back();
+    rest_.block = layout_.block_at(group.lattice.at(group.begin++));
+    if (--group.count == 0) blocks_.pop_back();
+    const detail::Lattice indices = layout_.indices_of(*rest_.block);
+    rest_.iterations = {indices, 0, indices.size()};
+  }
+  Piece piece = rest_;
+  piece.iterations.count = std::min(piece_iterations_, rest_.iterations.count);
+  rest_.iterations.begin += piece.iterations.count;
+  rest_.iterations.count -= piece.iterations.count;
+  return piece;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,73 @@
+// Cuts one worker's part of a loop into pieces, and hands them to its threads.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// The most in a piece. Few enough that a reduction's values stay in cache, and that threads end
+// together.
+inline constexpr Index kPieceIterations = 2048;
+
+struct Piece {
+  detail::Stretch iterations;
+  // The block of the loop's layout that it lies in. Chunks ignore blocks.
+  std::optional<BlockNumber> block;
+  std::uint64_t chunk = 0;  // For an ordered reduction.
+
+  PieceRef ref() const { return {block.value_or(chunk), iterations.begin, iterations.count}; }
+};
+
+class Pieces {
+ public:
+  // Pieces follow the loop's blocks, or else are row-major chunks.
+  enum class Cut : std::uint8_t { kBlocks, kChunks };
+
+  Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads);
+
+  const layout::Layout& layout() const { return layout_; }
+  // Any thread may call these.
+  std::optional<Piece> next();
+  // Hands out another worker's pieces after its own.
+  void adopt(std::unique_ptr<Pieces> other);
+  // Gives up pieces of about this many iterations, for another worker to borrow.
+  std::vector<PieceRef> lend(Index iterations);
+  // False if the loop has no such pieces.
+  bool borrow(std::span<const PieceRef> pieces);
+
+  // These count the padding of blocks that are still to come.
+  Index started() const { return handed_out_ - lent_; }
+  Index left() const { return total_ - handed_out_; }
+  double progress() const {
+    return static_cast<double>(handed_out_) / static_cast<double>(total_ + 1);
+  }
+
+ private:
+  std::optional<Piece> find(const PieceRef& ref) const;
+  Piece chunk(Index number) const;
+  std::optional<Piece> next_chunk();
+  std::optional<Piece> next_in_blocks();
+
+  const layout::Layout layout_;
+  const bool ordered_;
+  std::atomic<Index> total_ = 0;
+  Index piece_iterations_ = 1;
+  std::atomic<Index> handed_out_ = 0;
+  std::atomic<Index> lent_ = 0;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Pieces>> adopted_;
+  std::vector<Piece> borrowed_;  // Last first.
+  Index next_chunk_ = 0;
+  Index end_chunk_ = 0;
+  std::vector<detail::Stretch> blocks_;  // Those still to come, last group first.
+  Piece rest_;                           // Of the current block.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,58 @@
+#include "worker/launch/pinned_blocks.hpp"
+
+namespace tarn::worker {
+namespace {
+
+// However large they are, or a body that reads a few arrays would do nothing but load them.
+constexpr std::size_t kFewestBlocks = 4;
+
+}  // namespace
+
+void PinnedBlocks::take_seat() {
+  static std::atomic<std::uint32_t> taken = 0;
+  own_seat = ++taken;
+}
+
+PinnedBlocks::PinnedBlocks(const workspace::Snapshot& snapshot, workspace::Slot slots,
+                           const void* no_blocks)
+    : views_(slots), tables_(slots, static_cast<const std::uintptr_t*>(no_blocks)) {
+  for (workspace::Slot slot = 0; slot < slots; ++slot)
+    views_[slot] = {snapshot.array(slot), static_cast<const std::byte* const*>(no_blocks),
+                    tables_[slot]};
+}
+
+void PinnedBlocks::take(const workspace::BlockKey& key, Buffer contents) {
+  const auto [slot, block] = key;
+  View& view = views_[slot];
+  if (view.find(block) != nullptr) return;
+  const layout::Layout& layout = view.array->layout;
+  own_tables_.resize(views_.size());
+  Tables& own = own_tables_[slot];
+  if (own.blocks.data() == nullptr) {
+    own = {decltype(own.blocks)(layout.block_count()), decltype(own.shifted)(layout.block_count())};
+    view.blocks = own.blocks.data();
+    tables_[slot] = view.shifted = own.shifted.data();
+  }
+  own.blocks[block] = contents.data();
+  own.shifted[block] = reinterpret_cast<std::uintptr_t>(contents.data()) -
+                       layout.shift_of(block) * view.array->element_size;
+  if (workspace::is_zero_block(contents)) return;
+  bytes_ += contents.size();
+  held_.emplace_back(key, std::move(contents));
+}
+
+void PinnedBlocks::let_go(const workspace::Pager& pager, std::size_t least_bytes) {
+  shortages_ = pager.shortages();
+  const std::size_t kept_bytes = std::max(bytes_ / 2, least_bytes);
+  auto next = held_.begin();
+  for (; bytes_ > kept_bytes && held_.end() - next > std::ptrdiff_t{kFewestBlocks}; ++next) {
+    const auto [slot, block] = next->first;
+    own_tables_[slot].blocks[block] = nullptr;
+    own_tables_[slot].shifted[block] = 0;
+    bytes_ -= next->second.size();
+  }
+  held_.erase(held_.begin(), next);
+  detail::context.window = {};
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,100 @@
+#include "worker/launch/reporter.hpp"
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kQueuesReported = 64;
+constexpr double kShortestTimedNs = 1e6;
+
+}  // namespace
+
+void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
+  Scheduler& loop = launch_.host().loop;
+  askers_.push_back(std::move(done));
+  asked_at_ = loop.now();
+  review();
+  if (askers_.empty() || !budget) return;
+  loop.after(*budget, [this, launch = launch_.weak_from_this(), answers = answers_] {
+    if (const auto held = launch.lock(); held && answers == answers_) answer();
+  });
+}
+
+void Reporter::review() {
+  if (!askers_.empty() &&
+      (launch_.is_over() || launch_.is_idle() || launch_.exchange().has_forecast()))
+    answer();
+}
+
+// Work arrives only on this thread, so a worker that is idle stays so while it answers.
+void Reporter::answer() {
+  ++answers_;
+  const bool is_idle = launch_.is_idle();
+  Outcome outcome = is_idle ? launch_.outcome() : Outcome{};
+  if (launch_.is_over()) {
+    outcome = launch_.why_over();
+  } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {
+    outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
+  }
+  for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
+}
+
+placement::WorkerLoad Reporter::load(bool is_busy) {
+  Host& host = launch_.host();
+  Exchange& exchange = launch_.exchange();
+  const exchange::BlockQueues& queues = exchange.queues();
+  time_iterations();
+  time_records();
+  const auto measured = host.record_ns.find(&launch_.kernel());
+  placement::WorkerLoad load{
+      .node = host.self.node,
+      .threads = launch_.threads(),
+      .is_busy = is_busy,
+      .is_scouting = exchange.scouts > 0,
+      .is_paced = queues.is_paced(),
+      .awaits_sweep = !queues.empty(),
+      .delivered = exchange.delivered(),
+      .held_ns = static_cast<float>((host.loop.now() - asked_at_).count()),
+      .iterations_left = launch_.pieces() != nullptr ? launch_.pieces()->left() : 0,
+      .iteration_ns = iteration_ns_,
+      .iteration_cpu_ns = iteration_cpu_ns_,
+      .records = static_cast<std::int64_t>(queues.iterations()),
+      .record_ns = measured != host.record_ns.end() ? measured->second : 0,
+      .part_bytes = exchange.part_bytes,
+      .ns_per_byte = static_cast<float>(host.links.ns_per_byte())};
+  if (load.is_paced || load.records == 0) return load;
+  for (const auto& [key, count] : queues.longest(kQueuesReported)) {
+    const placement::BlockRef block = key.type.block(key.block);
+    load.longest_queues.try_emplace(block, exchange.demand_for(block, 0))
+        .first->second.iterations += static_cast<float>(count);
+  }
+  return load;
+}
+
+// Iterations may differ widely, so only the latest count.
+void Reporter::time_iterations() {
+  if (launch_.pieces() == nullptr) return;
+  const Mark now{launch_.pieces()->started(), launch_.age_ns(), process_cpu_ns()};
+  const auto count = static_cast<double>(now.count - iterations_.count);
+  if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
+    iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
+    iteration_cpu_ns_ = static_cast<float>((now.cpu_ns - iterations_.cpu_ns) / count);
+    iterations_ = now;
+  } else if (launch_.pieces()->left() == 0) {
+    iterations_ = now;
+  }
+}
+
+void Reporter::time_records() {
+  const Mark now{launch_.exchange().records_run,
+                 static_cast<double>(launch_.exchange().records_ns)};
+  if (now.count == records_.count || now.ns - records_.ns < kShortestTimedNs) return;
+  const auto latest = static_cast<float>((now.ns - records_.ns) / launch_.threads() /
+                                         static_cast<double>(now.count - records_.count));
+  float& known = launch_.host().record_ns[&launch_.kernel()];
+  known = known == 0 ? latest : (known + latest) / 2;
+  records_ = now;
+}
+
+}  // namespace tarn::worker

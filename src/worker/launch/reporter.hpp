@@ -1,0 +1,51 @@
+// Answers the caller for one launch: with a census while there is work, and then with its outcome.
+#pragma once
+
+#include <vector>
+
+#include "worker/cpu_time.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+class Launch;
+
+// It lives on the loop's thread.
+class Reporter {
+ public:
+  explicit Reporter(Launch& launch) : launch_(launch) {}
+
+  // The answer comes once this worker is idle or has a forecast, or when the budget has passed.
+  void ask(std::optional<Duration> budget, Done<Outcome> done);
+  // Whether a plan is new, and so is to be followed.
+  bool is_new(const placement::Plan& plan) {
+    return std::exchange(wave_, std::max(wave_, plan.wave)) < plan.wave;
+  }
+  // For whenever the worker may have become idle.
+  void review();
+
+ private:
+  // What had been done when a rate was last worked out.
+  struct Mark {
+    Index count = 0;
+    double ns = 0;
+    double cpu_ns = 0;
+  };
+
+  void answer();
+  placement::WorkerLoad load(bool is_busy);
+  void time_iterations();
+  void time_records();
+
+  Launch& launch_;
+  std::vector<Done<Outcome>> askers_;
+  Time asked_at_;
+  std::uint64_t answers_ = 0;
+  std::uint32_t wave_ = 0;
+  Mark iterations_{.cpu_ns = process_cpu_ns()};
+  Mark records_;
+  float iteration_ns_ = 0;
+  float iteration_cpu_ns_ = 0;
+};
+
+}  // namespace tarn::worker

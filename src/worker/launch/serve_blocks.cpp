@@ -1,0 +1,153 @@
+#include "worker/launch/serve_blocks.hpp"
+
+#include <algorithm>
+
+namespace tarn::worker {
+namespace {
+
+Status no_such_element() {
+  return fault(Code::kInvalid, "a worker was asked for elements that no array has");
+}
+
+Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
+  const MutableBuffer part(box.size() * array.element_size);
+  layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
+               layout::Selection::packed(box.count), array.element_size);
+  return part.freeze();
+}
+
+// A reply that is being filled in. Items whose blocks are not at hand are put off, and each such
+// block is then asked for once.
+struct Answer {
+  MutableBuffer values;
+  std::function<void(std::uint32_t item, const std::byte* block)> fill;
+  absl::flat_hash_map<BlockNumber, std::vector<std::uint32_t>> put_off;
+};
+
+Result<Answer> begin_answer(const View& view, const Gather& request) {
+  const workspace::OpenArray& array = *view.array;
+  const AddressForm form(array);
+  const std::size_t count = request.addresses.size() / form.size;
+  Answer answer{MutableBuffer(count * sizeof(Bits))};
+  auto* out = reinterpret_cast<Bits*>(answer.values.data());
+  const std::uint64_t blocks = array.layout.block_count();
+  const std::size_t elements = array.shape.elements();
+  // Finding every address first leaves the second loop free to have many cache misses in flight.
+  const std::byte* in = request.addresses.data();
+  for (std::size_t k = 0; k < count; ++k) {
+    const layout::Place place = form.unpack(in);
+    if (place.block >= blocks || place.offset >= elements) return no_such_element();
+    const std::byte* block = view.find(place.block);
+    if (block == nullptr) [[unlikely]] {
+      answer.put_off[place.block].push_back(k);
+      block = workspace::zero_block(0).data();
+    }
+    out[k] = reinterpret_cast<std::uintptr_t>(block) + place.offset * array.element_size;
+  }
+  for (std::size_t k = 0; k < count; ++k)
+    out[k] = array.load(reinterpret_cast<const std::byte*>(out[k]), 0);
+  answer.fill = [&array, form, out, addresses = request.addresses](std::uint32_t item,
+                                                                   const std::byte* block) {
+    const std::byte* address = addresses.data() + item * form.size;
+    out[item] = array.load(block, form.unpack(address).offset);
+  };
+  return answer;
+}
+
+Result<Answer> begin_answer(const View& view, const FetchParts& request) {
+  const workspace::OpenArray& array = *view.array;
+  std::vector<std::pair<FetchParts::Part, std::size_t>> parts(request.parts.size() /
+                                                              sizeof(FetchParts::Part));
+  const std::byte* in = request.parts.data();
+  std::size_t bytes = 0;
+  for (auto& [part, offset] : parts) {
+    part = detail::unpack<FetchParts::Part>(in);
+    const detail::Lattice box = part.box();
+    if (part.block >= array.layout.block_count() || !array.has_box(box.first, box.count) ||
+        bytes > kMaxPackedBytes)
+      return no_such_element();
+    offset = std::exchange(bytes, bytes + box.size() * array.element_size);
+  }
+  Answer answer{MutableBuffer(bytes)};
+  answer.fill = [&array, parts, out = answer.values.data()](std::uint32_t item,
+                                                            const std::byte* block) {
+    const detail::Lattice box = parts[item].first.box();
+    layout::copy(block, {array.spec.layout.block, box}, out + parts[item].second,
+                 layout::Selection::packed(box.count), array.element_size);
+  };
+  for (std::uint32_t item = 0; item < parts.size(); ++item) {
+    const BlockNumber number = parts[item].first.block;
+    const std::byte* block = view.find(number);
+    block != nullptr ? answer.fill(item, block) : answer.put_off[number].push_back(item);
+  }
+  return answer;
+}
+
+template <class Request>
+void answer(const std::shared_ptr<Launch>& launch, const Request& request,
+            Done<Gather::Reply> done) {
+  const View* view = launch->view(request.slot);
+  if (view == nullptr) return done(no_such_element());
+  const Time arrived = launch->host().loop.now();
+  Result<Answer> begun = begin_answer(*view, request);
+  if (!begun.ok()) return done(begun.status());
+  if (begun->put_off.empty())
+    return done(Gather::Reply{launch->load_since(arrived), begun->values.freeze()});
+
+  struct Waiting {
+    Answer answer;
+    std::size_t blocks;
+    Done<Gather::Reply> done;
+    Status status;
+  };
+  const std::size_t blocks = begun->put_off.size();
+  const auto waiting =
+      std::make_shared<Waiting>(Waiting{std::move(*begun), blocks, std::move(done)});
+  for (const auto& [block, items] : waiting->answer.put_off) {
+    const workspace::BlockKey key{request.slot, block};
+    launch->obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
+      if (contents.ok()) {
+        for (const std::uint32_t item : *items) waiting->answer.fill(item, contents->data());
+        launch->take(key, *contents);
+      } else {
+        waiting->status = contents.status();
+      }
+      if (--waiting->blocks > 0) return;
+      if (!waiting->status.ok()) return waiting->done(waiting->status);
+      waiting->done(Gather::Reply{launch->load_since(arrived), waiting->answer.values.freeze()});
+    });
+  }
+}
+
+}  // namespace
+
+void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
+  answer(launch, request, std::move(done));
+}
+
+void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
+           Done<FetchParts::Reply> done) {
+  answer(launch, request, std::move(done));
+}
+
+void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
+           Done<FetchBlock::Reply> done) {
+  const View* view = launch->view(request.slot);
+  if (view == nullptr || request.block >= view->array->layout.block_count() ||
+      (request.box && !view->array->has_box(request.box->first, request.box->second)))
+    return done(no_such_element());
+  launch->obtain({request.slot, request.block}, std::nullopt,
+                 [launch, array = view->array, box = request.box, done = std::move(done),
+                  arrived = launch->host().loop.now()](const Result<Buffer>& result) {
+                   if (!result.ok()) return done(result.status());
+                   Buffer contents = *result;
+                   if (workspace::is_zero_block(contents)) {
+                     contents = {};
+                   } else if (box) {
+                     contents = part_of(*array, contents, {box->first, box->second});
+                   }
+                   done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
+                 });
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,182 @@
+#include "worker/launch/sweeps.hpp"
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+using stencil_form::Held;
+using stencil_form::Tile;
+using workspace::BlockKey;
+
+namespace {
+
+// The blocks of one array that a tile keeps in memory.
+class HeldBlocks {
+ public:
+  explicit HeldBlocks(const workspace::OpenArray& array) : array_(&array) {}
+
+  // `values` has a box of the block, or is empty for zeros.
+  void add(BlockNumber block, Buffer values, const layout::Region& box) {
+    const std::byte* data = (values.empty() ? workspace::zero_block(0) : values).data();
+    Held held{const_cast<std::byte*>(data), array_->layout.indices_of(block).first, box.extents};
+    for (int a = 0; a < kMaxRank; ++a) held.first[a] += box.first[a];
+    blocks_.try_emplace(block, held, std::move(values));
+  }
+  void add(BlockNumber block, Buffer values) {
+    add(block, std::move(values), {.extents = array_->spec.layout.block});
+  }
+
+  stencil_form::Blocks blocks() const {
+    return {&array_->layout, array_->element_size,
+            [this](BlockNumber block) -> const Held& { return blocks_.at(block).first; }};
+  }
+
+ private:
+  const workspace::OpenArray* array_;
+  absl::flat_hash_map<BlockNumber, std::pair<Held, Buffer>> blocks_;
+};
+
+}  // namespace
+
+Sweeps::Sweeps(Launch& launch, const Loop& loop)
+    : launch_(launch), pass_(*loop.stencil), extents_(loop.layout.extents) {
+  for (const Slot slot : pass_.arrays) {
+    if (launch.view(slot) != nullptr) continue;
+    launch.give_up(fault(Code::kInvalid, workspace::kDeadHandle));
+    return;
+  }
+  std::vector<GroupId> groups;
+  for (const auto& [group, runner] : loop.runners)
+    if (runner == launch.host().self.node) groups.push_back(group);
+  const workspace::OpenArray& swept = *launch.view(pass_.arrays.front())->array;
+  const stencil_form::Means means{launch.host().threads, launch.working_bytes()};
+  for (const layout::Region& region : stencil_form::regions_of(swept.layout, groups)) {
+    Halos of_band;
+    Index band = -1;
+    for (const Tile& tile : tiles_of(region, swept.layout, pass_, swept.element_size, means)) {
+      if (tile.region.first[tile.wave_axis] != band) of_band.clear();
+      band = tile.region.first[tile.wave_axis];
+      tiles_.push_back(tile);
+      halos_.push_back(halos_of(tile, of_band));
+    }
+  }
+}
+
+// Calls `visit(position, key, needed)` for each block that overlaps a region that the tile reads.
+// The position is its array's in the pass.
+template <class Visit>
+void Sweeps::for_each_input(const Tile& tile, Visit visit) const {
+  for (const layout::Region& needed :
+       stencil_form::unwrapped(grown(tile.region, extents_, pass_, pass_.depth), extents_))
+    for (std::size_t k = 0; k < pass_.arrays.size(); ++k)
+      for (const BlockNumber block : launch_.view(pass_.arrays[k])->array->layout.blocks_in(needed))
+        visit(k, BlockKey{pass_.arrays[k], block}, needed);
+}
+
+Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
+  Halos halos;
+  for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
+    const workspace::OpenArray& array = *launch_.view(key.first)->array;
+    read_[array.spec.id].add(key.second);
+    const workspace::Home* home = launch_.home_of(key);
+    if (home == nullptr || home->node == launch_.host().self.node) return;
+    const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
+    std::shared_ptr<Halo>& halo = of_band[key];
+    if (!halo) halo = std::make_shared<Halo>(Halo{home->node, {part.first, part.count}});
+    layout::Region& box = halo->box;
+    for (int a = 0; a < kMaxRank; ++a) {
+      const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
+      box.first[a] = std::min(box.first[a], part.first[a]);
+      box.extents[a] = end - box.first[a];
+    }
+    halos.emplace(key, halo);
+  });
+  return halos;
+}
+
+void Sweeps::fetch_halos() {
+  if (launch_.is_over()) return;
+  const std::size_t room = launch_.working_bytes() * launch_.host().threads / 2;
+  for (; asked_ < tiles_.size() && bytes_asked_.back() - bytes_asked_[started_] <= room; ++asked_) {
+    std::size_t bytes = bytes_asked_.back();
+    for (const auto& [key, halo] : halos_[asked_])
+      if (!std::exchange(halo->asked, true)) bytes += fetch(key, halo);
+    bytes_asked_.push_back(bytes);
+  }
+  release_tiles();
+}
+
+// Returns the bytes that will come.
+std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo) {
+  const FetchBlock request{launch_.ref(), key.first, key.second,
+                           std::pair(halo->box.first, halo->box.extents)};
+  launch_.call<FetchBlock>(halo->home, request, [this, halo](FetchBlock::Reply reply, Duration) {
+    halo->values = std::move(reply.contents);
+    halo->came = true;
+    release_tiles();
+  });
+  return detail::Lattice{.count = halo->box.extents}.size() *
+         launch_.view(key.first)->array->element_size;
+}
+
+void Sweeps::release_tiles() {
+  const std::size_t before = ready_;
+  const auto came = [](const auto& entry) { return entry.second->came; };
+  while (ready_ < asked_ && std::ranges::all_of(halos_[ready_], came)) ++ready_;
+  if (ready_ > before) launch_.host().wake_threads();
+}
+
+const Tile* Sweeps::next_tile() {
+  std::size_t next = started_;
+  do {
+    if (next == ready_) return nullptr;
+  } while (!started_.compare_exchange_weak(next, next + 1));
+  if (asked_ < tiles_.size())
+    launch_.host().loop.post([this, launch = launch_.shared_from_this()] { fetch_halos(); });
+  // Threads that found no tile ready must hear that none is left.
+  if (next + 1 == tiles_.size()) launch_.host().wake_threads();
+  ask_ahead(next + launch_.host().threads);
+  return &tiles_[next];
+}
+
+void Sweeps::ask_ahead(std::size_t tile) const {
+  if (tile >= tiles_.size()) return;
+  for_each_input(tiles_[tile], [&](std::size_t, const BlockKey& key, const layout::Region&) {
+    const workspace::Home* home = launch_.home_of(key);
+    if (home != nullptr && home->node == launch_.host().self.node) launch_.ask_ahead(key);
+  });
+}
+
+Sweeps::Result Sweeps::sweep(const Tile& tile) {
+  const Halos halos = std::move(halos_[&tile - tiles_.data()]);
+  std::vector<HeldBlocks> held;
+  for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.view(slot)->array);
+  for_each_input(tile, [&](std::size_t k, const BlockKey& key, const layout::Region&) {
+    if (launch_.is_over()) return;
+    if (const auto halo = halos.find(key); halo != halos.end())
+      return held[k].add(key.second, halo->second->values, halo->second->box);
+    if (tarn::Result<Buffer> values = launch_.hold(key); values.ok())
+      held[k].add(key.second, std::move(*values));
+  });
+  if (launch_.is_over()) return Result::kGivenUp;
+
+  const workspace::OpenArray& swept = *launch_.view(pass_.arrays.front())->array;
+  HeldBlocks output(swept);
+  for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
+    const auto memory = launch_.whole_writes({swept.spec.slot, block});
+    if (!memory.ok()) return Result::kGivenUp;
+    output.add(block,
+               memory->freeze());  // Only to hold it. Nothing reads it before the next launch.
+  }
+  std::vector<stencil_form::Blocks> inputs;
+  std::ranges::transform(held, std::back_inserter(inputs), &HeldBlocks::blocks);
+  // In huge pages, the rings spread evenly over the cache's sets.
+  std::optional<workspace::BlockMemory> rings;
+  const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
+  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs, output.blocks(),
+                    allocate)
+             ? Result::kSwept
+             : Result::kBeyondRadius;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,1 @@
+tarn_test(exchange tarn_exchange tarn_simworld tarn_test_support)

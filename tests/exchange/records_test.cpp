@@ -1,0 +1,79 @@
+// Records are sorted by block and dealt to workers, each exactly once.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "samples.hpp"
+
+namespace tarn::exchange {
+namespace {
+
+TEST(RecordSorter, GroupsRecordsOfAnyWidthByBlockTimeAfterTime) {
+  std::minstd_rand random(1);
+  for (const std::uint64_t blocks : {1U, 2U, 800U, 5000U, 30'000'000U}) {
+    for (const std::uint16_t carried : {0, 1, 4}) {
+      RecordSorter sorter({.slot = 1, .carried = carried}, 3000);
+      for (int round = 0; round < 3; ++round) {
+        Contents given;
+        for (Word serial = 0; sorter.room() > 1000U * round; ++serial) {
+          const auto block = static_cast<std::uint32_t>(random() % blocks);
+          add(sorter, block, serial);
+          given[block].insert(serial);
+        }
+        const RecordSorter::Sorted sorted = sorter.sort(blocks);
+        add(sorter, 0, 0);  // It must not disturb what was sorted.
+        Contents found;
+        for (const auto& [block, records] : sorted.runs) note(found, sorter.type(), block, records);
+        EXPECT_EQ(found, given);
+        EXPECT_EQ(sorted.runs.size(), given.size());
+        EXPECT_TRUE(std::ranges::is_sorted(sorted.runs, {}, [](auto& run) { return run.first; }));
+        sorter.sort(blocks);
+      }
+    }
+  }
+}
+
+TEST(Routes, ShareOutPlannedBlocksAndSendTheRestHome) {
+  const Routes routes(std::vector<placement::Transfer>{
+      {.block = kReads.block(3), .to = NodeId{7}, .amount = 0.25},
+      {.block = kReads.block(3), .to = NodeId{8}, .access = Access::kFetching, .amount = 0.5},
+      {.block = {.slot = 1, .block = 4, .calls = true}, .to = NodeId{7}, .amount = 1}});
+  RecordSorter sorter(kReads, 1000);
+  Contents given;
+  for (Word serial = 0; serial < 1000; ++serial) {
+    add(sorter, serial % 5, serial);
+    given[serial % 5].insert(serial);
+  }
+  Contents found;
+  std::map<std::tuple<std::uint32_t, std::uint32_t, Access>, std::size_t> counts;
+  for (const auto& [node, bytes] : routes.deal(
+           kReads, sorter.sort(5), [](std::uint32_t block) { return NodeId{block % 2}; }, 0.5)) {
+    const std::optional<Batch> batch = Batch::parse(bytes);
+    ASSERT_TRUE(batch);
+    for (const auto& run : batch->runs) {
+      note(found, kReads, run.block, run.records.bytes());
+      counts[{run.block, number(node), run.access}] += run.records.size() / kReads.bytes();
+    }
+  }
+  EXPECT_EQ(found, given);
+  EXPECT_EQ(counts, (decltype(counts){{{0, 0, Access::kAtHome}, 200},
+                                      {{1, 1, Access::kAtHome}, 200},
+                                      {{2, 0, Access::kAtHome}, 200},
+                                      {{3, 1, Access::kAtHome}, 50},
+                                      {{3, 7, Access::kOnCopy}, 50},
+                                      {{3, 8, Access::kFetching}, 100},
+                                      {{4, 0, Access::kAtHome}, 200}}));
+  EXPECT_EQ(routes.holders_of(kReads.block(3)), std::vector{NodeId{7}});
+}
+
+TEST(Batch, IsRefusedIfItIsCutShort) {
+  BatchWriter writer(kReads, BatchWriter::bytes_for(1, 2 * kReads.bytes()));
+  writer.add(5, Access::kAtHome, std::vector<std::byte>(2 * kReads.bytes()));
+  const Buffer whole = writer.finish();
+  EXPECT_TRUE(Batch::parse(whole));
+  for (std::size_t size = 0; size < whole.size(); ++size)
+    EXPECT_EQ(Batch::parse(whole.slice(0, size)).has_value(), size == sizeof(RecordType)) << size;
+}
+
+}  // namespace
+}  // namespace tarn::exchange

@@ -1,0 +1,211 @@
+// The planner's answers to made-up censuses: when a loop ends, and how its choices follow prices.
+#include "placement/planner.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "placement/probe.hpp"
+
+namespace tarn::placement {
+namespace {
+
+constexpr std::uint32_t kBlockBytes = 1 << 20;
+
+class Planning : public ::testing::Test {
+ protected:
+  void start(std::uint32_t nodes, const char* policy = "adaptive") {
+    Planner::Loop loop{*parse_policy(policy)};
+    census = {};
+    for (std::uint32_t node = 0; node < nodes; ++node) {
+      loop.nodes.push_back(NodeId{node});
+      census.workers.push_back({.node = NodeId{node}, .threads = 1, .is_busy = true});
+    }
+    planner.emplace(loop, holders, 1);
+  }
+  void start_afresh(std::uint32_t nodes, const char* policy = "adaptive") {
+    holders.clear();
+    start(nodes, policy);
+  }
+
+  // Each node has 20 blocks. Those of the first twentieth of the nodes are 30 times as hot.
+  void forecast(float cold, bool calls = false) {
+    const auto nodes = static_cast<std::uint32_t>(census.workers.size());
+    for (std::uint32_t block = 0; block < 20 * nodes; ++block)
+      census.forecast[{1, block, calls}] = {NodeId{block / 20}, kBlockBytes,
+                                            block < nodes ? 30 * cold : cold};
+  }
+
+  void set(float WorkerLoad::*field, float value) {
+    for (WorkerLoad& load : census.workers) load.*field = value;
+  }
+
+  Plan plan() { return planner->answer(census, 0).value(); }
+
+  // The iterations that each node would run.
+  std::vector<double> shares(const Plan& plan) {
+    std::vector<double> counts(census.workers.size());
+    for (const auto& [block, demand] : census.forecast)
+      counts[number(demand.owner)] += demand.iterations;
+    for (const Transfer& route : plan.routes) {
+      const double count = route.amount * census.forecast.at(route.block).iterations;
+      counts[number(route.from)] -= count;
+      counts[number(route.to)] += count;
+    }
+    return counts;
+  }
+
+  Holders holders;
+  std::optional<Planner> planner;
+  Census census;
+};
+
+TEST_F(Planning, ALoopEndsOnlyAfterACensusWithNoDeliveriesSinceTheLast) {
+  start(2);
+  EXPECT_FALSE(planner->answer({}, 0));
+
+  start(2);
+  EXPECT_TRUE(planner->answer(census, 0));
+  for (WorkerLoad& load : census.workers) load.is_busy = false;
+  census.workers[1].delivered = 3;  // The other may have answered before they came.
+  EXPECT_TRUE(planner->answer(census, 0));
+  planner->lose(NodeId{0});
+  EXPECT_TRUE(planner->answer(census, 0));
+  EXPECT_FALSE(planner->answer(census, 0));
+}
+
+TEST_F(Planning, ASweepOfTheDisksWaitsUntilNoMoreRecordsCanCome) {
+  start(2);
+  census.workers[0] = {.is_paced = true, .awaits_sweep = true};
+  EXPECT_EQ(plan().sweep, 0);
+  census.workers[1] = {.node = NodeId{1}, .delivered = 1};
+  EXPECT_EQ(plan().sweep, 0);
+  EXPECT_EQ(plan().sweep, 1);
+}
+
+TEST_F(Planning, HotBlocksAreSpreadOverAThousandNodes) {
+  start(1000);
+  forecast(16'000);
+  const double mean = 20 * 16'000 * (0.95 + 0.05 * 30);
+  EXPECT_LT(std::ranges::max(shares(plan())), 1.35 * mean);
+  EXPECT_LT(planner->decisions().copies, 2000);
+}
+
+TEST_F(Planning, EvenDemandStaysAtHome) {
+  start(20);
+  for (std::uint32_t block = 0; block < 400; ++block)
+    census.forecast[{1, block}] = {NodeId{block / 20}, kBlockBytes, 16'000.0F + block % 7 * 100};
+  EXPECT_THAT(plan().routes, ::testing::IsEmpty());
+}
+
+TEST_F(Planning, CopiesFollowTheLinksSpeedAndTheBodysCost) {
+  const auto copies = [&](float ns_per_byte, float record_ns) {
+    start_afresh(20);
+    forecast(100, true);
+    set(&WorkerLoad::ns_per_byte, ns_per_byte);
+    set(&WorkerLoad::record_ns, record_ns);
+    plan();
+    return planner->decisions().copies;
+  };
+  EXPECT_GE(copies(1.2, 5000), 15);
+  EXPECT_LT(copies(100, 5000), 4);
+  EXPECT_EQ(copies(1.2, 100), 0);
+  EXPECT_GE(copies(100, 500'000), 15);
+}
+
+TEST_F(Planning, CallsThatReadLittleFetchItUnlessACopyIsCheaper) {
+  const auto access = [&](float part_bytes) {
+    start_afresh(20);
+    forecast(10, true);
+    set(&WorkerLoad::record_ns, 100'000);
+    set(&WorkerLoad::part_bytes, part_bytes);
+    return plan().routes.at(0).access;
+  };
+  EXPECT_EQ(access(256), Access::kFetching);
+  EXPECT_EQ(access(65'536), Access::kOnCopy);
+}
+
+TEST_F(Planning, ASlowNodeIsGivenLess) {
+  start(20);
+  forecast(16'000);
+  set(&WorkerLoad::record_ns, 50);
+  census.workers[5].record_ns = 500;
+  census.workers[6].ns_per_byte = 12;
+  for (WorkerLoad& load : census.workers) load.ns_per_byte = std::max(load.ns_per_byte, 1.2F);
+  const std::vector<double> counts = shares(plan());
+  EXPECT_LT(counts[5], counts[7] / 4);
+  EXPECT_LT(counts[6], counts[7] / 2);
+}
+
+TEST_F(Planning, ALaterLoopUsesTheSameCopiesUntilTheArrayIsWritten) {
+  const auto copies = [&] {
+    start(20);
+    forecast(500, true);
+    plan();
+    return planner->decisions().copies;
+  };
+  const std::uint64_t first = copies();
+  EXPECT_LT(copies(), first / 4);
+  forget(holders, 1);
+  EXPECT_EQ(copies(), first);
+}
+
+TEST_F(Planning, AFixedFractionKeepsCallsAtTheirOwners) {
+  start(20, "ship");
+  forecast(500, true);
+  EXPECT_THAT(plan().routes, ::testing::IsEmpty());
+}
+
+TEST_F(Planning, QueuesAreMovedToWorkersThatHaveRunOut) {
+  start(3);
+  set(&WorkerLoad::record_ns, 10'000);
+  census.workers[0].records = 30'000;
+  for (std::uint32_t block = 0; block < 3; ++block)
+    census.workers[0].longest_queues[{1, block, true}] = {NodeId{0}, kBlockBytes, 10'000};
+  std::map<NodeId, double> moved;
+  for (const Transfer& move : plan().moves) moved[move.to] += move.amount;
+  EXPECT_NEAR(moved[NodeId{1}], 10'000, 1000);
+  EXPECT_NEAR(moved[NodeId{2}], 10'000, 1000);
+}
+
+TEST_F(Planning, OnlyIterationsThatAreWorthItAreLent) {
+  const auto lent = [&](std::int64_t left, float cpu_ns, double overhead_ns = 0) {
+    start(2);
+    census.workers[0].iterations_left = left;
+    census.workers[0].iteration_ns = 10'000;
+    census.workers[0].iteration_cpu_ns = cpu_ns;
+    const std::vector<Transfer> loans = planner->answer(census, overhead_ns)->loans;
+    return loans.empty() ? 0 : loans.front().amount;
+  };
+  EXPECT_NEAR(lent(90'000, 10'000), 41'000, 3000);
+  EXPECT_GT(lent(90'000, 2500), 65'000);  // Its core is shared with three others.
+  EXPECT_EQ(lent(90'000, 100), 0);
+  EXPECT_EQ(lent(500, 10'000), 0);
+  EXPECT_EQ(lent(90'000, 10'000, 100e6), 0);
+}
+
+TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
+  std::vector<std::uint32_t> scattered;
+  for (std::uint32_t k = 0; k < kProbedIterations; ++k) scattered.push_back(k * 7 % 64);
+  const std::vector<std::uint32_t> dense(kProbedIterations, 3);
+  Probe probe{.missed = scattered,
+              .iteration_ns = 30,
+              .iterations_left = 1'000'000,
+              .blocks = 800,
+              .block_bytes = kBlockBytes,
+              .spare_bytes = 100 << 20};
+  const auto with = [&](auto change) {
+    Probe changed = probe;
+    change(changed);
+    return choose_movement(changed, Links());
+  };
+  EXPECT_EQ(choose_movement(probe, Links()), Movement::kShipIterations);
+  EXPECT_EQ(with([&](Probe& p) { p.missed = dense; }), Movement::kCaseByCase);
+  EXPECT_EQ(with([&](Probe& p) { p.missed = dense, p.calls = true; }), Movement::kShipIterations);
+  EXPECT_EQ(with([](Probe& p) { p.block_bytes = 4096; }), Movement::kCopyArray);
+  EXPECT_EQ(with([](Probe& p) { p.iteration_ns = 1e5; }), Movement::kCaseByCase);
+  EXPECT_EQ(with([](Probe& p) { p.iteration_ns = 1e5, p.is_on_disk = true; }),
+            Movement::kShipIterations);
+}
+
+}  // namespace
+}  // namespace tarn::placement
