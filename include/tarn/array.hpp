@@ -4,6 +4,7 @@
 #include <concepts>
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ namespace tarn {
 
 // Free text kept with an array, such as its units.
 using Attributes = std::map<std::string, std::string>;
+// New values for some attributes. std::nullopt removes one.
+using AttributeChanges = std::map<std::string, std::optional<std::string>>;
 
 struct Description {
   std::string name;
@@ -125,6 +128,11 @@ bool remove(const std::string& name);
 
 // Throws if there is no array `from`, or there is one `to`. Handles stay valid.
 void rename(const std::string& from, const std::string& to);
+
+// Makes all the changes or none. Only the array's owner and the operator may. Throws Conflict
+// unless each attribute in `expected` still has that value, where an absent one counts as empty.
+void set_attributes(const std::string& name, const AttributeChanges& changes,
+                    const Attributes& expected = {});
 
 // An array is private to the user who created it. This lets `user`, or kEverybody, read it, or read
 // and write it; Right::none takes that away again. Only its owner and the operator may.

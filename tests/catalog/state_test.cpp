@@ -116,6 +116,20 @@ TEST_F(CatalogState, RenameKeepsTheArrayAndRefusesATakenName) {
   EXPECT_THAT(names("run/"), ElementsAre("run/b"));
 }
 
+TEST_F(CatalogState, AttributesChangeTogetherOrNotAtAll) {
+  apply(1, create("a"));
+  EXPECT_TRUE(apply(2, SetAttributes{"a", {{"x", "1"}, {"y", "2"}}, {{"x", ""}}}).status.ok());
+  EXPECT_EQ(apply(3, SetAttributes{"a", {{"y", "3"}}, {{"x", ""}}}).status.code, Code::kConflict);
+  EXPECT_EQ(apply(4, SetAttributes{"a", {{"y", "3"}}}, "bob").status.code, Code::kDenied);
+  EXPECT_TRUE(apply(5, SetAttributes{"a", {{"x", std::nullopt}}, {{"x", "1"}}}).status.ok());
+  EXPECT_THAT(state.directory().open("a", "ann")->attributes,
+              ElementsAre(::testing::Pair("y", "2")));
+
+  const std::string half(std::size_t{600} << 10, '.');
+  EXPECT_TRUE(apply(6, SetAttributes{"a", {{"x", half}}}).status.ok());
+  EXPECT_EQ(apply(7, SetAttributes{"a", {{"y", half}}}).status.code, Code::kLimit);
+}
+
 TEST_F(CatalogState, OnlyTheOwnerOrTheOperatorMayRemove) {
   apply(1, create("a"));
   EXPECT_EQ(apply(2, Remove{"a"}, "bob").status.code, Code::kDenied);

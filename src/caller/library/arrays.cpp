@@ -152,6 +152,16 @@ void rename(const std::string& from, const std::string& to) {
               [&](store::Client& store, auto done) { store.rename(from, to, std::move(done)); }));
 }
 
+void set_attributes(const std::string& name, const AttributeChanges& changes,
+                    const Attributes& expected) {
+  loops::Program& program = library::program("tarn::set_attributes");
+  library::finish_saves();
+  checked(fmt::format("setting attributes of \"{}\"", name),
+          program.connection->ask([&](store::Client& store, auto done) {
+            store.set_attributes({name, changes, expected}, std::move(done));
+          }));
+}
+
 void share(const std::string& name, const std::string& user, Right right) {
   loops::Program& program = library::program("tarn::share");
   library::finish_saves();

@@ -21,16 +21,19 @@ Status missing(const std::string& name) {
                name);
 }
 
+Status full(const std::string& name) {
+  return fault(
+      Code::kLimit,
+      "there is no room for \"{}\": the names and attributes of all arrays may take {} MiB. "
+      "Remove some arrays",
+      name, kMaxCatalogBytes >> 20);
+}
+
 }  // namespace
 
 Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   if (entries_.contains(array.name)) return {taken(array.name)};
-  if (bytes_ + weight_of(array) > kMaxCatalogBytes) {
-    return {fault(Code::kLimit,
-                  "cannot create \"{}\": the names and attributes of all arrays may take {} MiB. "
-                  "Remove some arrays",
-                  array.name, kMaxCatalogBytes >> 20)};
-  }
+  if (bytes_ + weight_of(array) > kMaxCatalogBytes) return {full(array.name)};
   const ArrayId id{++last_id_};
   array.id = id;
   array.owner = origin.user;
@@ -55,6 +58,31 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};
+}
+
+Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {
+  if (Status status = check_owned(change.name, origin); !status.ok()) return status;
+  ArrayInfo& held = entries_.at(change.name).array;
+  for (const auto& [key, value] : change.expected) {
+    const auto found = held.attributes.find(key);
+    if (found == held.attributes.end() ? !value.empty() : found->second != value)
+      return fault(Code::kConflict, "another program changed the attributes of \"{}\"", held.name);
+  }
+  ArrayInfo changed = held;
+  for (const auto& [key, value] : change.changes) {
+    changed.attributes.erase(key);
+    if (value) changed.attributes[key] = *value;
+  }
+  if (Status status = check_attributes(changed); !status.ok()) return status;
+  const std::size_t bytes = bytes_ - weight_of(held) + weight_of(changed);
+  if (bytes > kMaxCatalogBytes) return full(held.name);
+  bytes_ = bytes;
+  held = std::move(changed);
+  if (const ArrayInfo* coordinates = coordinates_of(held)) {
+    for (const auto& [user, right] : Shares(grants_.at(held.id).shares))
+      grants_.at(coordinates->id).share_with(user, Right::read);
+  }
+  return {};
 }
 
 Result<Right> Directory::share(const Share& share, const Origin& origin) {
@@ -147,7 +175,8 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
   if (found == entries_.end()) return missing(name);
   const std::string& owner = found->second.array.owner;
   if (origin.user.empty() || origin.user == owner) return {};
-  return fault(Code::kDenied, "\"{}\" belongs to {}, so {} can't remove, rename or share it", name,
+  return fault(Code::kDenied,
+               "\"{}\" belongs to {}, so {} can't remove, rename, share or relabel it", name,
                name_of_user(owner), origin.user);
 }
 

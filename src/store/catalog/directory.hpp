@@ -23,6 +23,7 @@ class Directory {
   Outcome create(ArrayInfo array, const Origin& origin);
   Outcome remove(const std::string& name, const Origin& origin);
   Outcome rename(const std::string& from, const std::string& to, const Origin& origin);
+  Status set_attributes(const SetAttributes& change, const Origin& origin);
   // Gives the right that the user had before. They may read the array's coordinates for as long as
   // some array that has those is shared with them.
   Result<Right> share(const Share& share, const Origin& origin);

@@ -46,13 +46,14 @@ Status check(const Create& create) {
                  "cannot create \"{}\": its size in bytes overflows 63 bits. Check its extents",
                  array.name);
   }
-  if (attribute_bytes(array) > kMaxAttributeBytes) {
-    return fault(Code::kLimit,
-                 "cannot create \"{}\": its attributes take {} bytes, and the limit is {}. Keep "
-                 "large values in an array of their own",
-                 array.name, attribute_bytes(array), kMaxAttributeBytes);
-  }
-  return {};
+  return check_attributes(array);
+}
+
+Status check(const SetAttributes& change) {
+  ArrayInfo array{.name = change.name};
+  for (const auto& [key, value] : change.changes) array.attributes[key] = value.value_or("");
+  const Status name = check_name(change.name);
+  return name.ok() ? check_attributes(array) : name;
 }
 
 Status check(const Remove& remove) { return check_name(remove.name); }
@@ -104,6 +105,15 @@ Status check_name(std::string_view name) {
     return fault(Code::kInvalid, "an array's name can't hold a control character");
   }
   return {};
+}
+
+Status check_attributes(const ArrayInfo& array) {
+  if (attribute_bytes(array) <= kMaxAttributeBytes) return {};
+  return fault(
+      Code::kLimit,
+      "the attributes of \"{}\" would take {} bytes, and the limit is {}. Keep large values "
+      "in an array of their own",
+      array.name, attribute_bytes(array), kMaxAttributeBytes);
 }
 
 Status check_edit(const Edit& edit) {

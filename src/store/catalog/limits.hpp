@@ -20,6 +20,7 @@ inline constexpr std::string_view kPendingPrefix = ".pending/";
 
 // kLimit if it is too long. kInvalid if it is empty or holds a control character.
 Status check_name(std::string_view name);
+Status check_attributes(const ArrayInfo& array);
 
 // kInvalid or kLimit if no catalog could accept the edit, whatever its state.
 Status check_edit(const Edit& edit);

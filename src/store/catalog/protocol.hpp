@@ -94,7 +94,16 @@ struct ChangeUser {
   TARN_FIELDS(kind, user, quota_bytes)
 };
 
-using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser>;
+// Only an array's owner, or the operator, may. kConflict unless each attribute in `expected` has
+// that value, where an absent one is empty.
+struct SetAttributes {
+  std::string name;
+  std::map<std::string, std::optional<std::string>> changes;  // None removes one.
+  std::map<std::string, std::string> expected;
+  TARN_FIELDS(name, changes, expected)
+};
+
+using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {

@@ -105,6 +105,10 @@ Outcome State::edit(const Rename& rename, const Origin& origin) {
   return directory_.rename(rename.from, rename.to, origin);
 }
 
+Outcome State::edit(const SetAttributes& change, const Origin& origin) {
+  return {directory_.set_attributes(change, origin)};
+}
+
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {
   if (!origin.user.empty()) {
     return {fault(Code::kDenied, "only the operator's key can add or drain nodes")};

@@ -87,6 +87,7 @@ class State {
   Outcome edit(const ChangeMembers& change, const Origin& origin);
   Outcome edit(const Share& share, const Origin& origin);
   Outcome edit(const ChangeUser& change, const Origin& origin);
+  Outcome edit(const SetAttributes& change, const Origin& origin);
 
   Roster roster_;
   Directory directory_;

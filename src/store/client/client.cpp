@@ -76,6 +76,10 @@ void Client::rename(std::string from, std::string to, Done<> done) {
                      ignoring_value<Outcome>(std::move(done)));
 }
 
+void Client::set_attributes(catalog::SetAttributes change, Done<> done) {
+  parts_->calls.edit(std::move(change), ignoring_value<Outcome>(std::move(done)));
+}
+
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   if (prefix.size() > catalog::kMaxNameBytes) {
     return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});
