@@ -6,7 +6,8 @@ import signal
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 BIN = Path(__file__).resolve().parents[2] / "build" / "bin"
@@ -90,13 +91,18 @@ class Bed:
         print(node, mbit, file=self.switch.stdin, flush=True)
 
     def pause(self, node: int, seconds: float) -> None:
+        with self.paused(node):
+            time.sleep(seconds)
+
+    @contextmanager
+    def paused(self, node: int) -> Iterator[None]:
         """Stops the node and its workers, which are all that its namespace holds."""
         pids = [int(pid) for pid in call("ip", "netns", "pids", self.spaces[node]).split()]
         with ExitStack() as stack:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
                 stack.callback(os.kill, pid, signal.SIGCONT)
-            time.sleep(seconds)
+            yield
 
     def occupy(self, node: int, processes: int, stack: ExitStack) -> None:
         """Makes other work share the node's core."""

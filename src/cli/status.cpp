@@ -72,6 +72,8 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
                {"blobs_found_corrupt", blobs.corrupt_found},
                {"unreachable", Json::array()},
                {"workers", Json::array()}});
+  if (const auto rate = status->measurements.link_bytes_per_s) json["link_bytes_per_s"] = *rate;
+  if (const auto rate = status->measurements.disk_bytes_per_s) json["disk_bytes_per_s"] = *rate;
   for (const auto& [peer, detour] : status->unreachable)
     json["unreachable"].push_back({{"node", peer}, {"through", detour ? Json(*detour) : Json()}});
   for (const node::WorkerStatus& worker : status->workers) {
@@ -104,8 +106,14 @@ void print_json(const Survey& survey) {
                {"nodes", Json::array()},
                {"groups", Json::array()},
                {"programs", Json::array()}};
+  const placement::Health health = health_in(survey.nodes);
   for (const catalog::Member& member : survey.map.members) {
-    json["nodes"].push_back(json_of(member, survey.nodes.at(member.id)));
+    Json& node = json["nodes"].emplace_back(json_of(member, survey.nodes.at(member.id)));
+    if (const auto slow = health.slow.find(member.id); slow != health.slow.end()) {
+      node["slow"] = {{"resource", name_of(slow->second.resource)},
+                      {"speed", slow->second.speed},
+                      {"set_aside", slow->second.is_set_aside()}};
+    }
   }
   for (const GroupSurvey& group : survey.groups) json["groups"].push_back(json_of(group));
   for (const auto& [id, program] : survey.programs) {
@@ -188,7 +196,7 @@ Status show(const StatusOptions& options) {
   } else {
     print_nodes(*state);
     print_groups(*state);
-    for (const std::string& line : describe_troubles(state->nodes)) fmt::print("{}\n", line);
+    for (const std::string& line : describe_troubles(state->nodes, state->map)) fmt::print("{}\n", line);
     print_programs(*state);
   }
   return {};

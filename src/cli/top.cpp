@@ -38,9 +38,9 @@ struct ProgramLoad {
 // What happened between two samples.
 class Frame {
  public:
-  Frame(const Sample& before, const Sample& after)
+  Frame(const Sample& before, const Sample& after, const catalog::ClusterMap& map)
       : seconds_(std::chrono::duration<double>(after.taken - before.taken).count()),
-        troubles_(describe_troubles(after.nodes)) {
+        troubles_(describe_troubles(after.nodes, map)) {
     for (const auto& [id, status] : after.nodes) {
       const auto earlier = before.nodes.find(id);
       if (!status.ok()) {
@@ -176,7 +176,7 @@ Status top(const TopOptions& options) {
     connection.sleep(
         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.interval_s)));
     Sample after = take_sample(connection);
-    const Frame frame(before, after);
+    const Frame frame(before, after, (*store)->map());
     if (!frame.names_suffice(names)) learn_names(**store, names);
     if (repeats) fmt::print("\033[H\033[J");
     frame.print(names, options.rows);

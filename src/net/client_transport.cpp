@@ -13,6 +13,7 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
         peers_(loop, *this, credentials),
         shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
+  void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
   void set_nodes(std::vector<config::Node> nodes) override { peers_.set_nodes(std::move(nodes)); }
 
  private:

@@ -57,6 +57,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
 
   EventLoop& loop() const { return loop_; }
   const Caller& self() const { return self_; }
+  const std::vector<NodeId>& avoided() const { return avoided_; }
+  void avoid(std::vector<NodeId> nodes) { avoided_ = std::move(nodes); }
   Calls& calls() { return calls_; }
   const Lifetime& lifetime() const { return lifetime_; }
   const absl::flat_hash_map<Link*, std::shared_ptr<Link>>& links() const { return links_; }
@@ -70,6 +72,7 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   Caller self_;
   absl::flat_hash_map<Link*, std::shared_ptr<Link>> links_;
   absl::node_hash_map<Method, Handler> handlers_;
+  std::vector<NodeId> avoided_;
   Calls calls_;
   Lifetime lifetime_;
 };
@@ -86,10 +89,11 @@ class EndpointAs : public Interface, public Endpoint {
     start({self(), std::move(request)}, options, std::move(done));
   }
   void call_each(std::vector<Request> requests, CallOptions options, EachDone done) final {
-    call_through_tree(loop(), calling_as(self()), std::move(requests), options, std::move(done));
+    call_through_tree(loop(), calling_as(self()), std::move(requests), options, std::move(done), avoided());
   }
   void send(Request request) final { start({self(), std::move(request)}, kUnwatched, nullptr); }
   void serve(Method method, Handler handler) final { add_handler(method, std::move(handler)); }
+  bool avoids(NodeId node) const final { return std::ranges::count(avoided(), node) > 0; }
 };
 
 }  // namespace tarn::net

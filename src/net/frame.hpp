@@ -17,10 +17,11 @@ inline constexpr Method kOpenShortcut = 3;
 inline constexpr Method kShortcutClosed = 4;
 inline constexpr Method kDetourPing = 5;  // From a node that can't reach its destination directly.
 inline constexpr Method kCloseShortcuts = 6;
+inline constexpr Method kLinkProbe = 7;  // A node sends its bytes back.
 
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {
-  return method == kDirectPing || method == kDetourPing || (method >= 100 && method < 300);
+  return method == kDirectPing || method == kDetourPing || method == kLinkProbe || (method >= 100 && method < 300);
 }
 
 // Names a call on one connection. A node that forwards a call gives it a number of its own.

@@ -62,6 +62,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     peers_.set_nodes(std::move(nodes));
   }
 
+  void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
+
   std::uint16_t port() const override { return listener_.port(); }
 
   void attach_worker(ProgramId program, std::string user, WorkerSockets sockets) override {
@@ -189,7 +191,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     transmit(**link, call, std::move(envelope));
   }
 
-  // The first step through the grid that is not silent; or else the destination itself.
+  // The first step through the grid that is neither silent nor slow; or else the destination itself.
   NodeId next_node(const Envelope& envelope) {
     const NodeId destination = envelope.request.to.node;
     if (!grid_.has_relays() || goes_direct(envelope.request.method) ||
@@ -201,7 +203,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     if (!from || !to) return destination;
     for (const std::size_t step : grid_.steps(*from, *to)) {
       const NodeId node = peers_.nodes()[step].id;
-      if (node == destination || !reachability_.is_silent(node)) return node;
+      if (node == destination || !(reachability_.is_silent(node) || avoids(node))) return node;
     }
     return destination;
   }

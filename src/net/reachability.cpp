@@ -25,10 +25,7 @@ constexpr int kMostSearchesInTick = 8;
 }  // namespace
 
 Reachability::Peer& Reachability::need(NodeId node) {
-  if (!std::exchange(ticking_, true)) {
-    now_ = loop_.now();
-    loop_.after(kTick, lifetime_.guard([this] { tick(); }));
-  }
+  if (!std::exchange(ticking_, true)) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
   Peer& peer = peers_[node];
   peer.needed = now_;
   return peer;
@@ -83,7 +80,7 @@ std::optional<NodeId> Reachability::detour_to(NodeId node) const {
 }
 
 void Reachability::tick() {
-  now_ = loop_.now();
+  now_ += kTick;
   patience_ = std::max(patience_ - patience_ / kTicksToCalm, kLeastPatience);
   absl::erase_if(peers_, [&](const auto& entry) {
     return !entry.second.is_pinged && now_ - entry.second.needed > kForgottenAfter;
@@ -105,7 +102,11 @@ void Reachability::tick() {
       });
   std::vector<NodeId> to_ping;
   std::vector<NodeId> to_search;
-  for (const auto& [node, peer] : peers_) {
+  for (auto& [node, peer] : peers_) {
+    if (peer.is_pinged && peer.answers == peer.answers_when_pinged && !peer.silent_since &&
+        now_ - peer.pinged >= patience_) {
+      peer.silent_since = now_;
+    }
     if ((all_quiet || is_late(peer)) && !peer.is_pinged && now_ - peer.pinged >= kCheckEvery)
       to_ping.push_back(node);
     if (peer.silent_since && now_ - peer.searched >= 2 * kCheckEvery) to_search.push_back(node);
@@ -120,11 +121,12 @@ void Reachability::ping(NodeId node) {
   Peer& peer = peers_.at(node);
   peer.is_pinged = true;
   peer.pinged = now_;
-  owner_.ping_through(node, node, kDirectPing, patience_,
-                      [this, node, answers = peer.answers](const Result<Buffer>&) {
+  peer.answers_when_pinged = peer.answers;
+  owner_.ping_through(node, node, kDirectPing, kForgottenAfter,
+                      [this, node](const Result<Buffer>&) {
                         Peer& pinged = peers_.at(node);
                         pinged.is_pinged = false;
-                        if (pinged.answers != answers || pinged.silent_since) return;
+                        if (pinged.answers != pinged.answers_when_pinged || pinged.silent_since) return;
                         pinged.silent_since = now_;
                         search(node);
                       });

@@ -62,6 +62,7 @@ class Reachability {
     Time heard;
     bool is_pinged = false;
     std::uint64_t answers = 0;
+    std::uint64_t answers_when_pinged = 0;
     std::optional<NodeId> detour;
   };
 
@@ -82,7 +83,8 @@ class Reachability {
   const NodeId self_;
   absl::flat_hash_map<NodeId, Peer> peers_;
   Duration patience_ = kLeastPatience;
-  Time now_ = loop_.now();  // Of the last tick, which is exact enough for each frame.
+  // Counts ticks that ran, so that a pause of this process is nobody's silence.
+  Time now_ = Time{} + std::chrono::hours(1);
   bool ticking_ = false;
   Lifetime lifetime_;
 };

@@ -47,6 +47,8 @@ struct Unreachable {
 
 class ClientTransport : public Transport {
  public:
+  // Replaces the nodes that it avoids(), as relays and in trees too.
+  virtual void set_avoided(std::vector<NodeId> nodes) = 0;
   // Replaces the list of nodes. Calls to a node that left it, or moved, fail with kUnreachable.
   virtual void set_nodes(std::vector<config::Node> nodes) = 0;
 };
@@ -54,6 +56,7 @@ class ClientTransport : public Transport {
 class NodeTransport : public Transport {
  public:
   // As for a client.
+  virtual void set_avoided(std::vector<NodeId> nodes) = 0;
   virtual void set_nodes(std::vector<config::Node> nodes) = 0;
 
   // The port that it listens on, which the system chose if the node's own was given as 0.

@@ -78,6 +78,10 @@ class Transport {
   virtual void send(Request request) = 0;
 
   virtual void serve(Method method, Handler handler) = 0;
+
+  // Whether the node is so slow that any other should be used where there is a choice. This is only
+  // a hint, which may differ between processes, and it stops no message.
+  virtual bool avoids(NodeId /*node*/) const { return false; }
 };
 
 // A message type gives its kMethod, its kLane and, unless it is one-way, its Reply.

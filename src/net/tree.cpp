@@ -70,12 +70,14 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
         done_(std::move(done)),
         began_(scheduler.now()) {}
 
-  void start() {
+  // A slow node is called by itself, since its branch would wait for it.
+  void start(std::span<const NodeId> avoided) {
     std::map<NodeId, Stop> by_node;
     for (std::size_t position = 0; position < requests_.size(); ++position) {
       by_node[requests_[position].to.node].push_back(position);
     }
-    for (auto& [node, stop] : by_node) stops_.push_back(std::move(stop));
+    for (auto& [node, stop] : by_node)
+      std::ranges::count(avoided, node) > 0 ? call_directly(stop) : stops_.push_back(std::move(stop));
     spread(stops_);
   }
 
@@ -165,10 +167,10 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
 }  // namespace
 
 void call_through_tree(Scheduler& scheduler, CallFunction call, std::vector<Request> requests,
-                       CallOptions options, EachDone done) {
+                       CallOptions options, EachDone done, std::span<const NodeId> avoided) {
   std::make_shared<FanOut>(scheduler, std::move(call), std::move(requests), options,
                            std::move(done))
-      ->start();
+      ->start(avoided);
 }
 
 void serve_branch(Scheduler& scheduler, CallFunction call, Buffer payload, Responder respond) {

@@ -6,6 +6,7 @@
 
 #include "net/transport.hpp"
 #include "node/worker_protocol.hpp"
+#include "placement/health.hpp"
 #include "store/catalog/records.hpp"
 #include "store/server/protocol.hpp"
 
@@ -33,8 +34,10 @@ struct NodeStatus {
   double processor_seconds = 0;  // Its own, without its workers'.
   std::vector<net::Unreachable> unreachable;
   bool cut_off = false;  // From all its peers.
+  placement::Measurements measurements;
+  placement::Health health;  // Its view of the whole cluster.
   TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds,
-              unreachable, cut_off)
+              unreachable, cut_off, measurements, health)
 };
 
 // Fails with kBusy while the node is reading its disk.

@@ -61,6 +61,20 @@ void add_store(Figures& figures, const server::NodeStatus& store) {
   figures.counter("tarn_blobs_corrupt_total", "Blocks found damaged", store.blobs.corrupt_found);
 }
 
+void add_health(Figures& figures, const NodeStatus& status) {
+  const placement::Measurements& measured = status.measurements;
+  if (measured.link_bytes_per_s)
+    figures.gauge("tarn_link_bytes_per_second", "What its link could carry", *measured.link_bytes_per_s);
+  if (measured.disk_bytes_per_s)
+    figures.gauge("tarn_disk_bytes_per_second", "What its disk could write", *measured.disk_bytes_per_s);
+  const NodeId self = status.store.node;
+  figures.gauge("tarn_set_aside", "Whether it is too slow to use", status.health.is_set_aside(self));
+  if (const auto slow = status.health.slow.find(self); slow != status.health.slow.end()) {
+    figures.gauge("tarn_slow_speed_ratio", "A slow resource's speed, over the median node's",
+                  slow->second.speed, {{"resource", name_of(slow->second.resource)}});
+  }
+}
+
 void add_worker(Figures& figures, const WorkerStatus& worker) {
   const Labels labels{{"program", fmt::format("{:016x}", number(worker.program))},
                       {"name", in_ascii(worker.label)},
@@ -98,6 +112,7 @@ class Source final : public prometheus::Collectable {
                     {{"peer", std::to_string(number(peer))},
                      {"through", detour ? std::to_string(number(*detour)) : ""}});
     }
+    add_health(figures, *status);
     add_store(figures, status->store);
     for (const WorkerStatus& worker : status->workers) add_worker(figures, worker);
     return figures.all();

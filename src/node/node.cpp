@@ -16,6 +16,7 @@
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
+#include "node/health/service.hpp"
 #include "node/identity.hpp"
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
@@ -65,7 +66,7 @@ class Node {
 
   Status run() {
     for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
-                            &Node::start_store, &Node::start_supervisor, &Node::start_metrics}) {
+                            &Node::start_store, &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -191,6 +192,15 @@ class Node {
     return {};
   }
 
+  Status watch_health() {
+    health_.emplace(options_.id, *transport_, *server_, *disk_, cluster_.threads, [this] {
+      std::vector<pid_t> processes = supervisor_->processes();
+      processes.push_back(::getpid());
+      return processes;
+    });
+    return {};
+  }
+
   Status start_metrics() {
     if (options_.metrics.empty()) return {};
     auto serving = serve_metrics(options_.metrics, [this] {
@@ -211,7 +221,9 @@ class Node {
                       .store = server_->status(),
                       .processor_seconds = os::processor_seconds(::getpid()),
                       .unreachable = transport_->unreachable(),
-                      .cut_off = transport_->is_cut_off()};
+                      .cut_off = transport_->is_cut_off(),
+.measurements = health_->measurements(),
+.health = health_->health()};
   }
 
   NodeOptions options_;
@@ -228,6 +240,7 @@ class Node {
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
+  std::optional<health::Service> health_;
   std::shared_ptr<void> metrics_;
   bool serving_ = false;
   Status failure_;

@@ -77,6 +77,13 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   return all;
 }
 
+std::vector<pid_t> Supervisor::processes() const {
+  std::vector<pid_t> all;
+  for (const auto& [program, worker] : workers_)
+    if (worker->pid != 0) all.push_back(worker->pid);
+  return all;
+}
+
 void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> done) {
   if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker) {
     return done(fault(Code::kInvalid, "only a program can start its workers"));

@@ -25,6 +25,8 @@ class Supervisor {
 
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
 
+  std::vector<pid_t> processes() const;
+
   // Ends the workers that `client` started.
   void client_closed(const net::Caller& client);
 

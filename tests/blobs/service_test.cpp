@@ -152,6 +152,20 @@ TEST(Upload, WaitsForAReplicaThatLagsByATransaction) {
   EXPECT_TRUE(cluster.world.run_until([&] { return answered; }, 1s));
 }
 
+TEST(Upload, SparesAReplicaThatIsSetAsideUntilAnotherFails) {
+  Cluster cluster;
+  cluster.world.avoided = {kC};
+  ASSERT_TRUE(cluster.upload(kA, 1).ok());
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster[kC].status().blobs_held, 0);
+  cluster.cut_power(kB);
+  ASSERT_TRUE(cluster.upload(kA, 2).ok());
+  const Time began = cluster.world.now();
+  ASSERT_TRUE(cluster.upload(kA, 3).ok());
+  EXPECT_LT(cluster.world.now() - began, 100ms);
+  EXPECT_EQ(cluster[kC].status().blobs_held, 2);
+}
+
 TEST(Upload, IsHeldUpOnlyOnceByAPausedReplicaOrAHungDisk) {
   for (const bool paused : {true, false}) {
     Cluster cluster({.lag_bytes = 16 * kSize});

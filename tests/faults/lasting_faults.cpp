@@ -9,6 +9,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr double kSlowBytesPerSecond = 8e6;
+
 int victim_in(const Rig& rig, int turn) {
   const int leader = rig.await_health().at("groups").at(0).at("leader");
   return (leader + turn) % rig.size();
@@ -75,12 +77,40 @@ Inflicted lose_machine(Rig& rig, int turn) {
           }};
 }
 
-constexpr std::array<LastingFault, 5> kFaults{{
+bool is_set_aside(const Json& node) {
+  return node.contains("slow") && node.at("slow").at("set_aside") && node.value("leads", 1) == 0;
+}
+
+Inflicted slow_link(Rig& rig, int turn) {
+  const int node = victim_in(rig, turn);
+  rig.proxy().set_rate(Party::node(node), kSlowBytesPerSecond);
+  return {[&rig] { rig.proxy().set_rate({}, 0); },
+          [node](const Json& status) { return is_set_aside(node_in(status, node)); }};
+}
+
+// The two share groups, which then need the slow one.
+Inflicted slow_link_and_lost_neighbour(Rig& rig, int turn) {
+  const int neighbour = victim_in(rig, turn + 1);
+  const Inflicted slow = slow_link(rig, turn);
+  rig.await_status("set a slow node aside", slow.is_shown);
+  rig.kill_node(neighbour);
+  return {[&rig, slow, neighbour] {
+            slow.lift();
+            rig.start_node(neighbour);
+          },
+          [neighbour](const Json& status) {
+            return status.at("serving") && node_in(status, neighbour).at("state") == "down";
+          }};
+}
+
+constexpr std::array<LastingFault, 7> kFaults{{
     {"CutFromPeers", 5, 1, cut_from_peers},
     {"CutLink", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, true); }},
     {"CutLinkOneWay", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, false); }},
     {"PausedWorkers", 5, 1, pause_workers},
     {"LostMachine", 40, 5, lose_machine},
+    {"SlowLink", 5, 5, slow_link},
+    {"SlowAndLost", 5, 5, slow_link_and_lost_neighbour},
 }};
 
 }  // namespace

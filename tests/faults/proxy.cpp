@@ -111,6 +111,7 @@ class Proxy::Connection {
     LateRequests late;
     bool open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
     for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
+      cross_slow_link(bytes.size());
       open = await_way(from, to) &&
              (header.kind == net::FrameKind::kRequest ? pass_request(from, header, bytes, late)
                                                       : pass_reply(to, header, bytes)) &&
@@ -125,6 +126,17 @@ class Proxy::Connection {
     Lock lock(proxy_.mutex_);
     proxy_.changed_.wait(lock, [&] { return severed_ || !proxy_.cut_ || !proxy_.cut_(from, to); });
     return !severed_;
+  }
+
+  void cross_slow_link(std::size_t bytes) {
+    Lock lock(proxy_.mutex_);
+    const double& rate = proxy_.slow_bytes_per_second_;
+    if (rate == 0 || !joins(proxy_.slow_)) return;
+    const std::chrono::duration<double> takes(static_cast<double>(bytes) / rate);
+    const Clock::time_point crossed = proxy_.slow_link_free_at_ =
+        std::max(proxy_.slow_link_free_at_, Clock::now()) +
+        std::chrono::duration_cast<Clock::duration>(takes);
+    proxy_.changed_.wait_until(lock, crossed, [&] { return severed_ || rate == 0; });
   }
 
   // May add requests to `bytes`.
@@ -233,6 +245,14 @@ void Proxy::break_connections(Party party) {
   for (Connection& connection : connections_) {
     if (connection.joins(party)) connection.sever();
   }
+}
+
+void Proxy::set_rate(Party party, double bytes_per_second) {
+  const Lock lock(mutex_);
+  slow_ = party;
+  slow_bytes_per_second_ = bytes_per_second;
+  slow_link_free_at_ = {};
+  changed_.notify_all();
 }
 
 void Proxy::set_echo(std::function<bool(const net::Header&)> matches) {

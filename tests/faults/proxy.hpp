@@ -73,6 +73,8 @@ class Proxy {
   // null. With `reset`, connections that it stopped are then broken rather than resumed.
   void set_cut(Cut cut, bool reset = false);
   void break_connections(Party party);
+  // Until it is replaced, all frames to and from `party` share one link of this rate. 0 lifts it.
+  void set_rate(Party party, double bytes_per_second);
 
   // Until it is replaced, each request that matches is delivered twice, and only the later reply
   // gets through. That is what both ends see when a route breaks and a call is sent by another.
@@ -99,6 +101,9 @@ class Proxy {
   std::condition_variable changed_;
   Cut cut_;
   bool reset_ = false;
+  Party slow_;
+  double slow_bytes_per_second_ = 0;
+  std::chrono::steady_clock::time_point slow_link_free_at_;
   std::function<bool(const net::Header&)> echo_;
   net::Method edited_ = 0;
   Edit edit_;

@@ -108,6 +108,26 @@ TEST(Host, ARestingGroupKeepsItsLeaderAndReplacesALostOneInTime) {
   }
 }
 
+TEST(Host, ANodeThatIsSetAsideGivesUpItsLeadButKeepsItsVote) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  const auto leader_after = [&](Duration time) {
+    cluster.world().run_for(time);
+    return cluster.host(2).leader_of(kGroup);
+  };
+  cluster.world().avoided = {NodeId{0}};
+  EXPECT_EQ(leader_after(milliseconds(700)), NodeId{1});
+  EXPECT_EQ(leader_after(seconds(30)), NodeId{1});
+  cluster.world().avoided = {};
+  EXPECT_EQ(leader_after(seconds(2)), NodeId{0});
+
+  cluster.world().avoided = {NodeId{0}};
+  EXPECT_EQ(leader_after(seconds(1)), NodeId{1});
+  cluster.kill(1);
+  EXPECT_TRUE(cluster.write_within(milliseconds(1500)));
+  EXPECT_EQ(leader_after(seconds(3)), NodeId{2});
+}
+
 TEST(Host, ACutOffLeaderAnswersNothing) {
   Cluster cluster;
   ASSERT_TRUE(cluster.settle());

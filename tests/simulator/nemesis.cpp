@@ -88,7 +88,11 @@ void Nemesis::strike_node(Fault fault, NodeId node) {
     case Fault::kSlowDisk:
       if (process == nullptr) return;
       process->slow_down(random_.between(10ms, 1s));
-      return later([process] { process->slow_down({}); });
+      process->world().avoided.insert(node);
+      return later([process, node] {
+        process->slow_down({});
+        process->world().avoided.erase(node);
+      });
     case Fault::kSteadyClockJump: {
       Process* const target = random_.chance(0.7) ? process : &random_.pick(callers_)->process();
       if (target != nullptr)

@@ -79,6 +79,8 @@ void Process::send(net::Request request) {
   if (alive_) transmit(request, std::make_shared<Exchange>());
 }
 
+bool Process::avoids(NodeId node) const { return world_.avoided.contains(node); }
+
 void Process::serve(net::Method method, net::Handler handler) {
   if (alive_) handlers_[method] = std::move(handler);
 }

@@ -61,6 +61,7 @@ class Process final : public Scheduler, public net::Transport {
                  std::function<void(std::size_t, Result<Buffer>)> done) override;
   void send(net::Request request) override;
   void serve(net::Method method, net::Handler handler) override;
+  bool avoids(NodeId node) const override;
 
  private:
   // Held by each copy of a request or reply in flight, and by the responder. Once the last is gone

@@ -39,6 +39,8 @@ class World {
 
   // If set, it sees each request as it is sent. It must not crash the sender there and then.
   std::function<void(Process& sender, const net::Request&)> on_request;
+  // What every process avoids().
+  std::set<NodeId> avoided;
 
   Random& random() { return random_; }
   Network& network() { return network_; }

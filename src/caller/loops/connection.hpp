@@ -20,7 +20,7 @@ class Connection {
   static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
 
   Scheduler& loop() { return loop_; }
-  net::Transport& transport() { return *transport_; }  // For use on the loop.
+  net::ClientTransport& transport() { return *transport_; }  // For use on the loop.
   std::shared_ptr<const catalog::ClusterMap> map() const;
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "caller/loops/sums.hpp"
+#include "placement/homes.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::loops {
@@ -22,20 +23,17 @@ constexpr Duration kLongestGrace = std::chrono::seconds(10);
 
 std::atomic<std::uint64_t> workspaces = 0;
 
-// The leader, which has the group's blobs and usually a warm worker; or else the nearest thing to
-// it.
-std::vector<NodeId> avoiding_suspects(std::vector<NodeId> leaders, const catalog::ClusterMap& map,
-                                      const Workers& workers) {
-  const auto is_sound = [&](NodeId node) { return !workers.is_suspect(node); };
-  for (std::size_t group = 0; group < leaders.size(); ++group) {
-    if (is_sound(leaders[group])) continue;
-    std::vector<NodeId> others = map.groups[group];
-    for (std::size_t k = 0; k < map.members.size(); ++k)
-      others.push_back(map.members[(group + k) % map.members.size()].id);
-    if (const auto found = std::ranges::find_if(others, is_sound); found != others.end())
-      leaders[group] = *found;
-  }
-  return leaders;
+placement::SpeedOf speeds_in(const Program& program) {
+  return [&workers = program.workers, health = program.health.view()](NodeId node) {
+    return workers.is_suspect(node) ? 0 : health->speed_of(node);
+  };
+}
+
+std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
+                              const Program& program) {
+  std::vector<NodeId> members(map.members.size());
+  std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
+  return placement::choose_homes(leaders, map.groups, members, speeds_in(program));
 }
 
 double now_ns(const Program& program) {
@@ -52,8 +50,9 @@ std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::Cl
   std::vector<NodeId> others;
   for (std::size_t k = 1; k <= std::min(kOtherHomes, map.members.size()); ++k)
     others.push_back(map.members[(group * kOtherHomes + k) % map.members.size()].id);
+  const placement::SpeedOf speed_of = speeds_in(program);
   for (std::vector<NodeId>* nodes : {&replicas, &others})
-    std::erase_if(*nodes, [&](NodeId node) { return program.workers.is_suspect(node); });
+    std::erase_if(*nodes, [&](NodeId node) { return speed_of(node) < 1; });
   homes.at(group) = program.queues.choose(homes.at(group), replicas, others, now_ns(program));
   return homes;
 }
@@ -87,10 +86,11 @@ bool is_on_this_machine(const catalog::Member& member) {
 }  // namespace
 
 Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-           std::vector<NodeId> leaders, Duration least_patience)
+           const std::vector<NodeId>& leaders, Duration least_patience)
     : program_(program),
+      chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
-      nodes_by_group_(avoiding_queues(avoiding_suspects(std::move(leaders), *map_, program.workers),
+      nodes_by_group_(avoiding_queues(homes_for(leaders, *map_, program),
                                       *map_, program, snapshot)),
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
@@ -114,14 +114,16 @@ void Crew::close() {
       [](std::size_t, Nothing, Outcome&) {});
 }
 
-bool Crew::is_short_of(std::vector<NodeId> leaders) const {
+bool Crew::is_short_of(const std::vector<NodeId>& leaders) const {
   const auto count = [](const std::vector<NodeId>& nodes) {
     return std::set(nodes.begin(), nodes.end()).size();
   };
   if (!stand_ins_.empty()) return true;
-  return leaders.size() == nodes_by_group_.size() &&
-         count(avoiding_suspects(std::move(leaders), *map_, program_.workers)) >
-             count(nodes_by_group_);
+  if (leaders.size() != nodes_by_group_.size()) return false;
+  const std::vector<NodeId> homes = homes_for(leaders, *map_, program_);
+  const placement::SpeedOf speed_of = speeds_in(program_);
+  return count(homes) > count(nodes_by_group_) ||
+         placement::time_on(homes, speed_of) < placement::time_on(nodes_by_group_, speed_of);
 }
 
 Duration Crew::patience() const {
@@ -198,8 +200,9 @@ NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) co
   const NodeId owner = node_for(call.group);
   std::vector<NodeId> near;
   std::vector<NodeId> far;
+  const placement::SpeedOf speed_of = speeds_in(program_);
   for (const catalog::Member& member : map_->members)
-    if (!program_.workers.is_suspect(member.id))
+    if (speed_of(member.id) == 1)
       (is_on_this_machine(member) ? near : far).push_back(member.id);
 
   thread_local std::minstd_rand random(std::random_device{}());
@@ -275,7 +278,8 @@ Outcome Crew::see_through(worker::StartLaunch message) {
     // A node whose link is full answers pings late, but the others go on hearing from it.
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(node, silence / 2, message);
-      return heard ? silence + silence / 2 : can_spare ? Duration{} : grace(began);
+      if (heard && !program_.health.view()->is_set_aside(node)) return silence + silence / 2;
+      return can_spare ? Duration{} : grace(began);
     };
     const double asked_ns = now_ns(program_);
     Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message, plan),
@@ -425,6 +429,7 @@ Outcome Crew::call_each(std::vector<net::Request> requests,
       return grace(began);
     };
   terms.patience = patience();
+  terms.chosen = chosen_;
   const std::optional<NodeId> silent = program_.vigil.call_each(
       std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         Result<Reply> reply = net::parse<Reply>(std::move(bytes));

@@ -17,7 +17,7 @@ class Crew {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-       std::vector<NodeId> leaders, Duration least_patience);
+       const std::vector<NodeId>& leaders, Duration least_patience);
   Crew(const Crew&) = delete;
   ~Crew();
 
@@ -29,7 +29,7 @@ class Crew {
   std::uint32_t next_launch() const { return launches_; }
 
   // Whether a new crew would spread the groups better.
-  bool is_short_of(std::vector<NodeId> leaders) const;
+  bool is_short_of(const std::vector<NodeId>& leaders) const;
   // How long the operations took that would have to be replayed if this workspace were lost.
   void set_stake(Duration stake) { stake_ = stake; }
   Duration patience() const;
@@ -69,6 +69,7 @@ class Crew {
   Roll roll() const;
 
   Program& program_;
+  const Time chosen_;  // When its homes were.
   const std::shared_ptr<const catalog::ClusterMap> map_;
   std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
   workspace::Snapshot snapshot_;

@@ -6,6 +6,7 @@
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/connection.hpp"
 #include "caller/loops/serial_kernels.hpp"
+#include "caller/loops/health_watch.hpp"
 #include "caller/loops/workers.hpp"
 #include "placement/policy.hpp"
 #include "placement/queues.hpp"
@@ -17,7 +18,8 @@ struct Program {
       : connection(std::move(opened)),
         policy(chosen),
         vigil(*connection),
-        workers(*connection, vigil, own_executable) {}
+        workers(*connection, vigil, own_executable),
+        health(*connection, [this](const auto& view) { vigil.set_slow(view.set_aside()); }) {}
 
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
   // workers have together.
@@ -32,6 +34,7 @@ struct Program {
   Arrays arrays;
   Vigil vigil;
   Workers workers;
+  HealthWatch health;
   placement::Queues queues;
   SerialKernels serial_kernels;
   std::atomic<Time> garbage_gone_at{};

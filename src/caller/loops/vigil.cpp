@@ -60,7 +60,7 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
     lookout_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
       wait->silences[node] = silence;
       wait->review();
-    });
+    }, terms.chosen);
   });
   std::optional<NodeId> overdue;
   while (silent) {

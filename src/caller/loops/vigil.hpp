@@ -20,6 +20,7 @@ class Vigil {
     // asks this again when that time is up, until the answer is no more than the silence.
     std::function<Duration(NodeId, Duration)> grace;
     Duration patience{};  // For each call, as patience() gives it.
+    Time chosen = Time::max();  // A node that has been set aside since then counts as silent.
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;
 
@@ -33,6 +34,7 @@ class Vigil {
 
   // Only on the loop. See Lookout::set_useless.
   void set_useless(NodeId node, bool useless) { lookout_.set_useless(node, useless); }
+  void set_slow(const std::vector<NodeId>& set_aside) { lookout_.set_slow(set_aside); }
   // The other nodes of a silent node's machine that don't answer either.
   std::vector<NodeId> silent_mates_of(NodeId node);
 

@@ -14,6 +14,7 @@ constexpr std::size_t kMostNodesInWatch = 1024;
 constexpr Duration kLongestWatch = 500ms;
 constexpr int kTicksNamed = 8;
 constexpr Duration kTimeToLearnOfNoUse = 1s;
+constexpr Duration kTimeToLearnOfSlowness = 2s;
 
 template <class Watches, class NodesOf>
 std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
@@ -50,9 +51,9 @@ void Deputy::tick() {
   if (!watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
-void Lookout::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm) {
+void Lookout::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since) {
   std::ranges::sort(nodes);
-  watches_[name] = {std::move(nodes), std::move(alarm)};
+  watches_[name] = {std::move(nodes), std::move(alarm), since};
   if (!std::exchange(ticking_, true))
     transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
 }
@@ -74,6 +75,13 @@ void Lookout::tick() {
   for (const NodeId node : pinged)
     if (is_silent(node)) raise_alarm(node, pulses_.silence(node));
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
+  for (const auto& [node, known] : slow_)
+    raise_alarm(node, transport_.scheduler().now() - known + kTimeToLearnOfSlowness, known);
+}
+
+void Lookout::set_slow(const std::vector<NodeId>& set_aside) {
+  std::erase_if(slow_, [&](const auto& entry) { return std::ranges::count(set_aside, entry.first) == 0; });
+  for (const NodeId node : set_aside) slow_.try_emplace(node, transport_.scheduler().now());
 }
 
 void Lookout::set_useless(NodeId node, bool useless) {
@@ -84,9 +92,9 @@ void Lookout::set_useless(NodeId node, bool useless) {
   }
 }
 
-void Lookout::raise_alarm(NodeId node, Duration silence) const {
+void Lookout::raise_alarm(NodeId node, Duration silence, Time known) const {
   for (const auto& [name, watch] : watches_)
-    if (std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
+    if (known >= watch.since && std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
 }
 
 // A machine's nodes fall silent together, which must not pass for load.

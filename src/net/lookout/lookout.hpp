@@ -52,11 +52,13 @@ class Lookout {
   explicit Lookout(net::Transport& transport) : transport_(transport), pulses_(transport) {}
 
   // `name` is any number that no other watch has. A watch that ends within a tick costs nothing.
-  void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm);
+  // A node that was set aside after `since` counts as silent too.
+  void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since = Time::max());
   void end(std::uint64_t name) { watches_.erase(name); }
 
   // A node that answers, but says that it is of no use, counts as silent.
   void set_useless(NodeId node, bool useless);
+  void set_slow(const std::vector<NodeId>& set_aside);
   // A number for the machine of each node, or nothing if there is only one machine.
   void set_machines(std::map<NodeId, std::size_t> machines) { machines_ = std::move(machines); }
 
@@ -66,6 +68,7 @@ class Lookout {
   struct Watch {
     std::vector<NodeId> nodes;  // In order.
     Alarm alarm;
+    Time since;
   };
 
   void tick();
@@ -73,7 +76,7 @@ class Lookout {
   std::vector<NodeId> delegate(std::span<const NodeId> nodes);
   void ask(NodeId deputy, std::span<const NodeId> nodes);
   std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
-  void raise_alarm(NodeId node, Duration silence) const;
+  void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
   bool is_silent(NodeId node) const { return pulses_.silence(node) >= pulses_.limit(); }
 
   net::Transport& transport_;
@@ -82,6 +85,7 @@ class Lookout {
   std::set<NodeId> asked_;
   std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
   std::map<NodeId, Duration> useless_;  // With how long they have been so.
+  std::map<NodeId, Time> slow_;  // With when they were set aside.
   std::map<NodeId, std::size_t> machines_;
   bool ticking_ = false;
   net::Lifetime lifetime_;

@@ -17,8 +17,9 @@ struct Fetcher::Search {
 void Fetcher::fetch(const BlobKey& key, Fetched done) {
   std::vector<NodeId> peers = replica_.peers_in(key.group);
   if (!peers.empty()) std::swap(peers.front(), peers[turn_++ % peers.size()]);
-  std::stable_partition(peers.begin(), peers.end(),
-                        [this](NodeId peer) { return !silent_.contains(peer); });
+  std::ranges::stable_sort(peers, {}, [this](NodeId peer) {
+    return std::pair(silent_.contains(peer), replica_.transport.avoids(peer));
+  });
   ask_next(std::make_shared<Search>(Search{key, std::move(done), std::move(peers)}));
 }
 

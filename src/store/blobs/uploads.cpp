@@ -84,8 +84,9 @@ void Uploads::take_view(const SharedSpread& spread, const replication::Membershi
   spread->views.push_back(members);
   for (const NodeId node : everyone_in(members)) {
     if (!spread->targets.try_emplace(node).second) continue;
-    // A stalled node gets enough to show when it is back. It repairs the rest by itself.
     const Destination& destination = destinations_[node];
+    if (can_spare(node, members)) continue;
+    // A stalled node gets enough to show when it is back. It repairs the rest by itself.
     if (!is_stalled(destination) || destination.pending_bytes < replica_.options.lag_bytes / 8)
       send(spread, node);
   }
@@ -158,6 +159,16 @@ bool Uploads::is_stalled(const Destination& destination) const {
           replica_.scheduler().now() - destination.progressed >= replica_.options.stall_after);
 }
 
+// A slow node counts as down while two others work, and later repairs what it has missed.
+bool Uploads::can_spare(NodeId node, const replication::Membership& members) const {
+  if (!replica_.transport.avoids(node) || is_changing(members)) return false;
+  return std::ranges::count_if(members.voters, [&](NodeId voter) {
+           const auto found = destinations_.find(voter);
+           return !replica_.transport.avoids(voter) &&
+                  (found == destinations_.end() || !is_stalled(found->second));
+         }) >= 2;
+}
+
 bool Uploads::must_wait(const Spread& spread) const {
   // Either of two holders may be the one about to leave, so then every live member needs a copy.
   const bool changing = std::ranges::any_of(spread.views, is_changing);
@@ -165,6 +176,7 @@ bool Uploads::must_wait(const Spread& spread) const {
   return std::ranges::any_of(spread.targets, [&](const auto& target) {
     const Destination& destination = destinations_.at(target.first);
     if (target.second.state != Target::State::kPending || is_stalled(destination)) return false;
+    if (!changing && replica_.transport.avoids(target.first)) return false;
     const auto oldest = destination.lag_copies.lower_bound(CallId{.session = call.session});
     return changing ||
            destination.lag_bytes + weight_of(spread.blob) > replica_.options.lag_bytes ||

@@ -59,6 +59,7 @@ class Uploads {
   void answer(Spread& spread, Result<Nothing> result);
 
   bool is_stalled(const Destination& destination) const;
+  bool can_spare(NodeId node, const replication::Membership& members) const;
   bool must_wait(const Spread& spread) const;
   void release_held();
 

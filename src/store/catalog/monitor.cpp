@@ -36,16 +36,13 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   if (contact.version == cache_.map().version) {
     astray_.insert(reply->astray.begin(), reply->astray.end());
   }
-  if (reply.ok() && reply->can_write) {
-    contact.silent_since.reset();
-    health_.silent.erase(node);
-    health_.away.erase(node);
-    return;
-  }
+  for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away}) nodes->erase(node);
+  const bool is_silent = !reply.ok() || !reply->can_write;
+  if (!is_silent && !transport_.avoids(node)) return contact.unfit_since.reset();
   const Time now = transport_.scheduler().now();
-  if (!contact.silent_since) contact.silent_since = now;
-  health_.silent.insert(node);
-  if (now - *contact.silent_since >= repair_after_) health_.away.insert(node);
+  if (!contact.unfit_since) contact.unfit_since = now;
+  (is_silent ? health_.silent : health_.slow).insert(node);
+  if (now - *contact.unfit_since >= repair_after_) health_.away.insert(node);
 }
 
 }  // namespace tarn::catalog

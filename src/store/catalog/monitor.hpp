@@ -25,7 +25,7 @@ class Monitor {
  private:
   struct Contact {
     std::uint64_t version = 1;  // Every node starts with the first map.
-    std::optional<Time> silent_since;
+    std::optional<Time> unfit_since;  // Silent or slow.
   };
 
   void hear(NodeId node, const Result<ProbeReply>& reply);

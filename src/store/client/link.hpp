@@ -30,6 +30,7 @@ class Link final : public net::Transport, public Scheduler {
   void serve(net::Method method, net::Handler handler) override {
     transport_.serve(method, lifetime_.guard(std::move(handler)));
   }
+  bool avoids(NodeId node) const override { return transport_.avoids(node); }
 
   Time now() const override { return scheduler_.now(); }
   std::uint32_t unix_seconds() const override { return scheduler_.unix_seconds(); }

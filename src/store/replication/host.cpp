@@ -235,7 +235,14 @@ class NodeHost final : public Host {
 
   void tick_after(Duration delay) {
     scheduler_.after(delay, lifetime_.guard([this] {
-      for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
+      for (const auto& [group, replica] : replicas_) {
+        Raft& raft = touch(group)->raft();
+        std::vector<NodeId> slow;
+        std::ranges::copy_if(raft.entries().members().voters, std::back_inserter(slow),
+                             [this](NodeId node) { return transport_.avoids(node); });
+        raft.set_slow(std::move(slow));
+        raft.tick();
+      }
       tick_after(is_resting() ? 2 * options_.tick : options_.tick);
     }));
   }

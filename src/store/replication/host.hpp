@@ -48,7 +48,7 @@ class StateMachine {
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(GroupId)>;
 
 struct Membership {
-  std::vector<NodeId> voters;    // The first leads whenever it is healthy and caught up.
+  std::vector<NodeId> voters;    // The first leads whenever it is caught up and not avoided.
   std::vector<NodeId> learners;  // They get the log, and count toward no majority.
   TARN_FIELDS(voters, learners)
 

@@ -92,10 +92,24 @@ void Leader::choose_successor() {
     return;
   }
   const NodeId preferred = local_.entries.members().voters.front();
-  if (preferred != local_.self && followers_.at(preferred).steady_ticks >=
-                                      doubled(options_.election_ticks, failed_handovers_)) {
+  const int proof = doubled(options_.election_ticks, failed_handovers_);
+  if (is_slow(local_.self)) {
+    // Each attempt stops writes for a while, so one that has failed is not repeated at once.
+    const std::optional<NodeId> sound = sound_follower();
+    if (sound && (failed_handovers_ == 0 || followers_.at(*sound).steady_ticks >= proof))
+      hand_over(*sound);
+  } else if (preferred != local_.self && !is_slow(preferred) &&
+             followers_.at(preferred).steady_ticks >= proof) {
     hand_over(preferred);
   }
+}
+
+bool Leader::is_slow(NodeId node) const { return contains(local_.slow, node); }
+
+std::optional<NodeId> Leader::sound_follower() const {
+  for (const NodeId node : local_.entries.members().voters)
+    if (keeps_up(node) && !is_slow(node)) return node;
+  return std::nullopt;
 }
 
 void Leader::hand_over(NodeId to) {
@@ -288,7 +302,7 @@ Leader::Nodes Leader::needed_followers() const {
     const Follower& follower = followers_.at(node);
     const bool level = follower.caught_up && follower.can_write &&
                        follower.saved >= local_.commit && follower.round >= confirmed;
-    return std::pair(!level, number(node) - number(local_.self));
+    return std::tuple(!level, is_slow(node), number(node) - number(local_.self));
   });
   nodes.resize(std::min(nodes.size(), majority(members) - 1));
   return nodes;

@@ -19,6 +19,7 @@ class Leader {
     LogIndex commit = 0;
     LogIndex saved = 0;
     bool can_write = true;
+    std::vector<NodeId> slow;  // Voters that should neither lead nor be waited for, if others can.
   };
 
   // The last entry of `local` is the first of this term. Both arguments outlive the leader.
@@ -113,6 +114,8 @@ class Leader {
   void discard_answers();
   void note_progress(Follower& follower, const AppendReply& reply);
   void note_rejection(Follower& follower, const Rejection& rejection);
+  bool is_slow(NodeId node) const;
+  std::optional<NodeId> sound_follower() const;
   bool answering(NodeId node) const;
   template <class Value>
   std::uint64_t majority_value(std::uint64_t own, Value value) const;

@@ -32,6 +32,7 @@ class Raft {
   void hurry_update() { update_due_ |= holds_update(); }
   void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
+  void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
   // Gives the first voters to a replica that knows of none.
   void assume_voters(std::vector<NodeId> voters);
   // See Host::force_recovery. False if it changes nothing.

@@ -25,6 +25,7 @@ class Gate final : public net::Transport {
     transport_.call_each(std::move(requests), options, std::move(done));
   }
   void send(net::Request request) override { transport_.send(std::move(request)); }
+  bool avoids(NodeId node) const override { return transport_.avoids(node); }
 
  private:
   net::Transport& transport_;

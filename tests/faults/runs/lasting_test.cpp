@@ -57,5 +57,22 @@ INSTANTIATE_TEST_SUITE_P(Fault, Lasting,
                          ::testing::ValuesIn(lasting_faults().begin(), lasting_faults().end()),
                          ::testing::PrintToStringParamName());
 
+TEST(SlowNode, IsReplacedIfItStaysSlow) {
+  const testing::Scratch scratch;
+  Rig rig({.folder = scratch.path() / "rig", .nodes = 4, .machines = 4});
+  rig.start_caller("probe");
+  rig.proxy().set_rate(Party::node(3), 8e6);
+  const auto status = rig.await_status("replace a slow node", [](const nlohmann::json& state) {
+    return state.at("nodes").at(3).value("replicas", 1) == 0;
+  });
+  EXPECT_EQ(status.at("nodes").at(3).at("slow").at("resource"), "link");
+  for (const char* command : {"status", "top"}) {
+    EXPECT_THAT(testing::run(rig.command({testing::built("tarn"), command})).out,
+                ::testing::HasSubstr("Node 3 on m3 is slow: its link is at"));
+  }
+  const testing::Outcome verdict = rig.finish();
+  EXPECT_EQ(verdict.exit_code, 0) << verdict;
+}
+
 }  // namespace
 }  // namespace tarn::faults

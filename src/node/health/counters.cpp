@@ -1,0 +1,74 @@
+#include "node/health/counters.hpp"
+
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "store/storage/checksum.hpp"
+
+namespace tarn::health {
+namespace {
+
+// Calls `take` with the words of each line.
+template <class Take>
+void read_lines(const std::string& path, Take take) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);)
+    take(std::vector<absl::string_view>(absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty())));
+}
+
+std::uint64_t number_in(absl::string_view word) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(word, &number) ? number : 0;
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> network_bytes() {
+  constexpr std::size_t kReceived = 1;
+  constexpr std::size_t kSent = 9;
+  std::vector<std::uint64_t> totals;
+  read_lines("/proc/net/dev", [&](const auto& words) {
+    if (words.size() <= kSent || words[0] == "lo") return;
+    totals.insert(totals.end(), {number_in(words[kReceived]), number_in(words[kSent])});
+  });
+  return totals;
+}
+
+double disk_bytes(pid_t process) {
+  std::uint64_t total = 0;
+  read_lines(fmt::format("/proc/{}/io", process), [&](const auto& words) {
+    if (words.size() == 2 && (words[0] == "read_bytes" || words[0] == "write_bytes"))
+      total += number_in(words[1]);
+  });
+  return static_cast<double>(total);
+}
+
+Cores own_cores() {
+  constexpr std::array<std::size_t, 3> kNiceIdleAndWaiting{2, 4, 5};
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return {};
+  std::string name;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> name;
+  Cores cores;
+  std::uint64_t ticks = 0;
+  read_lines("/proc/stat", [&](const auto& words) {
+    if (words.size() <= kNiceIdleAndWaiting.back() || !absl::StartsWith(words[0], "cpu") ||
+        words[0] == "cpu" || !CPU_ISSET(number_in(words[0].substr(3)), &allowed)) {
+      return;
+    }
+    name += std::string(words[0]);
+    ++cores.count;
+    for (const std::size_t column : kNiceIdleAndWaiting) ticks += number_in(words[column]);
+  });
+  cores.pool = storage::checksum_of(std::as_bytes(std::span(name)));
+  cores.idle_seconds = static_cast<double>(ticks) / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  return cores;
+}
+
+}  // namespace tarn::health

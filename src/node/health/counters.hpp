@@ -1,0 +1,25 @@
+// The kernel's running totals for this machine and its processes. One that can't be read is 0.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace tarn::health {
+
+// The bytes received and sent by each network device but loopback, always in the same order.
+std::vector<std::uint64_t> network_bytes();
+
+// What a process has read from disks and written to them.
+double disk_bytes(pid_t process);
+
+struct Cores {
+  std::uint64_t pool = 0;  // Names this running kernel and this set of its cores.
+  std::uint32_t count = 0;
+  double idle_seconds = 0;  // With what went to programs of low priority.
+};
+// Those on which the calling thread may run.
+Cores own_cores();
+
+}  // namespace tarn::health

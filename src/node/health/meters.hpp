@@ -1,0 +1,123 @@
+// A node's measurements of its own link, disk and processors.
+//
+// Each asks what Tarn could get, and counts what it is getting, so that being busy is never taken
+// for being slow. All live on the node's loop, and are ticked a few times a second.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "net/sockets.hpp"
+#include "net/weakly.hpp"
+#include "node/health/counters.hpp"
+#include "placement/gauge.hpp"
+#include "placement/health.hpp"
+#include "store/storage/disk.hpp"
+
+namespace tarn::health {
+
+// The rise of a total that each of the node's processes keeps, as they come and go.
+class Rise {
+ public:
+  using Processes = std::function<std::vector<pid_t>()>;
+
+  Rise(Processes processes, double (*total_of)(pid_t))
+      : processes_(std::move(processes)), total_of_(total_of) {}
+  double so_far();
+
+ private:
+  Processes processes_;
+  double (*total_of_)(pid_t);
+  std::map<pid_t, double> totals_;
+  double rise_ = 0;
+};
+
+// Times an echo to one of a few peers about once a second, and more often when it is in doubt.
+class LinkMeter {
+ public:
+  explicit LinkMeter(net::NodeTransport& transport);
+
+  void tick(std::vector<NodeId> peers, bool is_slow, double usual);
+  std::optional<double> rate() const { return gauge_.rate(peers_.size(), usual_); }
+
+ private:
+  struct Probe {
+    NodeId peer{};
+    std::size_t bytes = 0;
+    Time began;
+    std::vector<std::uint64_t> traffic;
+    std::size_t sent = 0;
+  };
+
+  void begin();
+  void send_piece();
+  void end(bool arrived);
+
+  net::NodeTransport& transport_;
+  placement::Gauge gauge_;
+  std::vector<NodeId> peers_;
+  std::set<NodeId> unanswered_;
+  std::optional<Probe> probe_;
+  double usual_ = 0;
+  std::size_t turn_ = 0;
+  Time due_;
+  net::Lifetime lifetime_;
+};
+
+// Times a write and a sync each second, but only while the disk is in use or is slow.
+class DiskMeter {
+ public:
+  DiskMeter(Scheduler& loop, storage::Disk& disk, Rise::Processes processes)
+      : loop_(loop), disk_(disk), traffic_(std::move(processes), disk_bytes) {}
+
+  // `sharers` is how many nodes may have the same disk.
+  void tick(std::size_t sharers, bool is_slow, double usual);
+  std::optional<double> rate() const;
+
+ private:
+  struct Probe {
+    std::size_t bytes = 0;
+    Time began;
+    double traffic = 0;
+  };
+
+  void begin();
+  bool note_progress();
+
+  Scheduler& loop_;
+  storage::Disk& disk_;
+  Rise traffic_;
+  placement::Gauge gauge_;
+  std::optional<Probe> probe_;
+  std::size_t sharers_ = 1;
+  double usual_ = 0;
+  std::size_t turn_ = 0;
+  double traffic_at_rest_ = 0;  // When the last probe ended or was found needless.
+  Time due_;
+  Time measured_;
+  net::Lifetime lifetime_;
+};
+
+// Reads the kernel's accounts, and so runs nothing.
+class ProcessorMeter {
+ public:
+  ProcessorMeter(std::uint32_t threads, Rise::Processes processes);
+
+  void tick(Time now);
+  // Over the last second or so.
+  std::optional<placement::ProcessorUse> use() const;
+
+ private:
+  struct Sample {
+    Time taken;
+    Cores cores;
+    double own_seconds = 0;
+  };
+
+  std::uint32_t threads_;
+  Rise own_;
+  std::deque<Sample> samples_;
+};
+
+}  // namespace tarn::health

@@ -1,0 +1,140 @@
+#include "node/health/service.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
+
+namespace tarn::health {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 250ms;
+constexpr Duration kReportDeadline = 1s;
+constexpr Duration kLongestWait = 5s;
+constexpr std::size_t kMostWaiting = 4096;
+constexpr std::size_t kPeers = 4;
+
+// Replication's peers are connected already, and in other racks if there are any.
+std::vector<NodeId> peers_of(const catalog::Member& self, const catalog::ClusterMap& map) {
+  std::vector<NodeId> peers;
+  const auto consider = [&](NodeId node) {
+    const catalog::Member* member = catalog::find_member(map, node);
+    if (peers.size() < kPeers && member != nullptr && member->machine != self.machine &&
+        !catalog::contains(peers, node)) {
+      peers.push_back(node);
+    }
+  };
+  for (const std::vector<NodeId>& replicas : map.groups)
+    if (catalog::contains(replicas, self.id)) std::ranges::for_each(replicas, consider);
+  for (std::size_t k = 0; k < map.members.size(); ++k)
+    consider(map.members[(number(self.id) + k) % map.members.size()].id);
+  return peers;
+}
+
+}  // namespace
+
+Service::Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
+                 storage::Disk& disk, std::uint32_t threads, const Rise::Processes& processes)
+    : self_(self),
+      transport_(transport),
+      server_(server),
+      router_(
+          transport, [&server](GroupId group) { return catalog::holders_of(server.map(), group); },
+          kReportDeadline),
+      link_(transport),
+      disk_(transport.scheduler(), disk, processes),
+      processors_(threads, processes) {
+  net::serve<Report>(transport, [this](const net::Caller& caller, const Report& report, auto done) {
+    if (caller.role == net::Caller::Role::kNode) return answer(caller.address.node, report, done);
+    done(fault(Code::kDenied, "only nodes may report their health"));
+  });
+  net::serve<AwaitHealth>(transport, [this](const net::Caller&, AwaitHealth request, auto done) {
+    if (health_.version > request.known) return done(health_);
+    if (catalog::on_one_machine(server_.map()) || waiting_.size() == kMostWaiting)
+      return done(fault(Code::kLimit, "node {} will tell no more of its view", number(self_)));
+    waiting_.emplace_back(transport_.scheduler().now() + kLongestWait, std::move(done));
+  });
+  if (!catalog::on_one_machine(server.map()))
+    transport.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+placement::Measurements Service::measurements() const {
+  return {link_.rate(), disk_.rate(), processors_.use()};
+}
+
+void Service::tick() {
+  Scheduler& loop = transport_.scheduler();
+  loop.after(kTick, lifetime_.guard([this] { tick(); }));
+  follow_map();
+  const auto is_slow = [&](placement::Resource resource) {
+    return health_.slow.contains(self_) && health_.slow.at(self_).resource == resource;
+  };
+  link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
+  disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
+  processors_.tick(loop.now());
+  // Bad news goes at once.
+  if (++ticks_ % 2 == 0 || link_.rate().value_or(usual_.link) < usual_.link / 3 ||
+      disk_.rate().value_or(usual_.disk) < usual_.disk / 3) {
+    report();
+  }
+  judge();
+  for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
+    waiting_.front().second(health_);
+}
+
+void Service::follow_map() {
+  const catalog::ClusterMap& map = server_.map();
+  const catalog::Member* self = catalog::find_member(map, self_);
+  if (std::exchange(map_version_, map.version) == map.version) return;
+  members_.clear();
+  for (const catalog::Member& member : map.members) members_.push_back(member.id);
+  if (self == nullptr) return peers_.clear();
+  peers_ = peers_of(*self, map);
+  nodes_here_ = std::ranges::count(map.members, self->machine, &catalog::Member::machine);
+}
+
+void Service::report() {
+  if (std::exchange(reporting_, true)) return;
+  router_.call(Report{measurements(), health_.version}, [this](const Result<Report::Reply>& reply) {
+    reporting_ = false;
+    if (!reply.ok()) return;
+    usual_ = reply->usual;
+    if (reply->health) learn(*reply->health);
+  });
+}
+
+void Service::judge() {
+  const auto tenure = server_.host().tenure(kCatalogGroup);
+  if (!tenure || !tenure->leads) return judge_.reset();
+  if (!judge_ || judge_->health().version.first != tenure->term)
+    judge_.emplace(health_, tenure->term, usual_);
+  judge_->review(members_, transport_.scheduler().now());
+  for (const auto& [node, slowness] : judge_->health().slow) {
+    if (health_.speed_of(node) == slowness.speed) continue;
+    spdlog::warn("node {} is slow: its {} at {:.1f}% of the usual speed", number(node),
+                 name_of(slowness.resource), 100 * slowness.speed);
+  }
+  for (const auto& [node, slowness] : health_.slow)
+    if (!judge_->health().slow.contains(node)) spdlog::info("node {} is no longer slow", number(node));
+  learn(judge_->health());
+}
+
+void Service::answer(NodeId node, const Report& report, const Done<Report::Reply>& done) {
+  if (!judge_)
+    return done(blocks::not_leader(kCatalogGroup, server_.host().leader_of(kCatalogGroup)));
+  judge_->hear(node, report.measurements, transport_.scheduler().now());
+  done(Report::Reply{judge_->usual(),
+                     health_.version > report.known ? std::optional(health_) : std::nullopt});
+}
+
+void Service::learn(const placement::Health& health) {
+  if (health.version <= health_.version) return;
+  health_ = health;
+  transport_.set_avoided(health_.set_aside());
+  for (const auto& [until, done] : std::exchange(waiting_, {})) done(health_);
+}
+
+}  // namespace tarn::health

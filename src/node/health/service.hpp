@@ -1,0 +1,54 @@
+// A node's part in finding slow machines. It measures itself and reports to the catalog's leader,
+// judges while it is that leader, and has its transport avoid the nodes that are set aside.
+#pragma once
+
+#include <list>
+
+#include "node/health/meters.hpp"
+#include "node/health/protocol.hpp"
+#include "store/blocks/router.hpp"
+#include "store/server/server.hpp"
+
+namespace tarn::health {
+
+// It lives on the transport's loop. The nodes of one machine are all alike, so there it does nothing.
+class Service {
+ public:
+  // `processes` are the node and its workers.
+  Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
+          storage::Disk& disk, std::uint32_t threads, const Rise::Processes& processes);
+
+  const placement::Health& health() const { return health_; }
+  placement::Measurements measurements() const;
+
+ private:
+  void tick();
+  void follow_map();
+  void report();
+  void judge();
+  void answer(NodeId node, const Report& report, const Done<Report::Reply>& done);
+  void learn(const placement::Health& health);
+
+  const NodeId self_;
+  net::NodeTransport& transport_;
+  const server::Server& server_;
+  blocks::Router router_;
+  LinkMeter link_;
+  DiskMeter disk_;
+  ProcessorMeter processors_;
+
+  std::uint64_t map_version_ = 0;
+  std::vector<NodeId> members_;
+  std::vector<NodeId> peers_;  // With which it times its link.
+  std::size_t nodes_here_ = 1;
+
+  placement::Health health_;
+  placement::UsualRates usual_;
+  std::optional<placement::Judge> judge_;
+  std::list<std::pair<Time, Done<placement::Health>>> waiting_;  // For a newer view, oldest first.
+  std::uint64_t ticks_ = 0;
+  bool reporting_ = false;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace tarn::health

@@ -1,0 +1,106 @@
+// The cluster's one view of which nodes are slow, and the judgement that makes it.
+//
+// A node is slow only next to the others, so a cluster that is busy or slow all over has none.
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/scheduler.hpp"
+#include "base/wire.hpp"
+
+namespace tarn::placement {
+
+enum class Resource : std::uint8_t { kLink, kDisk, kProcessors };
+inline constexpr std::array kResources{Resource::kLink, Resource::kDisk, Resource::kProcessors};
+
+const char* name_of(Resource resource);
+
+// What became of the cores that a node may use, lately.
+struct ProcessorUse {
+  std::uint64_t pool = 0;  // The same for nodes that share their cores.
+  double cores = 0;
+  double idle = 0;
+  double own = 0;  // Used by the node and its workers.
+  double threads = 0;
+  TARN_FIELDS(pool, cores, idle, own, threads)
+};
+
+// What a node has measured of itself. A part is empty if nothing recent shows it.
+struct Measurements {
+  std::optional<double> link_bytes_per_s;
+  std::optional<double> disk_bytes_per_s;
+  std::optional<ProcessorUse> processors;
+  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors)
+};
+
+struct Slowness {
+  Resource resource{};  // Its slowest.
+  double speed = 1;     // Of that, where the median node's is 1.
+  TARN_FIELDS(resource, speed)
+
+  // A node's groups can move to two neighbours, which then take half as long again. Below a third
+  // of their speed, it would take longer than that over even one of its two.
+  bool is_set_aside() const { return speed < 1.0 / 3; }
+  bool operator==(const Slowness&) const = default;
+};
+
+struct Health {
+  // Rises with each change: the term of the catalog's leader that judged, and a count.
+  std::pair<std::uint64_t, std::uint64_t> version;
+  std::map<NodeId, Slowness> slow;
+  TARN_FIELDS(version, slow)
+
+  double speed_of(NodeId node) const;
+  bool is_set_aside(NodeId node) const;
+  std::vector<NodeId> set_aside() const;
+};
+
+// The medians, in bytes a second, or 0 until most nodes have measured.
+struct UsualRates {
+  double link = 0;
+  double disk = 0;
+  TARN_FIELDS(link, disk)
+};
+
+class Judge {
+ public:
+  // It takes over from the judge that made `health`.
+  Judge(Health health, std::uint64_t term, UsualRates usual);
+
+  void hear(NodeId node, const Measurements& measurements, Time now);
+  // Call it a few times a second. `members` are in order.
+  void review(const std::vector<NodeId>& members, Time now);
+
+  const Health& health() const { return health_; }
+  UsualRates usual() const { return usual_; }
+
+ private:
+  // The case against one resource of one node.
+  struct Case {
+    double speed = 1;                    // As published.
+    std::optional<Time> worse_since;     // Than that.
+    std::optional<Time> better_since;
+    double least_since_better = 0;
+    Duration hold{};  // How long it must be better for.
+    std::optional<Time> raised;  // To full speed.
+
+    void weigh(Resource resource, double measured, Time now);
+  };
+  struct Report {
+    Measurements measurements;
+    Time heard;
+  };
+
+  std::map<NodeId, double> fresh_rates(Resource resource, Time now) const;
+
+  Health health_;
+  UsualRates usual_;
+  std::map<NodeId, Report> reports_;
+  std::map<std::pair<NodeId, Resource>, Case> cases_;
+};
+
+}  // namespace tarn::placement

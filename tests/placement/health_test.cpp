@@ -1,0 +1,230 @@
+#include "placement/health.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "placement/gauge.hpp"
+#include "placement/homes.hpp"
+
+namespace tarn::placement {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr double kRate = 1e9;
+constexpr NodeId kVictim{3};
+
+// Nodes that report what the test has set, four times a second.
+class Judged : public ::testing::Test {
+ protected:
+  Judged() {
+    for (std::uint32_t k = 0; k < 8; ++k) {
+      members.push_back(NodeId{k});
+      nodes[NodeId{k}] = {kRate, kRate, ProcessorUse{k, 4, 4, 0, 4}};
+    }
+  }
+
+  void run_for(Duration time) {
+    for (const Time end = now + time; now < end; now += 250ms) {
+      for (const auto& [node, measurements] : nodes) judge.hear(node, measurements, now);
+      judge.review(members, now);
+    }
+  }
+  void set_link(NodeId node, double part) { nodes[node].link_bytes_per_s = part * kRate; }
+  std::vector<NodeId> aside() const { return judge.health().set_aside(); }
+  std::uint64_t changes() const { return judge.health().version.second; }
+
+  std::vector<NodeId> members;
+  std::map<NodeId, Measurements> nodes;
+  Judge judge{{}, 1, {}};
+  Time now = Time{} + 1h;
+};
+
+TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSeconds) {
+  set_link(kVictim, 0.1);
+  run_for(1250ms);
+  EXPECT_THAT(judge.health().slow, ElementsAre(std::pair(kVictim, Slowness{Resource::kLink, 0.1})));
+  run_for(60s);
+  set_link(kVictim, 1);
+  run_for(7s);
+  EXPECT_THAT(judge.health().slow, IsEmpty());
+  EXPECT_EQ(changes(), 2);
+}
+
+TEST_F(Judged, ALinkThatFlapsStaysAside) {
+  for (const Duration spell : {2s, 5s, 9s}) {
+    const std::uint64_t before = changes();
+    for (int flap = 0; flap < 20; ++flap) {
+      set_link(kVictim, 0.1);
+      run_for(spell);
+      set_link(kVictim, 1);
+      run_for(spell);
+    }
+    EXPECT_LE(changes() - before, 2);
+    EXPECT_THAT(aside(), ElementsAre(kVictim));
+  }
+}
+
+TEST_F(Judged, AMomentsSlownessAndOrdinaryNoiseChangeNothing) {
+  std::mt19937 random(1);
+  std::uniform_real_distribution<double> noise(0.5, 2);
+  for (int round = 0; round < 200; ++round) {
+    for (auto& [node, measured] : nodes) {
+      measured.link_bytes_per_s = kRate * noise(random);
+      measured.disk_bytes_per_s = kRate * noise(random);
+    }
+    run_for(2s);
+    set_link(kVictim, 0.01);
+    run_for(750ms);
+  }
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Judged, AClusterThatIsSlowOrBusyAllOverHasNoSlowNode) {
+  double left = 0;
+  for (auto& [node, measured] : nodes) {
+    measured.link_bytes_per_s = measured.disk_bytes_per_s = kRate / 100;
+    measured.processors->idle = left += 0.2;
+  }
+  run_for(60s);
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Judged, TarnsOwnWorkIsNotSlownessEvenIfANeighbourDoesIt) {
+  nodes[NodeId{0}].processors = {0, 4, 0, 4, 4};
+  nodes[NodeId{1}].processors = {1, 4, 0, 3.9, 4};
+  nodes[NodeId{2}].processors = {1, 4, 0, 0.1, 4};
+  run_for(60s);
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Judged, ProcessorsThatOthersShareCountInProportion) {
+  nodes[kVictim].processors = {3, 4, 0, 2, 4};
+  run_for(2s);
+  EXPECT_EQ(judge.health().speed_of(kVictim), 0.5);
+  EXPECT_THAT(aside(), IsEmpty());
+  nodes[kVictim].processors->own = 0.4;
+  run_for(2s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+}
+
+TEST_F(Judged, SlowDisksStaySlowWhileTheOthersAreIdle) {
+  for (const std::uint32_t k : {0, 3, 6}) nodes[NodeId{k}].disk_bytes_per_s = kRate / 100;
+  run_for(2s);
+  for (const std::uint32_t k : {1, 2, 4, 5, 7}) nodes[NodeId{k}].disk_bytes_per_s.reset();
+  run_for(60s);
+  EXPECT_THAT(aside(), ElementsAre(NodeId{0}, NodeId{3}, NodeId{6}));
+}
+
+TEST_F(Judged, MostOfAClusterIsNeverSlow) {
+  for (const NodeId node : members) {
+    set_link(node, 0.1);
+    run_for(1250ms);
+    set_link(node, 1);
+    EXPECT_LT(2 * judge.health().slow.size(), members.size());
+  }
+}
+
+TEST_F(Judged, ANewJudgeGoesOnFromTheLastAndForgetsNodesThatLeave) {
+  set_link(kVictim, 0.1);
+  run_for(2s);
+  const Health before = judge.health();
+  judge = Judge(before, 2, judge.usual());
+  run_for(20s);
+  EXPECT_GT(judge.health().version, before.version);
+  EXPECT_EQ(judge.health().slow, before.slow);
+  std::erase(members, kVictim);
+  run_for(250ms);
+  EXPECT_THAT(aside(), IsEmpty());
+}
+
+// Measures as a meter does, until the gauge is content. Each source has its rate.
+void measure(Gauge& gauge, const std::vector<double>& rates, std::size_t source, Duration latency) {
+  for (bool again = true; again;) {
+    const std::size_t bytes = gauge.bytes();
+    const double seconds = static_cast<double>(bytes) / rates[source % rates.size()] +
+                           std::chrono::duration<double>(latency).count();
+    again = gauge.add(source % rates.size(), static_cast<double>(bytes) / seconds,
+                      Duration(static_cast<std::int64_t>(seconds * 1e9)), kRate);
+    if (gauge.bytes() <= bytes) ++source;
+  }
+}
+
+TEST(Gauge, BlamesNeitherASlowPeerNorADelayOnItsOwnNode) {
+  for (const Duration latency : {0ms, 5ms}) {
+    Gauge gauge;
+    measure(gauge, {kRate / 100, kRate / 100, kRate / 100, kRate}, 0, latency);
+    EXPECT_GT(gauge.rate(4, kRate), kRate / 3);
+  }
+}
+
+TEST(Gauge, FindsItsOwnSlownessAndRecoveryInOneGo) {
+  Gauge gauge;
+  for (std::size_t source = 0; source < 4; ++source)
+    measure(gauge, std::vector(4, kRate), source, {});
+  measure(gauge, std::vector(4, kRate / 10), 0, {});
+  EXPECT_NEAR(gauge.rate(4, kRate).value_or(0), kRate / 10, 1);
+  measure(gauge, std::vector(4, kRate), 0, {});
+  EXPECT_NEAR(gauge.rate(4, kRate).value_or(0), kRate, 1);
+}
+
+// Each node of a ring leads two groups, which its two neighbours hold too.
+class Homes : public ::testing::Test {
+ protected:
+  Homes() {
+    for (std::uint32_t k = 0; k < kNodes; ++k) {
+      const NodeId next{(k + 1) % kNodes};
+      const NodeId last{(k + kNodes - 1) % kNodes};
+      members.push_back(NodeId{k});
+      replicas.insert(replicas.end(), {{NodeId{k}, next, last}, {NodeId{k}, last, next}});
+      leaders.insert(leaders.end(), 2, NodeId{k});
+    }
+  }
+
+  std::vector<int> loads() const {
+    const SpeedOf speed_of = [this](NodeId node) { return speeds.at(number(node)); };
+    std::vector<int> counts(kNodes);
+    for (const NodeId home : choose_homes(leaders, replicas, members, speed_of))
+      ++counts.at(number(home));
+    return counts;
+  }
+
+  static constexpr std::uint32_t kNodes = 5;
+  std::vector<NodeId> members;
+  std::vector<NodeId> leaders;
+  std::vector<std::vector<NodeId>> replicas;
+  std::vector<double> speeds = std::vector(kNodes, 1.0);
+};
+
+TEST_F(Homes, ShiftInProportionToSpeed) {
+  EXPECT_THAT(loads(), ElementsAre(2, 2, 2, 2, 2));
+  speeds[2] = 0.5;
+  EXPECT_THAT(loads(), ElementsAre(2, 3, 1, 2, 2));
+  for (const double speed : {0.3, 0.0}) {
+    speeds[2] = speed;
+    EXPECT_THAT(loads(), ElementsAre(2, 3, 0, 3, 2));
+  }
+}
+
+TEST_F(Homes, IncludeASlowNodeAgainWhenItsNeighboursFail) {
+  speeds = {1, 0, 0.3, 0, 1};
+  EXPECT_THAT(loads(), ElementsAre(4, 0, 2, 0, 4));
+}
+
+TEST_F(Homes, NeverIncludeANodeThatHasLostItsLeadsForNoKnownReason) {
+  leaders[4] = NodeId{3};
+  leaders[5] = NodeId{1};
+  speeds[3] = 0.1;
+  EXPECT_EQ(loads()[2], 0);
+}
+
+TEST_F(Homes, GoBeyondAGroupsReplicasIfNoneIsOfUse) {
+  speeds = {0, 0, 0, 0, 1};
+  EXPECT_THAT(loads(), ElementsAre(0, 0, 0, 0, 10));
+}
+
+}  // namespace
+}  // namespace tarn::placement
