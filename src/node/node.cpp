@@ -12,7 +12,7 @@
 
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
-#include "net/lookout/lookout.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
@@ -236,7 +236,7 @@ class Node {
   Time started_ = loop_.now();
   asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};
   std::unique_ptr<net::NodeTransport> transport_;
-  std::optional<lookout::Deputy> deputy_;
+  std::optional<failure_detector::Deputy> deputy_;
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;

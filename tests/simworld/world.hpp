@@ -14,6 +14,7 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
+#include <set>
 #include <map>
 #include <memory>
 #include <optional>

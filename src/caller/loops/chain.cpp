@@ -108,9 +108,9 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
 // A node that was passed over can have its groups again only in a new workspace, which needs no
 // replay once the earlier steps are saved.
 void Chain::welcome_back(Lock& lock) {
-  if (!crew_ || unsaved_.empty() || !crew_->is_short_of(leaders())) return;
+  if (!worker_group_ || unsaved_.empty() || !worker_group_->is_short_of(leaders())) return;
   idle_.wait(lock, [&] { return unsaved_.empty(); });
-  crew_ = nullptr;
+  worker_group_ = nullptr;
 }
 
 std::vector<NodeId> Chain::leaders() const {
@@ -144,9 +144,9 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   Lock lock(mutex_);
   cover_new_arrays();
   Duration spent{};
-  Result<Outcome> outcome = persist(lock, step, running_, [&](Crew& crew) {
+  Result<Outcome> outcome = persist(lock, step, running_, [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
-    Outcome ran = crew.run(operation, step.number);
+    Outcome ran = worker_group.run(operation, step.number);
     spent = program_.connection->loop().now() - began;
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
     return ran;
@@ -154,7 +154,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   if (!outcome.ok()) return outcome;
   if (outcome->failure) {
     record(step, {.read = outcome->read});
-    crew_ = nullptr;
+    worker_group_ = nullptr;
     if (outcome->failure->crashed) program_.workers.stop();
     return outcome;
   }
@@ -164,16 +164,16 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
     step.kept_bytes += bytes;
     step.spent += spent;
   }
-  if (crew_) step.after = crew_->next_launch();
+  if (worker_group_) step.after = worker_group_->next_launch();
   return outcome;
 }
 
 Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
-                   const Crew::TakeBlock& take) {
+                   const WorkerGroup::TakeBlock& take) {
   Lock lock(mutex_);
   cover_new_arrays();
   const Result<Outcome> outcome = persist(
-      lock, step, running_, [&](Crew& crew) { return crew.read(slot, blocks, step.number, take); });
+      lock, step, running_, [&](WorkerGroup& worker_group) { return worker_group.read(slot, blocks, step.number, take); });
   if (outcome.ok()) record(step, *outcome);
   return outcome.status();
 }
@@ -183,7 +183,7 @@ Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks
 void Chain::cover_new_arrays() {
   if (reach_.array || program_.arrays.slots() == basis_->arrays.slots) return;
   basis_is_stale_ = true;
-  crew_ = nullptr;
+  worker_group_ = nullptr;
 }
 
 // What the step has overwritten in full owes nothing to the snapshot.
@@ -210,7 +210,7 @@ bool Chain::roll_back(Step& step, Savepoint savepoint) {
   step.spent = savepoint.spent;
   savepoint.written.read = std::move(step.effects.read);
   step.effects = std::move(savepoint.written);
-  crew_ = nullptr;
+  worker_group_ = nullptr;
   return true;
 }
 
@@ -219,8 +219,8 @@ Status Chain::save(Step& step) {
   CallId committed;
   Status status = step.fate;
   if (!step.operations.empty() || !step.name.empty() || step.follows)
-    status = persist(lock, step, saving_, [&](Crew& crew) {
-               return commit(crew, step, committed);
+    status = persist(lock, step, saving_, [&](WorkerGroup& worker_group) {
+               return commit(worker_group, step, committed);
              }).status();
   if (!status.ok()) doom_from(step, status);
   if (committed != CallId{}) basis_->own.push_back(committed);
@@ -235,12 +235,12 @@ Status Chain::save(Step& step) {
 
 void Chain::abandon(Step& step) {
   const Lock lock(mutex_);
-  if (!step.operations.empty()) crew_ = nullptr;
+  if (!step.operations.empty()) worker_group_ = nullptr;
   basis_is_stale_ |= step.rerunnable;
   unsaved_.pop_back();
 }
 
-Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
+Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& committed) {
   Lock lock(mutex_);
   const Basis basis = *basis_;
   const std::uint32_t after = step.after;
@@ -259,7 +259,7 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
       [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
   worker::SaveStep::Reply saved{.depends_on = step.effects.read};
   Outcome outcome =
-      crew.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
+      worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
   if (!outcome.status.ok()) {
     static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
       store.abandon(transaction, groups);
@@ -284,31 +284,31 @@ Outcome Chain::commit(Crew& crew, const Step& step, CallId& committed) {
 }
 
 Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
-                               const std::function<Outcome(Crew&)>& attempt) {
+                               const std::function<Outcome(WorkerGroup&)>& attempt) {
   Setbacks setbacks;
   while (step.fate.ok()) {
     Outcome outcome;
-    if (const std::shared_ptr<Crew> crew = crew_) {
+    if (const std::shared_ptr<WorkerGroup> worker_group = worker_group_) {
       busy = true;
-      crew->set_stake(stake());
+      worker_group->set_stake(stake());
       lock.unlock();
-      outcome = attempt(*crew);
+      outcome = attempt(*worker_group);
       lock.lock();
       busy = false;
       idle_.notify_all();
       if (outcome.status.ok()) return outcome;
-      if (is_full(outcome.status)) full_.push_back(crew);
+      if (is_full(outcome.status)) full_.push_back(worker_group);
     } else if (running_ || saving_) {
       idle_.wait(lock);
     } else {
       outcome = rebuild();
     }
     if (outcome.status.ok()) continue;
-    crew_ = nullptr;
+    worker_group_ = nullptr;
     // A new workspace won't hold the earlier steps once they are saved, and may have room.
     if (is_full(outcome.status) && (unsaved_.front().get() != &step || !basis_->own.empty())) {
       idle_.wait(lock, [&] { return unsaved_.front().get() == &step; });
-      if (crew_) full_.push_back(std::move(crew_));
+      if (worker_group_) full_.push_back(std::move(worker_group_));
       continue;
     }
     if (Status status = recover(outcome, step, setbacks); !status.ok()) {
@@ -322,7 +322,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
 // Otherwise the next workspace might find them in its way, and blame a disk that has room.
 void Chain::close_full_workspaces() {
   if (running_ || saving_) return;
-  for (const std::shared_ptr<Crew>& crew : std::exchange(full_, {})) crew->close();
+  for (const std::shared_ptr<WorkerGroup>& worker_group : std::exchange(full_, {})) worker_group->close();
 }
 
 // Prepares for another try, or gives the reason not to make one.
@@ -360,7 +360,7 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       // A new suspect is passed over. One that comes up again may be merely slow.
       if (outcome.suspect && setbacks.suspects.insert(*outcome.suspect).second) break;
       least_patience_ =
-          std::min(2 * std::max(least_patience_, program_.vigil.patience()), kLongestPatience);
+          std::min(2 * std::max(least_patience_, program_.calls.patience()), kLongestPatience);
       break;
     case Code::kSnapshotLost:
       basis_is_lost_ = basis_is_stale_ = true;
@@ -382,7 +382,7 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       }
       program_.workers.forgive_disks();
       return status;
-    case Code::kNeedsSerial:  // The crew has noted it.
+    case Code::kNeedsSerial:  // The worker group has noted it.
       return {};
     case Code::kBusy:
       break;
@@ -401,24 +401,24 @@ Outcome Chain::rebuild() {
   if (basis_is_stale_ || !basis_->own.empty()) {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
-  const auto crew = std::make_shared<Crew>(program_, basis_->arrays, basis_->snapshot, leaders(),
+  const auto worker_group = std::make_shared<WorkerGroup>(program_, basis_->arrays, basis_->snapshot, leaders(),
                                            least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
     for (const Operation& operation : step->operations) {
-      Outcome outcome = crew->run(operation, step->number);
+      Outcome outcome = worker_group->run(operation, step->number);
       if (outcome.failure)
         outcome.status =
             fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
                   outcome.failure->cause);
-      if (is_full(outcome.status)) full_.push_back(crew);
+      if (is_full(outcome.status)) full_.push_back(worker_group);
       if (!outcome.status.ok()) return outcome;
       // Only a body that reads a clock, or the like, can touch anything new.
       step->effects.add({.groups_written = std::move(outcome.groups_written)});
     }
-    step->after = crew->next_launch();
+    step->after = worker_group->next_launch();
   }
-  crew_ = crew;
+  worker_group_ = worker_group;
   return {};
 }
 
@@ -438,7 +438,7 @@ Status Chain::renew_basis() {
   }
   basis_ = std::move(*fresh);
   basis_is_lost_ = basis_is_stale_ = false;
-  crew_ = nullptr;
+  worker_group_ = nullptr;
   return {};
 }
 
@@ -487,7 +487,7 @@ void Chain::doom_from(const Step& first, const Status& cause) {
       step->fate = step.get() == &first ? cause : inherited;
   if (first.overlapped) broken_ = inherited;
   if (first.rerunnable) basis_is_stale_ = true;
-  crew_ = nullptr;
+  worker_group_ = nullptr;
 }
 
 }  // namespace tarn::loops

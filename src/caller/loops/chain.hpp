@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "caller/loops/basis.hpp"
-#include "caller/loops/crew.hpp"
+#include "caller/loops/worker_group.hpp"
 
 namespace tarn::loops {
 
@@ -55,7 +55,7 @@ class Chain {
   // The outcome may have a failure, and then the operation has written nothing.
   Result<worker::Outcome> run(Step& step, Operation operation);
   Status read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
-              const Crew::TakeBlock& take);
+              const WorkerGroup::TakeBlock& take);
 
   Savepoint savepoint(const Step& step);
   // Drops the step's later writes. What it has read since still counts, as the closure has seen it.
@@ -72,7 +72,7 @@ class Chain {
 
   // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
   Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
-                                  const std::function<worker::Outcome(Crew&)>& attempt);
+                                  const std::function<worker::Outcome(WorkerGroup&)>& attempt);
   void welcome_back(Lock& lock);
   std::vector<NodeId> leaders() const;
   Duration stake() const;
@@ -84,7 +84,7 @@ class Chain {
   Status validate(const Basis& basis, const blocks::BlockSets& read) const;
   bool has_lost_locks(const Step& step) const;
   Status explain_conflict(const Step& step) const;
-  worker::Outcome commit(Crew& crew, const Step& step, CallId& committed);
+  worker::Outcome commit(WorkerGroup& worker_group, const Step& step, CallId& committed);
   void doom_from(const Step& first, const Status& cause);
   static void record(Step& step, const worker::Outcome& outcome);
 
@@ -102,9 +102,9 @@ class Chain {
   bool basis_is_lost_ = false;  // Nodes no longer have all of its snapshot.
   bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.
   bool locks_are_stale_ = false;
-  std::shared_ptr<Crew> crew_;  // Null when the workspace must be rebuilt.
+  std::shared_ptr<WorkerGroup> worker_group_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
-  std::vector<std::shared_ptr<Crew>> full_;  // Given up for lack of room, and not yet closed.
+  std::vector<std::shared_ptr<WorkerGroup>> full_;  // Given up for lack of room, and not yet closed.
   bool running_ = false;
   bool saving_ = false;
   std::deque<std::shared_ptr<Step>> unsaved_;

@@ -17,9 +17,9 @@ struct Program {
   Program(std::unique_ptr<Connection> opened, placement::Policy chosen, bool own_executable)
       : connection(std::move(opened)),
         policy(chosen),
-        vigil(*connection),
-        workers(*connection, vigil, own_executable),
-        health(*connection, [this](const auto& view) { vigil.set_slow(view.set_aside()); }) {}
+        calls(*connection),
+        workers(*connection, calls, own_executable),
+        health(*connection, [this](const auto& view) { calls.set_slow(view.set_aside()); }) {}
 
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
   // workers have together.
@@ -32,7 +32,7 @@ struct Program {
   const std::unique_ptr<Connection> connection;
   const placement::Policy policy;
   Arrays arrays;
-  Vigil vigil;
+  MonitoredCalls calls;
   Workers workers;
   HealthWatch health;
   placement::Queues queues;

@@ -42,33 +42,33 @@ bool is_disk_fault(const Status& status) {
 
 }  // namespace
 
-Workers::Workers(Connection& connection, Vigil& vigil, bool own_executable)
+Workers::Workers(Connection& connection, MonitoredCalls& calls, bool own_executable)
     : connection_(connection),
-      vigil_(vigil),
+      calls_(calls),
       own_executable_(own_executable),
       message_{.label = program_invocation_short_name},
       program_(new_program_id()) {
   connection_.loop().post([this] { keep_alive(); });
 }
 
-worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Roll& roll) {
+worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& incarnations) {
   const std::lock_guard starting(starting_);
   std::vector<NodeId> missing;
   {
     const std::lock_guard lock(mutex_);
-    if (roll.starts.empty()) roll.program = program_;
+    if (incarnations.starts.empty()) incarnations.program = program_;
     std::ranges::copy_if(nodes, std::back_inserter(missing),
                          [&](NodeId node) { return !running_.contains(node); });
   }
-  if (worker::Outcome outcome = are_still(roll) ? start(missing, roll.program) : worker::Outcome{};
+  if (worker::Outcome outcome = are_still(incarnations) ? start(missing, incarnations.program) : worker::Outcome{};
       !outcome.status.ok())
     return outcome;
   {
     const std::lock_guard lock(mutex_);
     for (const NodeId node : nodes)
-      roll.starts.emplace(node, running_.contains(node) ? running_.at(node) : 0);
+      incarnations.starts.emplace(node, running_.contains(node) ? running_.at(node) : 0);
   }
-  return {.status = are_still(roll) ? Status{} : fault(Code::kBusy, "a worker has ended")};
+  return {.status = are_still(incarnations) ? Status{} : fault(Code::kBusy, "a worker has ended")};
 }
 
 worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
@@ -79,9 +79,9 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
   for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
        message.executable = executable_) {
     std::vector<NodeId> lacking;
-    const std::optional<NodeId> silent = vigil_.call_each(
+    const std::optional<NodeId> silent = calls_.call_each(
         requests_for(asked, {}, message),
-        {asked, [](NodeId, Duration) { return kGraceToStart; }, vigil_.patience()},
+        {asked, [](NodeId, Duration) { return kGraceToStart; }, calls_.patience()},
         [&](std::size_t position, const Result<Buffer>& reply) {
           const NodeId node = asked[position];
           if (reply.ok()) {
@@ -120,15 +120,15 @@ Status Workers::read_executable() {
   return {};
 }
 
-bool Workers::are_still(const Roll& roll) const {
+bool Workers::are_still(const Incarnations& incarnations) const {
   const std::lock_guard lock(mutex_);
-  return roll.program == program_ &&
-         std::includes(running_.begin(), running_.end(), roll.starts.begin(), roll.starts.end());
+  return incarnations.program == program_ &&
+         std::includes(running_.begin(), running_.end(), incarnations.starts.begin(), incarnations.starts.end());
 }
 
-bool Workers::were_stopped(const Roll& roll) const {
+bool Workers::were_stopped(const Incarnations& incarnations) const {
   const std::lock_guard lock(mutex_);
-  return !roll.starts.empty() && roll.program != program_;
+  return !incarnations.starts.empty() && incarnations.program != program_;
 }
 
 void Workers::note_fault(const Status& status, NodeId node) {
@@ -139,7 +139,7 @@ void Workers::note_fault(const Status& status, NodeId node) {
 }
 
 worker::Outcome Workers::note_silence(NodeId node) {
-  std::vector<NodeId> silent = vigil_.silent_mates_of(node);
+  std::vector<NodeId> silent = calls_.silent_mates_of(node);
   silent.push_back(node);
   const std::lock_guard lock(mutex_);
   for (const NodeId lost : silent) suspected_.try_emplace(lost, connection_.loop().now());
@@ -218,7 +218,7 @@ void Workers::keep_alive() {
 
 void Workers::set_useless(NodeId node, bool useless) {
   if (useless ? useless_.insert(node).second : useless_.erase(node) > 0)
-    vigil_.set_useless(node, useless);
+    calls_.set_useless(node, useless);
 }
 
 // Finding out by a launch would stall that launch for the whole of its patience.

@@ -7,14 +7,14 @@
 #include <set>
 #include <string>
 
-#include "caller/loops/vigil.hpp"
+#include "caller/loops/monitored_calls.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::loops {
 
 // The very processes that hold a workspace.
-struct Roll {
+struct Incarnations {
   ProgramId program{};
   std::map<NodeId, std::uint64_t> starts;
 };
@@ -23,18 +23,18 @@ struct Roll {
 class Workers {
  public:
   // Unless `own_executable`, the nodes' stock worker serves.
-  Workers(Connection& connection, Vigil& vigil, bool own_executable);
+  Workers(Connection& connection, MonitoredCalls& calls, bool own_executable);
 
-  // Starts the workers that aren't running, and adds them all to the roll.
-  worker::Outcome enrol(const std::set<NodeId>& nodes, Roll& roll);
+  // Starts the workers that aren't running, and adds them all to `incarnations`.
+  worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
   // Whether none has been started again since, which would have lost its state.
-  bool are_still(const Roll& roll) const;
+  bool are_still(const Incarnations& incarnations) const;
   // Whether stop() has ended them.
-  bool were_stopped(const Roll& roll) const;
+  bool were_stopped(const Incarnations& incarnations) const;
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
-  // Passes over a node that the vigil gave up, and any that fell with it, until they answer again.
+  // Passes over a node that was given up as silent, and any that fell with it, until they answer again.
   worker::Outcome note_silence(NodeId node);
   // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
   void note_bad_disk(NodeId node);
@@ -59,7 +59,7 @@ class Workers {
   void probe_suspects();
 
   Connection& connection_;
-  Vigil& vigil_;
+  MonitoredCalls& calls_;
   const bool own_executable_;
 
   std::mutex starting_;  // Held while workers start, and guards `message_`.

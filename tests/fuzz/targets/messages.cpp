@@ -3,7 +3,7 @@
 #include "fuzz/targets/samples.hpp"
 #include "net/framing.hpp"
 #include "net/handover.hpp"
-#include "net/lookout/lookout.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/health/protocol.hpp"
 #include "node/worker_protocol.hpp"
@@ -44,7 +44,7 @@ Inputs frame_seeds() {
 using Messages =
     AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing, blobs::Copy,
           blobs::Fetch, blobs::ListUnreferenced, node::StartWorker, node::KeepWorker,
-          node::SetAllowance, node::StopWorker, lookout::WatchNodes, health::Report, health::AwaitHealth, net::OpenShortcut,
+          node::SetAllowance, node::StopWorker, failure_detector::WatchNodes, health::Report, health::AwaitHealth, net::OpenShortcut,
           net::ShortcutClosed, net::CloseShortcuts, server::GetStatus, server::ForceRecovery,
           catalog::GetMap, catalog::ReadMap, catalog::Open, catalog::List, catalog::Change,
           catalog::Settle, catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants,

@@ -1,4 +1,4 @@
-#include "net/lookout/lookout.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include "net/frame.hpp"
 #include "simworld/world.hpp"
 
-namespace tarn::lookout {
+namespace tarn::failure_detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -29,20 +29,20 @@ class Watched {
     world.on_request = [this](sim::Process& sender, const net::Request& request) {
       if (&sender == &program) called.insert(request.to.node);
     };
-    lookout = &program.make<Lookout>(program);
-    lookout->watch(1, nodes, [this](NodeId node, Duration) { silent.insert(node); });
+    detector = &program.make<FailureDetector>(program);
+    detector->watch(1, nodes, [this](NodeId node, Duration) { silent.insert(node); });
     world.run_for(1s);
   }
 
   sim::World world{1};
   sim::Process& program = world.start_client();
-  Lookout* lookout = nullptr;
+  FailureDetector* detector = nullptr;
   Duration longest_delay{};
   std::set<NodeId> silent;
   std::set<NodeId> called;
 };
 
-TEST(Lookout, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
+TEST(FailureDetector, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
   for (const auto& [count, within] : {std::pair(3U, 275ms), {16U, 275ms}, {1000U, 425ms}}) {
     Watched cluster(count);
     const NodeId last{count - 1};
@@ -53,23 +53,23 @@ TEST(Lookout, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
   }
 }
 
-TEST(Lookout, FindsAPausedDeputy) {
+TEST(FailureDetector, FindsAPausedDeputy) {
   Watched cluster(200);
   cluster.world.node(NodeId{0})->pause();
   cluster.world.run_for(275ms);
   EXPECT_THAT(cluster.silent, ElementsAre(NodeId{0}));
 }
 
-TEST(Lookout, TakesNoLostMachineForLoad) {
+TEST(FailureDetector, TakesNoLostMachineForLoad) {
   Watched cluster(3);
-  cluster.lookout->set_machines({{NodeId{0}, 0}, {NodeId{1}, 0}, {NodeId{2}, 1}});
+  cluster.detector->set_machines({{NodeId{0}, 0}, {NodeId{1}, 0}, {NodeId{2}, 1}});
   cluster.world.node(NodeId{0})->pause();
   cluster.world.node(NodeId{1})->pause();
   cluster.world.run_for(275ms);
   EXPECT_THAT(cluster.silent, ElementsAre(NodeId{0}, NodeId{1}));
 }
 
-TEST(Lookout, TakesNoNodeForSilentUnderASuddenLoad) {
+TEST(FailureDetector, TakesNoNodeForSilentUnderASuddenLoad) {
   for (const std::uint32_t count : {16, 200}) {
     Watched cluster(count);
     cluster.longest_delay = 1500ms;
@@ -82,7 +82,7 @@ TEST(Lookout, TakesNoNodeForSilentUnderASuddenLoad) {
   }
 }
 
-TEST(Lookout, IsQuickAgainOnceTheLoadHasGone) {
+TEST(FailureDetector, IsQuickAgainOnceTheLoadHasGone) {
   Watched cluster(16);
   cluster.longest_delay = 500ms;
   cluster.world.run_for(5s);
@@ -93,7 +93,7 @@ TEST(Lookout, IsQuickAgainOnceTheLoadHasGone) {
   EXPECT_THAT(cluster.silent, ElementsAre(NodeId{5}));
 }
 
-TEST(Lookout, BlamesNobodyForItsOwnPause) {
+TEST(FailureDetector, BlamesNobodyForItsOwnPause) {
   Watched cluster(16);
   for (int round = 0; round < 10; ++round) {
     cluster.program.pause();
@@ -105,4 +105,4 @@ TEST(Lookout, BlamesNobodyForItsOwnPause) {
 }
 
 }  // namespace
-}  // namespace tarn::lookout
+}  // namespace tarn::failure_detector

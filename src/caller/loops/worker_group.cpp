@@ -1,4 +1,4 @@
-#include "caller/loops/crew.hpp"
+#include "caller/loops/worker_group.hpp"
 
 #include <absl/strings/match.h>
 #include <unistd.h>
@@ -85,7 +85,7 @@ bool is_on_this_machine(const catalog::Member& member) {
 
 }  // namespace
 
-Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
            const std::vector<NodeId>& leaders, Duration least_patience)
     : program_(program),
       chosen_(program.connection->loop().now()),
@@ -97,16 +97,16 @@ Crew::Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot
       most_blocks_(arrays.most_blocks),
       least_patience_(least_patience) {}
 
-Crew::~Crew() {
+WorkerGroup::~WorkerGroup() {
   std::vector<NodeId> nodes;
-  for (const auto& [node, start] : roll_.starts) nodes.push_back(node);
+  for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
   for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
   program_.connection->tell_each(
-      requests_for(nodes, roll_.program, worker::CloseWorkspace{snapshot_.spec().id}));
+      requests_for(nodes, incarnations_.program, worker::CloseWorkspace{snapshot_.spec().id}));
 }
 
-void Crew::close() {
-  const Roll enrolled = roll();
+void WorkerGroup::close() {
+  const Incarnations enrolled = incarnations();
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : enrolled.starts) nodes.push_back(node);
   call_each<Nothing>(
@@ -114,7 +114,7 @@ void Crew::close() {
       [](std::size_t, Nothing, Outcome&) {});
 }
 
-bool Crew::is_short_of(const std::vector<NodeId>& leaders) const {
+bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
   const auto count = [](const std::vector<NodeId>& nodes) {
     return std::set(nodes.begin(), nodes.end()).size();
   };
@@ -126,18 +126,18 @@ bool Crew::is_short_of(const std::vector<NodeId>& leaders) const {
          placement::time_on(homes, speed_of) < placement::time_on(nodes_by_group_, speed_of);
 }
 
-Duration Crew::patience() const {
+Duration WorkerGroup::patience() const {
   return std::max(
-      {least_patience_, program_.vigil.patience(), std::min(stake_.load(), kLongestGrace)});
+      {least_patience_, program_.calls.patience(), std::min(stake_.load(), kLongestGrace)});
 }
 
 // Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
 // costs little more than the replay if the node is gone, and saves it if not.
-Duration Crew::grace(Time began) const {
+Duration WorkerGroup::grace(Time began) const {
   return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
 }
 
-Outcome Crew::run(const Operation& operation, std::uint32_t step) {
+Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
     return write(*writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);
@@ -162,7 +162,7 @@ Outcome Crew::run(const Operation& operation, std::uint32_t step) {
   return outcome;
 }
 
-Outcome Crew::run_job(const Operation& operation, std::uint32_t step, bool serial) {
+Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, bool serial) {
   const std::shared_ptr<void> turn =
       program_.workers.wait_for_globals(operation.job.globals, serial);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
@@ -190,13 +190,13 @@ Outcome Crew::run_job(const Operation& operation, std::uint32_t step, bool seria
   return outcome;
 }
 
-NodeId Crew::node_for(GroupId group) const {
+NodeId WorkerGroup::node_for(GroupId group) const {
   const std::lock_guard lock(mutex_);
   return nodes_by_group_[number(group) % nodes_by_group_.size()];
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.
-NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) const {
+NodeId WorkerGroup::runner_for(const Operation::Call& call, std::size_t packed_size) const {
   const NodeId owner = node_for(call.group);
   std::vector<NodeId> near;
   std::vector<NodeId> far;
@@ -218,16 +218,16 @@ NodeId Crew::runner_for(const Operation::Call& call, std::size_t packed_size) co
                                  : choices[static_cast<std::size_t>(getpid()) % choices.size()];
 }
 
-Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                      const worker::Job& job, std::uint32_t step, bool serial) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
-  Roll enrolled = roll();
+  Incarnations enrolled = incarnations();
   const std::size_t briefed = enrolled.starts.size();
   Outcome started = program_.workers.enrol(nodes, enrolled);
   {
     const std::lock_guard lock(mutex_);
-    roll_ = enrolled;
+    incarnations_ = enrolled;
   }
   if (!started.status.ok()) return started;
 
@@ -255,8 +255,8 @@ Outcome Crew::launch(decltype(worker::StartLaunch::kind) kind, const std::set<No
 }
 
 // Only its runner needs the arguments.
-Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
-  const ProgramId program = roll().program;
+Outcome WorkerGroup::call_once(worker::StartLaunch message, NodeId runner) {
+  const ProgramId program = incarnations().program;
   std::vector<net::Request> requests{net::request({runner, program}, message)};
   message.job.packed = {};
   std::ranges::move(requests_for(without(message.nodes, runner), program, message),
@@ -266,7 +266,7 @@ Outcome Crew::call_once(worker::StartLaunch message, NodeId runner) {
 
 // When a node that can be spared is lost, the launch is sent again with a stand-in. The others go
 // on from where they are, or repeat their replies.
-Outcome Crew::see_through(worker::StartLaunch message) {
+Outcome WorkerGroup::see_through(worker::StartLaunch message) {
   const Time began = program_.connection->loop().now();
   for (const ArrayId array : message.written)
     for (const workspace::ArraySpec& spec : snapshot_.spec().arrays)
@@ -282,7 +282,7 @@ Outcome Crew::see_through(worker::StartLaunch message) {
       return can_spare ? Duration{} : grace(began);
     };
     const double asked_ns = now_ns(program_);
-    Outcome outcome = call_each<Outcome>(worker::launch_requests(roll().program, message, plan),
+    Outcome outcome = call_each<Outcome>(worker::launch_requests(incarnations().program, message, plan),
                                          add_up, {message.nodes, grace_for});
     plan = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                : std::nullopt;
@@ -296,7 +296,7 @@ Outcome Crew::see_through(worker::StartLaunch message) {
   }
 }
 
-worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
+worker::AskAbout::Reply WorkerGroup::ask_about(NodeId node, Duration lately,
                                         const worker::StartLaunch& message) {
   using Reply = worker::AskAbout::Reply;
   const auto* loop = std::get_if<worker::Loop>(&message.kind);
@@ -306,7 +306,7 @@ worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
                 !needed_.contains(node) && !message.serial && (loop == nullptr || !loop->stencil)};
   if (!all.can_spare && lately == Duration{}) return all;
   const worker::AskAbout question{{message.workspace, message.turn.launch}, node, lately.count()};
-  const Outcome asked = call_each<Reply>(requests_for(others, roll().program, question),
+  const Outcome asked = call_each<Reply>(requests_for(others, incarnations().program, question),
                                          [&](std::size_t, Reply reply, Outcome&) {
                                            all.can_spare &= reply.can_spare;
                                            all.heard |= reply.heard;
@@ -316,7 +316,7 @@ worker::AskAbout::Reply Crew::ask_about(NodeId node, Duration lately,
 }
 
 // A replica of one of its groups is best, as it has some of the blocks on its own disk.
-void Crew::find_stand_in(NodeId silent, worker::StartLaunch& message) {
+void WorkerGroup::find_stand_in(NodeId silent, worker::StartLaunch& message) {
   std::erase(message.nodes, silent);
   const std::lock_guard lock(mutex_);
   std::vector<NodeId> choices;
@@ -327,24 +327,24 @@ void Crew::find_stand_in(NodeId silent, worker::StartLaunch& message) {
   const NodeId node = replica != choices.end() ? *replica : message.nodes.front();
   std::ranges::replace(nodes_by_group_, silent, node);
   snapshot_.move_homes(silent, node);
-  roll_.starts.erase(silent);
+  incarnations_.starts.erase(silent);
   needed_.insert(node);
   stand_ins_.push_back({silent, node});
   message.stand_ins = stand_ins_;
 }
 
-void Crew::note_writes(const Outcome& outcome) {
+void WorkerGroup::note_writes(const Outcome& outcome) {
   written_ = outcome.arrays_written;
   for (const GroupId group : outcome.groups_written) needed_.insert(node_for(group));
 }
 
-Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
+Outcome WorkerGroup::write(const Operation::Writes& writes, std::uint32_t step) {
   Outcome outcome = launch(worker::Idle{}, {}, {}, step);
   reading_ = false;
   auto messages =
       address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
   note_writes(outcome);
-  const ProgramId program = roll().program;
+  const ProgramId program = incarnations().program;
   for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
     std::vector<net::Request> requests;
     for (std::size_t bytes = 0; next < messages.size() && bytes < kBytesPerRound; ++next) {
@@ -359,7 +359,7 @@ Outcome Crew::write(const Operation::Writes& writes, std::uint32_t step) {
 
 // The results are written as increments and the reads go unreported, so that if another program
 // changes the elements, the step is replayed and doesn't fail.
-Outcome Crew::add(const Operation::Sums& sums, std::uint32_t step) {
+Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
   std::vector<BlockNumber> blocks;
   for (const auto& [block, elements] : sums.terms) blocks.push_back(block);
   Operation::Writes writes;
@@ -376,12 +376,12 @@ Outcome Crew::add(const Operation::Sums& sums, std::uint32_t step) {
   return outcome.status.ok() ? write(writes, step) : outcome;
 }
 
-Outcome Crew::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
+Outcome WorkerGroup::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
                    const TakeBlock& take) {
   const workspace::OpenArray* array = snapshot_.array(slot);
   if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
   Outcome outcome = reading_ ? Outcome{} : launch(worker::Idle{}, {}, {}, step);
-  const ProgramId program = roll().program;
+  const ProgramId program = incarnations().program;
   const std::size_t round = std::clamp<std::size_t>(kBytesPerRound / array->shape.bytes(), 1, 1024);
   for (std::size_t first = 0; first < blocks.size() && outcome.status.ok(); first += round) {
     std::vector<net::Request> requests;
@@ -402,12 +402,12 @@ Outcome Crew::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint3
   return outcome;
 }
 
-Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
+Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,
                    worker::SaveStep::Reply& gathered) {
   std::set<NodeId> homes;
   for (const GroupId group : groups) homes.insert(node_for(group));
   request.after.workspace = snapshot_.spec().id;
-  return call_each<worker::SaveStep::Reply>(requests_for(homes, roll().program, request),
+  return call_each<worker::SaveStep::Reply>(requests_for(homes, incarnations().program, request),
                                             [&](std::size_t, auto reply, Outcome&) {
                                               gathered.staged.merge(reply.staged);
                                               worker::add_to(gathered.depends_on, reply.depends_on);
@@ -415,9 +415,9 @@ Outcome Crew::save(worker::SaveStep request, const std::set<GroupId>& groups,
 }
 
 template <class Reply>
-Outcome Crew::call_each(std::vector<net::Request> requests,
+Outcome WorkerGroup::call_each(std::vector<net::Request> requests,
                         std::function<void(std::size_t, Reply, Outcome&)> take,
-                        Vigil::Terms terms) {
+                        MonitoredCalls::Terms terms) {
   if (requests.empty()) return {};
   std::vector<NodeId> nodes;
   nodes.reserve(requests.size());
@@ -430,7 +430,7 @@ Outcome Crew::call_each(std::vector<net::Request> requests,
     };
   terms.patience = patience();
   terms.chosen = chosen_;
-  const std::optional<NodeId> silent = program_.vigil.call_each(
+  const std::optional<NodeId> silent = program_.calls.call_each(
       std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         Result<Reply> reply = net::parse<Reply>(std::move(bytes));
         reply.ok() ? take(position, std::move(*reply), outcome)
@@ -438,18 +438,18 @@ Outcome Crew::call_each(std::vector<net::Request> requests,
         return outcome.status.ok();
       });
   if (silent) return program_.workers.note_silence(*silent);
-  if (outcome.suspect && !program_.workers.were_stopped(roll()))
+  if (outcome.suspect && !program_.workers.were_stopped(incarnations()))
     program_.workers.note_fault(outcome.status, *outcome.suspect);
   // Workers that were stopped after another thread's crash are no sign of a fault in this one.
-  if (outcome.status.ok() ? !program_.workers.are_still(roll())
-                          : program_.workers.were_stopped(roll()))
+  if (outcome.status.ok() ? !program_.workers.are_still(incarnations())
+                          : program_.workers.were_stopped(incarnations()))
     outcome.status = fault(Code::kBusy, "a worker has ended");
   return outcome;
 }
 
-Roll Crew::roll() const {
+Incarnations WorkerGroup::incarnations() const {
   const std::lock_guard lock(mutex_);
-  return roll_;
+  return incarnations_;
 }
 
 }  // namespace tarn::loops

@@ -1,8 +1,8 @@
-#include "net/lookout/lookout.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 
 #include <algorithm>
 
-namespace tarn::lookout {
+namespace tarn::failure_detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -27,7 +27,7 @@ std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
 
 }  // namespace
 
-Deputy::Deputy(net::Transport& transport) : loop_(transport.scheduler()), pulses_(transport) {
+Deputy::Deputy(net::Transport& transport) : loop_(transport.scheduler()), pings_(transport) {
   net::serve<WatchNodes>(transport, [this](const net::Caller&, WatchNodes request, auto done) {
     if (watches_.size() == kMostWatches || request.nodes.size() > kMostNodesInWatch)
       return done(fault(Code::kLimit, "a node was asked to watch too many others"));
@@ -39,11 +39,11 @@ Deputy::Deputy(net::Transport& transport) : loop_(transport.scheduler()), pulses
 // Naming a node costs only a few pings, so it is done at half the limit.
 void Deputy::tick() {
   const auto nodes = all_nodes(watches_, [](const Watch& watch) { return watch.nodes; });
-  pulses_.tick(nodes, nodes);
+  pings_.tick(nodes, nodes);
   watches_.remove_if([&](Watch& watch) {
     std::vector<NodeId> late;
     std::ranges::copy_if(watch.nodes, std::back_inserter(late),
-                         [&](NodeId node) { return 2 * pulses_.silence(node) >= pulses_.limit(); });
+                         [&](NodeId node) { return 2 * pings_.silence(node) >= pings_.limit(); });
     if (late.empty() && (watch.age += kTick) < kLongestWatch) return false;
     watch.done(std::move(late));
     return true;
@@ -51,14 +51,14 @@ void Deputy::tick() {
   if (!watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
-void Lookout::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since) {
+void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since) {
   std::ranges::sort(nodes);
   watches_[name] = {std::move(nodes), std::move(alarm), since};
   if (!std::exchange(ticking_, true))
     transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
-void Lookout::tick() {
+void FailureDetector::tick() {
   ticking_ = !watches_.empty();
   if (!ticking_) return;
   transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
@@ -67,24 +67,24 @@ void Lookout::tick() {
       all_nodes(watches_, [](const auto& entry) { return entry.second.nodes; });
   std::erase_if(named_, [&](const auto& entry) {
     return !std::ranges::binary_search(nodes, entry.first) ||
-           (entry.second == 0 && pulses_.silence(entry.first) == Duration{});
+           (entry.second == 0 && pings_.silence(entry.first) == Duration{});
   });
   for (auto& [node, ticks] : named_) ticks = std::max(0, ticks - 1);
   const std::vector<NodeId> pinged = delegate(nodes);
-  pulses_.tick(pinged, jury_among(pinged));
+  pings_.tick(pinged, jury_among(pinged));
   for (const NodeId node : pinged)
-    if (is_silent(node)) raise_alarm(node, pulses_.silence(node));
+    if (is_silent(node)) raise_alarm(node, pings_.silence(node));
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
   for (const auto& [node, known] : slow_)
     raise_alarm(node, transport_.scheduler().now() - known + kTimeToLearnOfSlowness, known);
 }
 
-void Lookout::set_slow(const std::vector<NodeId>& set_aside) {
+void FailureDetector::set_slow(const std::vector<NodeId>& set_aside) {
   std::erase_if(slow_, [&](const auto& entry) { return std::ranges::count(set_aside, entry.first) == 0; });
   for (const NodeId node : set_aside) slow_.try_emplace(node, transport_.scheduler().now());
 }
 
-void Lookout::set_useless(NodeId node, bool useless) {
+void FailureDetector::set_useless(NodeId node, bool useless) {
   if (useless) {
     useless_.try_emplace(node, kTimeToLearnOfNoUse);
   } else {
@@ -92,13 +92,13 @@ void Lookout::set_useless(NodeId node, bool useless) {
   }
 }
 
-void Lookout::raise_alarm(NodeId node, Duration silence, Time known) const {
+void FailureDetector::raise_alarm(NodeId node, Duration silence, Time known) const {
   for (const auto& [name, watch] : watches_)
     if (known >= watch.since && std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
 }
 
 // A machine's nodes fall silent together, which must not pass for load.
-std::vector<NodeId> Lookout::jury_among(std::vector<NodeId> nodes) const {
+std::vector<NodeId> FailureDetector::jury_among(std::vector<NodeId> nodes) const {
   std::set<std::size_t> seen;
   std::erase_if(nodes, [&](NodeId node) {
     const auto machine = machines_.find(node);
@@ -108,7 +108,7 @@ std::vector<NodeId> Lookout::jury_among(std::vector<NodeId> nodes) const {
 }
 
 // Neighbours share a deputy, as most of them have a connection to it already.
-std::vector<NodeId> Lookout::delegate(std::span<const NodeId> nodes) {
+std::vector<NodeId> FailureDetector::delegate(std::span<const NodeId> nodes) {
   std::vector<NodeId> pinged;
   for (std::size_t left = std::min(nodes.size(), kMostDeputies); left > 0; --left) {
     const std::span<const NodeId> run = nodes.first(nodes.size() / left);
@@ -121,7 +121,7 @@ std::vector<NodeId> Lookout::delegate(std::span<const NodeId> nodes) {
   return pinged;
 }
 
-void Lookout::ask(NodeId deputy, std::span<const NodeId> nodes) {
+void FailureDetector::ask(NodeId deputy, std::span<const NodeId> nodes) {
   if (!asked_.insert(deputy).second) return;
   net::call(transport_, {deputy}, WatchNodes{{nodes.begin(), nodes.end()}}, {},
             lifetime_.guard([this, deputy](const Result<WatchNodes::Reply>& late) {
@@ -132,4 +132,4 @@ void Lookout::ask(NodeId deputy, std::span<const NodeId> nodes) {
             }));
 }
 
-}  // namespace tarn::lookout
+}  // namespace tarn::failure_detector

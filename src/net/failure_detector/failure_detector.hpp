@@ -10,9 +10,9 @@
 #include <set>
 #include <vector>
 
-#include "net/lookout/pulses.hpp"
+#include "net/failure_detector/pings.hpp"
 
-namespace tarn::lookout {
+namespace tarn::failure_detector {
 
 // The reply names those that are late. It comes once there is one, or after half a second.
 struct WatchNodes {
@@ -38,18 +38,18 @@ class Deputy {
   void tick();
 
   Scheduler& loop_;
-  Pulses pulses_;
+  Pings pings_;
   std::list<Watch> watches_;
   net::Lifetime lifetime_;
 };
 
 // A program's part. It lives on the transport's loop.
-class Lookout {
+class FailureDetector {
  public:
   // Called at each tick for each node that has been silent beyond the limit. It may not call back.
   using Alarm = std::function<void(NodeId, Duration silence)>;
 
-  explicit Lookout(net::Transport& transport) : transport_(transport), pulses_(transport) {}
+  explicit FailureDetector(net::Transport& transport) : transport_(transport), pings_(transport) {}
 
   // `name` is any number that no other watch has. A watch that ends within a tick costs nothing.
   // A node that was set aside after `since` counts as silent too.
@@ -62,7 +62,7 @@ class Lookout {
   // A number for the machine of each node, or nothing if there is only one machine.
   void set_machines(std::map<NodeId, std::size_t> machines) { machines_ = std::move(machines); }
 
-  Duration limit() const { return pulses_.limit(); }
+  Duration limit() const { return pings_.limit(); }
 
  private:
   struct Watch {
@@ -77,10 +77,10 @@ class Lookout {
   void ask(NodeId deputy, std::span<const NodeId> nodes);
   std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
   void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
-  bool is_silent(NodeId node) const { return pulses_.silence(node) >= pulses_.limit(); }
+  bool is_silent(NodeId node) const { return pings_.silence(node) >= pings_.limit(); }
 
   net::Transport& transport_;
-  Pulses pulses_;
+  Pings pings_;
   std::map<std::uint64_t, Watch> watches_;
   std::set<NodeId> asked_;
   std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
@@ -91,4 +91,4 @@ class Lookout {
   net::Lifetime lifetime_;
 };
 
-}  // namespace tarn::lookout
+}  // namespace tarn::failure_detector

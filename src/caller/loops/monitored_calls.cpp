@@ -1,4 +1,4 @@
-#include "caller/loops/vigil.hpp"
+#include "caller/loops/monitored_calls.hpp"
 
 #include <map>
 
@@ -18,7 +18,7 @@ using Silence = std::pair<NodeId, Duration>;
 }  // namespace
 
 // Used on the loop. It wakes the thread with a silent node to judge, or with none at the end.
-struct Vigil::Wait {
+struct MonitoredCalls::Wait {
   std::size_t left = 0;  // It falls to 0 when the thread leaves, and what `take` refers to with it.
   std::map<NodeId, Duration> silences;
   std::map<NodeId, Duration> graces;
@@ -36,7 +36,7 @@ struct Vigil::Wait {
   }
 };
 
-std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const Terms& terms,
+std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> requests, const Terms& terms,
                                        const Take& take) {
   if (requests.empty()) return std::nullopt;
   const auto wait = std::make_shared<Wait>(Wait{requests.size()});
@@ -57,7 +57,7 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
                                         wait->review();
                                       });
     follow_members();
-    lookout_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
+    detector_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
       wait->silences[node] = silence;
       wait->review();
     }, terms.chosen);
@@ -75,13 +75,13 @@ std::optional<NodeId> Vigil::call_each(std::vector<net::Request> requests, const
     });
   }
   connection_.loop().post([this, name] {
-    lookout_.end(name);
-    limit_ = lookout_.limit();
+    detector_.end(name);
+    limit_ = detector_.limit();
   });
   return overdue;
 }
 
-void Vigil::follow_members() {
+void MonitoredCalls::follow_members() {
   const auto map = connection_.map();
   if (std::exchange(map_version_, map->version) == map->version) return;
   std::map<std::string_view, std::size_t> numbers;
@@ -89,10 +89,10 @@ void Vigil::follow_members() {
   for (const catalog::Member& member : map->members)
     machines[member.id] = numbers.emplace(member.machine, numbers.size()).first->second;
   if (numbers.size() == 1) machines.clear();
-  lookout_.set_machines(std::move(machines));
+  detector_.set_machines(std::move(machines));
 }
 
-std::vector<NodeId> Vigil::silent_mates_of(NodeId node) {
+std::vector<NodeId> MonitoredCalls::silent_mates_of(NodeId node) {
   const auto map = connection_.map();
   const catalog::Member* silent = catalog::find_member(*map, node);
   if (silent == nullptr || catalog::on_one_machine(*map)) return {};
@@ -103,7 +103,7 @@ std::vector<NodeId> Vigil::silent_mates_of(NodeId node) {
   return *connection_.ask<std::vector<NodeId>>([&](store::Client&, auto done) {
     const auto replies = std::make_shared<std::pair<std::size_t, std::vector<NodeId>>>();
     for (const NodeId mate : mates) {
-      connection_.transport().call({{mate}, net::kDirectPing}, {.timeout = lookout_.limit()},
+      connection_.transport().call({{mate}, net::kDirectPing}, {.timeout = detector_.limit()},
                                    [=, asked = mates.size()](const Result<Buffer>& reply) {
                                      auto& [count, lost] = *replies;
                                      if (!reply.ok()) lost.push_back(mate);
@@ -113,7 +113,7 @@ std::vector<NodeId> Vigil::silent_mates_of(NodeId node) {
   });
 }
 
-Duration Vigil::patience() const {
+Duration MonitoredCalls::patience() const {
   const auto nodes = std::max(kFewNodes, std::ssize(connection_.map()->members));
   return std::max(kLeastPatience, kLimitsInPatience * limit_.load()) * nodes / kFewNodes;
 }

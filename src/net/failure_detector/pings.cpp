@@ -1,10 +1,10 @@
-#include "net/lookout/pulses.hpp"
+#include "net/failure_detector/pings.hpp"
 
 #include <algorithm>
 
 #include "net/frame.hpp"
 
-namespace tarn::lookout {
+namespace tarn::failure_detector {
 namespace {
 
 using namespace std::chrono_literals;
@@ -17,40 +17,40 @@ constexpr Duration kForgottenAfter = 1s;
 
 }  // namespace
 
-void Pulses::tick(std::span<const NodeId> nodes, std::span<const NodeId> jury) {
+void Pings::tick(std::span<const NodeId> nodes, std::span<const NodeId> jury) {
   const Time now = transport_.scheduler().now();
   for (const NodeId node : nodes) {
-    Pulse& pulse = pulses_[node];
-    if (!pulse.asked && now - pulse.watched > kForgottenAfter) pulse = {.rest = kLongestLimit};
-    pulse.watched = now;
-    (pulse.unanswered ? pulse.silence : pulse.rest) += kTick;
-    if (!pulse.asked && pulse.rest * kPingsWithinLimit >= limit_) ping(node);
+    Ping& state = pings_[node];
+    if (!state.asked && now - state.watched > kForgottenAfter) state = {.rest = kLongestLimit};
+    state.watched = now;
+    (state.unanswered ? state.silence : state.rest) += kTick;
+    if (!state.asked && state.rest * kPingsWithinLimit >= limit_) ping(node);
   }
   review_limit(jury);
 }
 
-Duration Pulses::silence(NodeId node) const {
-  const auto found = pulses_.find(node);
-  return found == pulses_.end() ? Duration{} : found->second.silence;
+Duration Pings::silence(NodeId node) const {
+  const auto found = pings_.find(node);
+  return found == pings_.end() ? Duration{} : found->second.silence;
 }
 
-void Pulses::ping(NodeId node) {
-  pulses_[node].asked = pulses_[node].unanswered = true;
+void Pings::ping(NodeId node) {
+  pings_[node].asked = pings_[node].unanswered = true;
   transport_.call({{node}, net::kDirectPing}, {.patience = 2 * kLongestLimit},
                   lifetime_.guard([this, node](const Result<Buffer>& reply) {
-                    Pulse& pulse = pulses_[node];
-                    pulse.asked = false;
-                    pulse.rest = {};
+                    Ping& state = pings_[node];
+                    state.asked = false;
+                    state.rest = {};
                     if (reply.code() == Code::kUnreachable) return;
                     // An answer that ends a real pause says little about the load, so one answer
                     // can at most double the limit.
-                    slowest_ = std::max(slowest_, std::min(pulse.silence, 2 * limit_ / kMargin));
-                    pulse = {.watched = pulse.watched};
+                    slowest_ = std::max(slowest_, std::min(state.silence, 2 * limit_ / kMargin));
+                    state = {.watched = state.watched};
                   }));
 }
 
 // When most nodes are late at once, the cause is load, and no answer has shown it yet.
-void Pulses::review_limit(std::span<const NodeId> nodes) {
+void Pings::review_limit(std::span<const NodeId> nodes) {
   slowest_ -= slowest_ / kTicksToFade;
   Duration usual{};
   if (nodes.size() > 1) {
@@ -64,4 +64,4 @@ void Pulses::review_limit(std::span<const NodeId> nodes) {
   limit_ = std::clamp(kMargin * std::max(slowest_, usual), kLeastLimit, kLongestLimit);
 }
 
-}  // namespace tarn::lookout
+}  // namespace tarn::failure_detector

@@ -13,13 +13,13 @@ namespace tarn::loops {
 
 // After an outcome that is not ok, or has a failure, the workspace is of no further use. save() may
 // be called while another thread uses the rest.
-class Crew {
+class WorkerGroup {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
-  Crew(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
+  WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
        const std::vector<NodeId>& leaders, Duration least_patience);
-  Crew(const Crew&) = delete;
-  ~Crew();
+  WorkerGroup(const WorkerGroup&) = delete;
+  ~WorkerGroup();
 
   // Returns once the workers have freed the workspace, or one has failed. The destructor only asks
   // them to.
@@ -28,7 +28,7 @@ class Crew {
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
 
-  // Whether a new crew would spread the groups better.
+  // Whether a new worker group would spread the groups better.
   bool is_short_of(const std::vector<NodeId>& leaders) const;
   // How long the operations took that would have to be replayed if this workspace were lost.
   void set_stake(Duration stake) { stake_ = stake; }
@@ -64,9 +64,9 @@ class Crew {
   template <class Reply>
   worker::Outcome call_each(std::vector<net::Request> requests,
                             std::function<void(std::size_t, Reply, worker::Outcome&)> take,
-                            Vigil::Terms terms = {});
+                            MonitoredCalls::Terms terms = {});
   Duration grace(Time began) const;
-  Roll roll() const;
+  Incarnations incarnations() const;
 
   Program& program_;
   const Time chosen_;  // When its homes were.
@@ -85,7 +85,7 @@ class Crew {
   std::vector<worker::StandIn> stand_ins_;
 
   mutable std::mutex mutex_;
-  Roll roll_;
+  Incarnations incarnations_;
 };
 
 }  // namespace tarn::loops

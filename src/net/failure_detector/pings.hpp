@@ -10,15 +10,15 @@
 #include "net/transport.hpp"
 #include "net/weakly.hpp"
 
-namespace tarn::lookout {
+namespace tarn::failure_detector {
 
 // Time is counted in ticks, so that a pause of this process is nobody's silence.
 inline constexpr Duration kTick = std::chrono::milliseconds(25);
 
 // It lives on the transport's loop.
-class Pulses {
+class Pings {
  public:
-  explicit Pulses(net::Transport& transport) : transport_(transport) {}
+  explicit Pings(net::Transport& transport) : transport_(transport) {}
 
   // Call it every kTick while there is anything to watch.
   // The silences of `jury`, which are among `nodes`, show what load explains.
@@ -30,7 +30,7 @@ class Pulses {
   Duration limit() const { return limit_; }
 
  private:
-  struct Pulse {
+  struct Ping {
     Duration silence{};
     Duration rest{};  // Since its last answer.
     bool asked = false;
@@ -44,10 +44,10 @@ class Pulses {
   static constexpr Duration kLeastLimit = 7 * kTick;
 
   net::Transport& transport_;
-  std::map<NodeId, Pulse> pulses_;
+  std::map<NodeId, Ping> pings_;
   Duration slowest_{};  // Of recent answers. It fades with the ticks.
   Duration limit_ = kLeastLimit;
   net::Lifetime lifetime_;
 };
 
-}  // namespace tarn::lookout
+}  // namespace tarn::failure_detector

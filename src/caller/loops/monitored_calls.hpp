@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "caller/loops/connection.hpp"
-#include "net/lookout/lookout.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 
 namespace tarn::loops {
 
 // Any thread but the loop's may call it.
-class Vigil {
+class MonitoredCalls {
  public:
   struct Terms {
     std::vector<NodeId> nodes;  // Any of which can hold the calls up.
@@ -24,17 +24,17 @@ class Vigil {
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;
 
-  explicit Vigil(Connection& connection)
-      : connection_(connection), lookout_(connection.transport()) {}
+  explicit MonitoredCalls(Connection& connection)
+      : connection_(connection), detector_(connection.transport()) {}
 
   // Gives each reply to `take` on the loop, until that returns false, all are in, or a node has
   // been silent beyond its grace. Returns that node.
   std::optional<NodeId> call_each(std::vector<net::Request> requests, const Terms& terms,
                                   const Take& take);
 
-  // Only on the loop. See Lookout::set_useless.
-  void set_useless(NodeId node, bool useless) { lookout_.set_useless(node, useless); }
-  void set_slow(const std::vector<NodeId>& set_aside) { lookout_.set_slow(set_aside); }
+  // Only on the loop. See FailureDetector::set_useless.
+  void set_useless(NodeId node, bool useless) { detector_.set_useless(node, useless); }
+  void set_slow(const std::vector<NodeId>& set_aside) { detector_.set_slow(set_aside); }
   // The other nodes of a silent node's machine that don't answer either.
   std::vector<NodeId> silent_mates_of(NodeId node);
 
@@ -48,9 +48,9 @@ class Vigil {
   void follow_members();
 
   Connection& connection_;
-  lookout::Lookout lookout_;
-  std::uint64_t map_version_ = 0;  // Of the lookout's machines.
-  std::atomic<Duration> limit_{};  // The lookout's, when the last wait ended.
+  failure_detector::FailureDetector detector_;
+  std::uint64_t map_version_ = 0;  // Of the failure detector's machines.
+  std::atomic<Duration> limit_{};  // The failure detector's, when the last wait ended.
   std::atomic<std::uint64_t> waits_ = 0;
 };
 

@@ -1,0 +1,1 @@
+tarn_part(failure_detector tarn_net)

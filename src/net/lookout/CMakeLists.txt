@@ -1,1 +1,0 @@
-tarn_part(lookout tarn_net)

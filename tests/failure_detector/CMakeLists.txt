@@ -1,0 +1,1 @@
+tarn_test(failure_detector tarn_failure_detector tarn_simworld)

@@ -1,1 +1,0 @@
-tarn_test(lookout tarn_lookout tarn_simworld)
