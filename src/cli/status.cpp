@@ -196,7 +196,8 @@ Status show(const StatusOptions& options) {
   } else {
     print_nodes(*state);
     print_groups(*state);
-    for (const std::string& line : describe_troubles(state->nodes, state->map)) fmt::print("{}\n", line);
+    for (const std::string& line : describe_troubles(state->nodes, state->map))
+      fmt::print("{}\n", line);
     print_programs(*state);
   }
   return {};

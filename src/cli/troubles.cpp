@@ -11,12 +11,11 @@ namespace {
 
 std::string describe(const catalog::Member& member, const placement::Slowness& slowness) {
   const bool plural = slowness.resource == placement::Resource::kProcessors;
-  return fmt::format("Node {} on {} is slow: its {} {} at {:.2g}% of the usual speed. {}",
-                     number(member.id), member.machine, name_of(slowness.resource),
-                     plural ? "are" : "is", 100 * slowness.speed,
-                     slowness.is_set_aside()
-                         ? "It is set aside, and will be replaced if it stays so."
-                         : "It is given less work.");
+  return fmt::format(
+      "Node {} on {} is slow: its {} {} at {:.2g}% of the usual speed. {}", number(member.id),
+      member.machine, name_of(slowness.resource), plural ? "are" : "is", 100 * slowness.speed,
+      slowness.is_set_aside() ? "It is set aside, and will be replaced if it stays so."
+                              : "It is given less work.");
 }
 
 }  // namespace
@@ -28,8 +27,8 @@ placement::Health health_in(const std::map<NodeId, Result<node::NodeStatus>>& no
   return newest;
 }
 
-std::vector<std::string> describe_troubles(
-    const std::map<NodeId, Result<node::NodeStatus>>& nodes, const catalog::ClusterMap& map) {
+std::vector<std::string> describe_troubles(const std::map<NodeId, Result<node::NodeStatus>>& nodes,
+                                           const catalog::ClusterMap& map) {
   // Nobody can reach a node that is down or cut off, and that is said once.
   const auto is_well = [&](NodeId id) {
     const auto found = nodes.find(id);

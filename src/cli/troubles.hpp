@@ -13,6 +13,7 @@ namespace tarn::cli {
 placement::Health health_in(const std::map<NodeId, Result<node::NodeStatus>>& nodes);
 
 // A sentence or two for each trouble.
-std::vector<std::string> describe_troubles(const std::map<NodeId, Result<node::NodeStatus>>& nodes, const catalog::ClusterMap& map);
+std::vector<std::string> describe_troubles(const std::map<NodeId, Result<node::NodeStatus>>& nodes,
+                                           const catalog::ClusterMap& map);
 
 }  // namespace tarn::cli

@@ -89,7 +89,8 @@ class EndpointAs : public Interface, public Endpoint {
     start({self(), std::move(request)}, options, std::move(done));
   }
   void call_each(std::vector<Request> requests, CallOptions options, EachDone done) final {
-    call_through_tree(loop(), calling_as(self()), std::move(requests), options, std::move(done), avoided());
+    call_through_tree(loop(), calling_as(self()), std::move(requests), options, std::move(done),
+                      avoided());
   }
   void send(Request request) final { start({self(), std::move(request)}, kUnwatched, nullptr); }
   void serve(Method method, Handler handler) final { add_handler(method, std::move(handler)); }

@@ -191,7 +191,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     transmit(**link, call, std::move(envelope));
   }
 
-  // The first step through the grid that is neither silent nor slow; or else the destination itself.
+  // The first step through the grid that is neither silent nor slow; or else the destination
+  // itself.
   NodeId next_node(const Envelope& envelope) {
     const NodeId destination = envelope.request.to.node;
     if (!grid_.has_relays() || goes_direct(envelope.request.method) ||

@@ -126,7 +126,8 @@ void Reachability::ping(NodeId node) {
                       [this, node](const Result<Buffer>&) {
                         Peer& pinged = peers_.at(node);
                         pinged.is_pinged = false;
-                        if (pinged.answers != pinged.answers_when_pinged || pinged.silent_since) return;
+                        if (pinged.answers != pinged.answers_when_pinged || pinged.silent_since)
+                          return;
                         pinged.silent_since = now_;
                         search(node);
                       });

@@ -77,7 +77,8 @@ class FanOut : public std::enable_shared_from_this<FanOut> {
       by_node[requests_[position].to.node].push_back(position);
     }
     for (auto& [node, stop] : by_node)
-      std::ranges::count(avoided, node) > 0 ? call_directly(stop) : stops_.push_back(std::move(stop));
+      std::ranges::count(avoided, node) > 0 ? call_directly(stop)
+                                            : stops_.push_back(std::move(stop));
     spread(stops_);
   }
 

@@ -64,11 +64,14 @@ void add_store(Figures& figures, const server::NodeStatus& store) {
 void add_health(Figures& figures, const NodeStatus& status) {
   const placement::Measurements& measured = status.measurements;
   if (measured.link_bytes_per_s)
-    figures.gauge("tarn_link_bytes_per_second", "What its link could carry", *measured.link_bytes_per_s);
+    figures.gauge("tarn_link_bytes_per_second", "What its link could carry",
+                  *measured.link_bytes_per_s);
   if (measured.disk_bytes_per_s)
-    figures.gauge("tarn_disk_bytes_per_second", "What its disk could write", *measured.disk_bytes_per_s);
+    figures.gauge("tarn_disk_bytes_per_second", "What its disk could write",
+                  *measured.disk_bytes_per_s);
   const NodeId self = status.store.node;
-  figures.gauge("tarn_set_aside", "Whether it is too slow to use", status.health.is_set_aside(self));
+  figures.gauge("tarn_set_aside", "Whether it is too slow to use",
+                status.health.is_set_aside(self));
   if (const auto slow = status.health.slow.find(self); slow != status.health.slow.end()) {
     figures.gauge("tarn_slow_speed_ratio", "A slow resource's speed, over the median node's",
                   slow->second.speed, {{"resource", name_of(slow->second.resource)}});

@@ -65,8 +65,9 @@ class Node {
       : options_(std::move(options)), cluster_(std::move(cluster)) {}
 
   Status run() {
-    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
-                            &Node::start_store, &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
+    for (const auto step :
+         {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
+          &Node::start_store, &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -222,8 +223,8 @@ class Node {
                       .processor_seconds = os::processor_seconds(::getpid()),
                       .unreachable = transport_->unreachable(),
                       .cut_off = transport_->is_cut_off(),
-.measurements = health_->measurements(),
-.health = health_->health()};
+                      .measurements = health_->measurements(),
+                      .health = health_->health()};
   }
 
   NodeOptions options_;

@@ -5,7 +5,8 @@
 namespace tarn::placement {
 namespace {
 
-// A shorter transfer may show only a round trip, a wait for a core, or a burst that was let through.
+// A shorter transfer may show only a round trip, a wait for a core, or a burst that was let
+// through.
 constexpr Duration kTelling = std::chrono::milliseconds(30);
 constexpr std::size_t kGrowth = 4;
 

@@ -19,8 +19,8 @@ constexpr double kLeastSpeed = 0.001;
 // A published speed moves only by more than this factor, since each move costs a new workspace.
 constexpr double kLeastChange = 1.5;
 
-// Links and disks are seldom busy all the time, and sound ones differ severalfold from one second to
-// the next. So one is slow only when it is far behind.
+// Links and disks are seldom busy all the time, and sound ones differ severalfold from one second
+// to the next. So one is slow only when it is far behind.
 double slow_below(Resource resource) {
   return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.15 : 0.55;
 }
@@ -58,7 +58,8 @@ std::vector<NodeId> Health::set_aside() const {
   return nodes;
 }
 
-Judge::Judge(Health health, std::uint64_t term, UsualRates usual) : health_(std::move(health)), usual_(usual) {
+Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
+    : health_(std::move(health)), usual_(usual) {
   health_.version = {term, 0};
   for (const auto& [node, slowness] : health_.slow)
     cases_[{node, slowness.resource}] = {.speed = slowness.speed, .hold = kLeastHold};
@@ -119,7 +120,8 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   }
   // Verdicts outlast their causes, and could add up to most of the cluster.
   while (2 * slow.size() >= std::max<std::size_t>(members.size(), 1))
-    slow.erase(std::ranges::max_element(slow, {}, [](const auto& entry) { return entry.second.speed; }));
+    slow.erase(
+        std::ranges::max_element(slow, {}, [](const auto& entry) { return entry.second.speed; }));
   if (slow == health_.slow) return;
   health_.slow = std::move(slow);
   ++health_.version.second;
@@ -129,9 +131,10 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
 void Judge::Case::weigh(Resource resource, double measured, Time now) {
   const double threshold = slow_below(resource);
   const bool is_aside = Slowness{resource, speed}.is_set_aside();
-  const bool worse = speed == 1 ? measured < threshold : !is_aside && measured * kLeastChange < speed;
-  const bool better = speed < 1 && measured > speed * kLeastChange &&
-                      !Slowness{resource, measured}.is_set_aside();
+  const bool worse =
+      speed == 1 ? measured < threshold : !is_aside && measured * kLeastChange < speed;
+  const bool better =
+      speed < 1 && measured > speed * kLeastChange && !Slowness{resource, measured}.is_set_aside();
   if (!worse) worse_since.reset();
   if (!better) better_since.reset();
   if (worse && !worse_since) worse_since = now;

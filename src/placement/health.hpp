@@ -81,11 +81,11 @@ class Judge {
  private:
   // The case against one resource of one node.
   struct Case {
-    double speed = 1;                    // As published.
-    std::optional<Time> worse_since;     // Than that.
+    double speed = 1;                 // As published.
+    std::optional<Time> worse_since;  // Than that.
     std::optional<Time> better_since;
     double least_since_better = 0;
-    Duration hold{};  // How long it must be better for.
+    Duration hold{};             // How long it must be better for.
     std::optional<Time> raised;  // To full speed.
 
     void weigh(Resource resource, double measured, Time now);

@@ -32,8 +32,10 @@ std::vector<NodeId> choose_homes(std::span<const NodeId> leaders,
     };
     // A node that leads nothing may be down, unless it was measured and found slow.
     for (const NodeId node : replicas[group])
-      if ((loads.contains(node) || speed_of(node) < 1) && time_at(node) < time_at(home)) home = node;
-    for (std::size_t k = 0; speed_of(home) == 0 && k < replicas[group].size() + members.size(); ++k) {
+      if ((loads.contains(node) || speed_of(node) < 1) && time_at(node) < time_at(home))
+        home = node;
+    for (std::size_t k = 0; speed_of(home) == 0 && k < replicas[group].size() + members.size();
+         ++k) {
       const NodeId node =
           k < replicas[group].size() ? replicas[group][k] : members[(group + k) % members.size()];
       if (speed_of(node) > 0) home = node;
@@ -47,7 +49,8 @@ double time_on(std::span<const NodeId> homes, const SpeedOf& speed_of) {
   absl::flat_hash_map<NodeId, int> loads;
   for (const NodeId home : homes) ++loads[home];
   double longest = 0;
-  for (const auto& [node, groups] : loads) longest = std::max(longest, time_for(groups, speed_of(node)));
+  for (const auto& [node, groups] : loads)
+    longest = std::max(longest, time_for(groups, speed_of(node)));
   return longest;
 }
 

@@ -160,7 +160,7 @@ TEST(Upload, SparesAReplicaThatIsSetAsideUntilAnotherFails) {
   EXPECT_EQ(cluster[kC].status().blobs_held, 0);
   cluster.cut_power(kB);
   ASSERT_TRUE(cluster.upload(kA, 2).ok());
-  const Time began = cluster.world.now();
+  const Duration began = cluster.world.now();
   ASSERT_TRUE(cluster.upload(kA, 3).ok());
   EXPECT_LT(cluster.world.now() - began, 100ms);
   EXPECT_EQ(cluster[kC].status().blobs_held, 2);

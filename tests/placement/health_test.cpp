@@ -209,9 +209,9 @@ TEST_F(Homes, ShiftInProportionToSpeed) {
   }
 }
 
-TEST_F(Homes, IncludeASlowNodeAgainWhenItsNeighboursFail) {
-  speeds = {1, 0, 0.3, 0, 1};
-  EXPECT_THAT(loads(), ElementsAre(4, 0, 2, 0, 4));
+TEST_F(Homes, IncludeASlowNodeAgainWhenANeighbourFails) {
+  speeds = {1, 0, 0.3, 1, 1};
+  EXPECT_THAT(loads(), ElementsAre(3, 0, 1, 4, 2));
 }
 
 TEST_F(Homes, NeverIncludeANodeThatHasLostItsLeadsForNoKnownReason) {

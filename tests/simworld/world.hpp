@@ -14,10 +14,10 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
-#include <set>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "simworld/disk.hpp"

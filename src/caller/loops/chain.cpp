@@ -172,8 +172,9 @@ Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks
                    const WorkerGroup::TakeBlock& take) {
   Lock lock(mutex_);
   cover_new_arrays();
-  const Result<Outcome> outcome = persist(
-      lock, step, running_, [&](WorkerGroup& worker_group) { return worker_group.read(slot, blocks, step.number, take); });
+  const Result<Outcome> outcome = persist(lock, step, running_, [&](WorkerGroup& worker_group) {
+    return worker_group.read(slot, blocks, step.number, take);
+  });
   if (outcome.ok()) record(step, *outcome);
   return outcome.status();
 }
@@ -322,7 +323,8 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
 // Otherwise the next workspace might find them in its way, and blame a disk that has room.
 void Chain::close_full_workspaces() {
   if (running_ || saving_) return;
-  for (const std::shared_ptr<WorkerGroup>& worker_group : std::exchange(full_, {})) worker_group->close();
+  for (const std::shared_ptr<WorkerGroup>& worker_group : std::exchange(full_, {}))
+    worker_group->close();
 }
 
 // Prepares for another try, or gives the reason not to make one.
@@ -401,8 +403,8 @@ Outcome Chain::rebuild() {
   if (basis_is_stale_ || !basis_->own.empty()) {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
-  const auto worker_group = std::make_shared<WorkerGroup>(program_, basis_->arrays, basis_->snapshot, leaders(),
-                                           least_patience_);
+  const auto worker_group = std::make_shared<WorkerGroup>(
+      program_, basis_->arrays, basis_->snapshot, leaders(), least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
     for (const Operation& operation : step->operations) {

@@ -104,7 +104,8 @@ class Chain {
   bool locks_are_stale_ = false;
   std::shared_ptr<WorkerGroup> worker_group_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
-  std::vector<std::shared_ptr<WorkerGroup>> full_;  // Given up for lack of room, and not yet closed.
+  std::vector<std::shared_ptr<WorkerGroup>>
+      full_;  // Given up for lack of room, and not yet closed.
   bool running_ = false;
   bool saving_ = false;
   std::deque<std::shared_ptr<Step>> unsaved_;

@@ -36,8 +36,8 @@ struct MonitoredCalls::Wait {
   }
 };
 
-std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> requests, const Terms& terms,
-                                       const Take& take) {
+std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> requests,
+                                                const Terms& terms, const Take& take) {
   if (requests.empty()) return std::nullopt;
   const auto wait = std::make_shared<Wait>(Wait{requests.size()});
   const std::uint64_t name = ++waits_;
@@ -57,10 +57,13 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
                                         wait->review();
                                       });
     follow_members();
-    detector_.watch(name, terms.nodes, [wait](NodeId node, Duration silence) {
-      wait->silences[node] = silence;
-      wait->review();
-    }, terms.chosen);
+    detector_.watch(
+        name, terms.nodes,
+        [wait](NodeId node, Duration silence) {
+          wait->silences[node] = silence;
+          wait->review();
+        },
+        terms.chosen);
   });
   std::optional<NodeId> overdue;
   while (silent) {

@@ -19,7 +19,7 @@ class MonitoredCalls {
     // How long a silent node is worth waiting for, given its silence so far. The waiting thread
     // asks this again when that time is up, until the answer is no more than the silence.
     std::function<Duration(NodeId, Duration)> grace;
-    Duration patience{};  // For each call, as patience() gives it.
+    Duration patience{};        // For each call, as patience() gives it.
     Time chosen = Time::max();  // A node that has been set aside since then counts as silent.
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;

@@ -5,8 +5,8 @@
 
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/connection.hpp"
-#include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/health_watch.hpp"
+#include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/workers.hpp"
 #include "placement/policy.hpp"
 #include "placement/queues.hpp"

@@ -85,13 +85,14 @@ bool is_on_this_machine(const catalog::Member& member) {
 
 }  // namespace
 
-WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-           const std::vector<NodeId>& leaders, Duration least_patience)
+WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
+                         const store::Snapshot& snapshot, const std::vector<NodeId>& leaders,
+                         Duration least_patience)
     : program_(program),
       chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
-      nodes_by_group_(avoiding_queues(homes_for(leaders, *map_, program),
-                                      *map_, program, snapshot)),
+      nodes_by_group_(
+          avoiding_queues(homes_for(leaders, *map_, program), *map_, program, snapshot)),
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
@@ -202,8 +203,7 @@ NodeId WorkerGroup::runner_for(const Operation::Call& call, std::size_t packed_s
   std::vector<NodeId> far;
   const placement::SpeedOf speed_of = speeds_in(program_);
   for (const catalog::Member& member : map_->members)
-    if (speed_of(member.id) == 1)
-      (is_on_this_machine(member) ? near : far).push_back(member.id);
+    if (speed_of(member.id) == 1) (is_on_this_machine(member) ? near : far).push_back(member.id);
 
   thread_local std::minstd_rand random(std::random_device{}());
   const placement::Policy& policy = program_.policy;
@@ -218,8 +218,9 @@ NodeId WorkerGroup::runner_for(const Operation::Call& call, std::size_t packed_s
                                  : choices[static_cast<std::size_t>(getpid()) % choices.size()];
 }
 
-Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                     const worker::Job& job, std::uint32_t step, bool serial) {
+Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
+                            const std::set<NodeId>& runners, const worker::Job& job,
+                            std::uint32_t step, bool serial) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
   Incarnations enrolled = incarnations();
@@ -282,8 +283,9 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
       return can_spare ? Duration{} : grace(began);
     };
     const double asked_ns = now_ns(program_);
-    Outcome outcome = call_each<Outcome>(worker::launch_requests(incarnations().program, message, plan),
-                                         add_up, {message.nodes, grace_for});
+    Outcome outcome =
+        call_each<Outcome>(worker::launch_requests(incarnations().program, message, plan), add_up,
+                           {message.nodes, grace_for});
     plan = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                : std::nullopt;
     if (plan) continue;
@@ -297,7 +299,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
 }
 
 worker::AskAbout::Reply WorkerGroup::ask_about(NodeId node, Duration lately,
-                                        const worker::StartLaunch& message) {
+                                               const worker::StartLaunch& message) {
   using Reply = worker::AskAbout::Reply;
   const auto* loop = std::get_if<worker::Loop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
@@ -377,7 +379,7 @@ Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
 }
 
 Outcome WorkerGroup::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
-                   const TakeBlock& take) {
+                          const TakeBlock& take) {
   const workspace::OpenArray* array = snapshot_.array(slot);
   if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
   Outcome outcome = reading_ ? Outcome{} : launch(worker::Idle{}, {}, {}, step);
@@ -403,7 +405,7 @@ Outcome WorkerGroup::read(Slot slot, const std::vector<BlockNumber>& blocks, std
 }
 
 Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,
-                   worker::SaveStep::Reply& gathered) {
+                          worker::SaveStep::Reply& gathered) {
   std::set<NodeId> homes;
   for (const GroupId group : groups) homes.insert(node_for(group));
   request.after.workspace = snapshot_.spec().id;
@@ -416,8 +418,8 @@ Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& gro
 
 template <class Reply>
 Outcome WorkerGroup::call_each(std::vector<net::Request> requests,
-                        std::function<void(std::size_t, Reply, Outcome&)> take,
-                        MonitoredCalls::Terms terms) {
+                               std::function<void(std::size_t, Reply, Outcome&)> take,
+                               MonitoredCalls::Terms terms) {
   if (requests.empty()) return {};
   std::vector<NodeId> nodes;
   nodes.reserve(requests.size());

@@ -17,7 +17,7 @@ class WorkerGroup {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-       const std::vector<NodeId>& leaders, Duration least_patience);
+              const std::vector<NodeId>& leaders, Duration least_patience);
   WorkerGroup(const WorkerGroup&) = delete;
   ~WorkerGroup();
 

@@ -60,7 +60,8 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
     std::ranges::copy_if(nodes, std::back_inserter(missing),
                          [&](NodeId node) { return !running_.contains(node); });
   }
-  if (worker::Outcome outcome = are_still(incarnations) ? start(missing, incarnations.program) : worker::Outcome{};
+  if (worker::Outcome outcome =
+          are_still(incarnations) ? start(missing, incarnations.program) : worker::Outcome{};
       !outcome.status.ok())
     return outcome;
   {
@@ -123,7 +124,8 @@ Status Workers::read_executable() {
 bool Workers::are_still(const Incarnations& incarnations) const {
   const std::lock_guard lock(mutex_);
   return incarnations.program == program_ &&
-         std::includes(running_.begin(), running_.end(), incarnations.starts.begin(), incarnations.starts.end());
+         std::includes(running_.begin(), running_.end(), incarnations.starts.begin(),
+                       incarnations.starts.end());
 }
 
 bool Workers::were_stopped(const Incarnations& incarnations) const {

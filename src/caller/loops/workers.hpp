@@ -34,7 +34,8 @@ class Workers {
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
-  // Passes over a node that was given up as silent, and any that fell with it, until they answer again.
+  // Passes over a node that was given up as silent, and any that fell with it, until they answer
+  // again.
   worker::Outcome note_silence(NodeId node);
   // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
   void note_bad_disk(NodeId node);

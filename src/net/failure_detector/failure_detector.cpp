@@ -51,7 +51,8 @@ void Deputy::tick() {
   if (!watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
-void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since) {
+void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm,
+                            Time since) {
   std::ranges::sort(nodes);
   watches_[name] = {std::move(nodes), std::move(alarm), since};
   if (!std::exchange(ticking_, true))
@@ -80,7 +81,8 @@ void FailureDetector::tick() {
 }
 
 void FailureDetector::set_slow(const std::vector<NodeId>& set_aside) {
-  std::erase_if(slow_, [&](const auto& entry) { return std::ranges::count(set_aside, entry.first) == 0; });
+  std::erase_if(slow_,
+                [&](const auto& entry) { return std::ranges::count(set_aside, entry.first) == 0; });
   for (const NodeId node : set_aside) slow_.try_emplace(node, transport_.scheduler().now());
 }
 
@@ -94,7 +96,8 @@ void FailureDetector::set_useless(NodeId node, bool useless) {
 
 void FailureDetector::raise_alarm(NodeId node, Duration silence, Time known) const {
   for (const auto& [name, watch] : watches_)
-    if (known >= watch.since && std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
+    if (known >= watch.since && std::ranges::binary_search(watch.nodes, node))
+      watch.alarm(node, silence);
 }
 
 // A machine's nodes fall silent together, which must not pass for load.

@@ -85,7 +85,7 @@ class FailureDetector {
   std::set<NodeId> asked_;
   std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
   std::map<NodeId, Duration> useless_;  // With how long they have been so.
-  std::map<NodeId, Time> slow_;  // With when they were set aside.
+  std::map<NodeId, Time> slow_;         // With when they were set aside.
   std::map<NodeId, std::size_t> machines_;
   bool ticking_ = false;
   net::Lifetime lifetime_;

@@ -19,7 +19,8 @@ template <class Take>
 void read_lines(const std::string& path, Take take) {
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);)
-    take(std::vector<absl::string_view>(absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty())));
+    take(std::vector<absl::string_view>(
+        absl::StrSplit(line, absl::ByAnyChar(" :"), absl::SkipEmpty())));
 }
 
 std::uint64_t number_in(absl::string_view word) {

@@ -20,7 +20,9 @@ constexpr Duration kDiskRateLasts = 3s;
 constexpr Duration kProcessorWindow = 1s;
 constexpr Duration kProcessorSampleEvery = 450ms;
 
-double seconds(Duration time) { return std::max(std::chrono::duration<double>(time).count(), 1e-6); }
+double seconds(Duration time) {
+  return std::max(std::chrono::duration<double>(time).count(), 1e-6);
+}
 
 // Random, so that nothing on the way can compress it.
 const Buffer& filler() {
@@ -56,7 +58,8 @@ double Rise::so_far() {
 LinkMeter::LinkMeter(net::NodeTransport& transport) : transport_(transport) {
   transport.serve(net::kLinkProbe,
                   [](const net::Caller& caller, Buffer bytes, const net::Responder& respond) {
-                    if (caller.role == net::Caller::Role::kNode) return respond(Payload{std::move(bytes)});
+                    if (caller.role == net::Caller::Role::kNode)
+                      return respond(Payload{std::move(bytes)});
                     respond(fault(Code::kDenied, "only nodes may time their links"));
                   });
 }
@@ -91,7 +94,8 @@ void LinkMeter::send_piece() {
                   {.patience = 10s},
                   lifetime_.guard([this, peer = probe_->peer](const Result<Buffer>& reply) {
                     const bool is_current = probe_ && probe_->peer == peer;
-                    if (is_current && reply.ok() && probe_->sent < probe_->bytes) return send_piece();
+                    if (is_current && reply.ok() && probe_->sent < probe_->bytes)
+                      return send_piece();
                     unanswered_.erase(peer);
                     if (is_current) end(reply.ok());
                   }));
@@ -127,20 +131,22 @@ void DiskMeter::tick(std::size_t sharers, bool is_slow, double usual) {
 }
 
 std::optional<double> DiskMeter::rate() const {
-  return loop_.now() - measured_ < kDiskRateLasts ? gauge_.rate(kDiskSources, usual_) : std::nullopt;
+  return loop_.now() - measured_ < kDiskRateLasts ? gauge_.rate(kDiskSources, usual_)
+                                                  : std::nullopt;
 }
 
 void DiskMeter::begin() {
   probe_ = {gauge_.bytes(), loop_.now(), traffic_.so_far()};
   const auto status = std::make_shared<Status>();
-  loop_.offload([&disk = disk_, bytes = probe_->bytes, status] { *status = write_probe(disk, bytes); },
-                lifetime_.guard([this, status] {
-                  const bool again = status->ok() && note_progress();
-                  probe_.reset();
-                  traffic_at_rest_ = traffic_.so_far();
-                  due_ = loop_.now() + kProbeEvery;
-                  if (again) begin();
-                }));
+  loop_.offload(
+      [&disk = disk_, bytes = probe_->bytes, status] { *status = write_probe(disk, bytes); },
+      lifetime_.guard([this, status] {
+        const bool again = status->ok() && note_progress();
+        probe_.reset();
+        traffic_at_rest_ = traffic_.so_far();
+        due_ = loop_.now() + kProbeEvery;
+        if (again) begin();
+      }));
 }
 
 // If the probe has not ended, this is the most that its rate can be.

@@ -118,7 +118,8 @@ void Service::judge() {
                  name_of(slowness.resource), 100 * slowness.speed);
   }
   for (const auto& [node, slowness] : health_.slow)
-    if (!judge_->health().slow.contains(node)) spdlog::info("node {} is no longer slow", number(node));
+    if (!judge_->health().slow.contains(node))
+      spdlog::info("node {} is no longer slow", number(node));
   learn(judge_->health());
 }
 

@@ -11,7 +11,8 @@
 
 namespace tarn::health {
 
-// It lives on the transport's loop. The nodes of one machine are all alike, so there it does nothing.
+// It lives on the transport's loop. The nodes of one machine are all alike, so there it does
+// nothing.
 class Service {
  public:
   // `processes` are the node and its workers.

@@ -24,7 +24,7 @@ class Monitor {
 
  private:
   struct Contact {
-    std::uint64_t version = 1;  // Every node starts with the first map.
+    std::uint64_t version = 1;        // Every node starts with the first map.
     std::optional<Time> unfit_since;  // Silent or slow.
   };
 

@@ -74,7 +74,9 @@ class Planner {
   bool unwanted(NodeId node) const {
     return health_.away.contains(node) || map_.leaving.contains(node);
   }
-  bool usable(NodeId node) const { return !silent(node) && !unwanted(node) && !health_.slow.contains(node); }
+  bool usable(NodeId node) const {
+    return !silent(node) && !unwanted(node) && !health_.slow.contains(node);
+  }
 
   bool has_majority(GroupId group) const {
     const Replicas& replicas = replicas_of(map_, group);

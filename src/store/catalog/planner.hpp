@@ -12,8 +12,8 @@ inline constexpr std::size_t kMovesAtOnce = 4;
 
 struct Health {
   std::set<NodeId> silent;  // They did not answer when last asked.
-  std::set<NodeId> away;    // Those that have been silent or slow for so long that they are replaced.
-  std::set<NodeId> slow;    // They are set aside, but count towards majorities.
+  std::set<NodeId> away;  // Those that have been silent or slow for so long that they are replaced.
+  std::set<NodeId> slow;  // They are set aside, but count towards majorities.
 
   bool operator==(const Health&) const = default;
 };

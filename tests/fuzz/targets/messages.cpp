@@ -1,9 +1,9 @@
 // Frames, and every message to a node, whoever may send it.
 #include "store/replication/messages.hpp"
 #include "fuzz/targets/samples.hpp"
+#include "net/failure_detector/failure_detector.hpp"
 #include "net/framing.hpp"
 #include "net/handover.hpp"
-#include "net/failure_detector/failure_detector.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/health/protocol.hpp"
 #include "node/worker_protocol.hpp"
@@ -44,16 +44,17 @@ Inputs frame_seeds() {
 using Messages =
     AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing, blobs::Copy,
           blobs::Fetch, blobs::ListUnreferenced, node::StartWorker, node::KeepWorker,
-          node::SetAllowance, node::StopWorker, failure_detector::WatchNodes, health::Report, health::AwaitHealth, net::OpenShortcut,
-          net::ShortcutClosed, net::CloseShortcuts, server::GetStatus, server::ForceRecovery,
-          catalog::GetMap, catalog::ReadMap, catalog::Open, catalog::List, catalog::Change,
-          catalog::Settle, catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants,
-          catalog::Reshape, catalog::CheckReplica, blocks::Element, blocks::Observe, blocks::Poll,
-          blocks::Read, blocks::Validate, blocks::Stage, blocks::Prepare, blocks::Decide,
-          blocks::CommitAlone, blocks::Resolve, blocks::Forget, blocks::Lock, blocks::Unlock,
-          blocks::Settle, blocks::WasApplied, blocks::DropArray, blocks::Renew, blocks::Abandon,
-          node::GetStatus, node::GetKnownMap, node::CancelProgram, node::WorkerSetup,
-          node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
+          node::SetAllowance, node::StopWorker, failure_detector::WatchNodes, health::Report,
+          health::AwaitHealth, net::OpenShortcut, net::ShortcutClosed, net::CloseShortcuts,
+          server::GetStatus, server::ForceRecovery, catalog::GetMap, catalog::ReadMap,
+          catalog::Open, catalog::List, catalog::Change, catalog::Settle, catalog::FinishRemoval,
+          catalog::Probe, catalog::ReadGrants, catalog::Reshape, catalog::CheckReplica,
+          blocks::Element, blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate,
+          blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve,
+          blocks::Forget, blocks::Lock, blocks::Unlock, blocks::Settle, blocks::WasApplied,
+          blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus, node::GetKnownMap,
+          node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
+          catalog::ArrayInfo, Status>;
 
 }  // namespace
 
