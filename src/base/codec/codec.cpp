@@ -133,7 +133,6 @@ Predicted encode_numbers(const BlockShape& shape, Bytes values, const Survey& fo
 // What one block teaches about those like it.
 struct Method {
   Scale scale;
-  Word centre = 0;
   Predictors predictors;
 };
 
@@ -144,7 +143,7 @@ struct Prediction {
 
 Prediction finish_unmasked(const BlockShape& shape, const Predicted& block) {
   Prediction prediction{blob_of(wire::encode(Block{kVersion, shape, block}))};
-  if (!block.near) prediction.method = {block.scale, block.field.centre, block.field.predictors};
+  if (!block.near) prediction.method = {block.scale, block.field.predictors};
   return prediction;
 }
 
@@ -153,18 +152,10 @@ std::optional<Prediction> predict_in_scale(const BlockShape& shape, Bytes values
                                            const Method& method) {
   Workspace workspace;
   Word* integers = workspace.take<Word>(shape.elements());
-  const std::size_t size = size_of(shape.type);
-  Word any_bits = 0;
-  const auto fill = [&](std::size_t first, std::size_t count) {
-    const std::optional<Word> bits = to_integers_if_exact(
-        shape.type, method.scale, values.subspan(first * size, count * size), integers + first);
-    any_bits |= bits.value_or(0);
-    return bits.has_value();
-  };
-  auto field = encode_field_like({method.centre, method.predictors}, integers, shape.extents, fill,
-                                 workspace);
-  if (!field || (any_bits & 1) == 0) return std::nullopt;  // A coarser unit would be better.
-  return finish_unmasked(shape, {.scale = method.scale, .field = std::move(*field)});
+  if (!to_integers_if_exact(shape.type, method.scale, values, integers)) return std::nullopt;
+  return finish_unmasked(
+      shape, {.scale = method.scale,
+              .field = encode_field(integers, shape.extents, &method.predictors, workspace)});
 }
 
 Prediction predict(const BlockShape& shape, Bytes values, const Method* known) {

@@ -13,7 +13,6 @@ namespace {
 constexpr int kLastAxis = kMaxRank - 1;
 constexpr std::size_t kMaxLineLength = 512;
 constexpr std::size_t kShortLine = 32;
-constexpr std::size_t kLeastFilled = 2048;  // Values at a time.
 
 std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
@@ -103,11 +102,8 @@ void shift_unpredicted(Word amount, const Extents& extents, const Predictors& pr
   for (int axis = 0; axis < kLastAxis; ++axis) {
     if (predictors[axis].order == 0) continue;
     const auto stride = static_cast<std::uint32_t>(stride_of(extents, axis));
-    const std::uint32_t period = stride * extents[axis];
     for (std::size_t line = 0; line < starts.size(); ++line) {
-      const std::uint32_t start = starts[line];
-      if (amounts[line] != 0 && (start < period ? start : start % period) >= stride)
-        amounts[line] = 0;
+      if (starts[line] % (stride * extents[axis]) >= stride) amounts[line] = 0;
     }
     if (amounts == std::array<Word, kTileLines>{}) return;
   }
@@ -117,9 +113,16 @@ void shift_unpredicted(Word amount, const Extents& extents, const Predictors& pr
   }
 }
 
-// All that follows the prediction along the axis before the last.
-Field finish_field(Field field, Word* values, const Extents& extents, Workspace& workspace) {
-  for (int axis = kLastAxis - 2; axis >= 0; --axis) {
+}  // namespace
+
+Field encode_field(Word* values, const Extents& block_extents, const Predictors* predictors,
+                   Workspace& workspace) {
+  const Extents extents = squeeze(block_extents);
+  Field field{.centre = median_of_sample(values, count_of(extents))};
+  field.predictors = predictors != nullptr
+                         ? *predictors
+                         : fit_predictors(values, extents, field.centre, workspace);
+  for (int axis = kLastAxis - 1; axis >= 0; --axis) {
     along(axis, extents, field.predictors[axis], values, to_residuals);
   }
 
@@ -137,34 +140,6 @@ Field finish_field(Field field, Word* values, const Extents& extents, Workspace&
   }
   field.residuals = writer.finish();
   return field;
-}
-
-}  // namespace
-
-Field encode_field(Word* values, const Extents& block_extents, const Predictors* predictors,
-                   Workspace& workspace) {
-  const Extents extents = squeeze(block_extents);
-  Field field{.centre = median_of_sample(values, count_of(extents))};
-  field.predictors = predictors != nullptr
-                         ? *predictors
-                         : fit_predictors(values, extents, field.centre, workspace);
-  along(kLastAxis - 1, extents, field.predictors[kLastAxis - 1], values, to_residuals);
-  return finish_field(std::move(field), values, extents, workspace);
-}
-
-std::optional<Field> encode_field_like(Field field, Word* values, const Extents& block_extents,
-                                       absl::FunctionRef<bool(std::size_t, std::size_t)> fill,
-                                       Workspace& workspace) {
-  const Extents extents = squeeze(block_extents);
-  const std::size_t plane = stride_of(extents, kLastAxis - 2);
-  const std::size_t step = divide_up(kLeastFilled, plane) * plane;
-  for (std::size_t first = 0; first < count_of(extents); first += step) {
-    const std::size_t count = std::min(step, count_of(extents) - first);
-    if (!fill(first, count)) return std::nullopt;
-    const Extents planes{1, static_cast<std::uint32_t>(count / plane), extents[2], extents[3]};
-    along(kLastAxis - 1, planes, field.predictors[kLastAxis - 1], values + first, to_residuals);
-  }
-  return finish_field(std::move(field), values, extents, workspace);
 }
 
 bool decode_field(const Field& field, Arithmetic arithmetic, const Extents& block_extents,

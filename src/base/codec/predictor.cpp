@@ -29,7 +29,7 @@ struct InDoubles {
   static constexpr Word kRounderBits = std::bit_cast<Word>(kRounder);
 
   static Term weight(std::int32_t stored, int fraction_bits) {
-    return stored * std::bit_cast<double>(Word(1023 - fraction_bits) << 52);
+    return stored / static_cast<double>(Word{1} << fraction_bits);
   }
   // A difference of more than 52 bits wraps. That spoils the prediction, but it stays finite.
   static HWY_INLINE hn::Vec<Terms> term(Vector difference) {

@@ -1,8 +1,6 @@
 // Turns elements into integers that are as smooth as the elements, and back.
 #pragma once
 
-#include <optional>
-
 #include "base/codec/elements.hpp"
 
 namespace tarn::codec {
@@ -34,9 +32,9 @@ Scale choose_scale(ElementType type, Bytes values, const Survey& survey);
 bool is_valid(ElementType type, const Scale& scale);
 
 void to_integers(ElementType type, const Scale& scale, Bytes values, Word* integers);
-// For a scale that was chosen for other values of this type. Gives the bits that are set in any of
-// the integers, or nothing unless the scale is fixed point and loses no bit of these.
-std::optional<Word> to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers);
+// For a scale that was chosen for other values of this type. False unless it is fixed point, loses
+// no bit of these, and wastes none.
+bool to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers);
 void from_integers(ElementType type, const Scale& scale, const Word* integers,
                    std::span<std::byte> values);
 

@@ -85,7 +85,7 @@ class Units {
 };
 
 template <class Float>
-std::optional<Word> widen_if_exact(int unit, Bytes values, Word* __restrict integers) {
+bool widen_if_exact(int unit, Bytes values, Word* __restrict integers) {
   typename Parts<Float>::Bits flaws = 0;
   Word any_bits = 0;
   for (std::size_t i = 0; i < values.size() / sizeof(Float); ++i) {
@@ -93,7 +93,7 @@ std::optional<Word> widen_if_exact(int unit, Bytes values, Word* __restrict inte
     any_bits |= integers[i] = units.count();
     flaws |= units.flaws();
   }
-  return flaws == 0 ? std::optional(any_bits) : std::nullopt;
+  return flaws == 0 && (any_bits & 1) != 0;
 }
 
 template <class Float>
@@ -180,8 +180,8 @@ void to_integers(ElementType type, const Scale& scale, Bytes values, Word* integ
   with_element_type(type, [&]<class T>(T) { TARN_DISPATCH(widen<T>)(scale, values, integers); });
 }
 
-std::optional<Word> to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers) {
-  if (scale.kind != Scale::Kind::kFixedPoint || scale.tail_bits != 0) return std::nullopt;
+bool to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers) {
+  if (scale.kind != Scale::Kind::kFixedPoint || scale.tail_bits != 0) return false;
   return type == ElementType::float32
              ? TARN_DISPATCH(widen_if_exact<float>)(scale.unit, values, integers)
              : TARN_DISPATCH(widen_if_exact<double>)(scale.unit, values, integers);
