@@ -74,6 +74,8 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
                {"workers", Json::array()}});
   if (const auto rate = status->measurements.link_bytes_per_s) json["link_bytes_per_s"] = *rate;
   if (const auto rate = status->measurements.disk_bytes_per_s) json["disk_bytes_per_s"] = *rate;
+  for (std::size_t kind = 0; kind < net::kTrafficKindNames.size(); ++kind)
+    json["bytes_sent"][std::string(net::kTrafficKindNames[kind])] = status->sent.bytes[kind];
   for (const auto& [peer, detour] : status->unreachable)
     json["unreachable"].push_back({{"node", peer}, {"through", detour ? Json(*detour) : Json()}});
   for (const node::WorkerStatus& worker : status->workers) {

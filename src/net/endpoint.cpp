@@ -26,16 +26,6 @@ Status check_size(const Payload& payload) {
                size);
 }
 
-void reply(Link& link, CallNumber call, Result<Payload> result) {
-  if (link.queued_bytes() > kMaxQueueForReplies) {
-    return link.close({Code::kUnreachable, "it does not read its replies"});
-  }
-  const Status status = result.ok() ? check_size(*result) : result.status();
-  if (!status.ok())
-    return link.send({.kind = FrameKind::kFault, .call = call}, wire::encode(status));
-  link.send({.kind = FrameKind::kReply, .call = call}, std::move(*result));
-}
-
 Result<Buffer> result_in(Frame frame) {
   if (frame.header.kind == FrameKind::kReply) return std::move(frame.payload);
   auto status = wire::decode<Status>(std::move(frame.payload));
@@ -69,14 +59,31 @@ std::shared_ptr<Link> Endpoint::add_link(Peer peer) {
 }
 
 void Endpoint::receive(Link& link, CallNumber call, Envelope envelope) {
-  handle(std::move(envelope), responder_for(link, call));
+  Responder respond = responder_for(link, call, envelope.request.method);
+  handle(std::move(envelope), std::move(respond));
 }
 
-Responder Endpoint::responder_for(Link& link, CallNumber call) {
+// No link outlives its endpoint.
+Responder Endpoint::responder_for(Link& link, CallNumber call, Method method) {
   if (call == kOneWay) return ignore_reply;
-  return [link = link.weak_from_this(), call](Result<Payload> result) {
-    if (const auto held = link.lock()) reply(*held, call, std::move(result));
+  return [this, link = link.weak_from_this(), call, method](Result<Payload> result) {
+    if (const auto held = link.lock()) reply(*held, call, method, std::move(result));
   };
+}
+
+void Endpoint::reply(Link& link, CallNumber call, Method method, Result<Payload> result) {
+  if (link.queued_bytes() > kMaxQueueForReplies) {
+    return link.close({Code::kUnreachable, "it does not read its replies"});
+  }
+  const Status status = result.ok() ? check_size(*result) : result.status();
+  const FrameKind kind = status.ok() ? FrameKind::kReply : FrameKind::kFault;
+  send_frame(link, {.kind = kind, .method = method, .call = call},
+             status.ok() ? std::move(*result) : wire::encode(status));
+}
+
+void Endpoint::send_frame(Link& link, const Header& header, Payload payload) {
+  note_sent(link, header.method, sizeof header + size_of(payload));
+  link.send(header, std::move(payload));
 }
 
 Status Endpoint::link_closed(Link& link, const Status& cause) {
@@ -116,7 +123,7 @@ void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Task rer
   }
   if (call != kOneWay) calls_.sent_on(call, link, std::move(reroute));
   const Header header = request_header(call, envelope);
-  link.send(header, std::move(envelope.request.payload));
+  send_frame(link, header, std::move(envelope.request.payload));
 }
 
 void Endpoint::transmit_or_reroute(Link& link, CallNumber call, Envelope envelope) {
@@ -145,11 +152,8 @@ void Endpoint::forward(Link& link, CallNumber call, Envelope envelope) {
   const Method method = envelope.request.method;
   const bool is_ping = method == kPing || method == kDirectPing || method == kDetourPing;
   start(std::move(envelope), is_ping ? kForwardedPing : kUnwatched,
-        [link = link.weak_from_this(), call](Result<Buffer> result) {
-          const auto held = link.lock();
-          if (!held) return;
-          result.ok() ? reply(*held, call, Payload{std::move(*result)})
-                      : reply(*held, call, result.status());
+        [respond = responder_for(link, call, method)](Result<Buffer> result) {
+          result.ok() ? respond(Payload{std::move(*result)}) : respond(result.status());
         });
 }
 

@@ -31,6 +31,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   virtual Status link_closed(Link& link, const Status& cause);
   // Is told of each frame, before it is acted on.
   virtual void note_frame(const Link& /*link*/, const Header& /*header*/) {}
+  // Is told of each frame that is sent.
+  virtual void note_sent(const Link& /*link*/, Method /*method*/, std::size_t /*bytes*/) {}
   // Runs every few seconds.
   virtual void tidy();
 
@@ -46,7 +48,7 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   void deliver(CallNumber call, Envelope envelope);
   void refuse(CallNumber call, Status cause);
   void handle(Envelope envelope, Responder respond);
-  static Responder responder_for(Link& link, CallNumber call);
+  Responder responder_for(Link& link, CallNumber call, Method method);
   // Passes on a request that came over `link`, and passes its answer back.
   void forward(Link& link, CallNumber call, Envelope envelope);
 
@@ -66,6 +68,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
  private:
   void on_frame(Link& link, Frame frame) override;
   void on_closed(Link& link, const Status& cause) override;
+  void reply(Link& link, CallNumber call, Method method, Result<Payload> result);
+  void send_frame(Link& link, const Header& header, Payload payload);
   void tidy_later();
 
   EventLoop& loop_;

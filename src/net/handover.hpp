@@ -6,6 +6,7 @@
 
 #include "net/handshake.hpp"
 #include "net/stream.hpp"
+#include "net/traffic.hpp"
 #include "net/weakly.hpp"
 
 namespace tarn::net {
@@ -25,6 +26,14 @@ struct ShortcutClosed {
   static constexpr Method kMethod = kShortcutClosed;
   static constexpr Lane kLane = Lane::kControl;
   TARN_FIELDS()
+};
+
+// From a worker to its own node: what it has sent on shortcuts since it last said.
+struct ShortcutTraffic {
+  static constexpr Method kMethod = kShortcutTraffic;
+  static constexpr Lane kLane = Lane::kControl;
+  Traffic sent;
+  TARN_FIELDS(sent)
 };
 
 // From a node to its own workers: the link to `node` is cut, so go through the nodes.

@@ -45,6 +45,10 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     net::receive<ShortcutClosed>(*this, [this](const Caller& caller, ShortcutClosed /*message*/) {
       if (is_own_worker(caller)) workers_.shortcut_closed(caller.address.program);
     });
+    net::receive<ShortcutTraffic>(*this, [this](const Caller& caller, ShortcutTraffic message) {
+      if (!is_own_worker(caller)) return;
+      std::ranges::transform(sent_.bytes, message.sent.bytes, sent_.bytes.begin(), std::plus());
+    });
     serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
       respond(Payload{});
@@ -76,6 +80,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
 
   std::vector<Unreachable> unreachable() const override { return reachability_.unreachable(); }
   bool is_cut_off() const override { return reachability_.is_cut_off(); }
+
+  Traffic sent() const override { return sent_; }
 
   std::size_t clients() const override { return client_links_.size(); }
 
@@ -153,7 +159,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
   void receive(Link& link, CallNumber call, Envelope envelope) override {
     const Request& request = envelope.request;
     if (request.to != self().address) return forward(link, call, std::move(envelope));
-    Responder respond = responder_for(link, call);
+    Responder respond = responder_for(link, call, request.method);
     if (link.peer().caller.role != Caller::Role::kNode && request.lane == Lane::kBulk &&
         goes_direct(request.method)) {
       respond = intake_.count(link, size_of(request.payload), std::move(respond));
@@ -165,6 +171,10 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     const Caller& peer = link.peer().caller;
     if (peer.role == Caller::Role::kNode)
       reachability_.heard(peer.address.node, header.kind != FrameKind::kRequest);
+  }
+
+  void note_sent(const Link& link, Method method, std::size_t bytes) override {
+    if (link.peer().caller.role == Caller::Role::kNode) sent_[kind_of(method)] += bytes;
   }
 
   void route(CallNumber call, Envelope envelope) override {
@@ -270,6 +280,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
   Peers peers_;
   Workers workers_;
   Intake intake_;
+  Traffic sent_;
   Grid grid_{0};
   bool has_several_machines_ = false;
   Reachability reachability_{loop(), *this, id_};

@@ -16,6 +16,7 @@
 #include "net/config/cluster.hpp"
 #include "net/config/keys.hpp"
 #include "net/event_loop.hpp"
+#include "net/traffic.hpp"
 #include "net/transport.hpp"
 
 namespace tarn::net {
@@ -74,6 +75,9 @@ class NodeTransport : public Transport {
   virtual std::vector<Unreachable> unreachable() const = 0;
   // Whether it reaches no node on another machine, although clients may still reach it.
   virtual bool is_cut_off() const = 0;
+
+  // Since it started. Its workers tell it of their shortcuts' share a tenth of a second late.
+  virtual Traffic sent() const = 0;
 
   // How many clients are connected. A client never closes a connection for being idle.
   virtual std::size_t clients() const = 0;

@@ -10,6 +10,9 @@
 namespace tarn::net {
 namespace {
 
+// A worker is killed when its program ends, so it can't wait until then.
+constexpr Duration kTrafficDelay = std::chrono::milliseconds(100);
+
 class WorkerEndpoint final : public EndpointAs<Transport> {
  public:
   WorkerEndpoint(EventLoop& loop, Address self, WorkerSockets sockets, Task on_node_lost)
@@ -71,6 +74,17 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
 
   void report_closed_shortcut() { send(request({self().address.node}, ShortcutClosed{})); }
 
+  void note_sent(const Link& link, Method method, std::size_t bytes) override {
+    if (link.peer().caller.role != Caller::Role::kWorker) return;
+    if (!unreported_) {
+      unreported_.emplace();
+      loop().after(kTrafficDelay, lifetime().guard([this] {
+        send(request({self().address.node}, ShortcutTraffic{*std::exchange(unreported_, {})}));
+      }));
+    }
+    (*unreported_)[kind_of(method)] += bytes;
+  }
+
   Status link_closed(Link& link, const Status& cause) override {
     if (!is_to_node(link)) {
       report_closed_shortcut();
@@ -95,6 +109,7 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
   Shortcuts shortcuts_;
   Handovers handovers_;
   Task on_node_lost_;
+  std::optional<Traffic> unreported_;
 };
 
 }  // namespace

@@ -36,8 +36,9 @@ struct NodeStatus {
   bool cut_off = false;  // From all its peers.
   placement::Measurements measurements;
   placement::Health health;  // Its view of the whole cluster.
+  net::Traffic sent;
   TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds,
-              unreachable, cut_off, measurements, health)
+              unreachable, cut_off, measurements, health, sent)
 };
 
 // Fails with kBusy while the node is reading its disk.

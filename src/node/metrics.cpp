@@ -116,6 +116,11 @@ class Source final : public prometheus::Collectable {
                      {"through", detour ? std::to_string(number(*detour)) : ""}});
     }
     add_health(figures, *status);
+    for (std::size_t kind = 0; kind < net::kTrafficKindNames.size(); ++kind) {
+      figures.counter("tarn_sent_bytes_total", "Sent to other nodes and their workers",
+                      status->sent.bytes[kind],
+                      {{"kind", std::string(net::kTrafficKindNames[kind])}});
+    }
     add_store(figures, status->store);
     for (const WorkerStatus& worker : status->workers) add_worker(figures, worker);
     return figures.all();

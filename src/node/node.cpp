@@ -224,7 +224,8 @@ class Node {
                       .unreachable = transport_->unreachable(),
                       .cut_off = transport_->is_cut_off(),
                       .measurements = health_->measurements(),
-                      .health = health_->health()};
+                      .health = health_->health(),
+                      .sent = transport_->sent()};
   }
 
   NodeOptions options_;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "net/traffic.hpp"
 #include "net/transport.hpp"
 #include "placement/planner.hpp"
 #include "worker/ambient/settings.hpp"
@@ -288,6 +289,13 @@ struct FetchBlock {
     TARN_FIELDS(load, contents)
   };
 };
+
+// The same for a stencil, whose bytes are counted apart.
+struct FetchHalo : FetchBlock {
+  static constexpr net::Method kMethod = 608;
+};
+static_assert(net::kind_of(FetchBlock::kMethod) == net::TrafficKind::kBlockCopies &&
+              net::kind_of(FetchHalo::kMethod) == net::TrafficKind::kHalos);
 
 // Shipped `on` calls of one kernel and size class, in the form that call_records.hpp gives.
 struct RunCalls {

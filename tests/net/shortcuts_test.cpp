@@ -1,6 +1,7 @@
 // Connections that nodes hand to their workers.
 #include "net/shortcuts.hpp"
 
+#include "net/frame.hpp"
 #include "net/test_cluster.hpp"
 
 namespace tarn::net {
@@ -47,6 +48,28 @@ TEST_P(ShortcutTest, EitherWorkerEarnsOneAndTheNodesStillSayWhoCalls) {
     EXPECT_EQ(caller.user, "ada");
     EXPECT_EQ(caller.address, worker_address(node));
   }
+}
+
+TEST_P(ShortcutTest, ANodeCountsWhatItsWorkerSendsOnceWhicheverWayItGoes) {
+  constexpr Method kHalo = 608;
+  constexpr std::uint64_t kCalls = 40;
+  middle->serve(kHalo, [](const Caller&, const Buffer&, const Responder& respond) {
+    respond(Payload{Buffer::copy_of(std::string(1000, 'x'))});
+  });
+  const auto call_many = [&] {
+    for (std::uint64_t count = 0; count < kCalls / 2; ++count)
+      ASSERT_TRUE(cluster.call(*low, text_request(worker_address(1), kHalo, "where")).ok());
+  };
+  call_many();
+  earn_shortcut(*low, text_request(worker_address(1), kEcho));
+  call_many();
+  cluster.run_for(milliseconds(300));
+  const auto halos_from = [&](int node) {
+    return cluster.nodes[node]->sent()[TrafficKind::kHalos];
+  };
+  EXPECT_EQ(halos_from(0), kCalls * (sizeof(Header) + 5));
+  EXPECT_EQ(halos_from(1), kCalls * (sizeof(Header) + 1000));
+  EXPECT_EQ(halos_from(2), 0);
 }
 
 TEST_P(ShortcutTest, AClientEarnsOneOnlyToItsUsersWorker) {

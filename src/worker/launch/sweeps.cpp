@@ -110,7 +110,7 @@ void Sweeps::fetch_halos() {
 std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo) {
   const FetchBlock request{launch_.ref(), key.first, key.second,
                            std::pair(halo->box.first, halo->box.extents)};
-  launch_.call<FetchBlock>(halo->home, request, [this, halo](FetchBlock::Reply reply, Duration) {
+  launch_.call<FetchHalo>(halo->home, {request}, [this, halo](FetchBlock::Reply reply, Duration) {
     halo->values = std::move(reply.contents);
     halo->came = true;
     release_tiles();
