@@ -14,16 +14,17 @@ set_target_properties(tarn_python PROPERTIES
 add_dependencies(tarn_python tarn_cli)
 add_dependencies(product tarn_python)
 
-file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tarn/*.py*)
-file(MAKE_DIRECTORY ${site}/tarn)
+file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tarn/*.py tarn/*.pyi)
 foreach(script ${scripts} tarn/py.typed)
+  get_filename_component(folder ${script} DIRECTORY)
+  file(MAKE_DIRECTORY ${site}/${folder})
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${site}/${script} SYMBOLIC)
-  install(FILES ${script} DESTINATION lib/python/tarn)
+  install(FILES ${script} DESTINATION lib/python/${folder})
 endforeach()
 install(TARGETS tarn_python LIBRARY DESTINATION lib/python/tarn)
 
 # xarray finds its engines through these.
-set(metadata ${site}/tarn-${PROJECT_VERSION}.dist-info)
+set(metadata ${site}/tarn_cluster-${PROJECT_VERSION}.dist-info)
 configure_file(METADATA.in ${metadata}/METADATA)
 configure_file(entry_points.txt ${metadata}/entry_points.txt COPYONLY)
 install(DIRECTORY ${metadata} DESTINATION lib/python)

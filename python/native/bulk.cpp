@@ -15,15 +15,6 @@ constexpr Index kSlabBytes = Index{256} << 20;
 constexpr Index kSparseBoxElements = Index{4} << 20;
 constexpr std::size_t kCopiedBytes = std::size_t{1} << 20;
 
-// A second try keeps writers out, so that it can't conflict too.
-void in_one_snapshot(const dynamic::Array& array, const std::function<void()>& reads) {
-  try {
-    step(reads);
-  } catch (const Conflict&) {
-    step(array.visit([](const auto& typed) { return exclusive(typed); }), reads);
-  }
-}
-
 // Cuts the box along its first axis, between blocks.
 void put_in_slabs(const dynamic::Array& array, const Region& box,
                   std::span<const std::byte> values) {
@@ -122,7 +113,7 @@ void read_outer(const dynamic::Array& array, const std::vector<Shape>& indices,
   const auto read_all = [&] {
     dynamic::for_each_cell(dynamic::whole(run_counts), Shape(runs.size(), 1), read_chosen);
   };
-  dynamic::count_of(run_counts) == 1 ? read_all() : in_one_snapshot(array, read_all);
+  dynamic::count_of(run_counts) == 1 ? read_all() : dynamic::in_one_snapshot({array}, read_all);
 }
 
 void write_box(const dynamic::Array& array, const Region& box, std::span<const std::byte> values) {

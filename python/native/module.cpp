@@ -4,12 +4,12 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
-#include <cstring>
-
 #include "caller/dynamic/loops.hpp"
 #include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
+#include "native/expressions.hpp"
+#include "native/handle.hpp"
 
 namespace tarn::python {
 namespace {
@@ -17,12 +17,6 @@ namespace {
 namespace py = pybind11;
 using dynamic::Shape;
 using enum Effect;
-
-ElementType type_named(const std::string& name) {
-  for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code)
-    if (name == name_of(static_cast<ElementType>(code))) return static_cast<ElementType>(code);
-  throw py::type_error("an array holds integers, float32 or float64, not " + name);
-}
 
 // Files hold text in any encoding.
 py::str text_of(const std::string& bytes) {
@@ -54,19 +48,6 @@ py::dict dict_of(const labels::TypedAttributes& attributes) {
   }
   return result;
 }
-
-template <class T>
-std::vector<T> copy_of(const py::buffer& buffer) {
-  const Memory memory(buffer, false);
-  std::vector<T> values(memory.bytes().size() / sizeof(T));
-  if (!values.empty()) std::memcpy(values.data(), memory.bytes().data(), values.size() * sizeof(T));
-  return values;
-}
-
-struct Handle {
-  Description description;
-  dynamic::Array array;
-};
 
 // Calls `operation(element, values)`, which may change the values.
 template <class Operation>
@@ -234,6 +215,7 @@ PYBIND11_MODULE(_native, module) {
       .value("count", dynamic::Reduction::kCount);
   define_handle(module);
   define_names(module);
+  define_expressions(module);
 }
 
 }  // namespace tarn::python

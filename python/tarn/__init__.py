@@ -1,22 +1,43 @@
 """Arrays on a Tarn cluster, which TARN_CLUSTER names. docs/program/python.md is the manual."""
 
+from typing import TYPE_CHECKING, Any
+
 from tarn import _native
 from tarn._array import Array, create, open
 from tarn._errors import Conflict, Error, OutcomeUnknown
+from tarn._lazy import LazyArray
 from tarn._programs import prefix
+
+if TYPE_CHECKING:
+    from tarn._datasets import load, open_dataarray, open_dataset, save
+else:
+
+    def __getattr__(name: str) -> Any:
+        """These need xarray, which is optional and slow to import."""
+        if name not in ("load", "open_dataarray", "open_dataset", "save"):
+            raise AttributeError(f"module 'tarn' has no attribute {name!r}")
+        from tarn import _datasets
+
+        return getattr(_datasets, name)
+
 
 __version__ = _native.version
 __all__ = [
     "Array",
     "Conflict",
     "Error",
+    "LazyArray",
     "OutcomeUnknown",
     "create",
+    "load",
     "names",
     "open",
+    "open_dataarray",
+    "open_dataset",
     "prefix",
     "remove",
     "rename",
+    "save",
     "settle",
 ]
 

@@ -36,10 +36,10 @@ def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
     return MappingProxyType(values)
 
 
-def _unmasked(value: Any) -> NDArray[Any]:
+def unmasked(value: Any) -> NDArray[Any]:
     """NaN for what is masked, where np.asarray() would give the number that lies under the mask."""
     if isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
-        value = [_unmasked(item) for item in value]
+        value = [unmasked(item) for item in value]
     given = np.asanyarray(value)
     if np.ma.is_masked(given):
         return np.where(np.ma.getmaskarray(given), np.nan, np.ma.getdata(given))
@@ -234,7 +234,7 @@ class Array:
 
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
-        given = _unmasked(value)
+        given = unmasked(value)
         if given.dtype.kind not in "biuf":
             raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
         if np.can_cast(given.dtype, self.dtype):

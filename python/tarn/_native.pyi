@@ -1,3 +1,5 @@
+from __future__ import annotations
+
 from collections.abc import Sequence
 from enum import Enum
 from typing import Any, TypeAlias
@@ -45,6 +47,63 @@ class Handle:
     def scatter(self, places: _Buffer, values: _Buffer, /) -> None: ...
     def result_type(self, reduction: Reduction, /) -> str: ...
     def reduce(self, reduction: Reduction, axes: _Shape, out: _Buffer, /) -> None: ...
+
+operations: list[str]
+
+class Fold(Enum):
+    sum = 0
+    prod = 1
+    mean = 2
+    var = 3
+    min = 4
+    max = 5
+    argmin = 6
+    argmax = 7
+    quantile = 8
+
+class Between(Enum):
+    linear = 0
+    lower = 1
+    higher = 2
+    midpoint = 3
+    nearest = 4
+
+# An offset, a stride for each axis of a view, and perhaps a table that their sum is looked up in.
+AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | None]
+
+# src/caller/dynamic/expressions/expression.hpp describes it.
+class Expression:
+    shape: list[int]
+    @staticmethod
+    def of_array(array: Handle, /) -> Expression: ...
+    @staticmethod
+    def of_values(type: str, shape: _Shape, doubles: _Buffer, /) -> Expression: ...
+    @staticmethod
+    def apply(operation: str, type: str, inputs: list[Expression], /) -> Expression: ...
+    @staticmethod
+    def join(inputs: list[Expression], axis: int, /) -> Expression: ...
+    def view(self, shape: _Shape, maps: Sequence[AxisMap], /) -> Expression: ...
+    def reduce(
+        self,
+        axes: _Shape,
+        fold: Fold,
+        skips_nan: bool,
+        parameter: float,
+        between: Between,
+        type: str,
+        /,
+    ) -> Expression: ...
+    def read(self, out: _Buffer, /) -> None: ...
+    # Here an attribute that is neither numbers nor text is the bytes of its JSON.
+    def save(
+        self,
+        name: str,
+        dims: list[str],
+        own: Attributes,
+        labels: dict[str, Label],
+        file: Attributes,
+        /,
+    ) -> None: ...
 
 def create(
     name: str,

@@ -157,13 +157,17 @@ class Selection:
         lengths = np.shape(np.broadcast_to(False, marks)[tuple(local)])
         return [self._dims[length - 2] if length > 1 else None for length in lengths]
 
-    def along(self, dim: str) -> NDArray[np.int64]:
-        """The indices along one of `result_dims()`, in the result's order."""
+    def local_by_axis(self) -> list[Any]:
+        """The part of `local` that applies to each of `axes`."""
         parts: list[Any] = []
         for part in self.local:
             parts += [slice(None)] * self._spare if part is ... else [part] * (part is not None)
+        return parts + [slice(None)] * (len(self.axes) - len(parts))
+
+    def along(self, dim: str) -> NDArray[np.int64]:
+        """The indices along one of `result_dims()`, in the result's order."""
         axis = self._dims.index(dim)
-        return np.asarray(self.indices()[axis][parts[axis] if axis < len(parts) else slice(None)])
+        return np.asarray(self.indices()[axis][self.local_by_axis()[axis]])
 
     def result_shape(self) -> tuple[int, ...]:
         return np.shape(np.broadcast_to(False, self.extents)[self.local])

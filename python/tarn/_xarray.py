@@ -1,6 +1,7 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
 import functools
+import warnings
 from collections.abc import Iterable
 from typing import Any
 
@@ -12,6 +13,7 @@ from xarray.core import indexing
 
 import tarn
 from tarn._array import attributes_of, numbers_of
+from tarn._lazy import MOST_IMPLICIT_BYTES
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -19,13 +21,22 @@ ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsig
 MEANING = ("units", "calendar", "positive", "grid_mapping_name")
 
 
-class LazyArray(BackendArray):
+class FileLikeArray(BackendArray):
     def __init__(self, array: tarn.Array) -> None:
         self.array = array
         self.shape = array.shape
         self.dtype = array.dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        values = self._read(key)
+        if values.nbytes > MOST_IMPLICIT_BYTES:
+            warnings.warn(
+                f"{values.nbytes >> 20} MiB of {self.array.name!r} came into Python. To compute on "
+                f"the cluster instead, open it with tarn.open_dataset()"
+            )
+        return values
+
+    def _read(self, key: indexing.ExplicitIndexer) -> Any:
         # Not through xarray's adapter, whose older versions get some reversed slices wrong.
         parts = key.tuple
         if isinstance(key, indexing.VectorizedIndexer):
@@ -57,7 +68,7 @@ def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
         raise tarn.Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
     variables[variable_name] = xr.Variable(
         array.dims,
-        indexing.LazilyIndexedArray(LazyArray(array)),
+        indexing.LazilyIndexedArray(FileLikeArray(array)),
         {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
         {"preferred_chunks": dict(zip(array.dims, array.block, strict=True))},
     )
@@ -80,6 +91,15 @@ def check_shared_attributes(parts: list[xr.Dataset]) -> None:
                         )
 
 
+def members_of(name: str) -> list[str]:
+    """The array of this name, or else those directly under it."""
+    name = name.removeprefix(SCHEME)
+    found = tarn.names(name)
+    folder = name.removesuffix("/") + "/"
+    members = [one for one in found if one.rpartition("/")[0] + "/" == folder]
+    return [name] if name in found or not members else members
+
+
 class TarnBackend(BackendEntrypoint):
     """Opens an array, or all the arrays directly under a prefix such as "era5/"."""
 
@@ -97,10 +117,6 @@ class TarnBackend(BackendEntrypoint):
         use_cftime: Any = None,
         decode_timedelta: Any = None,
     ) -> xr.Dataset:
-        name = str(filename_or_obj).removeprefix(SCHEME)
-        found = tarn.names(name)
-        folder = name.removesuffix("/") + "/"
-        members = [one for one in found if one.rpartition("/")[0] + "/" == folder]
         # Each is decoded first, as the same numbers may be different times.
         decode = functools.partial(
             xr.decode_cf,
@@ -114,7 +130,7 @@ class TarnBackend(BackendEntrypoint):
         )
         parts = [
             decode(dataset_of(tarn.open(one), one.rpartition("/")[2]))
-            for one in ([name] if name in found or not members else members)
+            for one in members_of(str(filename_or_obj))
         ]
         check_shared_attributes(parts)
         return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")

@@ -1,7 +1,7 @@
 #include <future>
 #include <mutex>
 
-#include "files/labels/stored.hpp"
+#include "files/labels/new_array.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
 #include "tarn/files.hpp"
@@ -38,40 +38,22 @@ void copy_in(const files::Series& series, const dynamic::Array& array, const Pro
   for (std::future<void>& thread : threads) thread.get();
 }
 
-void check_is_free(const std::string& name) {
-  if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
-  if (labels::find(name))
-    fail("an array of that name already exists. Choose another name, or remove it with `tarn rm`");
-}
-
 }  // namespace
 
 Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
                       const std::string& name, const Progress& progress) {
-  bool is_publishing = false;
   try {
     const files::Series series(files, variable);
     const labels::Variable& main = series.field().variable;
-    check_is_free(name);
-    const dynamic::PendingName array_name;
-    const dynamic::PendingName field_name;
-    const Attributes attributes = labels::store(series.field(), field_name.text());
-    copy_in(series, dynamic::Array::create(array_name.text(), main.type, main.extents, attributes),
-            progress);
-    labels::publish(attributes, field_name.text());
-    try {
-      is_publishing = true;
-      rename(array_name.text(), name);
-    } catch (const OutcomeUnknown&) {
-      throw;
-    } catch (const Error&) {
-      is_publishing = false;
-      labels::release(attributes);
-      throw;
-    }
+    const Attributes attributes = labels::make_array(
+        name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
+          copy_in(series, dynamic::Array::create(hidden, main.type, main.extents, stored),
+                  progress);
+        });
     return {{name, main.type, main.extents, attributes}, series.warnings()};
+  } catch (const OutcomeUnknown&) {
+    throw;
   } catch (const Error& error) {
-    if (is_publishing) throw;
     fail("cannot import \"{}\": {}. Nothing was imported", name, error.what());
   }
 }

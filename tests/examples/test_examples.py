@@ -1,5 +1,6 @@
 """Runs each example, and checks it against NumPy."""
 
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -58,6 +59,12 @@ def test_climatology(tmp_path: Path) -> None:
     np.testing.assert_allclose(exported(f"{name}-climatology", tmp_path), by_month.mean())
     xr.testing.assert_allclose(exported(f"{name}-anomaly", tmp_path), anomaly)
     assert f"{float(anomaly.max()):+.3f}" in printed
+
+    script = Path(__file__).parents[2] / "examples/climatology/anomalies.py"
+    printed = run(sys.executable, script, name)
+    smoothed = (by_month - by_month.mean()).rolling(time=3, center=True).mean()
+    xr.testing.assert_allclose(exported(f"{name}-smoothed", tmp_path), smoothed)
+    assert printed.split()[1::3] == [f"{anomaly.std():.3f}", f"{anomaly.quantile(0.99):+.3f}"]
 
 
 def test_stations() -> None:

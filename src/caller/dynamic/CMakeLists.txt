@@ -1,5 +1,5 @@
 # libtarn_dynamic.so. Its loops run in the stock worker, which finds them by this library's build ID.
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(tarn_dynamic SHARED ${sources})
 target_include_directories(tarn_dynamic PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tarn_dynamic PUBLIC tarn)

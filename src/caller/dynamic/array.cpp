@@ -3,6 +3,7 @@
 #include <random>
 
 #include "tarn/error.hpp"
+#include "tarn/step.hpp"
 
 namespace tarn::dynamic {
 namespace {
@@ -42,6 +43,16 @@ Point<kMaxRank> widened(const Shape& shape, Index fill) {
   Point<kMaxRank> wide{fill, fill, fill, fill};
   std::ranges::copy_backward(shape, wide.end());
   return wide;
+}
+
+void in_one_snapshot(const std::vector<Array>& read, const std::function<void()>& work) {
+  try {
+    step(work);
+  } catch (const Conflict&) {
+    StepOptions locks;
+    for (const Array& array : read) locks = locks | exclusive(array);
+    step(locks, work);
+  }
 }
 
 std::string unique_token() {

@@ -17,11 +17,15 @@ class Array {
                       const Attributes& attributes = {},
                       Distribution distribution = Distribution::block, const Shape& block = {});
   static Array open(const Description& description);
+  // A handle on nothing.
+  Array() = default;
 
   ElementType type() const { return type_; }
   int rank() const { return array_.domain.rank; }
   Shape extents() const { return narrowed(array_.domain.extents); }
   Shape block() const { return narrowed(array_.domain.block); }
+  Distribution distribution() const { return array_.domain.distribution; }
+  detail::Slot slot() const { return array_.slot; }
 
   void get(const Region& region, std::span<std::byte> values) const;
   void put(const Region& region, std::span<const std::byte> values) const;
@@ -42,11 +46,15 @@ class Array {
   Shape narrowed(const Point<kMaxRank>& wide) const { return {wide.end() - rank(), wide.end()}; }
 
   detail::AnyArray array_;
-  ElementType type_;
+  ElementType type_{};
 };
 
 // `shape`, with `fill` for the leading axes that it lacks.
 Point<kMaxRank> widened(const Shape& shape, Index fill);
+
+// Runs `work` as a step, and runs it again if it conflicts. The second try keeps writers out of
+// `read`, so that it can't conflict too.
+void in_one_snapshot(const std::vector<Array>& read, const std::function<void()>& work);
 
 // Text that no other call, in any process, returns.
 std::string unique_token();

@@ -1,0 +1,141 @@
+#include "native/expressions.hpp"
+
+#include <pybind11/stl.h>
+
+#include "caller/dynamic/expressions/compute.hpp"
+#include "caller/dynamic/expressions/operations.hpp"
+#include "files/labels/new_array.hpp"
+#include "native/handle.hpp"
+
+namespace tarn::python {
+namespace {
+
+namespace py = pybind11;
+using dynamic::Shape;
+
+// pybind11 can't hold a pointer to a constant.
+struct Formula {
+  dynamic::Expression expression;
+};
+
+std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& formulas) {
+  std::vector<dynamic::Expression> expressions;
+  std::ranges::transform(formulas, std::back_inserter(expressions), &Formula::expression);
+  return expressions;
+}
+
+labels::Values values_from(const py::handle& given) {
+  const auto [type, bytes] = given.cast<std::pair<std::string, py::buffer>>();
+  return {type_named(type), copy_of<std::byte>(bytes)};
+}
+
+labels::TypedAttributes attributes_from(const py::dict& given) {
+  labels::TypedAttributes attributes;
+  for (const auto& [name, value] : given) {
+    labels::Attribute& attribute = attributes[name.cast<std::string>()];
+    if (py::isinstance<py::str>(value)) {
+      attribute = value.cast<std::string>();
+    } else if (py::isinstance<py::tuple>(value)) {
+      attribute = values_from(value);
+    } else if (py::isinstance<py::list>(value)) {
+      attribute = value.cast<labels::Strings>();
+    } else {
+      attribute = labels::JsonText{value.cast<py::bytes>()};
+    }
+  }
+  return attributes;
+}
+
+using Names = std::vector<std::string>;
+using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
+
+void save(const Formula& self, const std::string& name, const Names& dimensions,
+          const py::dict& attributes, const Labels& given, const py::dict& file_attributes) {
+  labels::Field field{{name.substr(name.rfind('/') + 1), self.expression->type, dimensions,
+                       self.expression->extents, attributes_from(attributes)},
+                      {},
+                      attributes_from(file_attributes)};
+  for (const auto& [label_name, parts] : given) {
+    const auto& [axes, extents, values, own] = parts;
+    labels::Label& label = field.labels[label_name];
+    label.values = values_from(values);
+    label.variable = {label_name, label.values.type, axes, extents, attributes_from(own)};
+  }
+  run(Effect::kWrites, [=] {
+    labels::make_array(name, field, [&](const std::string& hidden, const Attributes& stored) {
+      dynamic::compute_array(self.expression, hidden, stored, stop_if_abandoned);
+      stop_if_abandoned();
+    });
+  });
+}
+
+void define_enums(py::module_& module) {
+  using enum dynamic::Fold;
+  using enum dynamic::Between;
+  py::enum_<dynamic::Fold>(module, "Fold")
+      .value("sum", kSum)
+      .value("prod", kProduct)
+      .value("mean", kMean)
+      .value("var", kVariance)
+      .value("min", kMin)
+      .value("max", kMax)
+      .value("argmin", kArgMin)
+      .value("argmax", kArgMax)
+      .value("quantile", kQuantile);
+  py::enum_<dynamic::Between>(module, "Between")
+      .value("linear", kLinear)
+      .value("lower", kLower)
+      .value("higher", kHigher)
+      .value("midpoint", kMidpoint)
+      .value("nearest", kNearest);
+}
+
+}  // namespace
+
+void define_expressions(py::module_& module) {
+  define_enums(module);
+  module.attr("operations") = dynamic::operation_names();
+  py::class_<Formula>(module, "Expression")
+      .def_property_readonly("shape", [](const Formula& self) { return self.expression->extents; })
+      .def_static(
+          "of_array",
+          [](const Handle& handle) { return Formula{dynamic::expression_of(handle.array)}; })
+      .def_static("of_values",
+                  [](const std::string& type, const Shape& extents, const py::buffer& values) {
+                    return Formula{
+                        dynamic::expression_of(type_named(type), extents, copy_of<double>(values))};
+                  })
+      .def_static(
+          "apply",
+          [](const std::string& name, const std::string& type, const std::vector<Formula>& inputs) {
+            return Formula{dynamic::apply(name, type_named(type), expressions_of(inputs))};
+          })
+      .def_static("join",
+                  [](const std::vector<Formula>& inputs, int axis) {
+                    return Formula{dynamic::join(expressions_of(inputs), axis)};
+                  })
+      .def("view",
+           [](const Formula& self, const Shape& extents,
+              const std::vector<std::tuple<Index, Shape, std::optional<py::buffer>>>& given) {
+             std::vector<dynamic::AxisMap> maps;
+             maps.reserve(given.size());
+             for (const auto& [offset, strides, table] : given)
+               maps.push_back({offset, strides, table ? copy_of<Index>(*table) : Shape{}});
+             return Formula{dynamic::view(self.expression, extents, std::move(maps))};
+           })
+      .def("reduce",
+           [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold, bool skips_nan,
+              double parameter, dynamic::Between between, const std::string& type) {
+             return Formula{dynamic::reduction(
+                 self.expression, axes, {fold, skips_nan, parameter, between}, type_named(type))};
+           })
+      .def("read",
+           [](const Formula& self, const py::buffer& out) {
+             run(Effect::kReads, [self, memory = Memory(out, true)] {
+               dynamic::compute_values(self.expression, memory.bytes(), stop_if_abandoned);
+             });
+           })
+      .def("save", save);
+}
+
+}  // namespace tarn::python

@@ -1,0 +1,136 @@
+"""xarray's objects over values that stay on the cluster."""
+
+import json
+from collections.abc import Hashable, Mapping
+from typing import Any, TypeVar
+
+import numpy as np
+import xarray as xr
+
+import tarn
+from tarn import _native
+from tarn._lazy import LazyArray, lazy
+from tarn._xarray import TarnBackend, members_of
+
+Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
+
+
+def open_dataset(name: str, **options: Any) -> xr.Dataset:
+    """Opens an array, or all those directly under a prefix, to be computed with on the cluster.
+
+    The options are those of `xarray.decode_cf`, such as `decode_times`.
+    """
+    # xarray would give a rolling window's values to these, if they are installed.
+    known = xr.get_options()
+    xr.set_options(**{key: False for key in ("use_bottleneck", "use_numbagg") if key in known})
+    dataset = TarnBackend().open_dataset(name, **options)
+    for member in members_of(name):
+        variable = dataset.variables.get(member.rpartition("/")[2])
+        if variable is None:
+            continue
+        values = lazy(tarn.open(member))
+        variable.data = values.astype(bool) if variable.dtype == bool else values
+        for key in {"units", "calendar"} & set(variable.encoding):  # Times stay numbers.
+            variable.attrs[key] = variable.encoding.pop(key)
+    return dataset
+
+
+def open_dataarray(name: str, **options: Any) -> xr.DataArray:
+    """Like `open_dataset`, for one array."""
+    return open_dataset(tarn.open(name).name, **options)[name.rpartition("/")[2]]
+
+
+def load(data: Labelled) -> Labelled:
+    """Computes a DataArray or Dataset, and returns a copy whose values are NumPy's arrays."""
+    copy = data.copy(deep=False)
+    variables = list(copy.coords.variables.values())
+    variables += [copy.variable] if isinstance(copy, xr.DataArray) else copy.variables.values()
+    for variable in variables:
+        if isinstance(variable.data, LazyArray):
+            variable.data = variable.data.read()
+    return copy
+
+
+def save(data: Labelled, name: str) -> Labelled:
+    """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
+
+    Others see all of the array or nothing. Each variable of a Dataset is saved so, in turn, under
+    the prefix `name`. Raises Error if a name is taken.
+    """
+    if isinstance(data, xr.DataArray):
+        key: Hashable = name.rpartition("/")[2]
+        _save(data.to_dataset(name=key), key, name)
+        return open_dataarray(name)
+    notes: dict[Hashable, set[Hashable]]
+    notes = {key: _notes_on(data[key]) & set(data.variables) for key in data.data_vars}
+    folder = name.removesuffix("/") + "/"
+    members = [key for key in notes if not any(key in names for names in notes.values())]
+    for key in members:
+        _check(data[key], f"{folder}{key}")
+    for key in members:
+        _save(data[[key, *notes[key]]], key, f"{folder}{key}")
+    return open_dataset(folder)
+
+
+def _notes_on(values: xr.DataArray) -> set[Hashable]:
+    """The variables that only describe this one or its coordinates, such as their bounds."""
+    return {
+        word.rstrip(":")
+        for one in (values, *values.coords.values())
+        for key in ("bounds", "climatology", "grid_mapping", "formula_terms")
+        for word in str(one.attrs.get(key, "")).split()
+    }
+
+
+def _check(values: xr.DataArray, name: str) -> None:
+    if not 1 <= values.ndim <= 4:
+        raise ValueError(
+            f"an array has from 1 to 4 axes, and {name!r} would have {values.ndim}. A single value "
+            f"can be read with float()"
+        )
+    if name in tarn.names(name):
+        raise tarn.Error(f"{name!r} already exists. Choose another name, or call tarn.remove()")
+
+
+def _save(dataset: xr.Dataset, key: Hashable, name: str) -> None:
+    """The dataset's other variables become the labels of `key`."""
+    main = dataset[key]
+    _check(main, name)
+    values = lazy(main.data)
+    attributes = dict(main.attrs)
+    if values.dtype == bool:
+        attributes["dtype"] = "bool"  # As xarray marks it in a file.
+    if others := [str(one) for one in main.coords if one not in main.dims]:
+        attributes["coordinates"] = " ".join(others)
+    coordinates = load(dataset.drop_vars(key)).variables
+    encoded, _ = xr.conventions.cf_encoder(coordinates, {})
+    labels = {str(label): _label_of(str(label), variable) for label, variable in encoded.items()}
+    dims = [str(dim) for dim in main.dims]
+    values.expression.save(name, dims, _typed(attributes), labels, _typed(dataset.attrs))
+
+
+def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
+    values = variable.values
+    if values.dtype.kind not in "iuf":
+        raise TypeError(f"the coordinate {name!r} can't be stored, as it holds {values.dtype}")
+    attributes = dict(variable.attrs)
+    if np.isnan(attributes.get("_FillValue", 0)):
+        del attributes["_FillValue"]  # xarray gives one to every variable of floats.
+    return list(map(str, variable.dims)), list(values.shape), _numbers(values), _typed(attributes)
+
+
+def _numbers(values: Any) -> "_native.Values":
+    return values.dtype.name, values.astype(values.dtype.name).tobytes()
+
+
+def _typed(attributes: Mapping[Any, Any]) -> "_native.Attributes":
+    typed: dict[str, Any] = {}
+    for name, value in attributes.items():
+        array = np.asarray(None if isinstance(value, Mapping) else value)
+        if array.dtype.kind == "U" and array.ndim <= 1:
+            typed[str(name)] = array.tolist()
+        elif array.dtype.kind in "iuf" and array.ndim <= 1:
+            typed[str(name)] = _numbers(array)
+        else:
+            typed[str(name)] = json.dumps(value, default=lambda item: item.tolist()).encode()
+    return typed

@@ -1,0 +1,230 @@
+"""LazyArray, and the protocols through which NumPy and xarray reach it."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from numpy.typing import DTypeLike, NDArray
+
+from tarn import _native
+from tarn._array import Array, unmasked
+from tarn._lazy import views
+from tarn._native import Expression
+
+MOST_IMPLICIT_BYTES = 128 << 20
+HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of them"
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+_FUNCTIONS: dict[Any, Callable[..., Any]] = {}
+
+
+def implements(*functions: Any) -> Callable[[Function], Function]:
+    """Has these functions of NumPy's call the decorated one, when they are given a LazyArray."""
+
+    def register(implementation: Function) -> Function:
+        _FUNCTIONS.update(dict.fromkeys(functions, implementation))
+        return implementation
+
+    return register
+
+
+def stored_type(dtype: np.dtype[Any]) -> str:
+    if dtype.kind not in "biuf":
+        raise TypeError(f"the cluster computes with real numbers, not {dtype}. {HOW_TO_READ}")
+    return "int8" if dtype.kind == "b" else dtype.name
+
+
+def widened(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """Floating-point arithmetic is all in float64."""
+    return np.dtype(np.float64) if dtype.kind == "f" else dtype
+
+
+def _method(function: Any) -> Callable[..., Any]:
+    return lambda *arguments, **options: function(*arguments, **options)
+
+
+class LazyArray(NDArrayOperatorsMixin):
+    """Values that the cluster will compute from its arrays, each time that they are read or saved.
+
+    It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
+    """
+
+    def __init__(self, expression: Expression, dtype: DTypeLike) -> None:
+        self.expression = expression
+        self.dtype: np.dtype[Any] = np.dtype(dtype)
+        self.shape = tuple(expression.shape)
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @property
+    def nbytes(self) -> int:
+        return self.size * self.dtype.itemsize
+
+    @property
+    def T(self) -> "LazyArray":
+        return self.transpose()
+
+    @property
+    def real(self) -> "LazyArray":
+        return self
+
+    @property
+    def imag(self) -> "LazyArray":
+        return lazy(np.zeros_like(self))
+
+    def __len__(self) -> int:
+        return len(np.broadcast_to(False, self.shape))
+
+    def __iter__(self) -> Iterator["LazyArray"]:
+        return (self[index] for index in range(len(self)))
+
+    def __repr__(self) -> str:
+        return f"<tarn.LazyArray: {self.dtype} {self.shape}, on the cluster>"
+
+    def _repr_inline_(self, max_width: int) -> str:
+        return "on the cluster"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        raise TypeError(
+            "a computation can't be pickled. Save it with tarn.save(), and pass the name"
+        )
+
+    def __copy__(self, memo: object = None) -> "LazyArray":
+        return self  # It never changes.
+
+    copy = __deepcopy__ = __copy__
+
+    def read(self) -> NDArray[Any]:
+        """Computes the values and brings them into Python, however many there are."""
+        if self.size > 0 and sum(extent > 1 for extent in self.shape) > 4:
+            return np.stack([part.read() for part in self])
+        values = np.empty(self.shape, self.dtype)
+        self.expression.read(values)
+        return values
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError("an array on a cluster can't be read without copying it")
+        if self.nbytes > MOST_IMPLICIT_BYTES:
+            raise ValueError(
+                f"this would bring {self.nbytes >> 20} MiB from the cluster into Python. Keep the "
+                f"values there with tarn.save(), or if you do want them all, call tarn.load() first"
+            )
+        return np.asarray(self.read(), dtype)
+
+    def __bool__(self) -> bool:
+        return bool(self.item())
+
+    def __float__(self) -> float:
+        return float(self.item())
+
+    def __int__(self) -> int:
+        return int(self.item())
+
+    def item(self) -> Any:
+        if self.size != 1:
+            raise ValueError(f"an array of shape {self.shape} is not a single value")
+        return self.read().item()
+
+    def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
+        if not all(issubclass(kind, (LazyArray, np.ndarray)) for kind in types):
+            return NotImplemented
+        if function not in _FUNCTIONS:
+            raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
+        options = {key: value for key, value in options.items() if value is not None}
+        return _FUNCTIONS[function](*arguments, **options)
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
+        for one in inputs:
+            if hasattr(one, "__array_ufunc__") and not isinstance(one, (LazyArray, np.ndarray)):
+                return NotImplemented
+        if "out" in options:
+            raise TypeError(
+                "a result on the cluster can't go into an array. For a += b, write a = a + b"
+            )
+        if method != "__call__" or options or ufunc.__name__ not in _native.operations:
+            raise TypeError(
+                f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
+            )
+        dtype = widened(ufunc(*map(sample_of, inputs)).dtype)
+        name = ufunc.__name__
+        if dtype.kind == "b":
+            name = {"add": "logical_or", "invert": "logical_not"}.get(name, name)
+        result = apply(name, dtype, *inputs)
+        if dtype.kind in "iu" and name in ("floor_divide", "remainder", "fmod"):
+            return apply("where", dtype, inputs[1], apply(name, float, *inputs), 0)
+        return result
+
+    def __getitem__(self, key: object) -> "LazyArray":
+        return self.viewed(*views.indexed(self.shape, key))
+
+    def __setitem__(self, key: object, value: object) -> None:
+        raise TypeError("a computation's values can't be assigned. Use where(), or tarn.open()")
+
+    def viewed(self, shape: Sequence[int], maps: Sequence["_native.AxisMap"]) -> "LazyArray":
+        return LazyArray(self.expression.view(shape, maps), self.dtype)
+
+    def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
+        if np.dtype(dtype) == self.dtype:
+            return self
+        if np.dtype(dtype).kind == "b":
+            return apply("not_equal", bool, self, 0)
+        return apply("positive", dtype, self)
+
+    def transpose(self, *axes: Any) -> "LazyArray":
+        return lazy(np.transpose(self, (axes[0] if len(axes) == 1 else axes) or None))
+
+    def reshape(self, *shape: Any) -> "LazyArray":
+        return lazy(np.reshape(self, shape[0] if len(shape) == 1 else shape))
+
+    all, any, clip = map(_method, (np.all, np.any, np.clip))
+    argmax, argmin, max, min = map(_method, (np.argmax, np.argmin, np.max, np.min))
+    mean, prod, std, sum, var = map(_method, (np.mean, np.prod, np.std, np.sum, np.var))
+    ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))
+
+
+# `a += b` makes a new array, as it does for a number.
+for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor"):
+    setattr(LazyArray, f"__i{_name}__", getattr(LazyArray, f"__{_name}__"))
+
+
+def sample_of(value: Any) -> Any:
+    """Stands in for a value, so that NumPy's own rules give the type of a result."""
+    if isinstance(value, LazyArray):
+        return np.empty(0, value.dtype)
+    return value if np.isscalar(value) else np.empty(0, np.asarray(value).dtype)
+
+
+def lazy(value: Any) -> LazyArray:
+    if isinstance(value, LazyArray):
+        return value
+    if isinstance(value, Array):
+        return LazyArray(Expression.of_array(value._handle), value.dtype)
+    given = unmasked(value)
+    distinct = given[tuple(slice(None, None if stride else 1) for stride in given.strides)]
+    values = Expression.of_values(
+        stored_type(given.dtype), distinct.shape, np.ascontiguousarray(distinct, np.float64)
+    )
+    return broadcast_to(LazyArray(values, given.dtype), given.shape)
+
+
+@implements(np.broadcast_to)
+def broadcast_to(array: Any, shape: Any, subok: bool = False) -> LazyArray:
+    array = lazy(array)
+    return array if array.shape == shape else array.viewed(*views.broadcast(array.shape, shape))
+
+
+def apply(operation: str, dtype: DTypeLike, *inputs: Any) -> LazyArray:
+    """One of the cluster's operations, on inputs that are broadcast together."""
+    arrays = [lazy(one) for one in inputs]
+    shape = np.broadcast_shapes(*(array.shape for array in arrays))
+    expressions = [broadcast_to(array, shape).expression for array in arrays]
+    return LazyArray(Expression.apply(operation, stored_type(np.dtype(dtype)), expressions), dtype)

@@ -1,0 +1,48 @@
+"""NumPy's functions of each element that are not ufuncs."""
+
+from typing import Any
+
+import numpy as np
+
+from tarn._lazy.array import LazyArray, apply, implements, lazy, sample_of
+
+
+@implements(np.where)
+def where(condition: Any, x: Any, y: Any) -> LazyArray:
+    return apply("where", np.result_type(sample_of(x), sample_of(y)), condition, x, y)
+
+
+@implements(np.clip)
+def clip(array: Any, min: Any = None, max: Any = None) -> Any:
+    array = array if min is None else np.maximum(array, min)
+    return array if max is None else np.minimum(array, max)
+
+
+@implements(np.around, np.round)
+def around(array: Any, decimals: int = 0, out: None = None) -> Any:
+    if decimals >= 0:
+        return (
+            np.rint(array * 10.0**decimals) / 10.0**decimals
+            if array.dtype.kind == "f"
+            else array
+        )
+    rounded = np.rint(array / 10.0**-decimals) * 10.0**-decimals
+    return rounded if array.dtype.kind == "f" else rounded.astype(array.dtype)
+
+
+@implements(np.isin)
+def isin(array: Any, test_elements: Any) -> Any:
+    return np.any(lazy(array)[..., None] == lazy(test_elements).ravel(), axis=-1)
+
+
+@implements(np.isclose)
+def isclose(a: Any, b: Any, rtol: float = 1e-5, atol: float = 1e-8, equal_nan: bool = False) -> Any:
+    a, b = (lazy(one).astype(float) for one in (a, b))
+    close = (abs(a - b) <= atol + rtol * abs(b)) & np.isfinite(b) | (a == b)
+    return close | np.isnan(a) & np.isnan(b) if equal_nan else close
+
+
+@implements(np.nonzero)
+def nonzero(array: LazyArray) -> Any:
+    """The result's shape depends on the values, so they are read."""
+    return np.nonzero(np.asarray(array.astype(bool)))

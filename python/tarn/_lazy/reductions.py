@@ -1,0 +1,111 @@
+"""NumPy's reductions."""
+
+import functools
+import math
+import string
+from typing import Any
+
+import numpy as np
+
+from tarn._lazy.array import LazyArray, implements, lazy, stored_type, widened
+from tarn._lazy.shapes import axes_of, expand_dims, stack, transpose
+from tarn._native import Between, Fold
+
+
+def reduce(
+    fold: Fold,
+    skips_nan: bool,
+    array: Any,
+    axis: Any = None,
+    dtype: Any = None,
+    *,
+    keepdims: bool = False,
+    ddof: float = 0,
+    between: Between = Between.linear,
+) -> LazyArray:
+    """For a quantile, `ddof` is the quantile."""
+    array = lazy(array)
+    axes = sorted(axes_of(axis, array.ndim))
+    if fold in (Fold.min, Fold.max, Fold.argmin, Fold.argmax):
+        if 0 in (array.shape[one] for one in axes):
+            raise ValueError(f"there is no {fold.name} of no values")
+        dtype = array.dtype if fold in (Fold.min, Fold.max) else np.int64
+    elif dtype is None:
+        is_total = fold in (Fold.sum, Fold.prod)
+        dtype = widened(np.empty(0, array.dtype).sum().dtype) if is_total else np.float64
+    elif np.dtype(dtype).kind != "f":
+        array = array.astype(dtype)
+    if np.dtype(dtype).kind == "b" and fold == Fold.sum:
+        fold = Fold.max
+    stored = stored_type(np.dtype(dtype))
+    result = LazyArray(array.expression.reduce(axes, fold, skips_nan, ddof, between, stored), dtype)
+    return expand_dims(result, axes) if keepdims else result
+
+
+def std(skips_nan: bool, array: Any, axis: Any = None, dtype: Any = None, **options: Any) -> Any:
+    return np.sqrt(reduce(Fold.var, skips_nan, array, axis, **options)).astype(dtype or float)
+
+
+def quantile(
+    skips_nan: bool, array: Any, q: Any, axis: Any = None, method: str = "linear", **options: Any
+) -> LazyArray:
+    if method not in Between.__members__:
+        raise ValueError(f"the cluster has only the methods {', '.join(Between.__members__)}")
+    between = Between.__members__[method]
+    results = [
+        reduce(Fold.quantile, skips_nan, array, axis, ddof=one, between=between, **options)
+        for one in np.ravel(q).tolist()
+    ]
+    return stack(results).reshape(np.shape(q) + results[0].shape)
+
+
+def median(skips_nan: bool, array: Any, axis: Any = None, **options: Any) -> LazyArray:
+    return quantile(skips_nan, array, 0.5, axis, **options)
+
+
+def percentile(skips_nan: bool, array: Any, q: Any, axis: Any = None, **options: Any) -> LazyArray:
+    return quantile(skips_nan, array, np.divide(q, 100), axis, **options)
+
+
+_BY_NAME: dict[str, Any] = {
+    **{name: functools.partial(reduce, fold) for name, fold in Fold.__members__.items()},
+    **{function.__name__: function for function in (std, quantile, median, percentile)},
+}
+for _name, _function in _BY_NAME.items():
+    implements(getattr(np, _name))(functools.partial(_function, False))
+    implements(getattr(np, "nan" + _name))(functools.partial(_function, True))
+implements(np.amin)(functools.partial(reduce, Fold.min, False))
+implements(np.amax)(functools.partial(reduce, Fold.max, False))
+
+
+@implements(np.count_nonzero)
+def count_nonzero(array: Any, axis: Any = None, **options: Any) -> Any:
+    return np.sum(array.astype(bool), axis, **options)
+
+
+implements(np.any)(lambda array, axis=None, **options: count_nonzero(array, axis, **options) > 0)
+implements(np.all)(lambda array, axis=None, **more: count_nonzero(array == 0, axis, **more) == 0)
+
+
+@implements(np.einsum)
+def einsum(subscripts: str, *operands: Any, optimize: object = False) -> LazyArray:
+    """The form that xarray's `dot` and `weighted` use, in which no operand repeats a letter."""
+    given, result = subscripts.replace(" ", "").split("->")
+    arrays = [lazy(operand) for operand in operands]
+    terms = given.split(",")
+    # Capitals take the place of the dots.
+    spare = [array.ndim - len(term.replace("...", "")) for term, array in zip(terms, arrays)]
+    capitals = string.ascii_uppercase[: max(spare)]
+    terms = [term.replace("...", capitals[len(capitals) - n :]) for term, n in zip(terms, spare)]
+    result = result.replace("...", capitals)
+    letters = list(dict.fromkeys(result + "".join(terms)))
+    factors = [
+        transpose(array, [term.index(letter) for letter in letters if letter in term])[
+            tuple(slice(None) if letter in term else None for letter in letters)
+        ]
+        for term, array in zip(terms, arrays, strict=True)
+    ]
+    product = lazy(math.prod(factors[1:], start=factors[0]))
+    return reduce(
+        Fold.sum, False, product, range(len(result), len(letters)), widened(product.dtype)
+    )

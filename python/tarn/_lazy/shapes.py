@@ -1,0 +1,118 @@
+"""NumPy's functions that move elements about."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from tarn._lazy import views
+from tarn._lazy.array import LazyArray, broadcast_to, implements, lazy, sample_of
+from tarn._native import Expression
+
+
+def axes_of(axis: Any, rank: int) -> list[int]:
+    given = range(rank) if axis is None else np.atleast_1d(axis).tolist()
+    axes = [one % rank for one in given if -rank <= one < rank]
+    if len(set(axes)) != len(given):
+        raise ValueError(f"the axes {axis} are repeated, or an array of {rank} axes lacks them")
+    return axes
+
+
+@implements(np.transpose)
+def transpose(array: LazyArray, axes: Any = None) -> LazyArray:
+    order = axes_of(axes, array.ndim)
+    return array.viewed(*views.transposed(array.shape, order[::-1] if axes is None else order))
+
+
+@implements(np.moveaxis)
+def moveaxis(array: LazyArray, source: Any, destination: Any) -> LazyArray:
+    marked = np.broadcast_to(False, range(array.ndim))
+    return transpose(array, np.moveaxis(marked, source, destination).shape)
+
+
+@implements(np.swapaxes)
+def swapaxes(array: LazyArray, axis1: int, axis2: int) -> LazyArray:
+    return transpose(array, np.broadcast_to(False, range(array.ndim)).swapaxes(axis1, axis2).shape)
+
+
+@implements(np.reshape)
+def reshape(array: LazyArray, shape: Any) -> LazyArray:
+    return array.viewed(*views.reshaped(array.shape, shape))
+
+
+@implements(np.ravel)
+def ravel(array: LazyArray) -> LazyArray:
+    return reshape(array, -1)
+
+
+@implements(np.squeeze)
+def squeeze(array: LazyArray, axis: Any = None) -> LazyArray:
+    return reshape(array, np.squeeze(np.broadcast_to(False, array.shape), axis).shape)
+
+
+@implements(np.expand_dims)
+def expand_dims(array: LazyArray, axis: Any) -> LazyArray:
+    return reshape(array, np.expand_dims(np.broadcast_to(False, array.shape), axis).shape)
+
+
+@implements(np.take)
+def take(array: Any, indices: Any, axis: int) -> LazyArray:
+    return lazy(array)[(slice(None),) * (axis % array.ndim) + (indices,)]
+
+
+@implements(np.lib.stride_tricks.sliding_window_view)
+def sliding_window_view(array: LazyArray, window_shape: Any, axis: Any = None) -> LazyArray:
+    lengths = np.atleast_1d(window_shape).tolist()
+    return array.viewed(*views.windows(array.shape, lengths, axes_of(axis, array.ndim)))
+
+
+@implements(np.concatenate)
+def concatenate(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
+    parts = [lazy(array) for array in arrays]
+    dtype = np.result_type(*{part.dtype for part in parts})
+    expressions = [part.astype(dtype).expression for part in parts]
+    return LazyArray(Expression.join(expressions, *axes_of(axis, parts[0].ndim)), dtype)
+
+
+@implements(np.stack)
+def stack(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
+    return concatenate([expand_dims(lazy(array), axis) for array in arrays], axis)
+
+
+@implements(np.pad)
+def pad(array: LazyArray, pad_width: Any, mode: str = "constant", **options: Any) -> LazyArray:
+    if mode not in ("constant", "edge", "reflect", "symmetric", "wrap") or (
+        options.pop("reflect_type", "even") != "even"
+    ):
+        raise TypeError(f"the cluster can't pad with values that it must compute, as {mode!r} does")
+    widths = np.broadcast_to(pad_width, (array.ndim, 2))
+    fills = np.broadcast_to(options.get("constant_values", 0), (array.ndim, 2))
+    for axis in np.flatnonzero(widths.any(axis=1)).tolist():
+        if mode != "constant":
+            indices: Any = np.arange(array.shape[axis])
+            array = take(array, np.pad(indices, widths[axis], mode), axis)  # type: ignore
+            continue
+        before, after = (
+            broadcast_to(fill, (*array.shape[:axis], width, *array.shape[axis + 1 :]))
+            for fill, width in zip(fills[axis].astype(array.dtype), widths[axis].tolist())
+        )
+        array = concatenate([before, array, after], axis)
+    return array
+
+
+@implements(np.full_like)
+def full_like(array: LazyArray, fill_value: Any, dtype: Any = None, shape: Any = None) -> LazyArray:
+    value = np.full((), fill_value, array.dtype if dtype is None else dtype)
+    return broadcast_to(value, array.shape if shape is None else shape)
+
+
+implements(np.zeros_like)(lambda array, **options: full_like(array, 0, **options))
+implements(np.ones_like)(lambda array, **options: full_like(array, 1, **options))
+implements(np.copy)(lambda array: array)
+implements(np.shape)(lambda array: array.shape)
+implements(np.ndim)(lambda array: array.ndim)
+
+
+@implements(np.result_type)
+def result_type(*values: Any) -> np.dtype[Any]:
+    return np.result_type(*(sample_of(v) if isinstance(v, LazyArray) else v for v in values))

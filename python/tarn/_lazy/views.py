@@ -1,0 +1,108 @@
+"""NumPy's ways to rearrange an array, each as a shape and a map for each of the array's axes."""
+
+import math
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tarn import _native
+from tarn._selection import Selection
+
+Shape: TypeAlias = tuple[int, ...]
+View: TypeAlias = tuple[Shape, list["_native.AxisMap"]]
+
+
+def along(rank: int, *axes: int, step: int = 1, first: int = 0) -> "_native.AxisMap":
+    """An index that moves with these of a view's axes."""
+    return first, [step * (axis in axes) for axis in range(rank)], None
+
+
+def listed(indices: NDArray[Any]) -> "_native.AxisMap":
+    """An index that is given for each element of a view, or for a shape that broadcasts to it."""
+    indices = indices[tuple(slice(None, None if stride else 1) for stride in indices.strides)]
+    if indices.size == 0:
+        return along(indices.ndim)
+    table = np.ascontiguousarray(indices, np.int64).reshape(indices.shape)
+    strides = [math.prod(table.shape[a + 1 :]) * (n > 1) for a, n in enumerate(table.shape)]
+    if table.size == max(table.shape, default=1):
+        steps = np.diff(table.ravel())
+        if (steps == steps[:1]).all():  # Without a table, the cluster knows more about it.
+            return int(table.flat[0]), [int(steps[0]) if one else 0 for one in strides], None
+    return 0, strides, table
+
+
+def broadcast(shape: Shape, wanted: Any) -> View:
+    result = np.broadcast_to(np.broadcast_to(False, shape), wanted).shape
+    rank, added = len(result), len(result) - len(shape)
+    return result, [along(rank, added + a, step=int(n > 1)) for a, n in enumerate(shape)]
+
+
+def transposed(shape: Shape, order: Sequence[int]) -> View:
+    result = tuple(shape[axis] for axis in order)
+    return result, [along(len(shape), order.index(axis)) for axis in range(len(shape))]
+
+
+def indexed(shape: Shape, key: object) -> View:
+    selection = Selection(key, shape)
+    result = selection.result_shape()
+    rank = len(result)
+    if math.prod(result) == 0:
+        return result, [along(rank)] * len(shape)
+    local = selection.local_by_axis()
+    arrays = [part for part in local if isinstance(part, np.ndarray)]
+    # NumPy's own rules place the result's axes. Those of a slice are told apart by their lengths.
+    marks = [axis + 2 for axis in range(len(shape))]
+    depth = max((array.ndim for array in arrays), default=0)
+    ones = np.zeros((1,) * (depth - 1) + (0,), int)
+    probe = tuple(ones if isinstance(part, np.ndarray) else part for part in selection.local)
+    lengths = np.shape(np.broadcast_to(False, marks)[probe])
+    maps = []
+    for mark, indices, part in zip(marks, selection.axes, local):
+        if isinstance(part, np.ndarray):
+            end = lengths.index(0) + 1
+            placed = (1,) * (end - part.ndim) + part.shape + (1,) * (rank - end)
+            maps.append(listed(np.asarray(indices)[part].reshape(placed)))
+        elif isinstance(part, slice):
+            assert isinstance(indices, range)
+            chosen = indices[part]
+            maps.append(along(rank, lengths.index(mark), step=chosen.step, first=chosen.start))
+        else:
+            maps.append(along(rank, first=indices[0]))
+    return result, maps
+
+
+def reshaped(shape: Shape, wanted: Any) -> View:
+    result = np.broadcast_to(False, shape).reshape(wanted).shape
+    maps = [along(len(result))] * len(shape)
+    if math.prod(shape) == 0:
+        return result, maps
+    old = [axis for axis, extent in enumerate(shape) if extent > 1]
+    new = [axis for axis, extent in enumerate(result) if extent > 1]
+    while old:  # Each turn takes the fewest axes of each shape that have as many elements.
+        merged, split = [old.pop(0)], [new.pop(0)]
+        while (size := math.prod(shape[a] for a in merged)) != math.prod(result[a] for a in split):
+            is_short = size < math.prod(result[a] for a in split)
+            (merged if is_short else split).append((old if is_short else new).pop(0))
+        strides = [
+            math.prod(result[a + 1 : split[-1] + 1]) * (a in split) for a in range(len(result))
+        ]
+        if len(merged) == 1:
+            maps[merged[0]] = 0, strides, None
+            continue
+        if size > 1 << 24:
+            raise ValueError(f"the cluster can't merge axes that have {size} elements between them")
+        for axis, table in zip(merged, np.indices([shape[a] for a in merged], np.int64)):
+            maps[axis] = 0, strides, table
+    return result, maps
+
+
+def windows(shape: Shape, lengths: Sequence[int], axes: Sequence[int]) -> View:
+    whole = np.broadcast_to(False, shape)
+    slide: Any = np.lib.stride_tricks.sliding_window_view
+    result = slide(whole, lengths, axes).shape
+    return result, [
+        along(len(result), a, *(len(shape) + k for k, b in enumerate(axes) if b % len(shape) == a))
+        for a in range(len(shape))
+    ]

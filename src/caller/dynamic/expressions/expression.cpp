@@ -1,0 +1,227 @@
+#include "caller/dynamic/expressions/expression.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "caller/dynamic/expressions/operations.hpp"
+#include "tarn/detail/pack.hpp"
+#include "tarn/error.hpp"
+
+namespace tarn::dynamic {
+namespace {
+
+using enum Node::Kind;
+
+void require(bool condition, const char* message) {
+  if (!condition) throw Error(message);
+}
+
+Expression made(Node node) {
+  require(node.rank() <= kMaxAxes, "a computation on the cluster may have at most 8 axes");
+  count_of(node.extents);
+  return std::make_shared<const Node>(std::move(node));
+}
+
+bool stays_inside(const AxisMap& map, const Shape& extents, Index limit) {
+  Index least = map.offset;
+  Index most = map.offset;
+  for (std::size_t a = 0; a < extents.size(); ++a)
+    (map.strides[a] < 0 ? least : most) += map.strides[a] * (extents[a] - 1);
+  return least >= 0 && most < (map.table.empty() ? limit : std::ssize(map.table)) &&
+         std::ranges::all_of(map.table, [&](Index index) { return index >= 0 && index < limit; });
+}
+
+// `inner`, as a map from the indices that `outer` takes. That has no tables.
+AxisMap composed(const AxisMap& inner, const std::vector<AxisMap>& outer, std::size_t rank) {
+  AxisMap map{inner.offset, Shape(rank), inner.table};
+  for (std::size_t a = 0; a < outer.size(); ++a) {
+    map.offset += inner.strides[a] * outer[a].offset;
+    for (std::size_t b = 0; b < rank; ++b) map.strides[b] += inner.strides[a] * outer[a].strides[b];
+  }
+  return map;
+}
+
+bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
+  for (std::size_t a = 0; a < maps.size(); ++a) {
+    if (maps[a].offset != 0 || !maps[a].table.empty()) return false;
+    for (std::size_t b = 0; b < extents.size(); ++b)
+      if (extents[b] != 1 && maps[a].strides[b] != (a == b ? 1 : 0)) return false;
+  }
+  return true;
+}
+
+template <class AnyNode>
+auto plain_fields(AnyNode& node) {
+  return std::tie(node.kind, node.type, node.extents, node.array, node.values, node.operation,
+                  node.axis, node.ends, node.folding);
+}
+
+using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
+
+}  // namespace
+
+Index Node::terms() const {
+  const Shape& all = inputs.front()->extents;
+  return std::accumulate(all.begin() + rank(), all.end(), Index{1}, std::multiplies());
+}
+
+Expression expression_of(const Array& array) {
+  return made({.kind = kArray, .type = array.type(), .extents = array.extents(), .array = array});
+}
+
+Expression expression_of(ElementType type, Shape extents, std::vector<double> values) {
+  require(count_of(extents) == std::ssize(values), "the values do not fit their extents");
+  return made(
+      {.kind = kValues, .type = type, .extents = std::move(extents), .values = std::move(values)});
+}
+
+Expression view(const Expression& input, Shape extents, std::vector<AxisMap> maps) {
+  require(std::ssize(maps) == input->rank(), "a view needs a map for each axis of its input");
+  for (int a = 0; a < input->rank(); ++a) {
+    require(maps[a].strides.size() == extents.size() &&
+                (count_of(extents) == 0 || stays_inside(maps[a], extents, input->extents[a])),
+            "a view reaches outside its input");
+  }
+  Expression base = input;
+  if (input->kind == kView &&
+      std::ranges::all_of(maps, [](const AxisMap& map) { return map.table.empty(); })) {
+    std::vector<AxisMap> through;
+    for (const AxisMap& inner : input->maps)
+      through.push_back(composed(inner, maps, extents.size()));
+    maps = std::move(through);
+    base = input->inputs.front();
+  }
+  if (extents == base->extents && is_identity(maps, extents)) return base;
+  return made({.kind = kView,
+               .type = base->type,
+               .extents = std::move(extents),
+               .inputs = {base},
+               .maps = std::move(maps)});
+}
+
+Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs) {
+  const int number = operation_named(operation, inputs.size());
+  Shape extents = inputs.front()->extents;
+  for (const Expression& input : inputs)
+    require(input->extents == extents, "an operation's inputs must have equal extents");
+  return made({.kind = kOperation,
+               .type = type,
+               .extents = std::move(extents),
+               .inputs = std::move(inputs),
+               .operation = number});
+}
+
+Expression join(std::vector<Expression> inputs, int axis) {
+  require(!inputs.empty() && axis >= 0 && axis < inputs.front()->rank(), "there is no such axis");
+  if (inputs.size() == 1) return inputs.front();
+  Node node{.kind = kJoin, .type = inputs[0]->type, .extents = inputs[0]->extents, .axis = axis};
+  Index end = 0;
+  for (const Expression& input : inputs) {
+    if (input->rank() == node.rank()) node.extents[axis] = input->extents[axis];
+    require(input->extents == node.extents && input->type == node.type,
+            "arrays that are joined must have one type, and equal extents along their other axes");
+    node.ends.push_back(end += input->extents[axis]);
+  }
+  node.extents[axis] = end;
+  node.inputs = std::move(inputs);
+  return made(std::move(node));
+}
+
+Expression reduction(const Expression& input, const std::vector<int>& axes, const Folding& folding,
+                     ElementType type) {
+  std::vector<int> order;
+  for (int a = 0; a < input->rank(); ++a)
+    if (std::ranges::count(axes, a) == 0) order.push_back(a);
+  const auto kept = std::ssize(order);
+  order.insert(order.end(), axes.begin(), axes.end());
+  require(std::ssize(order) == input->rank(), "an axis to reduce is repeated, or does not exist");
+  require(folding.fold != Fold::kQuantile || (folding.parameter >= 0 && folding.parameter <= 1),
+          "a quantile must be from 0 to 1");
+  Shape extents;
+  std::vector<int> places(order.size());
+  for (const int a : order) {
+    places[a] = static_cast<int>(extents.size());
+    extents.push_back(input->extents[a]);
+  }
+  return made({.kind = kReduction,
+               .type = type,
+               .extents = {extents.begin(), extents.begin() + kept},
+               .inputs = {arranged(input, extents, places)},
+               .folding = folding});
+}
+
+Expression with_inputs(const Node& node, std::vector<Expression> inputs) {
+  Node other = node;
+  other.inputs = std::move(inputs);
+  return made(std::move(other));
+}
+
+Expression arranged(const Expression& input, const Shape& extents, const std::vector<int>& axes) {
+  std::vector<AxisMap> maps(axes.size(), {.strides = Shape(extents.size())});
+  for (std::size_t a = 0; a < axes.size(); ++a)
+    if (axes[a] >= 0) maps[a].strides.at(axes[a]) = 1;
+  return view(input, extents, std::move(maps));
+}
+
+Expression reshaped(const Expression& input, const Shape& extents) {
+  std::vector<int> axes;
+  int next = 0;
+  for (const Index extent : input->extents) {
+    while (extent != 1 && extents.at(next) == 1) ++next;
+    axes.push_back(extent == 1 ? -1 : next++);
+  }
+  return arranged(input, extents, axes);
+}
+
+Expression filled(const Shape& extents, double value) {
+  return arranged(expression_of(ElementType::float64, {}, {value}), extents, {});
+}
+
+std::vector<Expression> nodes_of(const Expression& root) {
+  std::vector<Expression> nodes;
+  std::set<const Node*> seen;
+  std::vector<std::pair<Expression, std::size_t>> path{{root, 0}};
+  while (!path.empty()) {
+    auto& [node, next] = path.back();
+    if (next == node->inputs.size()) {
+      nodes.push_back(node);
+      path.pop_back();
+    } else if (const Expression& input = node->inputs[next++]; seen.insert(input.get()).second) {
+      path.emplace_back(input, 0);
+    }
+  }
+  return nodes;
+}
+
+std::vector<std::byte> pack_expression(const Expression& root) {
+  const std::vector<Expression> nodes = nodes_of(root);
+  std::vector<std::byte> bytes = detail::packed(nodes.size());
+  std::map<Expression, Index> numbers;
+  for (const Expression& node : nodes) {
+    Shape inputs;
+    for (const Expression& input : node->inputs) inputs.push_back(numbers.at(input));
+    PackedMaps maps;
+    for (const AxisMap& map : node->maps) maps.emplace_back(map.offset, map.strides, map.table);
+    std::ranges::copy(detail::packed(plain_fields(*node), inputs, maps), std::back_inserter(bytes));
+    numbers.emplace(node, std::ssize(numbers));
+  }
+  return bytes;
+}
+
+Expression unpack_expression(const std::byte*& in) {
+  std::vector<Expression> nodes;
+  for (auto left = detail::unpack<std::size_t>(in); left > 0; --left) {
+    Node node;
+    std::apply([&]<class... T>(T&... field) { ((field = detail::unpack<T>(in)), ...); },
+               plain_fields(node));
+    for (const Index input : detail::unpack<Shape>(in)) node.inputs.push_back(nodes[input]);
+    for (auto& [offset, strides, table] : detail::unpack<PackedMaps>(in))
+      node.maps.push_back({offset, std::move(strides), std::move(table)});
+    nodes.push_back(made(std::move(node)));
+  }
+  return nodes.back();
+}
+
+}  // namespace tarn::dynamic

@@ -1,0 +1,101 @@
+// Arrays that are described by a formula over other arrays, and computed only when they are stored.
+//
+// Every value is held as a double, and then rounded or wrapped to its node's type. An integer that
+// a double can't hold fails the loop.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "caller/dynamic/array.hpp"
+
+namespace tarn::dynamic {
+
+// More than an array has, as a window or a list of quantiles adds one.
+inline constexpr int kMaxAxes = 8;
+
+// Gives the index along one axis of a view's input, from an index of the view.
+struct AxisMap {
+  Index offset = 0;
+  Shape strides;  // One for each axis of the view.
+  Shape table;    // Unless it is empty, the sum is a position in it, and the index is found there.
+};
+
+enum class Fold : std::uint8_t {
+  kSum,
+  kProduct,
+  kMean,
+  kVariance,
+  kMin,
+  kMax,
+  kArgMin,
+  kArgMax,
+  kQuantile
+};
+
+// How a quantile is chosen when it lies between two values. The names are NumPy's.
+enum class Between : std::uint8_t { kLinear, kLower, kHigher, kMidpoint, kNearest };
+
+struct Folding {
+  Fold fold = Fold::kSum;
+  bool skips_nan = false;
+  double parameter = 0;  // A quantile, or what a variance takes off the count.
+  Between between = Between::kLinear;
+};
+
+struct Node;
+using Expression = std::shared_ptr<const Node>;
+
+// Made only by the functions below, which throw unless their arguments fit together.
+struct Node {
+  enum class Kind : std::uint8_t { kArray, kValues, kView, kOperation, kJoin, kReduction };
+
+  Kind kind = Kind::kValues;
+  ElementType type = ElementType::float64;
+  Shape extents;
+  std::vector<Expression> inputs;
+
+  Array array;
+  std::vector<double> values;  // In row-major order.
+  std::vector<AxisMap> maps;   // One for each axis of the input.
+  int operation = 0;
+  int axis = 0;  // Of a join,
+  Shape ends;    // and where each input ends along it.
+  // A reduction's input has its own axes, and then those that it reduces.
+  Folding folding;
+
+  int rank() const { return static_cast<int>(extents.size()); }
+  // How many values a reduction combines for each result.
+  Index terms() const;
+};
+
+Expression expression_of(const Array& array);
+Expression expression_of(ElementType type, Shape extents, std::vector<double> values);
+Expression view(const Expression& input, Shape extents, std::vector<AxisMap> maps);
+// One of operation_names(), on inputs of equal extents.
+Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs);
+Expression join(std::vector<Expression> inputs, int axis);
+// The terms of a result are combined in row-major order of `axes`.
+Expression reduction(const Expression& input, const std::vector<int>& axes, const Folding& folding,
+                     ElementType type);
+
+// The same node, over other inputs of the same extents.
+Expression with_inputs(const Node& node, std::vector<Expression> inputs);
+
+// Axis `a` of the input is axis `axes[a]` of the result, or if that is -1 is read at index 0. The
+// input is repeated along the result's other axes.
+Expression arranged(const Expression& input, const Shape& extents, const std::vector<int>& axes);
+// Adds or drops axes of extent 1.
+Expression reshaped(const Expression& input, const Shape& extents);
+Expression filled(const Shape& extents, double value);
+
+// Each distinct node once, after its inputs.
+std::vector<Expression> nodes_of(const Expression& root);
+
+// For the way to a worker.
+std::vector<std::byte> pack_expression(const Expression& root);
+Expression unpack_expression(const std::byte*& in);
+
+}  // namespace tarn::dynamic

@@ -1,0 +1,17 @@
+// The loop that stores an expression's values in an array.
+#pragma once
+
+#include <optional>
+
+#include "caller/dynamic/expressions/expression.hpp"
+
+namespace tarn::dynamic {
+
+// One of the expression's arrays that has these extents, and whose layout is worth copying.
+std::optional<Array> model_for(const Expression& expression, const Shape& extents);
+
+// `target` has the expression's extents, but for axes of extent 1. `cost` is how many nodes are
+// evaluated for each element.
+void run_loop(const Expression& expression, double cost, const Array& target);
+
+}  // namespace tarn::dynamic

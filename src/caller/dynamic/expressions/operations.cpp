@@ -1,0 +1,197 @@
+#include "caller/dynamic/expressions/operations.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "tarn/error.hpp"
+
+namespace tarn::dynamic {
+namespace {
+
+struct Operation {
+  std::string_view name;
+  std::size_t inputs = 0;
+  void (*run)(std::span<double> values, const double* second, const double* third) = nullptr;
+};
+
+template <class Function>
+constexpr Operation operation(std::string_view name, Function /*function*/) {
+  constexpr std::size_t kInputs = std::is_invocable_v<Function, double>           ? 1
+                                  : std::is_invocable_v<Function, double, double> ? 2
+                                                                                  : 3;
+  return {name, kInputs, [](std::span<double> values, const double* second, const double* third) {
+            for (std::size_t n = 0; n < values.size(); ++n) {
+              if constexpr (kInputs == 1) values[n] = Function{}(values[n]);
+              if constexpr (kInputs == 2) values[n] = Function{}(values[n], second[n]);
+              if constexpr (kInputs == 3) values[n] = Function{}(values[n], second[n], third[n]);
+            }
+          }};
+}
+
+// It has the sign of the divisor.
+double floor_remainder(double a, double b) {
+  const double rest = std::fmod(a, b);
+  if (rest == 0) return std::copysign(0.0, b);
+  return (rest < 0) != (b < 0) ? rest + b : rest;
+}
+
+// Not floor(a / b), which is 1 too high where the quotient rounds up to an integer.
+double floor_quotient(double a, double b) {
+  if (b == 0) return a / b;
+  const double rest = std::fmod(a, b);
+  return std::round((a - rest) / b) - (rest != 0 && (rest < 0) != (b < 0) ? 1 : 0);
+}
+
+// The double halfway from `low` to `high`, if all doubles are counted off in order.
+double halfway(double low, double high) {
+  const auto flipped = [](Index bits) { return bits < 0 ? bits ^ INT64_MAX : bits; };
+  const Index a = flipped(std::bit_cast<Index>(low));
+  const Index b = flipped(std::bit_cast<Index>(high));
+  return std::bit_cast<double>(flipped((a & b) + ((a ^ b) >> 1)));
+}
+
+constexpr double kDegree = std::numbers::pi / 180;
+constexpr double kRadian = 180 / std::numbers::pi;
+
+constexpr std::array kOperations{
+    operation("positive", [](double a) { return a; }),
+    operation("negative", [](double a) { return -a; }),
+    operation("absolute", [](double a) { return std::abs(a); }),
+    operation("fabs", [](double a) { return std::abs(a); }),
+    operation("sign", [](double a) { return a > 0 ? 1 : (a < 0 ? -1 : a + 0.0); }),
+    operation("square", [](double a) { return a * a; }),
+    operation("reciprocal", [](double a) { return 1 / a; }),
+    operation("sqrt", [](double a) { return std::sqrt(a); }),
+    operation("cbrt", [](double a) { return std::cbrt(a); }),
+    operation("exp", [](double a) { return std::exp(a); }),
+    operation("exp2", [](double a) { return std::exp2(a); }),
+    operation("expm1", [](double a) { return std::expm1(a); }),
+    operation("log", [](double a) { return std::log(a); }),
+    operation("log2", [](double a) { return std::log2(a); }),
+    operation("log10", [](double a) { return std::log10(a); }),
+    operation("log1p", [](double a) { return std::log1p(a); }),
+    operation("sin", [](double a) { return std::sin(a); }),
+    operation("cos", [](double a) { return std::cos(a); }),
+    operation("tan", [](double a) { return std::tan(a); }),
+    operation("arcsin", [](double a) { return std::asin(a); }),
+    operation("arccos", [](double a) { return std::acos(a); }),
+    operation("arctan", [](double a) { return std::atan(a); }),
+    operation("sinh", [](double a) { return std::sinh(a); }),
+    operation("cosh", [](double a) { return std::cosh(a); }),
+    operation("tanh", [](double a) { return std::tanh(a); }),
+    operation("arcsinh", [](double a) { return std::asinh(a); }),
+    operation("arccosh", [](double a) { return std::acosh(a); }),
+    operation("arctanh", [](double a) { return std::atanh(a); }),
+    operation("deg2rad", [](double a) { return a * kDegree; }),
+    operation("radians", [](double a) { return a * kDegree; }),
+    operation("rad2deg", [](double a) { return a * kRadian; }),
+    operation("degrees", [](double a) { return a * kRadian; }),
+    operation("floor", [](double a) { return std::floor(a); }),
+    operation("ceil", [](double a) { return std::ceil(a); }),
+    operation("trunc", [](double a) { return std::trunc(a); }),
+    operation("rint", [](double a) { return std::rint(a); }),
+    operation("isnan", [](double a) { return std::isnan(a); }),
+    operation("isinf", [](double a) { return std::isinf(a); }),
+    operation("isfinite", [](double a) { return std::isfinite(a); }),
+    operation("logical_not", [](double a) { return a == 0; }),
+    operation("add", [](double a, double b) { return a + b; }),
+    operation("subtract", [](double a, double b) { return a - b; }),
+    operation("multiply", [](double a, double b) { return a * b; }),
+    operation("divide", [](double a, double b) { return a / b; }),
+    operation("floor_divide", [](double a, double b) { return floor_quotient(a, b); }),
+    operation("remainder", [](double a, double b) { return floor_remainder(a, b); }),
+    operation("fmod", [](double a, double b) { return std::fmod(a, b); }),
+    operation("power", [](double a, double b) { return b == 2 ? a * a : std::pow(a, b); }),
+    operation("hypot", [](double a, double b) { return std::hypot(a, b); }),
+    operation("arctan2", [](double a, double b) { return std::atan2(a, b); }),
+    operation("copysign", [](double a, double b) { return std::copysign(a, b); }),
+    operation("minimum", [](double a, double b) { return a < b || std::isnan(a) ? a : b; }),
+    operation("maximum", [](double a, double b) { return a > b || std::isnan(a) ? a : b; }),
+    operation("fmin", [](double a, double b) { return std::fmin(a, b); }),
+    operation("fmax", [](double a, double b) { return std::fmax(a, b); }),
+    operation("equal", [](double a, double b) { return a == b; }),
+    operation("not_equal", [](double a, double b) { return a != b; }),
+    operation("less", [](double a, double b) { return a < b; }),
+    operation("less_equal", [](double a, double b) { return a <= b; }),
+    operation("greater", [](double a, double b) { return a > b; }),
+    operation("greater_equal", [](double a, double b) { return a >= b; }),
+    operation("logical_and", [](double a, double b) { return a != 0 && b != 0; }),
+    operation("logical_or", [](double a, double b) { return a != 0 || b != 0; }),
+    operation("logical_xor", [](double a, double b) { return (a != 0) != (b != 0); }),
+    operation("bitwise_and", [](double a, double b) { return double(Index(a) & Index(b)); }),
+    operation("bitwise_or", [](double a, double b) { return double(Index(a) | Index(b)); }),
+    operation("bitwise_xor", [](double a, double b) { return double(Index(a) ^ Index(b)); }),
+    operation("invert", [](double a) { return -1 - a; }),
+    operation("where", [](double is_so, double a, double b) { return is_so != 0 ? a : b; }),
+    // These are not NumPy's. They find the quantiles of very many values.
+    operation("halfway", [](double a, double b) { return halfway(a, b); }),
+    operation("quantile_place", [](double n, double q,
+                                   double way) { return quantile_place(n, q, Between(int(way))); }),
+    operation("interpolate", [](double a, double b, double t) { return interpolate(a, b, t); }),
+};
+
+[[noreturn, gnu::noinline]] void refuse_integer(double value) {
+  throw Error("a computation on the cluster holds integers only below 2^53, and one came to " +
+              std::to_string(value) + ". Convert to float64 first");
+}
+
+}  // namespace
+
+std::vector<std::string> operation_names() {
+  std::vector<std::string> names;
+  names.reserve(kOperations.size());
+  for (const Operation& known : kOperations) names.emplace_back(known.name);
+  return names;
+}
+
+int operation_named(std::string_view name, std::size_t inputs) {
+  const auto* found = std::ranges::find(kOperations, name, &Operation::name);
+  if (found == kOperations.end() || found->inputs != inputs)
+    throw Error("there is no operation " + std::string(name) + " with so many inputs");
+  return static_cast<int>(found - kOperations.begin());
+}
+
+void operate(int operation, ElementType type, std::span<double> values, const double* second,
+             const double* third) {
+  kOperations[operation].run(values, second, third);
+  convert(type, values);
+}
+
+void convert(ElementType type, std::span<double> values) {
+  if (type == ElementType::float64) return;
+  with_element_type(type, [&]<class T>(T) {
+    for (double& value : values) {
+      if constexpr (std::is_integral_v<T>) {
+        constexpr double kLeast = std::is_same_v<T, std::uint64_t> ? -1 : -0x1p53;
+        if (!(value > kLeast && value < 0x1p53)) refuse_integer(value);
+        value = static_cast<double>(static_cast<T>(static_cast<Index>(value)));
+      } else {
+        value = static_cast<T>(value);
+      }
+    }
+  });
+}
+
+double quantile_place(double count, double quantile, Between between) {
+  const double place = (count - 1) * quantile;
+  switch (between) {
+    case Between::kLower:
+      return std::floor(place);
+    case Between::kHigher:
+      return std::ceil(place);
+    case Between::kMidpoint:
+      return (std::floor(place) + std::ceil(place)) / 2;
+    case Between::kNearest:
+      return std::rint(place);
+    default:
+      return place;
+  }
+}
+
+double interpolate(double low, double high, double share) {
+  if (share == 0) return low;
+  return share < 0.5 ? low + (high - low) * share : high - (high - low) * (1 - share);
+}
+
+}  // namespace tarn::dynamic

@@ -1,0 +1,212 @@
+"""xarray's operations on the cluster, each compared with xarray's own in float64."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+import tarn
+import xarray as xr
+from conftest import TARN, imported, new_name, run
+
+Operation = Callable[[Any], Any]
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+def on_cluster(values: Any, **layout: Any) -> Any:
+    array = tarn.create(new_name(), values.shape, values.dtype, **layout)
+    array[...] = values
+    return tarn.open_dataarray(array.name)
+
+
+@pytest.fixture(scope="module")
+def fields(tmp_path_factory: pytest.TempPathFactory) -> tuple[xr.DataArray, xr.DataArray]:
+    """One field, on the cluster and in float64. It has gaps, land, and blocks on every node."""
+    random = np.random.default_rng(17)
+    values = random.normal(280, 9, (150, 41, 70)).astype("f4")
+    values[random.random(values.shape) < 0.05] = values[:, 3:5, 60:] = np.nan
+    time = pd.date_range("2001-01-03", periods=160, freq="7D").delete(range(20, 30))
+    coords = {"time": time, "lat": np.linspace(80, -80, 41), "lon": np.arange(70) * 5.0, "z": 2.0}
+    path = tmp_path_factory.mktemp("field") / "in.nc"
+    xr.DataArray(values, coords, ["time", "lat", "lon"], "v", {"units": "K"}).to_netcdf(path)
+    return tarn.open_dataarray(imported(path)), xr.load_dataarray(path).astype("f8")
+
+
+def check(result: Any, expected: Any) -> None:
+    assert isinstance(result.data, tarn.LazyArray)
+    found = tarn.load(result)
+    assert found.dtype.kind == expected.dtype.kind
+    xr.testing.assert_allclose(found, expected, rtol=1e-12, atol=0)
+
+
+def anomalies(a: Any) -> Any:
+    return a.groupby("time.month") - a.groupby("time.month").mean()
+
+
+def in_place(a: Any) -> Any:
+    b = a.copy()
+    b -= 3
+    return a * b
+
+
+def iterated(a: Any) -> Any:
+    """As a tree, this would have 2^60 nodes."""
+    a = a[:2]
+    for _ in range(60):
+        a = a + a / 7
+    return a
+
+
+STATIONS = xr.DataArray([29, 0, 7, 7], dims="station")
+OPERATIONS: dict[str, Operation] = {
+    "arithmetic": lambda a: ((a - 273.15) * 1.8 + 32 / a**2) * abs(-a) ** 0.3,
+    "functions": lambda a: np.hypot(np.log(a), np.sqrt(a)) + np.exp(a / 100) * np.cos(a.lat / 60),
+    "remainders": lambda a: (a - 280) // 0.7 + (a - 280) % -3 + a.round(1),
+    "logic": lambda a: (a > 280) & ~(a >= 285.1) | a.isnull() ^ a.lon.isin([5, 15]),
+    "integers": lambda a: a.fillna(0).astype("i2") * 200 // a.count("time").astype("i2"),
+    "in place": in_place,
+    "iterated": iterated,
+    "large operand": lambda a: a * np.arange(a.size).reshape(a.shape),
+    "where": lambda a: a.where(a > 275).where(a.lat < 30, -1).clip(0, 290),
+    "where, dropping": lambda a: a.where((a > 313) & (a.lon < 100), drop=True),
+    "choice": lambda a: xr.where(a > a.mean("lon"), a, a.max("time")).fillna(a.min()),
+    "selection": lambda a: a.sel(time="2002", lat=slice(40, -3))[::-2, [4, 1, 1], 3:].T,
+    "box": lambda a: a[4:9, 7, 30:],
+    "points": lambda a: (a * 2).isel(time=STATIONS, lon=STATIONS),
+    "points in the middle": lambda a: a.isel(lat=STATIONS, lon=STATIONS),
+    "nothing": lambda a: a[:0].sum("time") + a[:, :0].mean("lat"),
+    "reindexing": lambda a: a.reindex(lat=[80, 1, -80]) + a.sortby("lat")[:, 1:],
+    "shifts": lambda a: a.diff("time") + a.shift(lon=-3) * a.roll(lat=5),
+    "padding": lambda a: a.pad(lon=2, mode="wrap").pad(time=(1, 0)).drop_vars("time"),
+    "joins": lambda a: xr.concat([a[:3], a[-2:] + 1], "time").stack(cell=["lat", "lon"]),
+    "reductions": lambda a: a.sum("time") + a.mean("lat") + a.max("lon") + a.count(["lat", "lon"]),
+    "not skipping": lambda a: a.sum("lat", skipna=False) + a.min("lat", skipna=False),
+    "products": lambda a: (a / 280).prod("time") + a.sum("time", min_count=143),
+    "any and all": lambda a: (a > 300).any("time") ^ (a > 255).all("lat"),
+    "std": lambda a: a.std("time") + a.var("lon", ddof=1) + a[:1].std("time", ddof=1).fillna(5),
+    "places": lambda a: a.fillna(0).argmax("time") + a.argmin("lat"),
+    "weighted": lambda a: a.weighted(np.cos(np.deg2rad(a.lat))).mean(["lat", "lon"]),
+    "quantiles": lambda a: a[:, :8].quantile([0, 0.1, 0.95, 1], "time"),
+    "quantile of all": lambda a: a.quantile(0.99) + a.median(["lat", "lon"]),
+    "quantile methods": lambda a: sum(
+        a[:, 5:9].quantile(0.3, "lon", method=method, skipna=False)
+        for method in ("lower", "higher", "midpoint", "nearest")
+    ),
+    "long reductions": lambda a: a.mean() + a.std(ddof=1) + a.sum() / a.count() + a.max(),
+    "long axis": lambda a: a.stack(all=["time", "lon"]).pad(all=9000, mode="wrap").var("all"),
+    "climatology": lambda a: a.groupby("time.month").mean(),
+    "seasons": lambda a: a.groupby("time.season").std("time"),
+    "grouped quantile": lambda a: a[:, :4].groupby("time.year").quantile(0.9),
+    "grouped map": lambda a: a.groupby("time.year").map(lambda year: year / year.mean("time")),
+    "bins": lambda a: a.groupby_bins("lat", [-90, -20, 20, 90]).mean(),
+    "anomalies": anomalies,
+    "spread of anomalies": lambda a: anomalies(a).std("time"),
+    "resample": lambda a: a.resample(time="MS").mean(),
+    "resample, counting": lambda a: (a > 285).resample(time="QS-DEC").sum(),
+    "upsample": lambda a: a[:5].resample(time="1D").ffill(),
+    "rolling": lambda a: a.rolling(time=9, center=True, min_periods=6).mean(),
+    "rolling std": lambda a: a[:40].rolling(time=4).std() + a[:40].rolling(lon=3).max(),
+    "rolling in two axes": lambda a: a[:9].rolling(lat=3, lon=2, min_periods=1).mean(),
+    "rolling anomalies": lambda a: abs(anomalies(a)).rolling(time=5, min_periods=1).mean(),
+    "windows": lambda a: a[:6].rolling(time=2, lon=2).construct(time="s", lon="t"),
+    "coarsen": lambda a: a.coarsen(lat=4, lon=7, boundary="pad").mean(),
+}
+
+
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_an_operation(fields: tuple[Any, Any], name: str) -> None:
+    field, model = fields
+    with xr.set_options(use_flox=False):
+        expected = OPERATIONS[name](model)
+    check(OPERATIONS[name](field), expected)
+
+
+def test_indexing_is_numpys() -> None:
+    model = np.arange(360).reshape(3, 4, 5, 6)
+    array = on_cluster(model).data
+    rows, mask = np.array([[2], [0]]), np.array([True, False, True, True])
+    keys = [
+        np.s_[None, 1, ..., ::-4, None],
+        np.s_[rows, :, [1, 4, 2]],
+        np.s_[:, rows, [1, 4, 2], 1:],
+        np.s_[1, :, [3, 3], None],
+        np.s_[..., mask, 0, -1],
+        np.s_[model[..., 0] % 7 == 0],
+        np.s_[2, 3, 4, 5],
+    ]
+    for key in keys:
+        assert array[key].shape == model[key].shape
+        np.testing.assert_array_equal(np.asarray(array[key]), model[key])
+    for shape in [(12, 30), (2, 1, 6, 3, 10), (-1,)]:
+        np.testing.assert_array_equal(np.asarray(array.T.reshape(shape)), model.T.reshape(shape))
+
+
+@pytest.mark.parametrize("distribution", ["block", "block_cyclic", "cyclic"])
+def test_the_layout_changes_no_bit(distribution: str) -> None:
+    values = np.random.default_rng(2).normal(size=(20000, 3))
+    block = () if distribution == "cyclic" else (700, 2)
+    first, other = on_cluster(values), on_cluster(values, distribution=distribution, block=block)
+    assert np.array_equal(*((a - a.mean("dim_0")).values for a in (first, other)))
+
+
+def test_a_quantile_of_more_than_one_thread_holds() -> None:
+    values = np.random.default_rng(3).normal(size=(2050, 2050)).astype("f4")
+    values[0, :3] = np.nan, -np.inf, np.inf
+    found = float(on_cluster(values).quantile(0.123))
+    assert found == np.nanquantile(values.astype("f8"), 0.123)
+
+
+def test_a_result_is_saved_with_its_coordinates(fields: tuple[Any, Any], tmp_path: Path) -> None:
+    field, model = fields
+    attributes = {"units": "K", "range": np.array([1, 2], "i2"), "notes": ["a", "b"]}
+    name = new_name()
+    saved = tarn.save(anomalies(field).assign_attrs(attributes), name)
+    check(saved, anomalies(model))
+    run(TARN, "export", name, tmp_path / "out.nc")
+    xr.testing.assert_identical(xr.load_dataarray(tmp_path / "out.nc"), tarn.load(saved))
+    np.testing.assert_equal(saved.attrs, attributes)
+    with pytest.raises(tarn.Error, match="exists"):
+        tarn.save(field, name)
+    with pytest.raises(ValueError, match="float"):
+        tarn.save(field.mean(), new_name())
+
+
+def test_a_dataset(fields: tuple[Any, Any], tmp_path: Path) -> None:
+    def summary(a: Any) -> Any:
+        both = xr.Dataset({"t": a, "u": a[:, 0].drop_vars("lat") / 2}).resample(time="YS").mean()
+        return both.assign(hot=both.t > 281).assign_attrs(title="Years")
+
+    saved = tarn.save(summary(fields[0]), new_name())
+    assert saved.title == "Years"
+    for name, expected in summary(fields[1]).items():
+        check(saved[name], expected)
+    (saved * 2).to_netcdf(tmp_path / "out.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc"), tarn.load(saved * 2))
+
+
+def test_nothing_large_is_read_unasked() -> None:
+    array = tarn.create(new_name(), (10**4, 10**4, 10**4), dims=["t", "y", "x"])  # 8 TB.
+    array[5, 9999, 7] = 3
+    vast = tarn.open_dataarray(array.name)
+    result = (vast + 1).rolling(t=2).mean()
+    assert "on the cluster" in repr(result) + result._repr_html_()
+    assert float(result[6, -1, 7]) == 2.5
+    with pytest.raises(ValueError, match="tarn.load"):
+        result.values
+    with pytest.raises(TypeError, match="cumsum does not run on the cluster"):
+        vast[:2, :2, :2].cumsum("t")
+    with pytest.raises(TypeError, match="assigned"):
+        vast[0] = 1
+    assert tarn.load(vast[0, :1700]).values.nbytes > 128 << 20
+    with pytest.warns(UserWarning, match="tarn.open_dataset"):
+        xr.open_dataarray(array.name, engine="tarn")[0, :1700].mean()
+
+
+def test_no_digit_of_an_integer_is_lost() -> None:
+    array = on_cluster(np.array([3, 2**53 + 1]))
+    assert list(array.values) == [3, 2**53 + 1]
+    for result in (array + 1, array[:1] * 2**52, (array[:1] * np.nan).astype(int)):
+        with pytest.raises(tarn.Error, match="integers only below"):
+            result.values
