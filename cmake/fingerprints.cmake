@@ -54,7 +54,8 @@ while(unread)
 endwhile()
 
 # What processes must agree on though no message says it: frames, and where each block lies.
-file(GLOB conventions ${SOURCE}/src/net/fram*.?pp ${SOURCE}/src/base/layout/layout.?pp)
+file(GLOB conventions ${SOURCE}/src/net/fram*.?pp ${SOURCE}/src/base/layout/layout.?pp
+     ${SOURCE}/src/base/layout/dealer.?pp)
 
 fingerprint(INTERFACE ${interface})
 fingerprint(PROTOCOL ${interface} ${protocol} ${conventions})

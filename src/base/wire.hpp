@@ -2,6 +2,8 @@
 //
 // A struct lists its fields with TARN_FIELDS. Changing the fields of a stored struct, or the order
 // of a stored variant's alternatives, changes a stored format and needs a new format version.
+// A struct that a later format added as a field says so with `kSinceFormat`. Reading an earlier
+// format leaves it as it was made.
 #pragma once
 
 #include <algorithm>
@@ -101,12 +103,17 @@ class Reader {
 
   bool ok() const { return ok_; }
   std::size_t remaining() const { return input_.size() - position_; }
+  // Says which stored format the rest of the input has. By default it is the latest.
+  void set_format(std::uint32_t format) { format_ = format; }
 
   template <class T>
   void get(T& value) {
     if constexpr (Number<T>) {
       take(&value, sizeof value);
     } else if constexpr (Record<T>) {
+      if constexpr (requires { T::kSinceFormat; }) {
+        if (format_ < T::kSinceFormat) return;
+      }
       auto fields = value.fields();
       get(fields);
     } else if constexpr (Tuple<T>) {
@@ -163,6 +170,7 @@ class Reader {
 
   Buffer input_;
   std::size_t position_ = 0;
+  std::uint32_t format_ = UINT32_MAX;
   bool ok_ = true;
 };
 

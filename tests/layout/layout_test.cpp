@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/layout/overlap.hpp"
+#include "layout/listed_blocks.hpp"
 
 namespace tarn::layout {
 namespace {
@@ -47,9 +48,9 @@ TEST_F(RandomLayout, GroupsShareOutEveryIndexOnce) {
     const Layout layout = next_layout();
     std::vector<int> visits(layout.size());
     for (const GroupId group : layout.groups()) {
-      const auto [grid, begin, count, listed] = layout.blocks_of(group);
-      for (Index k = begin; k < begin + count; ++k) {
-        const BlockNumber block = layout.block_at(grid.at(k));
+      const std::vector<BlockNumber> blocks = listed_blocks(layout, group);
+      ASSERT_FALSE(blocks.empty());
+      for (const BlockNumber block : blocks) {
         ASSERT_EQ(layout.group_of(block), group);
         const Lattice indices = layout.indices_of(block);
         for (Index position = 0; position < indices.size(); ++position) {
@@ -63,6 +64,21 @@ TEST_F(RandomLayout, GroupsShareOutEveryIndexOnce) {
       }
     }
     ASSERT_EQ(std::ranges::count(visits, 1), layout.size());
+  }
+}
+
+TEST_F(RandomLayout, TheBlocksAroundOneAreThoseOfItsGroupInOrder) {
+  for (int round = 0; round < 100; ++round) {
+    SCOPED_TRACE(round);
+    const Layout layout = next_layout();
+    for (const GroupId group : layout.groups()) {
+      const std::vector<BlockNumber> all = listed_blocks(layout, group);
+      for (Index k = 0; k < std::ssize(all); k += 1 + k / 8) {
+        const std::vector expected(all.begin() + std::max<Index>(k - 1, 0),
+                                   all.begin() + std::min(k + 4, std::ssize(all)));
+        ASSERT_EQ(layout.blocks_around(all[k], 1, 3), expected);
+      }
+    }
   }
 }
 
@@ -107,7 +123,7 @@ TEST(Layout, GivesNoGroupMuchMoreThanItsShare) {
   const Layout layout(*plan({2, Distribution::block, {1, 1, 20'000, 40'000}}, 16, 2));
   ASSERT_EQ(layout.groups().size(), 32);
   for (const GroupId group : layout.groups())
-    EXPECT_LT(layout.blocks_of(group).count * 32.0 / layout.block_count(), 1.15);
+    EXPECT_LT(listed_blocks(layout, group).size() * 32.0 / layout.block_count(), 1.15);
 }
 
 }  // namespace

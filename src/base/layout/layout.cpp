@@ -16,9 +16,22 @@ Layout::Layout(const catalog::LayoutSpec& spec) : spec_(spec) {
                 .block_extent = detail::Divisor::of(spec.block[a]),
                 .block_stride = static_cast<std::uint32_t>(block_stride),
                 .element_stride = static_cast<std::uint32_t>(element_stride)};
+    block_strides_[a] = detail::Divisor::of(std::max<Index>(block_stride, 1));
     block_stride *= blocks_[a];
     element_stride *= spec.block[a];
   }
+  if (spec.deal.exists()) dealer_.emplace(spec, blocks_);
+}
+
+Point4 Layout::coordinates_of(BlockNumber block) const {
+  Point4 at{};
+  auto rest = static_cast<Index>(block);
+  for (int a = 0; a < kMaxRank - 1; ++a) {
+    at[a] = static_cast<Index>(block_strides_[a].divide(rest));
+    rest -= at[a] * axes_[a].block_stride;
+  }
+  at[kMaxRank - 1] = rest;
+  return at;
 }
 
 codec::BlockShape Layout::block_shape(ElementType type) const {
@@ -89,9 +102,13 @@ Lattice Layout::blocks_of_share(const Point4& share) const {
   return blocks;
 }
 
-// A share's blocks are dealt to its groups in equal row-major runs.
 GroupId Layout::group_of(BlockNumber block) const {
   const Point4 at = coordinates_of(block);
+  return dealer_ ? dealer_->group_of(at) : group_in_grid(at);
+}
+
+// A share's blocks go to its groups in equal row-major runs.
+GroupId Layout::group_in_grid(const Point4& at) const {
   Point4 share{};
   for (int a = 0; a < kMaxRank; ++a)
     share[a] = spec_.distribution == Distribution::block ? at[a] * spec_.grid[a] / blocks_[a]
@@ -108,7 +125,7 @@ GroupId Layout::group_of(BlockNumber block) const {
                               position * spec_.groups_per_share / blocks.size());
 }
 
-detail::Stretch Layout::blocks_of(GroupId group) const {
+detail::Stretch Layout::blocks_in_grid(GroupId group) const {
   const Lattice grid{.count = spec_.grid};
   const Index share = number(group) / spec_.groups_per_share;
   const Index share_number = (share + spec_.shares - spec_.first_share) % spec_.shares;
@@ -119,10 +136,77 @@ detail::Stretch Layout::blocks_of(GroupId group) const {
   return {blocks, begin, divide_up((part + 1) * blocks.size(), spec_.groups_per_share) - begin};
 }
 
+std::vector<detail::Stretch> Layout::blocks_of(GroupId group) const {
+  return blocks_of(group, 0, dealer_ ? dealer_->rounds() : 1);
+}
+
+std::vector<detail::Stretch> Layout::blocks_of(GroupId group, Index first_round,
+                                               Index end_round) const {
+  if (!dealer_) {
+    const detail::Stretch blocks = blocks_in_grid(group);
+    return blocks.count > 0 ? std::vector{blocks} : std::vector<detail::Stretch>{};
+  }
+  std::vector<Lattice> boxes;
+  for (Index round = first_round; round < end_round; ++round)
+    dealer_->add_boxes(group, round, boxes);
+  std::vector<detail::Stretch> stretches;
+  stretches.reserve(boxes.size());
+  for (const Lattice& box : boxes) stretches.push_back({box, 0, box.size()});
+  return stretches;
+}
+
+// It looks no further than the rounds on either side.
+std::vector<BlockNumber> Layout::blocks_around(BlockNumber block, Index before, Index after) const {
+  const Point4 at = coordinates_of(block);
+  const Index round = dealer_ ? dealer_->round_of(at) : 0;
+  const auto stretches = blocks_of(group_of(block), std::max<Index>(round - 1, 0), round + 2);
+  Index place = 0;
+  for (const detail::Stretch& stretch : stretches) {
+    const Lattice& box = stretch.lattice;
+    Index position = 0;
+    bool inside = true;
+    for (int a = 0; a < kMaxRank; ++a) {
+      const Index steps = (at[a] - box.first[a]) / box.step[a];
+      inside &= steps >= 0 && steps < box.count[a];
+      position = position * box.count[a] + steps;
+    }
+    place += inside ? position - stretch.begin : stretch.count;
+    if (inside) break;
+  }
+  std::vector<BlockNumber> blocks;
+  for (const detail::Stretch& stretch : stretches) {
+    const Index end = std::min(place + after + 1, stretch.count);
+    for (Index k = std::max<Index>(place - before, 0); k < end; ++k)
+      blocks.push_back(block_at(stretch.at(k)));
+    place -= stretch.count;
+  }
+  return blocks;
+}
+
+Point4 Layout::box_extents() const {
+  const catalog::Deal& deal = spec_.deal;
+  Point4 box = spec_.block;
+  Index bricks = divide_up(deal.run, Lattice{.count = deal.brick}.size());
+  for (int a = kMaxRank - 1; a >= 0; --a) {
+    if (!dealer_) {
+      if (spec_.distribution == Distribution::block || spec_.grid[a] == 1)
+        box[a] *= divide_up(blocks_[a], spec_.grid[a]);
+    } else if (deal.cell[a] == 0) {
+      box[a] *= blocks_[a];
+    } else {
+      box[a] *= deal.cell[a] * deal.brick[a] * bricks;
+      bricks = divide_up(bricks, divide_up(deal.cells[a], deal.brick[a]));
+    }
+    box[a] = std::min(box[a], spec_.extents[a]);
+  }
+  return box;
+}
+
 std::vector<GroupId> Layout::groups() const {
+  const bool all = dealer_ && dealer_->fills_all_groups();
   std::vector<GroupId> groups;
   for (std::uint32_t group = 0; group < spec_.shares * spec_.groups_per_share; ++group)
-    if (blocks_of(GroupId{group}).count > 0) groups.push_back(GroupId{group});
+    if (all || !blocks_of(GroupId{group}).empty()) groups.push_back(GroupId{group});
   return groups;
 }
 

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/codec/codec.hpp"
+#include "base/layout/dealer.hpp"
 #include "base/status.hpp"
 #include "store/catalog/records.hpp"
 #include "tarn/detail/kernel.hpp"
@@ -23,10 +26,17 @@ struct Place {
   std::uint32_t offset = 0;
 };
 
-// Chooses the block shape, unless the domain does, and the grid of shares. kInvalid for a domain
-// that is negative or too large.
+// Chooses the block shape, unless the domain does, and how blocks go to shares. The result is laid
+// out like the largest of `others` whose axes the domain has, if that is no smaller than the
+// domain. kInvalid for a domain that is negative or too large.
 Result<catalog::LayoutSpec> plan(const detail::AnyDomain& domain, std::uint32_t shares,
-                                 std::uint32_t groups_per_share);
+                                 std::uint32_t groups_per_share,
+                                 std::span<const catalog::LayoutSpec> others = {});
+// The same for a loop, which stores nothing. So if its domain chooses no blocks, it takes those of
+// any of `others` that has its extents.
+Result<catalog::LayoutSpec> plan_loop(const detail::AnyDomain& domain, std::uint32_t shares,
+                                      std::uint32_t groups_per_share,
+                                      std::span<const catalog::LayoutSpec> others);
 
 class Layout {
  public:
@@ -84,8 +94,14 @@ class Layout {
   // The groups that hold any block, in order.
   std::vector<GroupId> groups() const;
 
-  // A group's blocks, as a stretch of the grid of blocks.
-  detail::Stretch blocks_of(GroupId group) const;
+  // A group's blocks, in the order that loops take them, as stretches of the grid of blocks. None
+  // is empty.
+  std::vector<detail::Stretch> blocks_of(GroupId group) const;
+  // Up to `before` of the blocks that come before this one in that order, the block itself, and up
+  // to `after` of those that follow.
+  std::vector<BlockNumber> blocks_around(BlockNumber block, Index before, Index after) const;
+  // The usual extents of the boxes that one share has, in indices.
+  Point4 box_extents() const;
   BlockNumber block_at(const Point4& coordinates) const;
 
   // The blocks that hold any part of a region, in order.
@@ -96,16 +112,17 @@ class Layout {
 
  private:
   Place cyclic_place_of(const Point4& index) const;
-  Point4 coordinates_of(BlockNumber block) const {
-    return Lattice{.count = blocks_}.at(static_cast<Index>(block));
-  }
+  Point4 coordinates_of(BlockNumber block) const;
   Lattice blocks_of_share(const Point4& share) const;
+  GroupId group_in_grid(const Point4& at) const;
+  detail::Stretch blocks_in_grid(GroupId group) const;
+  std::vector<detail::Stretch> blocks_of(GroupId group, Index first_round, Index end_round) const;
 
   catalog::LayoutSpec spec_;
   Point4 blocks_{};  // How many lie along each axis.
   std::array<detail::Axis, kMaxRank> axes_{};
+  std::array<detail::Divisor, kMaxRank> block_strides_{};
+  std::optional<Dealer> dealer_;
 };
-
-inline Index divide_up(Index count, Index parts) { return (count + parts - 1) / parts; }
 
 }  // namespace tarn::layout

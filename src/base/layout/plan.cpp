@@ -1,45 +1,22 @@
-// Chooses a domain's block shape and its grid of shares.
+// Chooses a domain's block shape and how its blocks go to shares.
 #include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
+#include <utility>
 
 #include "base/layout/layout.hpp"
+#include "base/layout/plan_deal.hpp"
+#include "base/layout/shapes.hpp"
 
 namespace tarn::layout {
 namespace {
 
-constexpr Index kLargestDefaultBlock = Index{1} << 17;
-constexpr Index kSmallestDefaultBlock = Index{1} << 12;
-constexpr Index kBlocksPerShare = 4;          // At least, while blocks can still shrink.
+using catalog::LayoutSpec;
+
 constexpr Index kMaxExtent = Index{1} << 43;  // Times the largest block, this fits detail::Divisor.
 constexpr Index kMaxBlocks = Index{1} << 31;
-
-// The product, or 0 < limit < result if it would pass `limit`.
-Index capped_product(const Point4& factors, Index limit) {
-  if (std::count(factors.begin(), factors.end(), 0) > 0) return 0;
-  Index product = 1;
-  for (const Index factor : factors)
-    if (__builtin_mul_overflow(product, factor, &product) || product > limit) return limit + 1;
-  return product;
-}
-
-// Halves the longest side, from powers of two, so that blocks line up with users' own tiles.
-Point4 default_block(const Point4& extents, Index target) {
-  Point4 block{};
-  for (int a = 0; a < kMaxRank; ++a)
-    block[a] = static_cast<Index>(std::bit_ceil(static_cast<std::uint64_t>(extents[a])));
-  const auto clipped = [&] {
-    Point4 shape{};
-    for (int a = 0; a < kMaxRank; ++a) shape[a] = std::clamp<Index>(extents[a], 1, block[a]);
-    return shape;
-  };
-  while (capped_product(clipped(), target) > target)
-    *std::max_element(block.begin(), block.end()) /= 2;
-  return clipped();
-}
 
 // The grid that gives the busiest share the fewest units, then uses most shares, then cuts least
 // area.
@@ -63,12 +40,6 @@ Point4 best_grid(const Point4& units, const Point4& extents, Index shares) {
     }
   }
   return best;
-}
-
-Point4 divided_up(const Point4& counts, const Point4& parts) {
-  Point4 result{};
-  for (int a = 0; a < kMaxRank; ++a) result[a] = divide_up(counts[a], parts[a]);
-  return result;
 }
 
 std::string shape_text(const Point4& extents, int rank) {
@@ -98,36 +69,103 @@ Status check(const detail::AnyDomain& domain) {
   return {};
 }
 
+Status check_block_count(const LayoutSpec& spec, const Point4& block, const Point4& lanes) {
+  const Point4 blocks = divided_up(divided_up(spec.extents, lanes), block);
+  if (capped_product(blocks, kMaxBlocks) * product(lanes) <= kMaxBlocks) return {};
+  return fault(Code::kInvalid,
+               "the domain {} would have over 2^31 blocks of {}. Choose larger blocks",
+               shape_text(spec.extents, spec.rank), shape_text(block, spec.rank));
+}
+
+// For the cyclic distributions.
+Result<LayoutSpec> with_grid(LayoutSpec spec) {
+  // Small arrays use few shares. Starting each shape elsewhere spreads them over the cluster.
+  spec.first_share = XXH3_64bits(spec.extents.data(), sizeof spec.extents) % spec.shares;
+  const bool cyclic = spec.distribution == Distribution::cyclic;
+  if (cyclic) spec.grid = best_grid(spec.extents, spec.extents, spec.shares);
+  if (spec.block == Point4{})
+    spec.block = near_cube(divided_up(spec.extents, spec.grid), block_target(spec));
+  if (Status status = check_block_count(spec, spec.block, spec.grid); !status.ok()) return status;
+  if (!cyclic)
+    spec.grid = best_grid(divided_up(spec.extents, spec.block), spec.extents, spec.shares);
+  return spec;
+}
+
+bool has_domain(const LayoutSpec& spec, const detail::AnyDomain& domain) {
+  return spec.rank == domain.rank && spec.extents == domain.extents &&
+         spec.distribution == domain.distribution;
+}
+
+// One of `others` that has this domain and these blocks.
+const LayoutSpec* find(std::span<const LayoutSpec> others, const detail::AnyDomain& domain,
+                       const Point4& block) {
+  const auto found = std::ranges::find_if(others, [&](const LayoutSpec& other) {
+    return has_domain(other, domain) && other.block == block;
+  });
+  return found == others.end() ? nullptr : &*found;
+}
+
+// Whether two layouts of one domain give each index to the same group.
+bool are_together(LayoutSpec a, LayoutSpec b) {
+  for (LayoutSpec* spec : {&a, &b})
+    for (int axis = 0; axis < kMaxRank; ++axis)
+      spec->deal.cell[axis] *= std::exchange(spec->block[axis], 1);
+  return a == b;
+}
+
+Result<LayoutSpec> with_deal(const LayoutSpec& spec, std::span<const LayoutSpec> others) {
+  constexpr Point4 kOneLane{1, 1, 1, 1};
+  if (spec.block != Point4{})
+    if (Status status = check_block_count(spec, spec.block, kOneLane); !status.ok()) return status;
+  const LayoutSpec own = with_own_deal(spec);
+  LayoutSpec best = own;
+  // Among arrays of one size, one that it is beside anyway comes first.
+  std::pair best_rank{product(spec.extents) - 1, true};
+  for (const LayoutSpec& other : others) {
+    if (product(other.extents) < best_rank.first) continue;
+    const std::optional<LayoutSpec> beside = with_deal_of(spec, other);
+    const std::pair rank{product(other.extents), beside && are_together(*beside, own)};
+    if (!beside || rank <= best_rank) continue;
+    best = rank.second ? own : *beside;
+    best_rank = rank;
+  }
+  if (Status status = check_block_count(best, best.block, kOneLane); !status.ok()) return status;
+  return best;
+}
+
 }  // namespace
 
-Result<catalog::LayoutSpec> plan(const detail::AnyDomain& domain, std::uint32_t shares,
-                                 std::uint32_t groups_per_share) {
+Result<LayoutSpec> plan(const detail::AnyDomain& domain, std::uint32_t shares,
+                        std::uint32_t groups_per_share, std::span<const LayoutSpec> others) {
+  if (const LayoutSpec* same = find(others, domain, domain.block)) return *same;
   if (Status status = check(domain); !status.ok()) return status;
-  catalog::LayoutSpec spec{.rank = static_cast<std::uint8_t>(domain.rank),
-                           .distribution = domain.distribution,
-                           .extents = domain.extents,
-                           .block = domain.block,
-                           .shares = shares,
-                           .groups_per_share = groups_per_share};
-  // Small arrays use few shares. Starting each shape elsewhere spreads them over the cluster.
-  spec.first_share = XXH3_64bits(spec.extents.data(), sizeof spec.extents) % shares;
+  const LayoutSpec spec{.rank = static_cast<std::uint8_t>(domain.rank),
+                        .distribution = domain.distribution,
+                        .extents = domain.extents,
+                        .block = domain.block,
+                        .shares = shares,
+                        .groups_per_share = groups_per_share};
+  Result<LayoutSpec> planned =
+      domain.distribution == Distribution::block ? with_deal(spec, others) : with_grid(spec);
+  if (!planned.ok() || domain.block != Point4{}) return planned;
+  // The second are the default blocks of arrays that have no deal.
+  for (const Point4& block : {planned->block, usual_block(spec)})
+    if (const LayoutSpec* same = find(others, domain, block)) return *same;
+  return planned;
+}
 
-  const bool cyclic = domain.distribution == Distribution::cyclic;
-  if (cyclic) spec.grid = best_grid(spec.extents, spec.extents, shares);
-  const Point4 per_lane = divided_up(spec.extents, spec.grid);
-  if (spec.block == Point4{}) {
-    const Index fair = capped_product(spec.extents, kMaxBlocks * kLargestDefaultBlock) /
-                       (shares * kBlocksPerShare);
-    spec.block =
-        default_block(per_lane, std::clamp(fair, kSmallestDefaultBlock, kLargestDefaultBlock));
-  }
-  const Point4 blocks = divided_up(per_lane, spec.block);
-  if (capped_product(blocks, kMaxBlocks) * Lattice{.count = spec.grid}.size() > kMaxBlocks)
-    return fault(Code::kInvalid,
-                 "the domain {} would have over 2^31 blocks of {}. Choose larger blocks",
-                 shape_text(spec.extents, spec.rank), shape_text(spec.block, spec.rank));
-  if (!cyclic) spec.grid = best_grid(blocks, spec.extents, shares);
-  return spec;
+Result<LayoutSpec> plan_loop(const detail::AnyDomain& domain, std::uint32_t shares,
+                             std::uint32_t groups_per_share, std::span<const LayoutSpec> others) {
+  Result<LayoutSpec> planned = plan(domain, shares, groups_per_share, others);
+  if (!planned.ok() || find(others, domain, planned->block) != nullptr || domain.block != Point4{})
+    return planned;
+  // An array of a few large blocks would hold the loop to a few nodes.
+  const auto nodes_of = [&](const LayoutSpec& spec) {
+    return std::min<std::uint64_t>(Layout(spec).block_count(), shares);
+  };
+  for (const LayoutSpec& other : others)
+    if (has_domain(other, domain) && nodes_of(other) >= nodes_of(*planned)) return other;
+  return planned;
 }
 
 }  // namespace tarn::layout

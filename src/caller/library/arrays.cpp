@@ -53,10 +53,13 @@ AnyArray create(const std::string& name, ElementType type, const AnyDomain& doma
                 const Attributes& attributes) {
   loops::Program& program = library::program("tarn::create");
   const std::string what = fmt::format("creating \"{}\"", name);
-  const catalog::ArrayInfo info{.name = name,
-                                .type = type,
-                                .layout = checked(what, loops::layout_for(program, domain)),
-                                .attributes = attributes};
+  const auto map = program.connection->map();
+  const catalog::ArrayInfo info{
+      .name = name,
+      .type = type,
+      .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
+                                           program.arrays.layouts())),
+      .attributes = attributes};
   return handle_for(program, checked(what, program.connection->ask<catalog::ArrayInfo>(
                                                [&](store::Client& store, auto done) {
                                                  store.create(info, std::move(done));

@@ -55,6 +55,14 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     return {live_, slots_, most_blocks_};
   }
+  // Of the live arrays, oldest first.
+  std::vector<catalog::LayoutSpec> layouts() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<catalog::LayoutSpec> layouts;
+    layouts.reserve(live_.size());
+    for (const auto& [slot, array] : live_) layouts.push_back(array->spec.layout);
+    return layouts;
+  }
   Slot slots() const {
     const std::lock_guard lock(mutex_);
     return slots_;

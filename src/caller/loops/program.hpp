@@ -42,8 +42,8 @@ struct Program {
 
 std::size_t machine_memory_bytes();
 
-// The layout of an open array over this domain, which may date from a smaller cluster; or else a
-// new one.
+// The layout of a loop: that of an open array over this domain, which may date from a smaller
+// cluster; or else a new one, beside the arrays that share its axes.
 Result<catalog::LayoutSpec> layout_for(const Program& program, const detail::AnyDomain& domain);
 
 }  // namespace tarn::loops

@@ -17,14 +17,20 @@ std::size_t attribute_bytes(const ArrayInfo& array) {
   return bytes;
 }
 
+bool all_from(const Point<kMaxRank>& point, Index least) {
+  return std::ranges::min(point) >= least;
+}
+
+bool well_formed(const Deal& deal) {
+  return all_from(deal.cell, 0) && all_from(deal.cells, 1) && all_from(deal.brick, 1) &&
+         deal.run >= 0;
+}
+
 bool well_formed(const LayoutSpec& layout) {
-  const auto all_from = [](const Point<kMaxRank>& point, Index least) {
-    return std::ranges::min(point) >= least;
-  };
   return layout.rank >= 1 && layout.rank <= kMaxRank &&
          layout.distribution <= Distribution::cyclic && all_from(layout.extents, 0) &&
          all_from(layout.block, 1) && all_from(layout.grid, 1) && layout.shares >= 1 &&
-         layout.groups_per_share >= 1;
+         layout.groups_per_share >= 1 && well_formed(layout.deal);
 }
 
 bool size_overflows(const ArrayInfo& array) {

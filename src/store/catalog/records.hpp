@@ -48,6 +48,8 @@ struct ClusterMap {
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
               unshared_at)
 
+  std::uint32_t share_count() const { return groups.size() / groups_per_share; }
+
   // 0 for the operator, whose name is empty.
   UserNumber number_of(const std::string& user) const {
     const auto found = users.find(user);
@@ -58,17 +60,36 @@ struct ClusterMap {
 // The rights that an owner has given to others, by user or under kEverybody.
 using Shares = std::map<std::string, Right>;
 
+// How blocks of the default distribution go to shares. Blocks form *cells*, and cells *bricks*. The
+// cells are put in order, brick by brick, and dealt round the shares in *runs*. It all depends on
+// the dealt axes alone, so arrays that have those in common can be dealt alike.
+struct Deal {
+  static constexpr std::uint32_t kSinceFormat = 3;
+
+  Point<kMaxRank> cell{};             // In blocks. It is 0 along an axis that is not dealt.
+  Point<kMaxRank> cells{1, 1, 1, 1};  // Past these, along the slowest axis, the deal repeats.
+  Point<kMaxRank> brick{1, 1, 1, 1};  // In cells.
+  Index run = 0;                      // In cells.
+  TARN_FIELDS(cell, cells, brick, run)
+
+  bool exists() const { return run > 0; }
+  bool operator==(const Deal&) const = default;
+};
+
 // All that is needed to map an index to a block and a group. Lower ranks have leading extents of 1.
 struct LayoutSpec {
   std::uint8_t rank = 1;
   Distribution distribution = Distribution::block;
   Point<kMaxRank> extents{1, 1, 1, 1};
   Point<kMaxRank> block{1, 1, 1, 1};
-  Point<kMaxRank> grid{1, 1, 1, 1};  // How many shares lie along each axis.
-  std::uint32_t first_share = 0;     // The grid's shares count from here, modulo `shares`.
+  Point<kMaxRank> grid{1, 1, 1, 1};  // How many shares lie along each axis, if there is no deal.
+  std::uint32_t first_share = 0;     // The layout's shares count from here, modulo `shares`.
   std::uint32_t shares = 1;
   std::uint32_t groups_per_share = 1;
-  TARN_FIELDS(rank, distribution, extents, block, grid, first_share, shares, groups_per_share)
+  // The cyclic distributions have none. Nor have arrays from format 2, where each share has one box
+  // of the grid.
+  Deal deal;
+  TARN_FIELDS(rank, distribution, extents, block, grid, first_share, shares, groups_per_share, deal)
 
   bool operator==(const LayoutSpec&) const = default;
 };

@@ -13,12 +13,13 @@ Result<T> decode_stored(Buffer bytes) {
   wire::Reader reader(std::move(bytes));
   std::uint32_t version = 0;
   reader.get(version);
-  if (reader.ok() && version != kFormatVersion) {
+  if (reader.ok() && (version < kOldestFormatVersion || version > kFormatVersion)) {
     return fault(Code::kCorrupt,
-                 "the catalog is stored in format {}, and this version of Tarn reads format {}. "
-                 "Run the version that wrote it",
-                 version, kFormatVersion);
+                 "the catalog is stored in format {}, and this version of Tarn reads formats {} "
+                 "to {}. Run the version that wrote it",
+                 version, kOldestFormatVersion, kFormatVersion);
   }
+  reader.set_format(version);
   T value{};
   reader.get(value);
   if (!reader.ok() || reader.remaining() > 0) {

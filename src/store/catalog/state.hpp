@@ -10,7 +10,8 @@
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kOldestFormatVersion = 2;  // That is still read.
 
 namespace entry {
 

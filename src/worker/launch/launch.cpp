@@ -14,21 +14,6 @@ constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one lau
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 constexpr Index kMostBlocksAhead = 4;
 
-// The block that a loop over the array comes to `distance` blocks after this one, within its group.
-std::optional<BlockNumber> block_after(const layout::Layout& layout, BlockNumber block,
-                                       Index distance) {
-  if (layout.is_cyclic()) return std::nullopt;
-  const auto [blocks, begin, count, listed] = layout.blocks_of(layout.group_of(block));
-  const Point4 first = layout.indices_of(block).first;
-  Index position = 0;
-  for (int a = 0; a < kMaxRank; ++a)
-    position = position * blocks.count[a] +
-               (first[a] / layout.spec().block[a] - blocks.first[a]) / blocks.step[a];
-  position += distance;
-  if (position < begin || position >= begin + count) return std::nullopt;
-  return layout.block_at(blocks.at(position));
-}
-
 }  // namespace
 
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
@@ -192,18 +177,17 @@ void Launch::fetch_copy(const BlockKey& key, std::optional<NodeId> source,
 void Launch::read_ahead_of(const BlockKey& key) {
   if (!pieces_) return;
   const workspace::OpenArray& open = array(key.first);
-  const std::optional<BlockNumber> before = block_after(open.layout, key.second, -1);
-  std::unique_lock lock(mutex_);
-  loaded_.insert(key);
-  if (!before || !loaded_.contains({key.first, *before})) return;
+  if (open.layout.is_cyclic()) return;
   const auto depth =
       std::min<Index>(kMostBlocksAhead + host_.threads,
                       static_cast<Index>(working_bytes() * host_.threads / 4 / open.shape.bytes()));
+  const std::vector<BlockNumber> around = open.layout.blocks_around(key.second, 1, depth);
+  std::unique_lock lock(mutex_);
+  loaded_.insert(key);
+  if (around.front() == key.second || !loaded_.contains({key.first, around.front()})) return;
   std::vector<BlockNumber> wanted;
-  for (Index distance = 1; distance <= depth; ++distance) {
-    const std::optional<BlockNumber> next = block_after(open.layout, key.second, distance);
-    if (next && loaded_.insert({key.first, *next}).second) wanted.push_back(*next);
-  }
+  for (const BlockNumber block : around)
+    if (loaded_.insert({key.first, block}).second) wanted.push_back(block);
   lock.unlock();
   for (const BlockNumber block : wanted) ask_ahead({key.first, block});
 }

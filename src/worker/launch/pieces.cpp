@@ -19,9 +19,12 @@ Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
   for (const auto& [group, runner] : loop.runners) {
     if (ordered_) runners.insert(runners.end(), runner);
     if (runner != self) continue;
-    blocks_.insert(blocks_.begin(), layout_.blocks_of(group));
-    total_ += blocks_.front().count * layout_.block_elements();
+    for (const detail::Stretch& blocks : layout_.blocks_of(group)) {
+      blocks_.push_back(blocks);
+      total_ += blocks.count * layout_.block_elements();
+    }
   }
+  std::ranges::reverse(blocks_);
   piece_iterations_ =
       std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
   if (!ordered_ || !runners.contains(self)) return;

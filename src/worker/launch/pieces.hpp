@@ -66,7 +66,7 @@ class Pieces {
   std::vector<Piece> borrowed_;  // Last first.
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;
-  std::vector<detail::Stretch> blocks_;  // Those still to come, last group first.
+  std::vector<detail::Stretch> blocks_;  // Those still to come, last first.
   Piece rest_;                           // Of the current block.
 };
 

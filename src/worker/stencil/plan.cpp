@@ -206,13 +206,8 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
                  std::size_t memory_bytes) {
   // A region of the size that a share has, away from the edges.
   const catalog::LayoutSpec& spec = layout.spec();
-  Region region{.extents = spec.block};
-  for (int a = 0; a < kMaxRank; ++a) {
-    if (spec.distribution == Distribution::block || spec.grid[a] == 1)
-      region.extents[a] *= divide_up(spec.extents[a], spec.grid[a] * spec.block[a]);
-    region.extents[a] = std::min(region.extents[a], spec.extents[a]);
-    region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
-  }
+  Region region{.extents = layout.box_extents()};
+  for (int a = 0; a < kMaxRank; ++a) region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
   const double bytes = static_cast<double>(layout.size()) / spec.shares *
                        static_cast<double>(element_size * (pass.arrays.size() + 1));
   const bool on_disk = memory_bytes != 0 && bytes > static_cast<double>(memory_bytes);
@@ -236,10 +231,11 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
 std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups) {
   std::vector<Region> regions;
   for (const GroupId group : groups) {
-    const auto [blocks, begin, count, listed] = layout.blocks_of(group);
-    for (Index position = begin; position < begin + count; ++position) {
-      const Lattice indices = layout.indices_of(layout.block_at(blocks.at(position)));
-      regions.push_back({indices.first, indices.count});
+    for (const detail::Stretch& blocks : layout.blocks_of(group)) {
+      for (Index k = 0; k < blocks.count; ++k) {
+        const Lattice indices = layout.indices_of(layout.block_at(blocks.at(k)));
+        regions.push_back({indices.first, indices.count});
+      }
     }
   }
   for (int axis = kLastAxis; axis >= 0; --axis) join_along(axis, regions);

@@ -1,0 +1,131 @@
+#include "base/layout/dealer.hpp"
+
+#include <algorithm>
+
+namespace tarn::layout {
+
+using detail::Divisor;
+using detail::Lattice;
+using detail::Point4;
+
+Dealer::Dealer(const catalog::LayoutSpec& spec, const Point4& blocks)
+    : deal_(spec.deal),
+      blocks_(blocks),
+      slowest_axis_(kMaxRank - spec.rank),
+      first_share_(spec.first_share),
+      shares_(spec.shares),
+      groups_per_share_(spec.groups_per_share),
+      groups_(shares_ * groups_per_share_),
+      cells_(Lattice{.count = deal_.cells}.size()),
+      round_cells_(deal_.run * shares_),
+      period_rounds_(divide_up(cells_, round_cells_)) {
+  Index cells_after = cells_;
+  for (int a = 0; a < kMaxRank; ++a) {
+    cells_after /= deal_.cells[a];
+    if (deal_.cell[a] == 0) continue;
+    axes_[dealt_axes_++] = {a, Divisor::of(deal_.cell[a]), Divisor::of(deal_.brick[a]),
+                            cells_after};
+  }
+}
+
+Index Dealer::rounds() const {
+  const Index period = deal_.cell[slowest_axis_] * deal_.cells[slowest_axis_];
+  return period_rounds_ * (period == 0 ? 1 : divide_up(blocks_[slowest_axis_], period));
+}
+
+// Bricks are numbered in row-major order, and so are the cells within each. Those at the far edges
+// are smaller.
+Dealer::Spot Dealer::locate(const Point4& block) const {
+  Spot spot;
+  Index position = 0;
+  Index in_brick = 0;
+  Index section = 1;  // The product of the brick's sides so far.
+  for (int k = 0; k < dealt_axes_; ++k) {
+    const DealtAxis& dealt = axes_[k];
+    const Index count = deal_.cells[dealt.axis];
+    auto cell = static_cast<Index>(dealt.cell.divide(block[dealt.axis]));
+    if (cell >= count) [[unlikely]] {
+      spot.round = cell / count * period_rounds_;
+      cell %= count;
+    }
+    const Index first = static_cast<Index>(dealt.brick.divide(cell)) * deal_.brick[dealt.axis];
+    const Index side = std::min(deal_.brick[dealt.axis], count - first);
+    position += section * first * dealt.cells_after;
+    in_brick = in_brick * side + cell - first;
+    section *= side;
+  }
+  position += in_brick;
+  const Index round = position < round_cells_ ? 0 : position / round_cells_;
+  return {spot.round + round, (position - round * round_cells_) * groups_ / cells_in(round)};
+}
+
+// The last round of a period may be short.
+Index Dealer::cells_in(Index round) const {
+  return std::min(round_cells_, cells_ - round * round_cells_);
+}
+
+// Steps of the golden ratio keep a share's runs from lining up, whatever the array's shape.
+Index Dealer::first_group_in(Index round) const {
+  constexpr std::uint64_t kGoldenStep = 0x9e3779b97f4a7c15;  // Of 2^64.
+  const std::uint64_t turn = static_cast<std::uint64_t>(round) * kGoldenStep;
+  const Index share = first_share_ + static_cast<Index>(__uint128_t{turn} * shares_ >> 64);
+  return (share < shares_ ? share : share - shares_) * groups_per_share_;
+}
+
+GroupId Dealer::group_of(const Point4& block) const {
+  const Spot spot = locate(block);
+  const Index group = first_group_in(spot.round) + spot.part;
+  return static_cast<GroupId>(group < groups_ ? group : group - groups_);
+}
+
+bool Dealer::fills_all_groups() const {
+  return cells_in(0) >= groups_ && Lattice{.count = blocks_}.size() > 0;
+}
+
+void Dealer::add_boxes(GroupId group, Index round, std::vector<Lattice>& boxes) const {
+  if (number(group) >= groups_) return;
+  const Index part = (number(group) + groups_ - first_group_in(round)) % groups_;
+  const Index in_period = round % period_rounds_;
+  const auto start_of = [&](Index k) {
+    return in_period * round_cells_ + divide_up(k * cells_in(in_period), groups_);
+  };
+  std::vector<Lattice> of_cells;
+  split({.count = deal_.cells}, 0, start_of(part), start_of(part + 1), of_cells);
+  for (Lattice& box : of_cells) {
+    box.first[slowest_axis_] += round / period_rounds_ * deal_.cells[slowest_axis_];
+    for (int a = 0; a < kMaxRank; ++a) {
+      const Index cell = deal_.cell[a] == 0 ? blocks_[a] : deal_.cell[a];
+      box.first[a] *= cell;
+      box.count[a] = std::min(std::max<Index>(blocks_[a] - box.first[a], 0), box.count[a] * cell);
+    }
+    if (box.size() > 0) boxes.push_back(box);
+  }
+}
+
+// Appends the boxes that positions `begin` up to `end` of `cells` fill. Each level cuts one axis
+// into slices: the first four levels into bricks, and the rest into cells.
+void Dealer::split(Lattice cells, int level, Index begin, Index end,
+                   std::vector<Lattice>& boxes) const {
+  const Index size = cells.size();
+  if (begin >= end) return;
+  if (end - begin == size) return boxes.push_back(cells);
+  const int a = level % kMaxRank;
+  const Index thickness = level < kMaxRank ? deal_.brick[a] : 1;
+  const Index slice = size / cells.count[a] * thickness;
+  const auto descend = [&](Index first, Index last, Index from, Index to) {
+    Lattice slices = cells;
+    slices.first[a] += first * thickness;
+    slices.count[a] = std::min(last * thickness, cells.count[a]) - first * thickness;
+    split(slices, level + 1, from - first * slice, to - first * slice, boxes);
+  };
+  const Index first_whole = divide_up(begin, slice);
+  const Index end_whole = end == size ? divide_up(size, slice) : end / slice;
+  if (first_whole > end_whole) return descend(end_whole, first_whole, begin, end);
+  const Index whole_begin = std::min(first_whole * slice, size);
+  const Index whole_end = std::min(end_whole * slice, size);
+  descend(first_whole - 1, first_whole, begin, whole_begin);
+  descend(first_whole, end_whole, whole_begin, whole_end);
+  descend(end_whole, end_whole + 1, whole_end, end);
+}
+
+}  // namespace tarn::layout
