@@ -1,1 +1,1 @@
-tarn_test(layout tarn_layout)
+tarn_test(layout tarn_layout tarn_catalog)
