@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,33 +18,54 @@ namespace tarn {
 // Is told how many elements have been copied, by one thread at a time. It may throw to give up.
 using Progress = std::function<void(Index done, Index total)>;
 
+// Where a file leaves a value open to two readings, an import fails unless these choose one.
+struct Readings {
+  // Of the format's fill for unwritten cells, where no attribute says whether it is missing.
+  enum class Fill : std::uint8_t { unknown, missing, data } fill = Fill::unknown;
+  // Of float limits on packed integers, where they could be in either units.
+  enum class Limits : std::uint8_t { unknown, stored, unpacked } limits = Limits::unknown;
+};
+
 struct Imported {
   Description array;
-  std::vector<std::string> warnings;  // Of coordinates not kept, and values with two readings.
+  std::vector<std::string> warnings;  // Such as of coordinates that were not kept.
 };
 
 // Makes the array `name` from a variable, decoded by the CF conventions: packed values are unpacked
 // and missing ones become NaN. Several files are joined along time, in the order of their times.
+// If the variable has over four axes, the leading ones are stacked into the array's first.
 // The array appears whole or not at all. Throws if the name is taken.
 Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
-                      const std::string& name, const Progress& progress = {});
+                      const std::string& name, const Progress& progress = {},
+                      const Readings& readings = {});
 
 inline Imported import_file(const std::filesystem::path& file, const std::string& variable,
-                            const std::string& name, const Progress& progress = {}) {
-  return import_files({file}, variable, name, progress);
+                            const std::string& name, const Progress& progress = {},
+                            const Readings& readings = {}) {
+  return import_files({file}, variable, name, progress, readings);
 }
 
 struct ExportOptions {
   bool overwrite = false;
   int zarr_version = 2;
   Progress progress;
+  // From 0, for none, to 9. NetCDF uses shuffle and deflate, and by default 0. Zarr uses zstd, and
+  // by default 1.
+  std::optional<int> compression;
+  // A chunk's length along some dimensions. If any is given, a chunk spans all of the others.
+  std::map<std::string, Index> chunks;
 };
 
-// Writes one snapshot of an array, with its attributes and coordinates, as NetCDF-4 (.nc) or Zarr
-// (.zarr). The variable takes the part of `name` after its last slash. The file appears whole or
-// not at all. Throws Conflict if another program changed the array meanwhile.
-void export_file(const std::string& name, const std::filesystem::path& file,
-                 const ExportOptions& options = {});
+// Writes one snapshot of some arrays, with their attributes, coordinates and layouts, as NetCDF-4
+// (.nc) or Zarr (.zarr). Each variable takes the part of its array's name after the last slash.
+// The file appears whole or not at all. Throws Conflict if another program changed one meanwhile.
+void export_arrays(const std::vector<std::string>& names, const std::filesystem::path& file,
+                   const ExportOptions& options = {});
+
+inline void export_file(const std::string& name, const std::filesystem::path& file,
+                        const ExportOptions& options = {}) {
+  export_arrays({name}, file, options);
+}
 
 // Of the elements that are not NaN. If there are none, all but `count` are NaN.
 struct Statistics {
@@ -66,10 +89,22 @@ struct Coordinate {
   // The same values, if they are stored as integers that fit. A double rounds those over 2^53, such
   // as times in nanoseconds.
   std::vector<std::int64_t> integers;
+  std::vector<std::string> text;  // Instead of numbers, such as the names of stations.
 };
 
-// A coordinate that was imported with an array, such as "time". Throws if there is none so named.
+// One of an array's coordinates, such as "time". Throws if there is none so named.
 Coordinate coordinate(const std::string& name, const std::string& coordinate_name);
+
+// Adds or replaces a coordinate, atomically. Its elements are `text`, or else `integers`, or else
+// `values`. With no `dimensions`, it lies along the one of its own name. A last dimension that the
+// array lacks, as bounds have, is as long as the elements need. Only the array's owner and the
+// operator may.
+void set_coordinate(const std::string& name, const std::string& coordinate_name,
+                    const Coordinate& coordinate);
+
+// Changes attributes of a coordinate, as set_attributes() does those of an array.
+void set_coordinate_attributes(const std::string& name, const std::string& coordinate_name,
+                               const AttributeChanges& changes);
 
 // Like remove(), but also frees the space of coordinates that were too large for the attributes.
 bool remove_with_coordinates(const std::string& name);

@@ -29,6 +29,15 @@ py::tuple tuple_of(const labels::Values& values) {
       py::bytes(reinterpret_cast<const char*>(values.bytes.data()), values.bytes.size()));
 }
 
+// Text comes as NumPy's strings of one length.
+py::tuple tuple_of(const labels::Label& label) {
+  if (!label.text) return tuple_of(label.values);
+  py::list lines;
+  for (const std::string& line : *label.text) lines.append(text_of(line));
+  const py::object array = py::module_::import("numpy").attr("array")(lines, "U");
+  return py::make_tuple(array.attr("dtype").attr("str"), array.attr("tobytes")());
+}
+
 py::object object_of(const labels::Attribute& attribute) {
   if (const auto* values = std::get_if<labels::Values>(&attribute)) return tuple_of(*values);
   if (const auto* strings = std::get_if<labels::Strings>(&attribute)) {
@@ -128,9 +137,8 @@ py::tuple field_of(const Handle& self) {
       call(kReads, [array = self.description] { return labels::load(array); });
   py::dict labels;
   for (const auto& [name, label] : field.labels) {
-    labels[text_of(name)] =
-        py::make_tuple(label.variable.dimensions, label.variable.extents, tuple_of(label.values),
-                       dict_of(label.variable.attributes));
+    labels[text_of(name)] = py::make_tuple(label.variable.dimensions, label.variable.extents,
+                                           tuple_of(label), dict_of(label.variable.attributes));
   }
   return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes));
 }

@@ -1,4 +1,4 @@
-// tarn import, export, stats, ls and rm. Another program does their work, so that the other
+// tarn import, export, set, stats, ls and rm. Another program does their work, so that the other
 // commands do not load the libraries for files.
 
 #include "base/os/process.hpp"

@@ -1,12 +1,15 @@
 # libtarn_files.so and the program behind `tarn import` and its kin. Nothing else loads netcdf-c,
 # which brings dozens of libraries with it.
 find_package(CLI11 REQUIRED)
-pkg_check_modules(formats REQUIRED IMPORTED_TARGET netcdf hdf5 blosc libzstd liblz4 zlib)
+pkg_check_modules(formats REQUIRED IMPORTED_TARGET netcdf hdf5 blosc libzstd liblz4 zlib
+                  liblzma libzip udunits)
+find_package(BZip2 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp netcdf/*.cpp zarr/*.cpp)
 add_library(tarn_files SHARED ${sources})
 target_link_libraries(tarn_files PUBLIC tarn_dynamic
-                      PRIVATE tarn_labels PkgConfig::formats nlohmann_json::nlohmann_json)
+                      PRIVATE tarn_labels PkgConfig::formats BZip2::BZip2
+                              nlohmann_json::nlohmann_json)
 target_link_options(tarn_files PRIVATE LINKER:--no-undefined)
 set_source_files_properties(decoder.cpp PROPERTIES COMPILE_OPTIONS -O3)
 

@@ -4,6 +4,7 @@
 
 #include "files/calendar.hpp"
 #include "files/labels/references.hpp"
+#include "files/units.hpp"
 
 namespace tarn::files {
 namespace {
@@ -28,6 +29,10 @@ bool have_same_values(const Values& a, const Values& b) {
   });
 }
 
+bool have_same_elements(const Label& a, const Label& b) {
+  return a.text == b.text && have_same_values(a.values, b.values);
+}
+
 void require_same(const std::string& what, const std::string& a, const std::string& b) {
   if (a != b) fail(R"(they have the {} "{}" and "{}")", what, a, b);
 }
@@ -43,11 +48,18 @@ void require_same(const Variable& a, const Variable& b, const std::string& key) 
     require_same(a.name + " " + key, text_of(a.attributes, key), text_of(b.attributes, key));
 }
 
+void require_same_units(const std::string& what, const std::string& a, const std::string& b) {
+  if (has_origin(a) || !are_same_units(a, b)) require_same(what, a, b);
+}
+
 // These change what the same numbers mean. A file may leave them unsaid.
 void require_same_meaning(const Variable& a, const Variable& b) {
+  const auto says = [](const Variable& variable, const char* key) {
+    return variable.attributes.contains(key) && text_of(variable.attributes, key) != "unknown";
+  };
   for (const char* key :
        {"standard_name", "positive", "flag_values", "flag_masks", "flag_meanings", "compress"})
-    if (a.attributes.contains(key) && b.attributes.contains(key)) require_same(a, b, key);
+    if (says(a, key) && says(b, key)) require_same(a, b, key);
 }
 
 std::vector<const Variable*> mappings_of(const Field& field) {
@@ -99,12 +111,12 @@ void Agreement::check(const Described& other) {
   require_same("dimensions", shape_text(model.variable, time_), shape_text(field.variable, time_));
   const auto [units, calendar] = units_and_calendar(model, model.variable);
   const auto [other_units, other_calendar] = units_and_calendar(field, field.variable);
-  require_same("units", units, other_units);
+  require_same_units("units", units, other_units);
   if (has_origin(units)) require_same("calendars", calendar, other_calendar);
   require_same_meaning(model.variable, field.variable);
   for (const std::string& name : model.variable.dimensions) {
     if (model.labels.contains(name) != field.labels.contains(name) ||
-        model_.texts.contains(name) != other.texts.contains(name))
+        model_.unread.contains(name) != other.unread.contains(name))
       fail("only one has the coordinate \"{}\"", name);
   }
   const std::vector<const Variable*> mappings = mappings_of(model);
@@ -127,7 +139,7 @@ void Agreement::check(const Described& other) {
   }
   if (mappings.empty() && !other_mappings.empty())
     model.variable.attributes["grid_mapping"] = field.variable.attributes.at("grid_mapping");
-  check_texts(other.texts);
+  check_unread(other);
 }
 
 void Agreement::check_label(const Label& label, const Field& field, const Label& other) {
@@ -136,32 +148,40 @@ void Agreement::check_label(const Label& label, const Field& field, const Label&
   const auto [other_units, other_calendar] = units_and_calendar(field, other.variable);
   const bool is_time = has_origin(units) && has_origin(other_units);
   if (label.variable.extents.empty() && (is_time || describes_one_file(name))) {
-    if (units != other_units || calendar != other_calendar ||
-        !have_same_values(label.values, other.values))
+    if (units != other_units || calendar != other_calendar || !have_same_elements(label, other))
       unshared_.insert(name);
     return;
   }
   require_same(name + " dimensions", shape_text(label.variable, time_),
                shape_text(other.variable, time_));
-  require_same("calendars", calendar, other_calendar);
   require_same_meaning(label.variable, other.variable);
   const bool changes = std::ranges::count(label.variable.dimensions, time_) > 0;
-  if (!changes || !is_time) require_same(name + " units", units, other_units);
+  if (label.text.has_value() != other.text.has_value())
+    fail("the coordinate \"{}\" is text in one, and numbers in the other", name);
+  const bool is_converted = changes && is_time;
+  if (!is_converted || !calendars_agree(calendar, other_calendar))
+    require_same("calendars", calendar, other_calendar);
+  if (!is_converted) require_same_units(name + " units", units, other_units);
   const bool is_mapping = label.variable.attributes.contains("grid_mapping_name");
   if (is_mapping) require_same_projection(label.variable, other.variable);
-  if (!changes && !is_mapping && !have_same_values(label.values, other.values))
+  if (!changes && !is_mapping && !have_same_elements(label, other))
     fail("they have different values of the coordinate \"{}\"", name);
 }
 
-void Agreement::check_texts(const std::map<std::string, Text>& texts) {
-  for (const auto& [name, text] : texts) {
-    if (std::ranges::count(text.dimensions, time_) > 0 || describes_one_file(name)) continue;
-    const auto [known, is_new] = model_.texts.try_emplace(name, text);
-    if (is_new) continue;
-    if (!text.lines || !known->second.lines)
-      fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
-    if (known->second != text) fail("they have different values of the coordinate \"{}\"", name);
-  }
+void Agreement::check_unread(const Described& other) {
+  const auto has = [](const Described& file, const std::string& name) {
+    return file.unread.contains(name) || file.field.labels.contains(name);
+  };
+  const auto check = [&](const Described& one, const Described& another) {
+    for (const auto& [name, dimensions] : one.unread) {
+      if (has(another, name) && std::ranges::count(dimensions, time_) == 0 &&
+          !describes_one_file(name))
+        fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
+    }
+  };
+  check(model_, other);
+  check(other, model_);
+  model_.unread.insert(other.unread.begin(), other.unread.end());
 }
 
 }  // namespace tarn::files

@@ -20,7 +20,7 @@ class Agreement {
 
  private:
   void check_label(const Label& label, const Field& field, const Label& other);
-  void check_texts(const std::map<std::string, Text>& texts);
+  void check_unread(const Described& other);
 
   Described model_;  // The first file, with each label that only a later one has.
   std::string time_;

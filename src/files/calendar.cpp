@@ -6,19 +6,16 @@
 #include <cmath>
 #include <regex>
 
+#include "files/units.hpp"
+
 namespace tarn::files {
 namespace {
 
-constexpr Number kSecondsPerDay = 86400;
 constexpr Number kNanosecondsPerSecond = 1e9L;
+constexpr Number kNanosecondsPerDay = 86400 * kNanosecondsPerSecond;
+constexpr Date kGregorianReform{1582, 10, 15};
+constexpr Number kMostMonths = 1e8L;
 constexpr std::array kDaysBeforeMonth = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334};
-
-struct Date {
-  int year = 0;
-  int month = 1;
-  int day = 1;
-  auto operator<=>(const Date&) const = default;
-};
 
 Number day_number(const Date& date, const std::string& calendar) {
   if (calendar == "360_day") return date.year * 360.0L + (date.month - 1) * 30 + date.day;
@@ -27,7 +24,7 @@ Number day_number(const Date& date, const std::string& calendar) {
   const Number februaries = date.year - (date.month <= 2 ? 1 : 0);  // That have ended.
   if (calendar == "all_leap") return common + februaries;
   const Number julian = common + std::floor(februaries / 4);
-  if (calendar == "julian" || (calendar == "standard" && date < Date{1582, 10, 15})) return julian;
+  if (calendar == "julian" || (calendar == "standard" && date < kGregorianReform)) return julian;
   // The two calendars give the same dates in the third century, two dropped leap days from year 0.
   if (calendar == "standard" || calendar == "proleptic_gregorian")
     return julian - std::floor(februaries / 100) + std::floor(februaries / 400) + 2;
@@ -47,24 +44,16 @@ bool exists(const Date& date, const std::string& calendar) {
   return date.day >= 1 && day_number(date, calendar) < day_number(next_month, calendar);
 }
 
-Number seconds_in(std::string unit) {
-  static const std::map<std::string, Number> kUnits = {{"nanosecond", 1e-9L},
-                                                       {"microsecond", 1e-6L},
-                                                       {"millisecond", 1e-3L},
-                                                       {"second", 1},
-                                                       {"sec", 1},
-                                                       {"s", 1},
-                                                       {"minute", 60},
-                                                       {"min", 60},
-                                                       {"hour", 3600},
-                                                       {"hr", 3600},
-                                                       {"h", 3600},
-                                                       {"day", kSecondsPerDay},
-                                                       {"d", kSecondsPerDay}};
-  const bool is_plural = unit.size() > 2 && unit.ends_with('s');
-  const auto found = kUnits.find(is_plural ? unit.substr(0, unit.size() - 1) : unit);
-  if (found == kUnits.end()) fail("times in {} can't be converted", unit);
-  return found->second;
+// UDUNITS takes a month for a twelfth of a tropical year, which no file means.
+int months_in(const std::string& unit) {
+  if (unit == "month" || unit == "months") return 1;
+  return unit == "year" || unit == "years" || unit == "yr" ? 12 : 0;
+}
+
+Date months_after(const Date& date, int months) {
+  const int total = date.year * 12 + date.month - 1 + months;
+  const int month = (total % 12 + 12) % 12;
+  return {(total - month) / 12, month + 1, date.day};
 }
 
 }  // namespace
@@ -80,6 +69,10 @@ std::string calendar_of(const TypedAttributes& attributes) {
   if (name.empty() || name == "gregorian") return "standard";
   if (name == "365_day") return "noleap";
   return name == "366_day" ? "all_leap" : name;
+}
+
+bool calendars_agree(const std::string& a, const std::string& b) {
+  return a == b || (std::min(a, b) == "proleptic_gregorian" && std::max(a, b) == "standard");
 }
 
 bool has_origin(const std::string& units) {
@@ -99,31 +92,75 @@ std::pair<std::string, std::string> units_and_calendar(const Field& field,
   return {labels::text_of(with_units, "units"), calendar_of(*parent)};
 }
 
-Number TimeUnits::convert(Number time, const TimeUnits& other) const {
-  const Number shift = (origin_seconds_ - other.origin_seconds_) * kNanosecondsPerSecond +
-                       (origin_nanoseconds_ - other.origin_nanoseconds_);
-  return (time * nanoseconds_per_unit_ + shift) / other.nanoseconds_per_unit_;
+Number TimeUnits::nanoseconds_in(Number time) const {
+  if (months_per_unit_ == 0) return time * nanoseconds_per_unit_;
+  const Number months = time * months_per_unit_;
+  const bool is_whole = std::abs(months) < kMostMonths && months == std::round(months);
+  const Date date = months_after(origin_, is_whole ? static_cast<int>(months) : 0);
+  if (!is_whole || !exists(date, calendar_))
+    fail(R"({} {} is no certain date, as months differ in length in the calendar "{}")", time,
+         text_, calendar_);
+  return (day_number(date, calendar_) - day_number(origin_, calendar_)) * kNanosecondsPerDay;
 }
 
-TimeUnits::TimeUnits(const std::string& text, const std::string& calendar) {
-  static const std::regex kForm(R"( *([a-z]+) +since +(-?\d{1,6})-(0?[1-9]|1[0-2])-(\d\d?))"
-                                R"((?:[ t]+(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
-                                R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
+Number TimeUnits::time_after(Number nanoseconds) const {
+  if (months_per_unit_ == 0) return nanoseconds / nanoseconds_per_unit_;
+  constexpr int kCycle = 4800;  // Of months, after which every calendar repeats.
+  const Number days_per_month =
+      (day_number(months_after(origin_, kCycle), calendar_) - day_number(origin_, calendar_)) /
+      kCycle;
+  const Number time =
+      std::round(nanoseconds / kNanosecondsPerDay / days_per_month) / months_per_unit_;
+  if (nanoseconds_in(time) != nanoseconds)
+    fail(R"(a time is not a whole number of {}, and months differ in length in the calendar "{}")",
+         text_, calendar_);
+  return time;
+}
+
+Number TimeUnits::convert(Number time, const TimeUnits& other) const {
+  if (std::isnan(time)) return time;
+  if (months_per_unit_ != 0 && other.months_per_unit_ != 0 && origin_.day == other.origin_.day &&
+      origin_nanoseconds_ == other.origin_nanoseconds_ && calendar_ == other.calendar_) {
+    const int shift =
+        (origin_.year - other.origin_.year) * 12 + origin_.month - other.origin_.month;
+    return (time * months_per_unit_ + shift) / other.months_per_unit_;
+  }
+  const auto since = [&](const Date& date, const std::string& calendar, Number nanoseconds) {
+    const Number days = day_number(origin_, calendar_) - day_number(date, calendar);
+    return nanoseconds_in(time) + (days * kNanosecondsPerDay + (origin_nanoseconds_ - nanoseconds));
+  };
+  if (calendar_ != other.calendar_ && since(kGregorianReform, calendar_, 0) < 0)
+    fail(R"({} {} is before 1582-10-15, when the calendars "{}" and "{}" differ)", time, text_,
+         calendar_, other.calendar_);
+  return other.time_after(since(other.origin_, other.calendar_, other.origin_nanoseconds_));
+}
+
+TimeUnits::TimeUnits(const std::string& text, std::string calendar)
+    : text_(text), calendar_(std::move(calendar)) {
+  static const std::regex kForm(
+      R"( *([a-z_]+) +since +(-?\d{1,6})(?:-(0?[1-9]|1[0-2])(?:-(\d\d?))?)?)"
+      R"((?:[ t]+(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
+      R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
   constexpr std::size_t kLongest = 100;
   const std::string lower = absl::AsciiStrToLower(text);
   std::smatch parts;
   if (lower.size() > kLongest || !std::regex_match(lower, parts, kForm))
     fail(R"(the time units "{}" are not of the form "days since 1850-01-01 00:00:00")", text);
   const auto part = [&](int k) { return parts[k].matched ? std::stold(parts[k]) : 0; };
-  const Date date = counted_through_zero(
-      {std::stoi(parts[2]), std::stoi(parts[3]), std::stoi(parts[4])}, calendar);
-  if (!exists(date, calendar))
-    fail(R"(the time units "{}" name a day that the calendar "{}" lacks)", text, calendar);
+  const auto ordinal = [&](int k) { return parts[k].matched ? std::stoi(parts[k]) : 1; };
+  origin_ = counted_through_zero({ordinal(2), ordinal(3), ordinal(4)}, calendar_);
+  if (!exists(origin_, calendar_))
+    fail(R"(the time units "{}" name a day that the calendar "{}" lacks)", text, calendar_);
   const Number zone = (parts[8] == "-" ? -1 : 1) * (part(9) * 3600 + part(10) * 60);
-  nanoseconds_per_unit_ = std::round(seconds_in(parts[1]) * kNanosecondsPerSecond);
-  origin_seconds_ =
-      day_number(date, calendar) * kSecondsPerDay + part(5) * 3600 + part(6) * 60 - zone;
-  origin_nanoseconds_ = std::round(part(7) * kNanosecondsPerSecond);
+  origin_nanoseconds_ = (part(5) * 3600 + part(6) * 60 - zone) * kNanosecondsPerSecond +
+                        std::round(part(7) * kNanosecondsPerSecond);
+  months_per_unit_ = months_in(parts[1]);
+  if (months_per_unit_ == 0) {
+    nanoseconds_per_unit_ = std::round(seconds_in(parts[1]).value_or(0) * kNanosecondsPerSecond);
+    if (nanoseconds_per_unit_ < 1) fail("times in {} can't be converted", parts[1].str());
+  } else if (calendar_ == "360_day") {
+    nanoseconds_per_unit_ = std::exchange(months_per_unit_, 0) * 30 * kNanosecondsPerDay;
+  }
 }
 
 }  // namespace tarn::files

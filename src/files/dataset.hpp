@@ -37,12 +37,10 @@ struct Stored : Variable {
   std::optional<DefaultFill> default_fill;
 };
 
-// A variable of names, such as of stations. It is not kept, but files that are joined must agree in
-// it.
+// The elements of a variable of text, such as the names of stations.
 struct Text {
-  std::vector<std::string> dimensions;
-  std::optional<std::vector<std::string>> lines;  // None if they can't be read.
-  bool operator==(const Text&) const = default;
+  std::vector<std::string> dimensions;   // Without one that only runs along each line.
+  std::optional<labels::Strings> lines;  // None if they can't be read.
 };
 
 class Reader {
@@ -59,21 +57,47 @@ class Reader {
   virtual Text read_text(const Stored& variable) const = 0;
 };
 
-// Is made with a field, and writes all of it but the main variable's values.
+// What an export puts in one file.
+struct Contents {
+  struct Main : Variable {
+    Shape chunk;
+  };
+  std::vector<Main> variables;
+  std::map<std::string, Label> labels;
+  TypedAttributes attributes;
+  int compression = 0;
+  bool wants_chunks = false;  // Even in a format that can do without.
+};
+
+// Is made with a file's contents, and writes all but the values of its main variables.
 class Writer {
  public:
   virtual ~Writer() = default;
 
   // The region is made of whole chunks, cut off at the variable's edge. Any thread may call this.
-  virtual void write(const Region& region, const Values& values) = 0;
+  virtual void write(const Contents::Main& variable, const Region& region,
+                     const Values& values) = 0;
   virtual void close() = 0;
+
+ protected:
+  // Calls `visit(position in the grid, region, bytes)` for each chunk, padded at the edge.
+  template <class Visit>
+  static void for_each_chunk(const Region& region, const Values& values, const Shape& extents,
+                             const Visit& visit) {
+    dynamic::for_each_cell(region, extents, [&](const Shape& position, const Region& cell) {
+      Values chunk = Values::zeros(values.type, dynamic::count_of(extents));
+      dynamic::copy_shared(values.bytes.data(), region, dynamic::strides_of(region.extents),
+                           chunk.bytes.data(), cell, size_of(values.type));
+      visit(position, cell, chunk.bytes);
+    });
+  }
 };
 
 std::unique_ptr<Reader> open_netcdf(const Path& file);
-std::unique_ptr<Reader> open_zarr(const Path& folder);
-std::unique_ptr<Writer> create_netcdf(const Path& file, const Field& field);
-std::unique_ptr<Writer> create_zarr(const Path& folder, const Field& field, const Shape& chunk,
-                                    int version);
+// A folder, or a zip file.
+std::unique_ptr<Reader> open_zarr(const Path& path);
+std::unique_ptr<Writer> create_netcdf(const Path& file, const Contents& contents);
+std::unique_ptr<Writer> create_zarr(const Path& folder, const Contents& contents, int version);
 
 // Returns `work()`, and starts the message of an Error from it with `context`.
 template <class Work>

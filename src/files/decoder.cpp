@@ -62,7 +62,7 @@ void Decoder::unpack(std::span<const Raw> stored, Decoded* decoded) const {
 }
 
 template <class Raw, class Decoded>
-void Decoder::mask(std::span<const Raw> stored, Decoded* decoded, Warnings& warnings) const {
+void Decoder::mask(std::span<const Raw> stored, Decoded* decoded) const {
   constexpr Decoded kNan = std::numeric_limits<Decoded>::quiet_NaN();
   const std::size_t count = stored.size();
   for (const Number number : encoding_.missing) {
@@ -78,18 +78,16 @@ void Decoder::mask(std::span<const Raw> stored, Decoded* decoded, Warnings& warn
     mask_outside(encoding_.stored_range, stored.data());
     mask_outside(encoding_.unpacked_range, decoded);
   } else {
-    bool readings_differ = false;
     for (std::size_t k = 0; k < count; ++k) {
       const bool as_stored = encoding_.stored_range.excludes(stored[k]);
-      const bool as_unpacked = encoding_.unpacked_range.excludes(decoded[k]);
-      readings_differ |= as_stored != as_unpacked && !std::isnan(decoded[k]);
-      if (as_stored && as_unpacked) decoded[k] = kNan;
-    }
-    if (readings_differ) {
-      warnings.add(
-          "the valid range of \"{}\" may be in stored or in unpacked units, and values that only "
-          "one reading excludes were kept. If it is in stored units, give it the variable's type",
-          name_);
+      if (as_stored != encoding_.unpacked_range.excludes(decoded[k]) && !std::isnan(decoded[k])) {
+        fail(
+            "the valid range of \"{}\" may be in stored or in unpacked units, and only one reading "
+            "excludes the value {} (stored as {}). Say which with --limits stored or --limits "
+            "unpacked",
+            name_, decoded[k], stored[k]);
+      }
+      if (as_stored) decoded[k] = kNan;
     }
   }
   if (std::is_integral_v<Raw> && sizeof(Raw) == 8 && encoding_.scale.value_or(1) == 1 &&
@@ -100,27 +98,23 @@ void Decoder::mask(std::span<const Raw> stored, Decoded* decoded, Warnings& warn
   }
 }
 
-void Decoder::warn_of_fill(Number fill, Warnings& warnings) const {
-  const bool is_masked = std::ranges::count(encoding_.missing, fill) > 0;
-  warnings.add(
-      "\"{}\" holds {}, the fill of cells that were never written, but no _FillValue says so. {}",
-      name_, labels::text_of(Values::of(encoding_.stored_type, {fill})),
-      is_masked ? "It was read as missing. If it is data, give the variable another _FillValue"
-                : "It was read as data. If it is missing, give the variable that _FillValue");
-}
-
-Values Decoder::decode(Values stored, Warnings& warnings) const {
+Values Decoder::decode(Values stored) const {
   stored.type = encoding_.stored_type;
   if (const std::optional<Number> fill = encoding_.ambiguous_fill) {
     const bool is_present = with_element_type(stored.type, [&]<class T>(T) {
       return std::ranges::count(stored.elements<T>(), static_cast<T>(*fill)) > 0;
     });
-    if (is_present) warn_of_fill(*fill, warnings);
+    if (is_present) {
+      fail(
+          "\"{}\" holds {}, which is what fills cells that were never written, but no _FillValue "
+          "says that it is missing. Say which it is with --fill missing or --fill data",
+          name_, labels::text_of(Values::of(stored.type, {*fill})));
+    }
   }
   if (!is_float(encoding_.type)) return stored;
   return as_floats(stored, encoding_.type, [&](auto raw, auto* decoded) {
     unpack(raw, decoded);
-    mask(raw, decoded, warnings);
+    mask(raw, decoded);
   });
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "files/encoding.hpp"
-#include "files/warnings.hpp"
 
 namespace tarn::files {
 
@@ -10,24 +9,23 @@ namespace tarn::files {
 class Decoder {
  public:
   // Throws if an attribute that decoding needs is not a number.
-  explicit Decoder(const Stored& variable)
-      : name_(variable.name), encoding_(encoding_of(variable)) {}
+  explicit Decoder(const Stored& variable, const Readings& readings = {})
+      : name_(variable.name), encoding_(encoding_of(variable, readings)) {}
 
   const Encoding& encoding() const { return encoding_; }
 
   // The variable once it is decoded, named without its group.
   Variable describe(const Stored& variable) const;
 
-  // Missing values become NaN. Warns of a value that the file leaves open to two readings. Throws
+  // Missing values become NaN. Throws for a value that the file leaves open to two readings, and
   // for an integer that the decoded type can't hold exactly.
-  Values decode(Values stored, Warnings& warnings) const;
+  Values decode(Values stored) const;
 
  private:
   template <class Raw, class Decoded>
   void unpack(std::span<const Raw> stored, Decoded* decoded) const;
   template <class Raw, class Decoded>
-  void mask(std::span<const Raw> stored, Decoded* decoded, Warnings& warnings) const;
-  void warn_of_fill(Number fill, Warnings& warnings) const;
+  void mask(std::span<const Raw> stored, Decoded* decoded) const;
 
   std::string name_;
   Encoding encoding_;

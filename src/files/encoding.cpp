@@ -129,7 +129,8 @@ void read_missing(const Variable& variable, Encoding& encoding) {
 
 // The conventions give limits as stored, but many files give packed integers float limits on the
 // unpacked values. The reading that can't be meant is ruled out.
-void read_ranges(const Variable& variable, const Limits& limits, Encoding& encoding) {
+void read_ranges(const Variable& variable, const Limits& limits, Readings::Limits chosen,
+                 Encoding& encoding) {
   Range stored;
   if (limits.least)
     stored.least = std::ranges::min(encoding.as_stored(*limits.least, variable.type));
@@ -155,9 +156,30 @@ void read_ranges(const Variable& variable, const Limits& limits, Encoding& encod
   const bool can_be_unpacked = unpacked.least <= reach.most && unpacked.most >= reach.least;
   if (!can_be_stored && !can_be_unpacked)
     fail("the valid range of \"{}\" holds no value that its packing can", variable.name);
-  if (can_be_stored) encoding.stored_range = stored;
-  if (can_be_unpacked) encoding.unpacked_range = unpacked;
-  encoding.range_is_ambiguous = can_be_stored && can_be_unpacked;
+  const bool can_be_either = can_be_stored && can_be_unpacked;
+  if (can_be_either ? chosen != Readings::Limits::unpacked : can_be_stored)
+    encoding.stored_range = stored;
+  if (can_be_either ? chosen != Readings::Limits::stored : can_be_unpacked)
+    encoding.unpacked_range = unpacked;
+  encoding.range_is_ambiguous = can_be_either && chosen == Readings::Limits::unknown;
+}
+
+void read_default_fill(const Stored& variable, Readings::Fill chosen, Encoding& encoding) {
+  if (!variable.default_fill) return;
+  const Number fill = encoding.as_stored(variable.default_fill->value, variable.type).front();
+  if (std::ranges::count(encoding.missing, fill) > 0 ||
+      (encoding.stored_range.excludes(fill) && !encoding.range_is_ambiguous))
+    return;
+  if (chosen == Readings::Fill::unknown && variable.default_fill->means_missing) {
+    // Read with the other sign it lies amid the data, and no other reader masks it.
+    if (encoding.stored_type != variable.type) return;
+    // Packed values have no other way to be missing, unless an attribute gives one.
+    if (encoding.is_packed() && encoding.missing.empty() && !encoding.stored_range.is_bounded() &&
+        !encoding.unpacked_range.is_bounded())
+      chosen = Readings::Fill::missing;
+  }
+  if (chosen == Readings::Fill::missing) encoding.missing.push_back(fill);
+  if (chosen == Readings::Fill::unknown) encoding.ambiguous_fill = fill;
 }
 
 }  // namespace
@@ -178,28 +200,19 @@ std::vector<Number> Encoding::as_stored(const Values& values, ElementType declar
   return numbers;
 }
 
-Encoding encoding_of(const Stored& variable) {
+Encoding encoding_of(const Stored& variable, const Readings& readings) {
   Encoding encoding{.scale = packing_number(variable, "scale_factor"),
                     .offset = packing_number(variable, "add_offset")};
   const Limits limits(variable);
   encoding.stored_type = stored_type_of(variable, limits, encoding.is_packed());
   read_missing(variable, encoding);
-  read_ranges(variable, limits, encoding);
+  read_ranges(variable, limits, readings.limits, encoding);
+  read_default_fill(variable, readings.fill, encoding);
   const Range all = range_of(encoding.stored_type);
   const bool needs_floats = encoding.is_packed() || !encoding.missing.empty() ||
                             encoding.stored_range.excludes(all.least) ||
                             encoding.stored_range.excludes(all.most);
   encoding.type = needs_floats ? float_type_for(variable) : encoding.stored_type;
-
-  if (!variable.default_fill) return encoding;
-  const Number fill = encoding.as_stored(variable.default_fill->value, variable.type).front();
-  if (std::ranges::count(encoding.missing, fill) > 0 ||
-      (encoding.stored_range.excludes(fill) && !encoding.range_is_ambiguous))
-    return encoding;
-  encoding.ambiguous_fill = fill;
-  // Read with the other sign, the default lies amid the data.
-  if (variable.default_fill->means_missing && needs_floats && encoding.stored_type == variable.type)
-    encoding.missing.push_back(fill);
   return encoding;
 }
 

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "files/dataset.hpp"
+#include "tarn/files.hpp"
 
 namespace tarn::files {
 
@@ -26,7 +27,7 @@ struct Encoding {
   Range unpacked_range;
   // The two ranges are two readings of the same limits, and the file does not tell which is meant.
   bool range_is_ambiguous = false;
-  // A stored value that may be data or a cell never written. It may be among `missing`.
+  // A stored value that may be data or a cell never written, and so can't be decoded.
   std::optional<Number> ambiguous_fill;
 
   bool is_packed() const { return scale || offset; }
@@ -35,7 +36,7 @@ struct Encoding {
 };
 
 // Throws if an attribute that decoding needs is not a number.
-Encoding encoding_of(const Stored& variable);
+Encoding encoding_of(const Stored& variable, const Readings& readings = {});
 
 // Leaves out those that tell how values are stored, which are untrue of decoded ones.
 TypedAttributes without_encoding(TypedAttributes attributes);

@@ -6,9 +6,11 @@
 #include <deque>
 #include <future>
 
-#include "files/encoding.hpp"
+#include "files/contents.hpp"
 #include "files/labels/stored.hpp"
+#include "files/layout_note.hpp"
 #include "files/tiles.hpp"
+#include "files/unstacked_array.hpp"
 #include "tarn/files.hpp"
 #include "tarn/step.hpp"
 
@@ -74,46 +76,34 @@ class Draft {
   fs::path path_;
 };
 
-labels::Field field_to_write(const Description& array) {
-  labels::Field field = labels::load(array);
-  // A reader would apply an attribute such as scale_factor to values that are already decoded.
-  field.variable.attributes = files::without_encoding(std::move(field.variable.attributes));
-  if (field.labels.contains(field.variable.name))
-    fail("the variable would have the same name as its coordinate \"{}\". Rename the array",
-         field.variable.name);
-  std::map<std::string, Index> lengths;
-  for (std::size_t axis = 0; axis < array.extents.size(); ++axis) {
-    const std::string& name = field.variable.dimensions[axis];
-    if (lengths.try_emplace(name, array.extents[axis]).first->second != array.extents[axis])
-      fail(R"(its attribute "dimensions" names two axes of different lengths "{}")", name);
-  }
-  return field;
-}
-
 // This thread reads tiles, in one step so that they are of one snapshot. Others write them.
-void copy_out(const dynamic::Array& array, const dynamic::Shape& chunk, files::Writer& writer,
-              const Progress& progress) {
-  const files::Tiling tiling =
-      files::plan_tiles(array.extents(), chunk, chunk, size_of(array.type()));
+void copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& contents,
+              files::Writer& writer, const Progress& progress) {
+  Index total = 0;
+  for (const dynamic::Array& array : arrays) total += dynamic::count_of(array.extents());
   std::deque<std::future<void>> writes;
   Index done = 0;
-  step([&] {
+  const auto copy = [&](const dynamic::Array& source, const files::Contents::Main& variable) {
+    const files::UnstackedArray array(source, variable.extents);
+    const files::Tiling tiling =
+        files::plan_export(variable.extents, array.block(), variable.chunk, size_of(variable.type));
     for (const dynamic::Region& tile : tiling.tiles) {
       for (; writes.size() >= tiling.at_once; writes.pop_front()) writes.front().get();
-      auto values = labels::Values::zeros(array.type(), dynamic::count_of(tile.extents));
-      array.get(tile, values.bytes);
-      writes.push_back(std::async(std::launch::async, [&writer, &tile, held = std::move(values)] {
-        writer.write(tile, held);
+      writes.push_back(std::async(std::launch::async, [&, tile, values = array.get(tile)] {
+        writer.write(variable, tile, values);
       }));
       done += dynamic::count_of(tile.extents);
-      if (progress) progress(done, dynamic::count_of(array.extents()));
+      if (progress) progress(done, total);
     }
+  };
+  step([&] {
+    for (std::size_t k = 0; k < arrays.size(); ++k) copy(arrays[k], contents.variables[k]);
   });
   for (std::future<void>& write : writes) write.get();
 }
 
 // Whole blocks, joined until a chunk is worth a file of its own.
-dynamic::Shape chunk_for(const dynamic::Array& array) {
+dynamic::Shape usual_chunk(const files::UnstackedArray& array) {
   constexpr Index kChunkElements = Index{1} << 20;
   dynamic::Shape chunk = array.block();
   for (auto axis = std::ssize(chunk) - 1; axis >= 0; --axis) {
@@ -123,36 +113,89 @@ dynamic::Shape chunk_for(const dynamic::Array& array) {
   return chunk;
 }
 
-void write_array(const std::string& name, const fs::path& file, const ExportOptions& options) {
+// None if the variable has none of the dimensions that were given.
+std::optional<dynamic::Shape> chosen_chunk(const labels::Variable& variable,
+                                           const std::map<std::string, Index>& lengths) {
+  constexpr Index kMostChunkBytes = Index{256} << 20;
+  dynamic::Shape chunk = variable.extents;
+  bool is_chosen = false;
+  for (std::size_t axis = 0; axis < chunk.size(); ++axis) {
+    const auto given = lengths.find(variable.dimensions[axis]);
+    is_chosen |= given != lengths.end();
+    if (given != lengths.end()) chunk[axis] = std::min(chunk[axis], given->second);
+    chunk[axis] = std::max<Index>(chunk[axis], 1);
+  }
+  if (!is_chosen) return std::nullopt;
+  if (dynamic::count_of(chunk) * static_cast<Index>(size_of(variable.type)) > kMostChunkBytes) {
+    fail(R"(a chunk of "{}" would be {} ({}), which is over {} MiB. Give shorter lengths)",
+         variable.name, fmt::join(chunk, "x"), fmt::join(variable.dimensions, ", "),
+         kMostChunkBytes >> 20);
+  }
+  return chunk;
+}
+
+files::Contents contents_for(const std::vector<dynamic::Array>& arrays,
+                             std::vector<labels::Field> fields, const ExportOptions& options) {
+  files::Contents contents = files::contents_of(std::move(fields));
+  for (const auto& [dimension, length] : options.chunks) {
+    const auto has_it = [&name = dimension](const labels::Variable& variable) {
+      return std::ranges::count(variable.dimensions, name) > 0;
+    };
+    if (length < 1) fail(R"(a chunk can't be {} long, along "{}")", length, dimension);
+    if (std::ranges::none_of(contents.variables, has_it))
+      fail(R"(chunks are given for "{}", but there is no such dimension)", dimension);
+  }
+  for (std::size_t k = 0; k < arrays.size(); ++k) {
+    files::Contents::Main& variable = contents.variables[k];
+    variable.chunk =
+        chosen_chunk(variable, options.chunks).value_or(usual_chunk({arrays[k], variable.extents}));
+    if (std::string note = files::layout_note(arrays[k]); !note.empty())
+      variable.attributes[files::kLayoutKey] = std::move(note);
+  }
+  contents.wants_chunks = !options.chunks.empty();
+  return contents;
+}
+
+void write_arrays(const std::vector<std::string>& names, const fs::path& file,
+                  const ExportOptions& options) {
   const bool is_zarr = file.extension() == ".zarr";
   if (!is_zarr && file.extension() != ".nc" && file.extension() != ".nc4")
     fail("its name must end in .nc or .zarr");
   if (options.zarr_version != 2 && options.zarr_version != 3)
     fail("the Zarr version must be 2 or 3");
+  const int compression = options.compression.value_or(is_zarr ? 1 : 0);
+  if (compression < 0 || compression > 9) fail("the level of compression must be from 0 to 9");
+  if (names.empty()) fail("no array was given");
   Draft::check_destination(file, options.overwrite);
-  const Description description = describe(name);
-  const auto array = dynamic::Array::open(description);
-  const labels::Field field = field_to_write(description);
-  const dynamic::Shape chunk = chunk_for(array);
+  std::vector<dynamic::Array> arrays;
+  std::vector<labels::Field> fields;
+  for (const std::string& name : names) {
+    const Description description = describe(name);
+    arrays.push_back(dynamic::Array::open(description));
+    fields.push_back(labels::load(description, labels::Axes::kOfVariable));
+  }
+  files::Contents contents = contents_for(arrays, std::move(fields), options);
+  contents.compression = compression;
   const Draft draft(file);
-  const auto writer = is_zarr ? files::create_zarr(draft.path(), field, chunk, options.zarr_version)
-                              : files::create_netcdf(draft.path(), field);
-  copy_out(array, chunk, *writer, options.progress);
+  const auto writer = is_zarr ? files::create_zarr(draft.path(), contents, options.zarr_version)
+                              : files::create_netcdf(draft.path(), contents);
+  copy_out(arrays, contents, *writer, options.progress);
   writer->close();
   draft.publish(options.overwrite);
 }
 
 }  // namespace
 
-void export_file(const std::string& name, const fs::path& file, const ExportOptions& options) {
+void export_arrays(const std::vector<std::string>& names, const fs::path& file,
+                   const ExportOptions& options) {
   const auto message = [&](std::string_view cause) {
-    return fmt::format("cannot export \"{}\" to {}: {}. Nothing was written", name, file.string(),
-                       cause);
+    return fmt::format("cannot export \"{}\" to {}: {}. Nothing was written",
+                       fmt::join(names, R"(", ")"), file.string(), cause);
   };
   try {
-    write_array(name, fs::absolute(file.has_filename() ? file : file.parent_path()), options);
+    write_arrays(names, fs::absolute(file.has_filename() ? file : file.parent_path()), options);
   } catch (const Conflict&) {
-    throw Conflict(message("another program changed the array meanwhile"));
+    throw Conflict(message("another program changed an array meanwhile"));
   } catch (const Error& error) {
     throw Error(message(error.what()));
   } catch (const fs::filesystem_error& error) {

@@ -40,7 +40,7 @@ struct Masking {
   bool by_zero = true;
 };
 
-Label decoded(Stored stored, Values values, const Masking& masking, Warnings& warnings) {
+Label decoded(Stored stored, Values values, const Masking& masking, const Readings& readings) {
   TypedAttributes& attributes = stored.attributes;
   if (!masking.by_limits) {
     // The limits may be all that says that the values are unsigned.
@@ -54,15 +54,26 @@ Label decoded(Stored stored, Values values, const Masking& masking, Warnings& wa
     if (!masking.by_fill || (!masking.by_zero && labels::text_of(attributes, name) == "0"))
       attributes.erase(name);
   }
-  const Decoder decoder(stored);
+  const Decoder decoder(stored, readings);
   const Encoding& encoding = decoder.encoding();
   Variable variable = decoder.describe(stored);
   // All the values are at hand, so integers stay integers unless one is missing.
   values.type = encoding.stored_type;
   if (is_float(stored.type) || encoding.is_packed() || has_missing(values, encoding))
-    values = decoder.decode(std::move(values), warnings);
+    values = decoder.decode(std::move(values));
   variable.type = values.type;
   return {std::move(variable), std::move(values)};
+}
+
+Label text_label(const Stored& stored, Text text) {
+  Shape extents = stored.extents;
+  extents.resize(text.dimensions.size());
+  return {{.name = Path(stored.name).filename(),
+           .dimensions = std::move(text.dimensions),
+           .extents = std::move(extents),
+           .attributes = without_encoding(stored.attributes)},
+          {},
+          std::move(text.lines)};
 }
 
 // Bounds are in their coordinate's units and calendar (CF 7.1), even if they state only a part.
@@ -76,8 +87,9 @@ void inherit_time_units(const Variable& coordinate, Variable& bounds) {
 
 class LabelReader {
  public:
-  LabelReader(const Reader& reader, const Stored& main, Warnings& warnings)
-      : reader_(reader), main_(main), warnings_(warnings) {
+  LabelReader(const Reader& reader, const Stored& main, const Readings& readings,
+              Warnings& warnings)
+      : reader_(reader), main_(main), readings_(readings), warnings_(warnings) {
     add_dimensions(main);
     kept_[main.name] = "";
   }
@@ -213,18 +225,18 @@ class LabelReader {
     if (const auto known = kept_.find(stored.name); known != kept_.end()) return known->second;
     std::string name = Path(stored.name).filename();
     std::string reason = misfit(stored, key);
+    Text text;
     if (reason.empty() && !stored.holds.empty()) {
-      if (key != "ancillary_variables") result_.texts.emplace(name, reader_.read_text(stored));
-      reason = "it does not hold numbers";
+      text = reader_.read_text(stored);
+      if (!text.lines) reason = "it holds " + stored.holds;
+      if (!text.lines && key != "ancillary_variables") result_.unread[name] = text.dimensions;
     }
     if (!reason.empty()) {
       warnings_.add("the coordinate \"{}\" was not kept, as {}", stored.name, reason);
       return kept_[stored.name] = "";
     }
-    Values values = reader_.read(stored, dynamic::whole(stored.extents));
-    // Many Zarr stores have a fill value of 0 throughout, and an axis that passes through 0.
-    if (key.empty()) masking.by_zero = !is_monotonic(values.numbers());
-    Label label = decoded(stored, std::move(values), masking, warnings_);
+    Label label =
+        text.lines ? text_label(stored, std::move(text)) : read_numbers(stored, key, masking);
     kept_[stored.name] = name;
     add_dimensions(stored);
     follow_references(stored.name, label.variable, masking);
@@ -232,8 +244,16 @@ class LabelReader {
     return name;
   }
 
+  Label read_numbers(const Stored& stored, const std::string& key, Masking& masking) const {
+    Values values = reader_.read(stored, dynamic::whole(stored.extents));
+    // Many Zarr stores have a fill value of 0 throughout, and an axis that passes through 0.
+    if (key.empty()) masking.by_zero = !is_monotonic(values.numbers());
+    return decoded(stored, std::move(values), masking, readings_);
+  }
+
   const Reader& reader_;
   const Stored& main_;
+  Readings readings_;
   Warnings& warnings_;
   std::map<std::string, Dimension> dimensions_;
   std::map<std::string, std::string> kept_;  // The name that each path met so far was given.
@@ -243,8 +263,8 @@ class LabelReader {
 }  // namespace
 
 Described read_labels(const Reader& reader, const Stored& main, Variable decoded,
-                      Warnings& warnings) {
-  return LabelReader(reader, main, warnings).read(std::move(decoded));
+                      const Readings& readings, Warnings& warnings) {
+  return LabelReader(reader, main, readings, warnings).read(std::move(decoded));
 }
 
 }  // namespace tarn::files

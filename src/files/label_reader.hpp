@@ -3,6 +3,7 @@
 
 #include "files/dataset.hpp"
 #include "files/warnings.hpp"
+#include "tarn/files.hpp"
 
 namespace tarn::files {
 
@@ -11,12 +12,13 @@ constexpr Index kMostLabelBytes = Index{256} << 20;
 // A field as one file has it.
 struct Described {
   Field field;
-  std::map<std::string, Text> texts;  // The labels that are not numbers.
+  // The dimensions of each label that is neither numbers nor text that can be read.
+  std::map<std::string, std::vector<std::string>> unread;
 };
 
 // Gives `decoded`, which describes `main`, its labels and its file's attributes. All of them move
 // to one group, and references follow. Warns of each label that the file has but can't be kept.
 Described read_labels(const Reader& reader, const Stored& main, Variable decoded,
-                      Warnings& warnings);
+                      const Readings& readings, Warnings& warnings);
 
 }  // namespace tarn::files

@@ -1,12 +1,11 @@
 #include "files/series.hpp"
 
-#include <absl/strings/match.h>
-
 #include <cmath>
 
 #include "files/agreement.hpp"
 #include "files/calendar.hpp"
 #include "files/labels/references.hpp"
+#include "files/time_axis.hpp"
 
 namespace tarn::files {
 namespace {
@@ -17,6 +16,7 @@ using labels::text_of;
 struct Part {
   Source source;
   Field field;
+  std::string time;  // What the file itself calls that dimension.
 };
 
 std::optional<std::size_t> axis_of(const Variable& variable, const std::string& dimension) {
@@ -25,21 +25,10 @@ std::optional<std::size_t> axis_of(const Variable& variable, const std::string& 
   return found - variable.dimensions.begin();
 }
 
-std::size_t time_axis_of(const Part& part) {
-  const std::vector<std::string>& dimensions = part.field.variable.dimensions;
-  for (std::size_t axis = 0; axis < dimensions.size(); ++axis) {
-    const auto found = part.field.labels.find(dimensions[axis]);
-    if (found == part.field.labels.end()) continue;
-    const Variable& label = found->second.variable;
-    if (label.dimensions == std::vector{label.name} &&
-        (has_origin(text_of(label.attributes, "units")) ||
-         text_of(label.attributes, "axis") == "T" ||
-         text_of(label.attributes, "standard_name") == "time" ||
-         absl::EqualsIgnoreCase(label.name, "time")))
-      return axis;
-  }
+TimeAxis required_time_axis(const Source& source, const Field& field) {
+  if (std::optional<TimeAxis> found = time_axis_of(field)) return std::move(*found);
   fail("files are joined along time, but in {} none of the dimensions ({}) has a time coordinate",
-       part.source.path().string(), fmt::join(dimensions, ", "));
+       source.path().string(), fmt::join(field.variable.dimensions, ", "));
 }
 
 ElementType common_type(ElementType a, ElementType b) {
@@ -53,23 +42,25 @@ ElementType common_type(ElementType a, ElementType b) {
 class Joiner {
  public:
   Joiner(Source source, Described described)
-      : parts_{{std::move(source), described.field}},
-        axis_(time_axis_of(parts_.front())),
-        time_(described.field.variable.dimensions[axis_]),
-        agreement_(std::move(described), time_) {
-    count_bytes(parts_.front().field);
-  }
+      : Joiner(required_time_axis(source, described.field), std::move(source),
+               std::move(described)) {}
 
   std::size_t axis() const { return axis_; }
 
   void add(Source source, Described described) {
+    // One product may change its name for time, as ERA5 did to valid_time.
+    const std::string own_time = time_axis_of(described.field).value_or(TimeAxis{}).dimension;
+    rename_dimension(described.field, own_time, time_);
     in_context(pair_text(parts_.front().source, source) + " do not match",
                [&] { agreement_.check(described); });
     Field& field = described.field;
+    if (!field.labels.contains(times_))
+      fail("{} do not match: only one has the coordinate \"{}\"",
+           pair_text(parts_.front().source, source), times_);
     std::erase_if(field.labels,
                   [&](const auto& entry) { return !axis_of(entry.second.variable, time_); });
     count_bytes(field);
-    parts_.push_back({std::move(source), std::move(field)});
+    parts_.push_back({std::move(source), std::move(field), own_time});
   }
 
   // Gives the joined field, and the sources in order.
@@ -106,16 +97,26 @@ class Joiner {
       sources.push_back(std::move(part.source));
     }
     labels::drop_dangling_references(field);
+    rename_dimension(field, time_, parts_.front().time);
     return field;
   }
 
  private:
+  Joiner(TimeAxis time, Source&& source, Described&& described)
+      : parts_{{std::move(source), described.field, time.dimension}},
+        axis_(time.axis),
+        time_(std::move(time.dimension)),
+        times_(std::move(time.coordinate)),
+        agreement_(std::move(described), time_) {
+    count_bytes(parts_.front().field);
+  }
+
   static std::string pair_text(const Source& a, const Source& b) {
     return fmt::format("{} and {}", a.path().string(), b.path().string());
   }
 
   bool is_too_large(const std::string& name) const {
-    return name != time_ && bytes_.at(name) > kMostLabelBytes;
+    return name != times_ && bytes_.at(name) > kMostLabelBytes;
   }
 
   // Lets go of the values of a label that has grown too large to keep.
@@ -130,7 +131,8 @@ class Joiner {
   // What is true of one file only, such as its range of values, is not true of the whole.
   static void keep_shared(TypedAttributes& attributes, const TypedAttributes& others) {
     std::erase_if(attributes, [&](const auto& entry) {
-      return !labels::is_reference(entry.first) &&
+      // The files agree in these, though they may spell them differently.
+      return !labels::is_reference(entry.first) && entry.first != "units" &&
              text_of(entry.second) != text_of(others, entry.first);
     });
   }
@@ -140,7 +142,7 @@ class Joiner {
     const Label& label = part.field.labels.at(name);
     const auto own = units_and_calendar(part.field, label.variable);
     const auto wanted = units_and_calendar(model, model.labels.at(name).variable);
-    if (own.first == wanted.first) return label.values;
+    if (own == wanted || !has_origin(own.first)) return label.values;
     return in_context(part.source.path().string(), [&] {
       const TimeUnits from(own.first, own.second);
       const TimeUnits to(wanted.first, wanted.second);
@@ -156,7 +158,7 @@ class Joiner {
   void sort() {
     std::vector<std::pair<std::vector<Number>, std::size_t>> order;
     for (std::size_t k = 0; k < parts_.size(); ++k) {
-      std::vector<Number> times = values_in(parts_[k], time_, parts_.front().field).numbers();
+      std::vector<Number> times = values_in(parts_[k], times_, parts_.front().field).numbers();
       if (std::ranges::any_of(times, [](Number time) { return std::isnan(time); }) ||
           std::ranges::adjacent_find(times, std::greater_equal()) != times.end())
         fail("the times in {} do not increase, so it can't be joined to other files",
@@ -171,7 +173,7 @@ class Joiner {
       fail("{} overlap in time: one runs from {} to {}, and the other from {} to {} ({})",
            pair_text(parts_[earlier_part].source, parts_[later_part].source), earlier.front(),
            earlier.back(), later.front(), later.back(),
-           text_of(parts_.front().field.labels.at(time_).variable.attributes, "units"));
+           text_of(parts_.front().field.labels.at(times_).variable.attributes, "units"));
     }
     std::vector<Part> sorted;
     sorted.reserve(parts_.size());
@@ -184,6 +186,7 @@ class Joiner {
     Variable variable = model.labels.at(name).variable;
     variable.attributes.erase("actual_range");
     variable.extents[axis] = 0;
+    if (model.labels.at(name).text) return joined_text(std::move(variable), axis);
     std::vector<std::pair<Region, Values>> pieces;
     for (const Part& part : parts_) {
       Region region = dynamic::whole(part.field.labels.at(name).variable.extents);
@@ -204,18 +207,36 @@ class Joiner {
     return {variable, std::move(values)};
   }
 
+  Label joined_text(Variable variable, std::size_t axis) const {
+    const Shape& extents = variable.extents;
+    const Index runs = dynamic::count_of({extents.begin(), extents.begin() + std::ptrdiff_t(axis)});
+    labels::Strings lines;
+    for (Index run = 0; run < runs; ++run) {
+      for (const Part& part : parts_) {
+        const Label& label = part.field.labels.at(variable.name);
+        if (!label.text) continue;
+        const Index length = std::ssize(*label.text) / runs;
+        std::copy_n(label.text->begin() + run * length, length, std::back_inserter(lines));
+      }
+    }
+    for (const Part& part : parts_) variable.extents[axis] += part.source.extents()[axis_];
+    return {std::move(variable), {}, std::move(lines)};
+  }
+
   std::vector<Part> parts_;
   std::size_t axis_;
-  std::string time_;
+  std::string time_;   // The dimension.
+  std::string times_;  // The label that holds the times.
   Agreement agreement_;
   std::map<std::string, Index> bytes_;  // Of each label that changes with time, in all the parts.
 };
 
 }  // namespace
 
-Series::Series(const std::vector<Path>& paths, const std::string& variable) {
+Series::Series(const std::vector<Path>& paths, const std::string& variable,
+               const Readings& readings) {
   if (paths.empty()) fail("no file was given");
-  auto [first, described] = Source::open(paths.front(), variable, warnings_);
+  auto [first, described] = Source::open(paths.front(), variable, readings, warnings_);
   if (paths.size() == 1) {
     field_ = std::move(described.field);
     sources_.push_back(std::move(first));
@@ -223,7 +244,7 @@ Series::Series(const std::vector<Path>& paths, const std::string& variable) {
   }
   Joiner joiner(std::move(first), std::move(described));
   for (const Path& path : std::span(paths).subspan(1)) {
-    auto [source, more] = Source::open(path, variable, warnings_);
+    auto [source, more] = Source::open(path, variable, readings, warnings_);
     joiner.add(std::move(source), std::move(more));
   }
   time_axis_ = joiner.axis();
@@ -241,7 +262,7 @@ Values Series::read(const Region& region) const {
     if (shared.extents[time_axis_] == 0) continue;
     Region local = shared;
     local.first[time_axis_] -= held.first[time_axis_];
-    Values piece = converted(source.read(local, warnings_), type);
+    Values piece = converted(source.read(local), type);
     if (shared.extents == region.extents) return piece;
     if (values.bytes.empty()) values = Values::zeros(type, dynamic::count_of(region.extents));
     dynamic::copy_shared(piece.bytes.data(), shared, dynamic::strides_of(shared.extents),

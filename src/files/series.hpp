@@ -9,19 +9,19 @@ class Series {
  public:
   // Puts the files in the order of their times. Throws if two overlap, or differ in anything but
   // their times, packing and type. A single file needs no time.
-  Series(const std::vector<Path>& paths, const std::string& variable);
+  Series(const std::vector<Path>& paths, const std::string& variable, const Readings& readings);
 
   const Field& field() const { return field_; }
-  // Reading may add more.
-  std::vector<std::string> warnings() const { return warnings_.texts(); }
+  const std::vector<std::string>& warnings() const { return warnings_.texts(); }
   const Shape& chunk() const { return sources_.front().chunk(); }
+  const std::string& layout() const { return sources_.front().layout(); }
 
   // Any thread may call this.
   Values read(const Region& region) const;
 
  private:
   Field field_;
-  mutable Warnings warnings_;
+  Warnings warnings_;
   std::vector<Source> sources_;
   std::size_t time_axis_ = 0;
 };

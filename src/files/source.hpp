@@ -11,22 +11,25 @@ class Source {
  public:
   // Also gives the variable's description, and adds a warning for each label that can't be kept.
   static std::pair<Source, Described> open(const Path& path, const std::string& variable,
-                                           Warnings& warnings);
+                                           const Readings& readings, Warnings& warnings);
 
   const Path& path() const { return path_; }
   ElementType type() const { return decoder_.encoding().type; }
   const Shape& extents() const { return stored_.extents; }
   const Shape& chunk() const { return stored_.chunk; }
+  // What an export recorded of its array's layout, or nothing.
+  const std::string& layout() const { return layout_; }
 
   // Any thread may call this.
-  Values read(const Region& region, Warnings& warnings) const;
+  Values read(const Region& region) const;
 
  private:
-  Source(Path path, Stored stored);
+  Source(Path path, Stored stored, const Readings& readings);
 
   Path path_;
   Stored stored_;
   Decoder decoder_;
+  std::string layout_;
   std::filesystem::file_time_type modified_;
 };
 

@@ -57,4 +57,24 @@ Tiling plan_tiles(const Shape& extents, const Shape& block, const Shape& file_ch
   return tiling;
 }
 
+Tiling plan_export(const Shape& extents, const Shape& block, const Shape& chunk,
+                   std::size_t element_size) {
+  // With each chunk taken for one element, no tile can cut one.
+  const auto in_chunks = [&](Shape shape) {
+    for (std::size_t axis = 0; axis < shape.size(); ++axis)
+      shape[axis] = round_up(shape[axis], chunk[axis]) / chunk[axis];
+    return shape;
+  };
+  Tiling tiling = plan_tiles(in_chunks(extents), in_chunks(block), Shape(chunk.size(), 1),
+                             dynamic::count_of(chunk) * element_size);
+  for (Region& tile : tiling.tiles) {
+    for (std::size_t axis = 0; axis < chunk.size(); ++axis) {
+      tile.first[axis] *= chunk[axis];
+      tile.extents[axis] *= chunk[axis];
+    }
+    tile = dynamic::intersection(tile, dynamic::whole(extents));
+  }
+  return tiling;
+}
+
 }  // namespace tarn::files

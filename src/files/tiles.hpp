@@ -13,8 +13,12 @@ struct Tiling {
 
 // Covers an array with tiles of whole blocks, so that each block is written once, that are no
 // smaller than a file's `chunk`, so that few chunks are decompressed twice. Where both would take
-// too much memory, blocks are cut first. With a block as the chunk, tiles are always whole blocks.
+// too much memory, blocks are cut first.
 Tiling plan_tiles(const Shape& extents, const Shape& block, const Shape& chunk,
                   std::size_t element_size);
+
+// Covers an array with tiles of whole chunks, that are no smaller than a block where memory allows.
+Tiling plan_export(const Shape& extents, const Shape& block, const Shape& chunk,
+                   std::size_t element_size);
 
 }  // namespace tarn::files

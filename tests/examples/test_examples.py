@@ -85,3 +85,10 @@ def test_search() -> None:
     cells = 0.001 * np.arange(50_000)
     distance = np.sqrt(np.mean((np.sin(1.7 + cells) - np.sin(1.72 + cells)) ** 2))
     assert example("search") == f"day 17 is nearest, at {distance:.6f}\n"
+
+
+def test_backup(tmp_path: Path) -> None:
+    printed = example("backup", str(tmp_path / "backup.nc"))
+    assert printed == "Tromsø had 6 mm on the last day. The layout is as it was\n"
+    backup = xr.load_dataset(tmp_path / "backup.nc")
+    assert backup.snow.sel(time="2026-01-03", station="Bergen") == 2 and backup.rain.units == "mm"

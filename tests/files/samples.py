@@ -39,10 +39,10 @@ def edit_json(file: Path, **changes: Any) -> None:
     file.write_text(json.dumps(json.loads(file.read_text()) | changes))
 
 
-def through(*files: Path, variable: str = "v") -> tuple[xr.Dataset, str]:
+def through(*files: Path, variable: str = "v", options: str = "") -> tuple[xr.Dataset, str]:
     """The export of an import, not decoded again, and the import's warnings."""
     name = new_name()
-    command = [TARN, "import", *files, "--var", variable, "--as", name]
+    command = [TARN, "import", *files, "--var", variable, "--as", name, *options.split()]
     done = subprocess.run([str(word) for word in command], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     out = files[0].with_name("out.nc")

@@ -3,12 +3,14 @@
 from pathlib import Path
 from typing import Any
 
+import h5py
 import netCDF4
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
 from conftest import TARN, imported, new_name, refusal, run, stats
-from samples import netcdf, through
+from samples import netcdf, refused, through
 
 NAN = np.nan
 CLASSIC = ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"]
@@ -68,6 +70,9 @@ def i2(*values: int) -> Any:
         (f8(0.1, 0.7, 0.8), {"valid_range": f4(0.1, 0.7)}, f8(0.1, 0.7, NAN)),
         (i2(2, -9999), {"scale_factor": 0.1, "missing_value": f4(-999.9)}, f8(0.2, NAN)),
         (i2(-32767), {"scale_factor": 1.0, "_FillValue": 0}, f8(-32767)),
+        (i2(2, -32767), {"scale_factor": 0.5}, f8(1, NAN)),
+        (i2(-32767), {"_Unsigned": "true"}, np.array([32769], "u2")),
+        (i2(-1, 50), {"scale_factor": 0.5, "valid_range": f4(0, 17000)}, f8(NAN, 25)),
     ],
 )
 def test_values(tmp_path: Path, stored: Any, attributes: dict[str, Any], expected: Any) -> None:
@@ -97,29 +102,56 @@ def test_refusals(tmp_path: Path, stored: Any, attributes: dict[str, Any], messa
 
 
 @pytest.mark.parametrize(
-    ("stored", "attributes", "expected", "message"),
+    ("stored", "attributes", "readings"),
     [
-        (i2(2, -32767), {"scale_factor": 0.5}, f8(1, NAN), "read as missing"),
-        (i2(2, -32767), {"missing_value": i2(0)}, f4(2, NAN), "read as missing"),
-        (i2(2, -32767), {}, i2(2, -32767), "read as data"),
+        (i2(2, -32767), {}, {"--fill missing": f4(2, NAN), "--fill data": i2(2, -32767)}),
         (
-            i2(-1, 50, 200, 20000),
+            i2(-32768, -32767),
+            {"scale_factor": 2.0, "missing_value": i2(-32768)},
+            {"--fill missing": f8(NAN, NAN), "--fill data": f8(NAN, -65534)},
+        ),
+        (
+            i2(-1, 50, 20000),
             {"scale_factor": 0.5, "valid_range": f4(0, 17000)},
-            f8(NAN, 25, 100, 10000),
-            "stored or in unpacked units",
+            {"--limits stored": f8(NAN, 25, NAN), "--limits unpacked": f8(NAN, 25, 10000)},
         ),
     ],
 )
-def test_what_has_two_readings_is_reported(
-    tmp_path: Path, stored: Any, attributes: dict[str, Any], expected: Any, message: str
+def test_what_has_two_readings_needs_a_choice(
+    tmp_path: Path, stored: Any, attributes: dict[str, Any], readings: dict[str, Any]
 ) -> None:
-    result, warnings = through(write(tmp_path / "in.nc", stored, attributes))
-    assert result.v.dtype == expected.dtype and message in warnings
-    np.testing.assert_array_equal(result.v, expected)
+    file = write(tmp_path / "in.nc", stored, attributes)
+    assert " or ".join(readings) in refused(file)
+    for option, expected in readings.items():
+        result, warnings = through(file, options=option)
+        assert (result.v.dtype, warnings) == (expected.dtype, "")
+        np.testing.assert_array_equal(result.v, expected)
+
+
+@pytest.mark.parametrize(
+    ("number", "codec"),
+    [(32015, numcodecs.Zstd()), (307, numcodecs.BZ2()), (32001, numcodecs.Blosc())],
+)
+def test_standard_filters_need_no_plugin(tmp_path: Path, number: int, codec: Any) -> None:
+    values = np.arange(60_000, dtype="f4") // 1000
+    for file, cut in ((tmp_path / "in.nc", None), (tmp_path / "cut.nc", -9)):
+        with h5py.File(file, "w") as hdf5:
+            made = hdf5.create_dataset(
+                "v",
+                (60_000,),
+                "f4",
+                chunks=(30_000,),
+                compression=number,
+                allow_unknown_filter=True,
+            )
+            for first in (0, 30_000):
+                made.id.write_direct_chunk((first,), codec.encode(values[first:][:30_000])[:cut])
+    np.testing.assert_array_equal(through(tmp_path / "in.nc")[0].v, values)
+    assert "damaged" in refused(tmp_path / "cut.nc")
 
 
 def test_an_export_has_no_default_fill(tmp_path: Path) -> None:
-    through(write(tmp_path / "in.nc", i2(-32767), {}))
+    through(write(tmp_path / "in.nc", i2(-32767), {}), options="--fill data")
     assert stats(imported(tmp_path / "out.nc"))["mean"] == -32767
 
 

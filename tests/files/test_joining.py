@@ -1,6 +1,5 @@
 """Many files, joined along time."""
 
-import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +7,7 @@ import cftime
 import numpy as np
 import pytest
 import xarray as xr
-from conftest import TARN, imported, new_name, refusal, run
+from conftest import TARN, imported, refusal, run
 from samples import Given, netcdf, refused, through
 
 UNITS = "days since 2000-01-01"
@@ -35,7 +34,7 @@ def save(folder: Path, *parts: xr.Dataset) -> list[Path]:
 
 def joined(files: list[Path]) -> xr.Dataset:
     out = files[0].with_name("out.nc")
-    run(TARN, "export", imported(*files), out)
+    run(TARN, "export", imported(*files), out, "--overwrite")
     return xr.load_dataset(out, decode_times=False)
 
 
@@ -113,7 +112,8 @@ def test_names_of_stations_must_agree(tmp_path: Path, file_format: Any) -> None:
     for k, names in enumerate((["a", "bb", "c"], ["a", "bb", "c"], ["bb", "a", "c"])):
         labels = {"station": ("lat", names), "edition": ("time", [f"v{k}"])}
         part([k]).assign_coords(labels).to_netcdf(files[k], format=file_format)
-    subprocess.run([TARN, "import", *files[:2], "--var", "v", "--as", new_name()], check=True)
+    result = joined(files[1::-1])
+    assert (list(result.station), list(result.edition)) == (["a", "bb", "c"], ["v0", "v1"])
     message = refusal("import", *files, "--var", "v", "--as", "a")
     assert 'different values of the coordinate "station"' in message
 
@@ -225,3 +225,86 @@ def test_text_is_compared_across_formats(tmp_path: Path) -> None:
     part([0]).assign_coords(lat=names).to_zarr(tmp_path / "0.zarr")
     part([1]).assign_coords(lat=names).to_netcdf(tmp_path / "1.nc")
     assert through(tmp_path / "0.zarr", tmp_path / "1.nc")[0].v.shape == (3, 2)
+
+
+@pytest.mark.parametrize("counter", [{}, {"t": ("t", [0.0], {"axis": "T"})}])
+def test_times_in_another_coordinate(tmp_path: Path, counter: dict[str, Given]) -> None:
+    """As WRF and NEMO write them."""
+    files = []
+    for k in (1, 0):
+        variables: dict[str, Given] = {
+            "v": ("t x", [[k, k]], {"coordinates": "XTIME"}),
+            "XTIME": ("t", [180.0 * k], {"units": "minutes since 2019-12-31 00:00:00"}),
+        }
+        files.append(netcdf(tmp_path / f"{k}.nc", variables | counter))
+    result, warnings = through(*files)
+    assert (result.v.values.tolist(), list(result.XTIME), warnings) == (
+        [[0, 0], [1, 1]],
+        [0, 180],
+        "",
+    )
+    assert "overlap in time" in refused(files[0], files[0])
+
+
+def test_old_and_new_era5(tmp_path: Path) -> None:
+    hours = {"units": "hours since 1900-01-01 00:00:00.0", "calendar": "gregorian"}
+    seconds = {"units": "seconds since 1970-01-01", "calendar": "proleptic_gregorian"}
+    old: dict[str, Given] = {
+        "v": ("time", [1.0], {"units": "m s**-1", "standard_name": "eastward_wind"}),
+        "time": ("time", [1086960], hours),
+    }
+    new: dict[str, Given] = {
+        "v": ("valid_time", [2.0], {"units": "m/s", "standard_name": "unknown"}),
+        "valid_time": ("valid_time", [1704070800], seconds),
+    }
+    result = through(netcdf(tmp_path / "new.nc", new), netcdf(tmp_path / "old.nc", old))[0]
+    assert (list(result.time), list(result.v)) == ([1086960, 1086961], [1, 2])
+    assert (result.time.calendar, result.v.units) == ("gregorian", "m s**-1")
+
+
+def test_the_gregorian_calendars_differ_before_the_reform(tmp_path: Path) -> None:
+    early = part([0], "days since 1500-01-01", "proleptic_gregorian")
+    assert "before 1582-10-15" in refused(*save(tmp_path, part([0], calendar="standard"), early))
+
+
+@pytest.mark.parametrize(
+    ("calendar", "later", "times", "expected"),
+    [
+        ("360_day", "months since 2001-01-01", [0.5, 1], [12.5, 13]),
+        ("360_day", "days since 2001-01-01", [15], [12.5]),
+        ("standard", "months since 2001-03", [0.5], [14.5]),
+        ("standard", "years since 2001-01-01", [0, 1], [12, 24]),
+        ("noleap", "weeks since 2000-02-01", [4], [2]),
+        ("standard", "days since 2000-02-01", [29], [2]),
+        ("standard", "days since 2000-02-01", [28], None),
+    ],
+)
+def test_months(
+    tmp_path: Path, calendar: str, later: str, times: list[float], expected: Any
+) -> None:
+    parts = part([0], "months since 2000-01-01", calendar), part(times, later, calendar)
+    files = save(tmp_path, *(dataset.drop_vars("edges") for dataset in parts))
+    if expected is None:
+        assert "months differ in length" in refused(*files)
+    else:
+        assert list(joined(files).time) == list(joined(files[::-1]).time) == [0, *expected]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "agree"),
+    [
+        ("K", "kelvin", True),
+        ("kg m-2 s-1", "kg/m2/s", True),
+        ("hPa", "millibar", True),
+        ("kg/kg", "kg kg-1", True),
+        ("kg kg-1", "mol mol-1", False),
+        ("hPa", "Pa", False),
+        ("s", "Hz", False),
+        ("psu", "furlongs per", False),
+    ],
+)
+def test_units_may_be_spelt_differently(
+    tmp_path: Path, first: str, second: str, agree: bool
+) -> None:
+    files = day(tmp_path, 0, {"units": first}), day(tmp_path, 1, {"units": second})
+    assert through(*files)[0].v.units == first if agree else "units" in refused(*files)

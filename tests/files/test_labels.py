@@ -1,5 +1,6 @@
 """Coordinates, and the other variables that a variable names."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from conftest import TARN, imported, run
+from conftest import TARN, imported, refusal, run
 from numpy.testing import assert_array_equal
 from samples import Given, netcdf, through
 
@@ -136,3 +137,76 @@ def test_a_list_of_strings_stays_a_list(tmp_path: Path) -> None:
     run(TARN, "export", imported(file), tmp_path / "a.zarr")
     assert xr.load_dataset(tmp_path / "a.zarr", engine="zarr").v.tags == ["a b", "c"]
     assert through(tmp_path / "a.zarr")[0].v.tags == ["a b", "c"]
+
+
+@pytest.mark.parametrize("route", [["nc"], ["zarr"], ["3.zarr", "nc"]])
+def test_text(tmp_path: Path, route: list[str]) -> None:
+    names = {"station": ["Oslo", "Tromsø", ""], "kind": (("station", "x"), [["a"], ["b"], ["c"]])}
+    expected = xr.Dataset({"v": (("station", "x"), np.ones((3, 1)))}, names | {"run": "r1"})
+    file = tmp_path / "in.nc"
+    expected.to_netcdf(file, format="NETCDF3_CLASSIC")
+    for ending in route:
+        name, file = imported(file), tmp_path / f"out.{ending}"
+        run(TARN, "export", name, file, "--zarr-version", 3 if "3" in ending else 2)
+    result = xr.load_dataset(file, engine="zarr" if file.is_dir() else "netcdf4")
+    xr.testing.assert_identical(result, expected)
+
+
+def test_an_attribute_whose_name_netcdf_4_reserves(tmp_path: Path) -> None:
+    field = xr.DataArray([1.0], name="v", attrs={"NAME": "rain", "NAME_": "taken", "CLASS": "a"})
+    field.to_netcdf(tmp_path / "a.nc", format="NETCDF3_CLASSIC")
+    result = through(tmp_path / "a.nc")[0].v
+    assert (result.NAME__, result.NAME_, result.CLASS_) == ("rain", "taken", "a")
+
+
+def test_setting_attributes_and_coordinates(tmp_path: Path) -> None:
+    attributes = {"units": "K", "level": 2.5, "comment": "old"}
+    name = imported(netcdf(tmp_path / "a.nc", {"v": ("t x", np.ones((2, 3)), attributes)}))
+    for words in [
+        "units=degC note=a=b --unset comment dimensions=time,x",
+        "--coordinate time --values 0,9007199254740993 calendar=julian",
+        "--coordinate edges --along time,two --values -0.5,0.5,0.5,1.5",
+        "--coordinate time bounds=edges units=s --unset calendar",
+        "--coordinate station --along x --text a,b,c",
+        "--coordinate height --values 2.0",
+    ]:
+        run(TARN, "set", name, *words.split())
+    for words, message in {
+        "--coordinate time --values 1,2,3": "3 elements",
+        "--coordinate y --values 1,2,3": 'no dimension "y"',
+        "--coordinate x --values 1,2,z": "not a number",
+        "--coordinate x units=m": 'no coordinate "x"',
+        "--coordinate time bounds=absent": "Set that first",
+        "--coordinate time scale_factor=2": "can't be set",
+        "dimensions=x": "2 axes",
+        "units": "KEY=VALUE",
+    }.items():
+        assert message in refusal("set", name, *words.split())
+    run(TARN, "export", name, tmp_path / "out.nc")
+    time = ("time", [0, 2**53 + 1], {"bounds": "edges", "units": "s"})
+    expected = xr.Dataset(
+        {
+            "v": (("time", "x"), np.ones((2, 3)), {"units": "degC", "level": 2.5, "note": "a=b"}),
+            "edges": (("time", "two"), [[-0.5, 0.5], [0.5, 1.5]]),
+        },
+        {"time": time, "station": ("x", ["a", "b", "c"]), "height": 2.0},
+    )
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), expected)
+
+
+def test_large_coordinates_that_are_set_at_once_all_stay(tmp_path: Path) -> None:
+    name = imported(netcdf(tmp_path / "a.nc", {"v": ("x", np.ones(5000), {})}))
+    values = np.random.default_rng(1).random((4, 5000))
+
+    def set_one(k: int) -> None:
+        numbers = ",".join(map(str, values[k]))
+        run(TARN, "set", name, "--coordinate", f"c{k}", "--along", "x", "--values", numbers)
+
+    before = run(TARN, "ls", ".coordinates/").count("\n")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(set_one, range(4)))
+    assert run(TARN, "ls", ".coordinates/").count("\n") == before + 1
+    run(TARN, "export", name, tmp_path / "out.nc")
+    run(TARN, "rm", name)
+    result = xr.load_dataarray(tmp_path / "out.nc")
+    assert_array_equal([result[f"c{k}"] for k in range(4)], values)

@@ -2,10 +2,12 @@
 
 import base64
 import json
+import shutil
 import struct
 from pathlib import Path
 from typing import Any
 
+import h5py
 import numcodecs
 import numpy as np
 import pytest
@@ -33,6 +35,11 @@ def values_in(store: Path) -> Any:
         {"compressor": numcodecs.GZip(), "dtype": "u8"},
         {"compressor": numcodecs.Zlib(), "filters": [numcodecs.Shuffle(4)]},
         {"compressor": numcodecs.LZ4()},
+        {"compressor": numcodecs.BZ2(), "filters": [numcodecs.Delta("f4")]},
+        {"compressor": numcodecs.LZMA(), "filters": [numcodecs.Delta("i4", "i2")], "dtype": "i4"},
+        {"compressor": numcodecs.Zstd(), "filters": [numcodecs.Quantize(2, "f4")]},
+        {"compressor": numcodecs.CRC32(), "filters": [numcodecs.AsType(">f8", "f4")]},
+        {"compressor": numcodecs.Adler32()},
     ],
 )
 def test_version_2(tmp_path: Path, options: dict[str, Any]) -> None:
@@ -63,17 +70,17 @@ def test_an_absent_chunk_with_no_fill_value_holds_zeros(tmp_path: Path) -> None:
 
 def test_refusals(tmp_path: Path) -> None:
     group = zarr.open_group(tmp_path)
-    group.array("bz", VALUES, compressor=numcodecs.BZ2())
-    group.array("g/delta", VALUES, filters=[numcodecs.Delta("f4")])
+    group.array("b64", VALUES, compressor=numcodecs.Base64())
+    group.array("g/bits", VALUES > 0, filters=[numcodecs.PackBits()])
     group.array("half", VALUES, dtype="f2")
     group.array("cut", VALUES)
     (tmp_path / "cut/.zarray").write_text('{"shape": [5,')
     for variable, message in {
-        "bz": 'unsupported codec "bz2"',
-        "g/delta": 'unsupported codec "delta"',
+        "b64": 'unsupported codec "base64"',
+        "g/bits": 'unsupported codec "packbits"',
         "half": "holds f2",
         "cut": "truncated, or is not JSON",
-        "v": "It has: bz, cut, g/delta, half",
+        "v": "It has: b64, cut, g/bits, half",
     }.items():
         assert message in refusal("import", tmp_path, "--var", variable, "--as", "a")
 
@@ -209,6 +216,78 @@ def test_lists_in_the_conventions_attributes(tmp_path: Path) -> None:
     assert result.v.attrs["coordinates"] == "lat" and list(result.lat) == [50, 51]
 
 
-def test_a_fill_value_that_no_attribute_calls_missing_is_reported(tmp_path: Path) -> None:
-    result, warnings = through(write_version_3(tmp_path / "v.zarr", [BYTES], {}, fill_value=-9999))
-    assert (result.v == -9999).all() and "holds -9999" in warnings
+def test_a_fill_value_that_no_attribute_calls_missing_needs_a_choice(tmp_path: Path) -> None:
+    store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, fill_value=-9999)
+    assert "holds -9999" in refused(store)
+    assert (through(store, options="--fill data")[0].v == -9999).all()
+    assert through(store, options="--fill missing")[0].v.isnull().all()
+
+
+@pytest.mark.parametrize(("dtype", "stored"), [("<f8", "<i2"), ("<f4", "<u2"), (">f8", ">f4")])
+def test_fixed_scale_and_offset(tmp_path: Path, dtype: str, stored: str) -> None:
+    packing = numcodecs.FixedScaleOffset(offset=-3, scale=30, dtype=dtype, astype=stored)
+    group = zarr.open_group(tmp_path / "in.zarr")
+    array = group.array("v", VALUES / 7, dtype=dtype, filters=[packing], fill_value=None)
+    np.testing.assert_array_equal(values_in(tmp_path / "in.zarr"), array[:])
+
+
+def test_fletcher32_as_hdf5_computes_it(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        made = file.create_dataset("v", data=VALUES / 7, chunks=VALUES.shape, fletcher32=True)
+        chunk = made.id.read_direct_chunk((0, 0, 0))[1]
+    store = tmp_path / "in.zarr"
+    zarr.open_group(store).array("v", VALUES)
+    edit_json(store / "v/.zarray", compressor={"id": "fletcher32"})
+    (store / "v/0.0.0").write_bytes(chunk)
+    np.testing.assert_array_equal(values_in(store), VALUES / 7)
+    (store / "v/0.0.0").write_bytes(b"1" + chunk[1:])
+    assert "damaged" in refused(store)
+
+
+@pytest.mark.parametrize("size", ["4", "0"])
+def test_a_shuffle_as_netcdf_writes_it(tmp_path: Path, size: str) -> None:
+    store = tmp_path / "in.zarr"
+    zarr.open_group(store).array("v", VALUES, filters=[numcodecs.Shuffle(4)])
+    edit_json(store / "v/.zarray", filters=[{"id": "shuffle", "elementsize": size}])
+    np.testing.assert_array_equal(values_in(store), VALUES)
+
+
+@pytest.mark.parametrize("unit", ["ns", "s", "D"])
+def test_dates(tmp_path: Path, unit: str) -> None:
+    dates = np.array(["1970-01-01", "2024-02-29T01:02:03.000000001"], "M8[ns]").astype(
+        f"M8[{unit}]"
+    )
+    group = zarr.open_group(tmp_path / "in.zarr")
+    for name, values in {"v": np.ones(2), "time": dates}.items():
+        group.array(name, values).attrs["_ARRAY_DIMENSIONS"] = ["time"]
+    result, warnings = through(tmp_path / "in.zarr")
+    assert (list(result.time.values), warnings) == (list(dates.view("i8")), "")
+    np.testing.assert_array_equal(xr.decode_cf(result).time, dates)
+
+
+def test_dates_in_version_3(tmp_path: Path) -> None:
+    hours = {"name": "numpy.datetime64", "configuration": {"unit": "h", "scale_factor": 1}}
+    store = write_version_3(tmp_path / "v.zarr", [BYTES], {}, data_type=hours, fill_value="NaT")
+    result = through(store)[0].v
+    assert result.units == "hours since 1970-01-01" and result.isnull().all()
+
+
+@pytest.mark.parametrize("folder", [".", "in.zarr"])
+def test_a_deflated_zip(tmp_path: Path, folder: str) -> None:
+    expected = xr.DataArray(VALUES, {"t": range(5), "y": range(7), "x": range(9)}, name="v")
+    expected.to_dataset().to_zarr(tmp_path / "in.zarr", encoding={"v": {"chunks": (2, 3, 4)}})
+    root = tmp_path / "in.zarr" if folder == "." else tmp_path
+    file = Path(shutil.make_archive(str(tmp_path / "store"), "zip", root, folder))
+    xr.testing.assert_equal(through(file)[0].v, expected)
+    file.write_bytes(file.read_bytes()[:-30])
+    assert "zip file that is truncated" in refused(file)
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate name")
+def test_a_zip_that_was_rewritten_or_damaged(tmp_path: Path) -> None:
+    file = tmp_path / "in.zip"
+    with zarr.ZipStore(file, mode="w") as store:
+        zarr.open_group(store).array("v", VALUES + 1, compressor=None)[:] = VALUES
+    np.testing.assert_array_equal(values_in(file), VALUES)
+    file.write_bytes(file.read_bytes().replace(VALUES.tobytes(), (VALUES * 2).tobytes()))
+    assert "damaged" in refused(file)

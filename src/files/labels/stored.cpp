@@ -7,12 +7,12 @@
 
 #include "caller/dynamic/array.hpp"
 #include "files/labels/references.hpp"
+#include "files/labels/stacking.hpp"
 
 namespace tarn::labels {
 namespace {
 
-// Version 1 is the same, but has no attributes that are Strings or JsonText.
-constexpr char kFormatVersion = 2;
+constexpr char kFormatVersion = 3;
 // Every listing carries the attributes of every array, so they must stay small.
 constexpr std::size_t kMostInlineBytes = std::size_t{32} << 10;
 constexpr std::size_t kMostFieldBytes = std::size_t{16} << 30;
@@ -39,27 +39,45 @@ bool is_sound(const TypedAttributes& attributes) {
   });
 }
 
+bool is_sound(const Variable& variable) {
+  return is_sound(variable.attributes) && variable.dimensions.size() == variable.extents.size();
+}
+
 bool is_sound(const Field& field) {
-  return is_sound(field.variable.attributes) && is_sound(field.file_attributes) &&
+  return is_sound(field.variable) && is_sound(field.file_attributes) &&
          std::ranges::all_of(field.labels, [](const auto& entry) {
-           const auto& [variable, values] = entry.second;
-           return variable.name == entry.first && is_sound(variable.attributes) &&
-                  is_sound(values) && values.type == variable.type &&
-                  variable.dimensions.size() == variable.extents.size() &&
-                  std::cmp_equal(values.size(), dynamic::count_of(variable.extents));
+           const auto& [variable, values, text] = entry.second;
+           return variable.name == entry.first && is_sound(variable) && is_sound(values) &&
+                  values.type == variable.type &&
+                  std::cmp_equal(text ? text->size() : values.size(),
+                                 dynamic::count_of(variable.extents));
          });
 }
 
+// Versions 1 and 2 have no labels of text.
+std::optional<Field> decode_before_text(const Buffer& bytes) {
+  using Labels = std::map<std::string, std::pair<Variable, Values>>;
+  auto old = wire::decode<std::tuple<Variable, Labels, TypedAttributes>>(bytes);
+  if (!old) return std::nullopt;
+  auto& [variable, labels, file_attributes] = *old;
+  Field field{std::move(variable), {}, std::move(file_attributes)};
+  for (auto& [name, label] : labels)
+    field.labels[name] = {std::move(label.first), std::move(label.second)};
+  return field;
+}
+
 Field unpack(const std::string& array_name, std::string_view packed) {
-  if (!packed.empty() && packed.front() != 1 && packed.front() != kFormatVersion)
+  const char version = packed.empty() ? kFormatVersion : packed.front();
+  if (version < 1 || version > kFormatVersion)
     fail("the coordinates of \"{}\" are in format {}, which needs a newer Tarn", array_name,
-         int{packed.front()});
+         int{version});
   packed.remove_prefix(packed.empty() ? 0 : 1);
   const std::size_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size <= kMostFieldBytes) {
     const MutableBuffer plain(size);
     if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) == size) {
-      std::optional<Field> field = wire::decode<Field>(plain.freeze());
+      std::optional<Field> field =
+          version < 3 ? decode_before_text(plain.freeze()) : wire::decode<Field>(plain.freeze());
       if (field && is_sound(*field)) return std::move(*field);
     }
   }
@@ -115,7 +133,8 @@ Attributes store(const Field& field, const std::string& pending_name) {
       fail("a dimension's name may not be blank, be padded or have a comma, as \"{}\" does", name);
   }
   for (const auto& [name, value] : field.variable.attributes) attributes[name] = text_of(value);
-  attributes[kDimensionsKey] = fmt::format("{}", fmt::join(field.variable.dimensions, ","));
+  attributes[kDimensionsKey] =
+      fmt::format("{}", fmt::join(stacked(field.variable).dimensions, ","));
   const std::string packed = pack(field);
   if (packed.size() <= kMostInlineBytes) {
     attributes[kFieldKey] = absl::Base64Escape(packed);
@@ -153,13 +172,14 @@ bool remove_with_field(const std::string& name) {
   return removed;
 }
 
-Field load(const Description& array) {
+Field load(const Description& array, Axes axes) {
   Field field = stored_field(array);
   const Variable imported =
       std::exchange(field.variable, {.name = array.name.substr(array.name.rfind('/') + 1),
                                      .type = array.type,
                                      .dimensions = dimensions_of(array),
                                      .extents = array.extents});
+  if (axes == Axes::kOfVariable) field.variable = unstacked(std::move(field.variable), imported);
   for (const auto& [name, text] : array.attributes) {
     if (name == kDimensionsKey || name == kFieldKey) continue;
     const auto typed = imported.attributes.find(name);
@@ -174,6 +194,36 @@ Field load(const Description& array) {
   });
   drop_dangling_references(field);
   return field;
+}
+
+void update(const std::string& array_name, const std::function<void(Field&)>& change) {
+  while (true) {
+    const Description array = describe(array_name);
+    Field field = load(array, Axes::kOfVariable);
+    change(field);
+    const dynamic::PendingName pending_name;
+    const Attributes stored = store(field, pending_name.text());
+    Attributes expected = array.attributes;
+    AttributeChanges changes;
+    for (const auto& [key, value] : array.attributes) changes[key] = std::nullopt;
+    for (const auto& [key, value] : stored) {
+      changes[key] = value;
+      expected.try_emplace(key);
+    }
+    publish(stored, pending_name.text());
+    try {
+      set_attributes(array_name, changes, expected);
+    } catch (const Conflict&) {
+      release(stored);
+      continue;
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error&) {
+      release(stored);
+      throw;
+    }
+    return release(array.attributes);
+  }
 }
 
 std::vector<std::string> dimensions_of(const Description& array) {

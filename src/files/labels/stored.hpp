@@ -5,6 +5,7 @@
 // bytes that does. So an array that is created with another's attributes has its coordinates too.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "files/labels/variable.hpp"
@@ -29,9 +30,16 @@ std::optional<Description> find(const std::string& name);
 // tarn::remove, and then release().
 bool remove_with_field(const std::string& name);
 
+// They differ only for a variable whose axes were stacked.
+enum class Axes : std::uint8_t { kOfArray, kOfVariable };
+
 // Describes any array, imported or not, with those of its labels that fit its axes. The variable's
 // name is the last part of the array's. If this user can't read the labels, it warns and has none.
-Field load(const Description& array);
+Field load(const Description& array, Axes axes = Axes::kOfArray);
+
+// Loads an array's field with the variable's axes, lets `change` edit it, and stores it,
+// atomically. `change` is called again if another program changed the attributes meanwhile.
+void update(const std::string& array_name, const std::function<void(Field&)>& change);
 
 std::vector<std::string> dimensions_of(const Description& array);
 

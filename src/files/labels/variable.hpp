@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -84,7 +85,8 @@ inline std::string default_dimension(std::size_t axis) { return fmt::format("dim
 struct Label {
   Variable variable;
   Values values;
-  TARN_FIELDS(variable, values)
+  std::optional<Strings> text;  // If its elements are text, `values` and its type mean nothing.
+  TARN_FIELDS(variable, values, text)
 };
 
 // A variable, and all that describes it.

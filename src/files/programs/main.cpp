@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   for (const auto& [name, define] : {std::pair{"import", &files::define_import},
                                      {"export", &files::define_export},
+                                     {"set", &files::define_set},
                                      {"stats", &files::define_stats},
                                      {"ls", &files::define_ls},
                                      {"rm", &files::define_rm}}) {

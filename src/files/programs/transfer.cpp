@@ -1,5 +1,7 @@
 // tarn import and tarn export
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -47,13 +49,32 @@ struct ImportArguments {
   std::vector<std::filesystem::path> files;
   std::string variable;
   std::string array;
+  Readings readings;
 };
 
 struct ExportArguments {
-  std::string array;
-  std::filesystem::path file;
+  std::vector<std::string> names;  // Of the arrays, and then of the file.
+  std::vector<std::string> chunks;
   ExportOptions options;
 };
+
+template <class Choice>
+void add_choice(CLI::App& command, const char* option, Choice& chosen,
+                const std::map<std::string, Choice>& choices, const char* description) {
+  const auto choose = [&chosen, choices](const std::string& word) { chosen = choices.at(word); };
+  command.add_option_function<std::string>(option, choose, description)
+      ->check(CLI::IsMember(choices));
+}
+
+std::map<std::string, Index> chunk_lengths(const std::vector<std::string>& words) {
+  std::map<std::string, Index> lengths;
+  for (const std::string& word : words) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(word, absl::MaxSplits('=', 1));
+    if (!absl::SimpleAtoi(parts.second, &lengths[parts.first]))
+      throw Error(fmt::format(R"(--chunks takes lengths such as time=1,lat=90, not "{}")", word));
+  }
+  return lengths;
+}
 
 }  // namespace
 
@@ -64,9 +85,16 @@ void define_import(CLI::App& command) {
       ->required();
   command.add_option("--var", given->variable, "The variable's name in the files")->required();
   command.add_option("--as", given->array, "The new array's name")->required();
+  add_choice(command, "--fill", given->readings.fill,
+             {{"missing", Readings::Fill::missing}, {"data", Readings::Fill::data}},
+             "What the fill of unwritten cells is, where the file doesn't say");
+  add_choice(command, "--limits", given->readings.limits,
+             {{"stored", Readings::Limits::stored}, {"unpacked", Readings::Limits::unpacked}},
+             "The units of a packed variable's valid range, where it could be in either");
   command.callback([given] {
-    const auto [array, warnings] = import_files(given->files, given->variable, given->array,
-                                                Meter("Importing " + given->array).progress());
+    const auto [array, warnings] =
+        import_files(given->files, given->variable, given->array,
+                     Meter("Importing " + given->array).progress(), given->readings);
     for (const std::string& warning : warnings) fmt::print(stderr, "tarn import: {}\n", warning);
     fmt::print("Imported {}: {} {}\n", array.name, fmt::join(array.extents, "x"),
                name_of(array.type));
@@ -75,16 +103,30 @@ void define_import(CLI::App& command) {
 
 void define_export(CLI::App& command) {
   const auto given = std::make_shared<ExportArguments>();
-  command.description("Write an array as NetCDF or Zarr");
-  command.add_option("array", given->array, "The array's name")->required();
-  command.add_option("file", given->file, "A name that ends in .nc or .zarr")->required();
+  command.description("Write arrays as NetCDF or Zarr");
+  command
+      .add_option("names", given->names, "The arrays, and last a file that ends in .nc or .zarr")
+      ->required()
+      ->expected(2, -1);
+  command
+      .add_option("--compress", given->options.compression,
+                  "From 0, for none, to 9 [default: 0 for NetCDF, 1 for Zarr]")
+      ->type_name("LEVEL");
+  command
+      .add_option("--chunks", given->chunks, "Lengths of a chunk, which spans any other dimension")
+      ->type_name("DIM=N,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_flag("--overwrite", given->options.overwrite, "Replace the file if it exists");
   command.add_option("--zarr-version", given->options.zarr_version, "2 or 3")
       ->capture_default_str();
   command.callback([given] {
-    const Meter meter("Exporting " + given->array);
+    const std::string file = given->names.back();
+    given->names.pop_back();
+    given->options.chunks = chunk_lengths(given->chunks);
+    const Meter meter("Writing " + file);
     given->options.progress = meter.progress();
-    export_file(given->array, given->file, given->options);
+    export_arrays(given->names, file, given->options);
   });
 }
 

@@ -1,8 +1,8 @@
 // Files that people write or bring.
 #include "files/calendar.hpp"
-#include "files/classic_length.hpp"
 #include "files/decoder.hpp"
-#include "files/zarr_codecs.hpp"
+#include "files/netcdf/classic_length.hpp"
+#include "files/zarr/codecs.hpp"
 #include "fuzz/target.hpp"
 #include "net/config/cluster.hpp"
 #include "net/config/keys.hpp"
@@ -37,7 +37,7 @@ Inputs settings_seeds() {
   TARN_CHECK(config::create_cluster(folder / "cluster.toml", cluster).ok());
   Inputs inputs{"4GiB", "format = \u00e9"};
   for (const char* name : {"cluster.toml", "node.key", "client.key"}) {
-    const files::zarr::Data bytes = files::zarr::read_file(folder / name);
+    const files::zarr::Data bytes = files::zarr::open_store(folder)->read(folder / name);
     inputs.emplace_back(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   }
   return inputs;
@@ -62,8 +62,7 @@ bool read_zarr(std::string_view input) {
       reader->read_text(*variable);
       return;
     }
-    files::Warnings warnings;
-    files::Decoder(*variable).decode(reader->read(*variable, corner), warnings);
+    files::Decoder(*variable).decode(reader->read(*variable, corner));
   });
 }
 
@@ -85,6 +84,9 @@ Inputs zarr_seeds() {
           R"({"zarr_format":2,"shape":[1,1],"chunks":[1,1],"dtype":"|O","order":"C",)"
           R"("filters":[{"id":"vlen-utf8"}]})"
           "\0\1\0\0\0\2\0\0\0ab"s,
+          old + R"("filters":[{"id":"delta","dtype":">i2"},)" +
+              R"({"id":"fixedscaleoffset","dtype":">i2","astype":"<i2","scale":2,"offset":1}]})" +
+              '\0' + values,
           old + R"("compressor":{"id":"lz4"}})" + '\0' + "\x0c\0\0\0\xc0"s + values,
           recent + R"([{"name":"transpose","configuration":{"order":[1,0]}},)" + bytes + "]}" +
               '\0' + values,
@@ -119,7 +121,8 @@ bool convert_time(std::string_view input) {
 }
 
 Inputs time_seeds() {
-  return {"\0seconds since 1992-10-8 15:15:42.5 -6:00"s, "\2hours since 1-2-30T00:00Z"};
+  return {"\0seconds since 1992-10-8 15:15:42.5 -6:00"s, "\2hours since 1-2-30T00:00Z",
+          "\1months since 1999-12"};
 }
 
 }  // namespace

@@ -38,6 +38,29 @@ inline std::vector<std::size_t> sizes_of(const Shape& shape) {
   return sizes;
 }
 
+// An HDF5 identifier, which is closed on destruction.
+struct Hdf5Id {
+  hid_t id;
+
+  explicit Hdf5Id(hid_t opened) : id(opened) {
+    if (id < 0) fail("HDF5 cannot open it, or one of its variables");
+  }
+  Hdf5Id(const Hdf5Id&) = delete;
+  Hdf5Id& operator=(const Hdf5Id&) = delete;
+  ~Hdf5Id() { H5Idec_ref(id); }
+};
+
+// A variable that has a dimension's name, but is not its coordinate, is stored under another.
+inline Hdf5Id open_dataset(const Hdf5Id& file, const Path& name) {
+  const Path renamed = name.parent_path() / ("_nc4_non_coord_" + name.filename().string());
+  const bool is_renamed = H5Lexists(file.id, renamed.c_str(), H5P_DEFAULT) > 0;
+  return Hdf5Id(H5Dopen2(file.id, (is_renamed ? renamed : name).c_str(), H5P_DEFAULT));
+}
+
+// Lets HDF5 read the filters that netcdf-c calls standard, zstd, bzip2 and blosc, with no plugins.
+// The caller holds a Lock.
+void register_filters();
+
 // Closes a file on destruction.
 struct File {
   int id = -1;

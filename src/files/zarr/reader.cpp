@@ -1,6 +1,6 @@
 #include <cstring>
 
-#include "files/zarr_text.hpp"
+#include "files/zarr/text.hpp"
 
 namespace tarn::files {
 namespace {
@@ -11,12 +11,10 @@ using zarr::Json;
 // Undoes a pipeline, but for the order of its axes.
 Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t element_size) {
   const std::size_t size = count * element_size;
-  const std::size_t limit = size + size / 64 + 1024;  // One codec may follow another.
-  data = zarr::undo(pipeline.codecs, std::move(data), limit);
+  data = zarr::undo(pipeline.codecs, std::move(data), size);
   if (data.size() != size)
     fail("it is truncated or damaged: it holds {} bytes, not {}", data.size(), size);
-  for (std::size_t at = 0; pipeline.big_endian && at < size; at += element_size)
-    std::reverse(&data[at], &data[at] + element_size);
+  if (pipeline.big_endian) zarr::swap_bytes(data, element_size);
   return data;
 }
 
@@ -33,8 +31,9 @@ Shape strides_in(const zarr::Pipeline& pipeline, const Shape& extents) {
 // Reads one region of one array.
 class RegionReader {
  public:
-  RegionReader(const zarr::Array& array, const Region& region)
-      : array_(array),
+  RegionReader(const zarr::Store& store, const zarr::Array& array, const Region& region)
+      : store_(store),
+        array_(array),
         region_(region),
         values_(Values::zeros(array.variable.type, dynamic::count_of(region.extents))) {}
 
@@ -43,10 +42,10 @@ class RegionReader {
     dynamic::for_each_cell(region_, file_extents, [&](const Shape& position, const Region& cell) {
       const std::string key = zarr::key_of(position, array_.separator, array_.has_key_prefix);
       in_context(fmt::format("the chunk {}/{}", array_.variable.name, key), [&] {
-        const std::optional<Path> file = zarr::chunk_file(folder, array_, position);
+        const std::optional<Path> file = zarr::chunk_file(store_, folder, array_, position);
         if (!file) return fill(cell);
         if (array_.shards) return read_shard(*array_.shards, *file, cell);
-        place(zarr::read_file(*file), cell);
+        place(store_.read(*file), cell);
       });
     });
     return std::move(values_);
@@ -76,9 +75,9 @@ class RegionReader {
     // An index has a fixed size, so any codec after its bytes is a checksum.
     const std::uint64_t size =
         count * sizeof(std::uint64_t) + shards.index.codecs.size() * sizeof(std::uint32_t);
-    const std::uint64_t start = shards.index_is_last ? std::filesystem::file_size(file) - size : 0;
+    const std::uint64_t start = shards.index_is_last ? store_.size_of(file) - size : 0;
     const Data index =
-        decode(shards.index, zarr::read_file(file, start, size), count, sizeof(std::uint64_t));
+        decode(shards.index, store_.read(file, start, size), count, sizeof(std::uint64_t));
     const auto* entries = reinterpret_cast<const std::uint64_t*>(index.data());
     const Shape strides = strides_in(shards.index, index_extents);
 
@@ -89,41 +88,49 @@ class RegionReader {
       const std::uint64_t offset = entries[at];
       const std::uint64_t bytes = entries[at + strides.back()];
       if (offset == UINT64_MAX && bytes == UINT64_MAX) return fill(chunk);
-      place(zarr::read_file(file, offset, bytes), chunk);
+      place(store_.read(file, offset, bytes), chunk);
     };
     dynamic::for_each_cell(dynamic::intersection(region_, shard), chunk_extents, read_chunk);
   }
 
+  const zarr::Store& store_;
   const zarr::Array& array_;
   const Region& region_;
   Values values_;
 };
 
-bool is_node(const Path& folder) {
-  return std::ranges::any_of(std::array{"zarr.json", ".zgroup", ".zarray"}, [&](const char* name) {
-    return std::filesystem::exists(folder / name);
-  });
-}
-
 class ZarrReader : public Reader {
  public:
-  explicit ZarrReader(const Path& folder) : root_(std::filesystem::canonical(folder)) {
+  explicit ZarrReader(const Path& path)
+      : root_(std::filesystem::canonical(path)), store_(zarr::open_store(root_)) {
+    // A zip file may hold the store's files, or its folder.
+    if (zarr::is_zip(root_) && !is_node(root_)) {
+      const std::vector<Path> nodes = nodes_in(root_);
+      if (nodes.size() != 1)
+        fail("it is a zip file that does not hold one Zarr store. Unzip it first");
+      root_ = nodes.front();
+    }
     if (!is_node(root_)) fail("it is not a Zarr store: it has no zarr.json, .zgroup or .zarray");
-    if (!zarr::is_array(root_)) return;
+    if (!zarr::is_array(*store_, root_)) return;
     // An array that is opened by its own folder still has the coordinates beside it.
     only_folder_ = root_;
-    only_name_ = root_.extension() == ".zarr" ? root_.stem() : root_.filename();
+    Path name = root_.filename();
+    while (name.extension() == ".zarr" || name.extension() == ".zip") name = name.stem();
+    only_name_ = name;
     root_ = is_node(root_.parent_path()) ? root_.parent_path() : Path();
   }
 
   std::vector<std::string> names() const override {
     if (only_name_) return {*only_name_};
     std::vector<std::string> names;
-    for (std::filesystem::recursive_directory_iterator entry(root_); entry != end(entry); ++entry) {
-      const bool is_child = entry->is_directory() && is_node(*entry);
-      const bool is_array = is_child && zarr::is_array(*entry);
-      if (is_array) names.push_back(entry->path().lexically_relative(root_));
-      if (is_array || !is_child) entry.disable_recursion_pending();
+    for (std::vector<Path> groups{root_}; !groups.empty(); groups.erase(groups.begin())) {
+      for (const Path& node : nodes_in(groups.front())) {
+        if (zarr::is_array(*store_, node)) {
+          names.push_back(node.lexically_relative(root_));
+        } else if (!std::filesystem::is_symlink(node)) {
+          groups.push_back(node);
+        }
+      }
     }
     std::ranges::sort(names);
     return names;
@@ -131,52 +138,64 @@ class ZarrReader : public Reader {
 
   TypedAttributes attributes(const std::string& group) const override {
     if (root_.empty()) return {};
-    const Json metadata = zarr::read_json(root_ / group / "zarr.json");
-    return zarr::attributes_of(metadata.is_null() ? zarr::read_json(root_ / group / ".zattrs")
-                                                  : metadata.value("attributes", Json()));
+    const Json metadata = zarr::read_json(*store_, root_ / group / "zarr.json");
+    return zarr::attributes_of(metadata.is_null()
+                                   ? zarr::read_json(*store_, root_ / group / ".zattrs")
+                                   : metadata.value("attributes", Json()));
   }
 
   std::optional<Stored> find(const std::string& name) const override {
     const Path path(name);
     const bool is_inside = !name.empty() && path.is_relative() &&
                            std::find(path.begin(), path.end(), "..") == path.end();
-    if (name != only_name_ && (root_.empty() || !is_inside || !zarr::is_array(folder_of(name))))
+    if (name != only_name_ &&
+        (root_.empty() || !is_inside || !zarr::is_array(*store_, folder_of(name))))
       return std::nullopt;
-    return zarr::read_array(folder_of(name), name).variable;
+    return zarr::read_array(*store_, folder_of(name), name).variable;
   }
 
   Values read(const Stored& variable, const Region& region) const override {
     const Path folder = folder_of(variable.name);
-    const zarr::Array array = zarr::read_array(folder, variable.name);
+    const zarr::Array array = zarr::read_array(*store_, folder, variable.name);
     if (array.variable.type != variable.type || array.variable.extents != variable.extents)
       fail("it changed while it was being read");
-    return RegionReader(array, region).read(folder);
+    return RegionReader(*store_, array, region).read(folder);
   }
 
   Text read_text(const Stored& variable) const override {
     const Path folder = folder_of(variable.name);
-    const zarr::Array array = zarr::read_array(folder, variable.name);
+    const zarr::Array array = zarr::read_array(*store_, folder, variable.name);
     try {
-      return zarr::read_text(folder, array);
+      return zarr::read_text(*store_, folder, array);
     } catch (const Error&) {
-      return {variable.dimensions};  // Only a join needs the lines, and it says so.
+      return {variable.dimensions};  // The values can do without it, unless they are joined.
     }
   }
 
  private:
+  bool is_node(const Path& folder) const {
+    return std::ranges::any_of(std::array{"zarr.json", ".zgroup", ".zarray"},
+                               [&](const char* name) { return store_->contains(folder / name); });
+  }
+
+  std::vector<Path> nodes_in(const Path& folder) const {
+    std::vector<Path> nodes = store_->folders_in(folder);
+    std::erase_if(nodes, [&](const Path& child) { return !is_node(child); });
+    return nodes;
+  }
+
   Path folder_of(const std::string& name) const {
     return name == only_name_ ? only_folder_ : root_ / name;
   }
 
   Path root_;  // Empty for an array that is in no group.
+  std::unique_ptr<zarr::Store> store_;
   Path only_folder_;
   std::optional<std::string> only_name_;  // If a single array was opened.
 };
 
 }  // namespace
 
-std::unique_ptr<Reader> open_zarr(const Path& folder) {
-  return std::make_unique<ZarrReader>(folder);
-}
+std::unique_ptr<Reader> open_zarr(const Path& path) { return std::make_unique<ZarrReader>(path); }
 
 }  // namespace tarn::files

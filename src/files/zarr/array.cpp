@@ -1,4 +1,4 @@
-#include "files/zarr_array.hpp"
+#include "files/zarr/array.hpp"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
@@ -13,24 +13,28 @@ namespace {
 
 constexpr const char* kDimensionsKey = "_ARRAY_DIMENSIONS";
 constexpr Index kMostChunkBytes = INT32_MAX;
+constexpr std::int64_t kNotATime = INT64_MIN;
 
-std::optional<ElementType> type_named(const std::string& name) {
-  if (name == "bool" || name == "b1") return ElementType::uint8;
-  for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code) {
-    const auto type = static_cast<ElementType>(code);
-    if (name == name_of(type) || name == short_name_of(type)) return type;
-  }
-  return std::nullopt;
-}
-
-// From a type of Zarr 2, such as "U8" or "M8[ns]", without its byte order.
+// From a type of Zarr 2, such as "U8", without its byte order.
 std::optional<TextType> text_type_named(const std::string& name) {
   if (name == "O") return TextType{};
   std::uint32_t size = 0;
-  if (name.empty() || !absl::SimpleAtoi(name.substr(1, name.find('[') - 1), &size) || size == 0)
+  if (name.find_first_of("US") != 0 || !absl::SimpleAtoi(name.substr(1), &size) || size == 0)
     return std::nullopt;
-  if (name.front() == 'U') return TextType{size * sizeof(char32_t), true};
-  return TextType{size, false, name.front() == 'S' ? "" : name};
+  return name.front() == 'U' ? TextType{size * sizeof(char32_t), true} : TextType{size};
+}
+
+// NumPy's dates and durations, such as "M8[ns]", are 64-bit counts. This gives their CF units.
+std::optional<std::string> time_units_of(const std::string& type) {
+  static const std::map<std::string, std::string> kUnits = {
+      {"Y", "years"},         {"M", "months"},      {"W", "weeks"},   {"D", "days"},
+      {"h", "hours"},         {"m", "minutes"},     {"s", "seconds"}, {"ms", "milliseconds"},
+      {"us", "microseconds"}, {"ns", "nanoseconds"}};
+  for (const auto& [code, unit] : kUnits) {
+    if (type == "M8[" + code + "]") return unit + " since 1970-01-01";
+    if (type == "m8[" + code + "]") return unit;
+  }
+  return std::nullopt;
 }
 
 // The value of a setting that must be one of a few words. The first is its default.
@@ -64,6 +68,7 @@ Values fill_of(const Json& fill, ElementType type) {
     return Values::of(type, {number});
   }
   const auto text = fill.get<std::string>();
+  if (text == "NaT" && type == ElementType::int64) return Values::of(type, {kNotATime});
   if (!is_float(type)) fail("its fill_value \"{}\" is not an integer", text);
   if (double number = 0; !text.starts_with("0x") && absl::SimpleAtod(text, &number))
     return Values::of(type, {number});
@@ -97,12 +102,17 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
                const Json& chunk, const Json& attributes) {
   Array array;
   array.variable.name = name;
-  const std::optional<ElementType> element = type_named(type);
+  const std::optional<std::string> time_units = time_units_of(type);
+  const std::optional<ElementType> element = time_units ? ElementType::int64 : type_named(type);
   array.variable.type = element.value_or(ElementType::int8);
   if (!element) array.variable.holds = type + ", not integers or 32- or 64-bit floats";
   array.variable.extents = shape_of(shape);
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
+  if (!time_units) return array;
+  array.variable.attributes["units"] = *time_units;
+  array.variable.attributes["_FillValue"] = Values::of(ElementType::int64, {kNotATime});
+  if (type.front() == 'M') array.variable.attributes["calendar"] = "proleptic_gregorian";
   return array;
 }
 
@@ -156,7 +166,8 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   }
   read_layout(array, [&] {
     for (const Json& codec : codecs)
-      if (!codec.is_null()) array.pipeline.codecs.push_back(codec_for(codec.at("id"), codec));
+      if (!codec.is_null())
+        array.pipeline.codecs.push_back(codec_for(codec.at("id"), codec, array.variable.type));
   });
   array.separator = choice_of(metadata, "dimension_separator", {".", "/"});
   array.has_separator = !metadata.value("dimension_separator", Json()).is_null();
@@ -171,7 +182,18 @@ Json configuration_in(const Json& extension) {
   return extension.contains("configuration") ? extension.at("configuration") : Json::object();
 }
 
-Pipeline pipeline_of(const Json& codecs, std::size_t rank, bool is_text = false) {
+// A date's or duration's type is given its name in Zarr 2.
+std::string type_in(const Json& type) {
+  std::string name = name_in(type);
+  if (name != "numpy.datetime64" && name != "numpy.timedelta64") return name;
+  const Json configuration = configuration_in(type);
+  const int factor = configuration.value("scale_factor", 1);
+  return fmt::format("{}8[{}{}]", name == "numpy.datetime64" ? 'M' : 'm',
+                     factor == 1 ? "" : std::to_string(factor),
+                     configuration.at("unit").get<std::string>());
+}
+
+Pipeline pipeline_of(const Json& codecs, ElementType type, std::size_t rank, bool is_text = false) {
   Pipeline pipeline{row_major(rank)};
   for (const Json& codec : codecs) {
     const std::string name = name_in(codec);
@@ -184,22 +206,25 @@ Pipeline pipeline_of(const Json& codecs, std::size_t rank, bool is_text = false)
     } else if (name == "bytes") {
       pipeline.big_endian = choice_of(configuration, "endian", {"little", "big"}) == "big";
     } else if (name != "vlen-utf8" || !is_text) {
-      pipeline.codecs.push_back(codec_for(name, configuration));
+      pipeline.codecs.push_back(codec_for(name, configuration, type));
     }
   }
+  if (std::ranges::any_of(pipeline.codecs, &Codec::reads_numbers) &&
+      (pipeline.big_endian || !std::ranges::is_sorted(pipeline.axis_order)))
+    fail("it has a filter as well as a transpose or big-endian bytes, which is unsupported");
   return pipeline;
 }
 
 void read_codecs(Array& array, const Json& codecs) {
   const std::size_t rank = array.variable.extents.size();
   if (codecs.size() != 1 || name_in(codecs.at(0)) != "sharding_indexed") {
-    array.pipeline = pipeline_of(codecs, rank, array.text.has_value());
+    array.pipeline = pipeline_of(codecs, array.variable.type, rank, array.text.has_value());
     return;
   }
   const Json sharding = configuration_in(codecs.at(0));
-  array.pipeline = pipeline_of(sharding.at("codecs"), rank);
+  array.pipeline = pipeline_of(sharding.at("codecs"), array.variable.type, rank);
   array.shards = {std::exchange(array.variable.chunk, shape_of(sharding.at("chunk_shape"))),
-                  pipeline_of(sharding.at("index_codecs"), rank + 1),
+                  pipeline_of(sharding.at("index_codecs"), ElementType::uint64, rank + 1),
                   choice_of(sharding, "index_location", {"end", "start"}) == "end"};
 }
 
@@ -236,7 +261,7 @@ Array read_version_3(const Json& metadata, const std::string& name) {
   if (!metadata.value("storage_transformers", Json()).empty())
     fail("it uses storage transformers, which are unsupported");
   const Json attributes = metadata.value("attributes", Json::object());
-  Array array = array_of(name, name_in(metadata.at("data_type")), metadata.at("shape"),
+  Array array = array_of(name, type_in(metadata.at("data_type")), metadata.at("shape"),
                          configuration_in(grid).at("chunk_shape"), attributes);
   const Json names = metadata.value("dimension_names", Json());
   name_dimensions(array.variable,
@@ -274,18 +299,18 @@ void check_chunks(const Array& array) {
 
 }  // namespace
 
-bool is_array(const Path& folder) {
-  const Json metadata = read_json(folder / "zarr.json");
-  return metadata.is_null() ? std::filesystem::exists(folder / ".zarray")
+bool is_array(const Store& store, const Path& folder) {
+  const Json metadata = read_json(store, folder / "zarr.json");
+  return metadata.is_null() ? store.contains(folder / ".zarray")
                             : metadata.value("node_type", Json()) == "array";
 }
 
-Array read_array(const Path& folder, const std::string& name) {
+Array read_array(const Store& store, const Path& folder, const std::string& name) {
   try {
-    const Json metadata = read_json(folder / "zarr.json");
-    const Json attributes = read_json(folder / ".zattrs");
+    const Json metadata = read_json(store, folder / "zarr.json");
+    const Json attributes = read_json(store, folder / ".zattrs");
     Array array = metadata.is_null()
-                      ? read_version_2(read_json(folder / ".zarray"),
+                      ? read_version_2(read_json(store, folder / ".zarray"),
                                        attributes.is_null() ? Json::object() : attributes, name)
                       : read_version_3(metadata, name);
     check_chunks(array);
@@ -297,13 +322,13 @@ Array read_array(const Path& folder, const std::string& name) {
   }
 }
 
-std::optional<Path> chunk_file(const Path& folder, const Array& array, const Shape& position) {
+std::optional<Path> chunk_file(const Store& store, const Path& folder, const Array& array,
+                               const Shape& position) {
   for (const bool is_usual : {true, false}) {
     const std::string other = array.separator == "." ? "/" : ".";
     const std::string key =
         key_of(position, is_usual ? array.separator : other, array.has_key_prefix);
-    // A broken link is a chunk that should be there, so it goes on to fail.
-    if (!std::filesystem::exists(std::filesystem::symlink_status(folder / key))) continue;
+    if (!store.contains(folder / key)) continue;
     // Older zarr-python wrote nested chunks without saying so.
     if (is_usual || !array.has_separator) return folder / key;
     fail(R"(it is stored as {}, though the metadata gives the separator "{}")", key,

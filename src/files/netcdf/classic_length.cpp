@@ -1,4 +1,4 @@
-#include "files/classic_length.hpp"
+#include "files/netcdf/classic_length.hpp"
 
 #include <array>
 #include <cmath>

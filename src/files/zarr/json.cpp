@@ -1,8 +1,6 @@
-#include "files/zarr_json.hpp"
+#include "files/zarr/json.hpp"
 
 #include <cmath>
-#include <cstring>
-#include <fstream>
 
 namespace tarn::files::zarr {
 namespace {
@@ -67,29 +65,9 @@ Json json_of(ElementType type, Number number) {
 
 }  // namespace
 
-Data read_file(const Path& file, std::uint64_t offset, std::optional<std::uint64_t> size) {
-  std::ifstream input(file, std::ios::binary);
-  if (!input) fail("cannot open {}: {}", file.string(), std::strerror(errno));
-  const std::uint64_t length = std::filesystem::file_size(file);
-  if (offset > length || size.value_or(0) > length - offset) fail("{} is truncated", file.string());
-  Data contents(size.value_or(length - offset));
-  input.seekg(static_cast<std::streamoff>(offset));
-  if (!input.read(reinterpret_cast<char*>(contents.data()), std::ssize(contents)))
-    fail("cannot read {}: {}", file.string(), std::strerror(errno));
-  return contents;
-}
-
-void write_file(const Path& file, std::span<const std::byte> contents) {
-  std::filesystem::create_directories(file.parent_path());
-  std::ofstream output(file, std::ios::binary);
-  output.write(reinterpret_cast<const char*>(contents.data()), std::ssize(contents));
-  output.close();
-  if (!output) fail("cannot write {}: {}", file.string(), std::strerror(errno));
-}
-
-Json read_json(const Path& file) {
-  if (!std::filesystem::exists(file)) return nullptr;
-  const Data contents = read_file(file);
+Json read_json(const Store& store, const Path& file) {
+  if (!store.contains(file)) return nullptr;
+  const Data contents = store.read(file);
   const std::string_view text(reinterpret_cast<const char*>(contents.data()), contents.size());
   try {
     Json json = Json::parse(quote_non_finite(text));
@@ -133,6 +111,15 @@ Json json_of(const TypedAttributes& attributes) {
 
 std::string short_name_of(ElementType type) {
   return fmt::format("{}{}", name_of(type)[0], size_of(type));
+}
+
+std::optional<ElementType> type_named(const std::string& name) {
+  if (name == "bool" || name == "b1") return ElementType::uint8;
+  for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code) {
+    const auto type = static_cast<ElementType>(code);
+    if (name == name_of(type) || name == short_name_of(type)) return type;
+  }
+  return std::nullopt;
 }
 
 std::string key_of(const Shape& position, const std::string& separator, bool has_prefix) {

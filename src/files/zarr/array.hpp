@@ -1,7 +1,7 @@
 // The metadata of one array of Zarr 2 or 3.
 #pragma once
 
-#include "files/zarr_codecs.hpp"
+#include "files/zarr/codecs.hpp"
 
 namespace tarn::files::zarr {
 
@@ -19,11 +19,10 @@ struct Shards {
   bool index_is_last = true;
 };
 
-// How an element that is not a number is stored.
+// How a line of text is stored.
 struct TextType {
   std::size_t width = 0;  // In bytes, or 0 if each has its own length.
   bool is_utf32 = false;
-  std::string unit;  // What else must be the same for the same bytes to mean the same.
 };
 
 struct Array {
@@ -34,15 +33,16 @@ struct Array {
   std::string separator = ".";
   bool has_separator = false;  // Whether the metadata states it.
   bool has_key_prefix = false;
-  std::optional<TextType> text;  // If it holds something other than numbers that can be read.
+  std::optional<TextType> text;  // If it holds text that can be read.
 };
 
-bool is_array(const Path& folder);
+bool is_array(const Store& store, const Path& folder);
 
 // Throws if the metadata is malformed, or needs something unsupported.
-Array read_array(const Path& folder, const std::string& name);
+Array read_array(const Store& store, const Path& folder, const std::string& name);
 
 // The file of the chunk or shard at a position in the grid, if it has one.
-std::optional<Path> chunk_file(const Path& folder, const Array& array, const Shape& position);
+std::optional<Path> chunk_file(const Store& store, const Path& folder, const Array& array,
+                               const Shape& position);
 
 }  // namespace tarn::files::zarr

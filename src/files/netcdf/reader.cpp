@@ -1,5 +1,5 @@
-#include "files/classic_length.hpp"
-#include "files/netcdf_file.hpp"
+#include "files/netcdf/classic_length.hpp"
+#include "files/netcdf/file.hpp"
 
 // It needs netcdf.h first.
 #include <netcdf_filter.h>
@@ -8,6 +8,7 @@ namespace tarn::files {
 namespace {
 
 using netcdf::check;
+using netcdf::Hdf5Id;
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
 std::optional<ElementType> element_type(nc_type type) {
@@ -113,18 +114,6 @@ labels::Strings lines_of(const Values& characters, std::size_t width) {
   return lines;
 }
 
-// An HDF5 identifier, which is closed on destruction.
-struct Hdf5Id {
-  hid_t id;
-
-  explicit Hdf5Id(hid_t opened) : id(opened) {
-    if (id < 0) fail("HDF5 cannot tell how much of a variable was written");
-  }
-  Hdf5Id(const Hdf5Id&) = delete;
-  Hdf5Id& operator=(const Hdf5Id&) = delete;
-  ~Hdf5Id() { H5Idec_ref(id); }
-};
-
 // In NetCDF-4 a variable may end before an unlimited dimension does. netcdf-c does not tell where,
 // and misplaces values in a read that goes further, unless only the first dimension is short.
 Shape written_extents(const Path& path, Address address, const Stored& variable) {
@@ -134,11 +123,7 @@ Shape written_extents(const Path& path, Address address, const Stored& variable)
   check(nc_inq_var_chunking(address.group, address.id, &storage, nullptr));
   if (format != NC_FORMATX_NC_HDF5 || storage != NC_CHUNKED) return variable.extents;
   const Hdf5Id file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  // A variable that has a dimension's name, but is not its coordinate, is stored under another.
-  const Path name(variable.name);
-  const Path renamed = name.parent_path() / ("_nc4_non_coord_" + name.filename().string());
-  const bool is_renamed = H5Lexists(file.id, renamed.c_str(), H5P_DEFAULT) > 0;
-  const Hdf5Id dataset(H5Dopen2(file.id, (is_renamed ? renamed : name).c_str(), H5P_DEFAULT));
+  const Hdf5Id dataset = netcdf::open_dataset(file, variable.name);
   const Hdf5Id space(H5Dget_space(dataset.id));
   std::array<hsize_t, H5S_MAX_RANK> sizes{};
   const int rank = H5Sget_simple_extent_dims(space.id, sizes.data(), nullptr);
@@ -152,6 +137,7 @@ class NetcdfReader : public Reader {
   explicit NetcdfReader(const Path& path) : path_(std::filesystem::canonical(path)) {
     check_classic_length(path);
     const netcdf::Lock lock;
+    netcdf::register_filters();
     const int code = nc_open(path_.c_str(), NC_NOWRITE, &file_.id);
     if (code == NC_EHDFERR) fail("it is truncated or damaged, or is still being written");
     if (code == NC_ENOTNC) fail("it is not a NetCDF file, or is truncated at its very start");

@@ -1,4 +1,4 @@
-#include "files/zarr_text.hpp"
+#include "files/zarr/text.hpp"
 
 #include <cstring>
 
@@ -49,7 +49,7 @@ std::vector<std::string> lines_in(const Array& array, const TextType& type, Data
   for (std::size_t at = 0; type.width > 0 && at + type.width <= bytes.size(); at += type.width) {
     const std::string_view raw = bytes.substr(at, type.width);
     std::string line = type.is_utf32 ? utf8_of(raw, array.pipeline.big_endian) : std::string(raw);
-    lines.push_back(line.erase(line.find_last_not_of('\0') + 1) + type.unit);
+    lines.push_back(line.erase(line.find_last_not_of('\0') + 1));
   }
   if (lines.size() != count) fail("its text is truncated or damaged");
   return lines;
@@ -57,7 +57,7 @@ std::vector<std::string> lines_in(const Array& array, const TextType& type, Data
 
 }  // namespace
 
-Text read_text(const Path& folder, const Array& array) {
+Text read_text(const Store& store, const Path& folder, const Array& array) {
   const Stored& variable = array.variable;
   Text text{variable.dimensions};
   const Region all = dynamic::whole(variable.extents);
@@ -67,9 +67,9 @@ Text read_text(const Path& folder, const Array& array) {
   const TextType& type = *array.text;
   std::vector<std::string> lines(dynamic::count_of(all.extents));
   dynamic::for_each_cell(all, variable.chunk, [&](const Shape& position, const Region& cell) {
-    const std::optional<Path> file = chunk_file(folder, array, position);
+    const std::optional<Path> file = chunk_file(store, folder, array, position);
     if (!file) return;
-    std::vector<std::string> held = lines_in(array, type, read_file(*file));
+    std::vector<std::string> held = lines_in(array, type, store.read(*file));
     const auto offset_in = [](const Region& region, const Shape& index) {
       Index offset = 0;
       for (std::size_t axis = 0; axis < index.size(); ++axis)

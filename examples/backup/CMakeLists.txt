@@ -1,0 +1,2 @@
+tarn_example(backup)
+target_link_libraries(example-backup PRIVATE tarn::files)

@@ -1,0 +1,92 @@
+// tarn set
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "files/labels/stored.hpp"
+#include "files/programs/commands.hpp"
+#include "tarn/files.hpp"
+
+namespace tarn::files {
+namespace {
+
+using labels::fail;
+
+struct Arguments {
+  std::string array;
+  std::vector<std::string> assignments;
+  std::vector<std::string> unset;
+  std::string coordinate;
+  std::vector<std::string> numbers;
+  std::vector<std::string> text;
+  std::vector<std::string> along;
+};
+
+AttributeChanges changes_in(const Arguments& given) {
+  AttributeChanges changes;
+  for (const std::string& key : given.unset) changes[key] = std::nullopt;
+  for (const std::string& word : given.assignments) {
+    const std::size_t split = word.find('=');
+    if (split == 0 || split == std::string::npos)
+      fail(R"("{}" is not of the form KEY=VALUE)", word);
+    changes[word.substr(0, split)] = word.substr(split + 1);
+  }
+  return changes;
+}
+
+Coordinate coordinate_in(const Arguments& given, const AttributeChanges& changes) {
+  Coordinate coordinate{.dimensions = given.along, .text = given.text};
+  bool are_integers = true;
+  for (const std::string& word : given.numbers) {
+    if (!absl::SimpleAtod(word, &coordinate.values.emplace_back()))
+      fail(R"("{}" is not a number. For names, use --text)", word);
+    are_integers &= absl::SimpleAtoi(word, &coordinate.integers.emplace_back());
+  }
+  if (!are_integers) coordinate.integers.clear();
+  for (const auto& [key, value] : changes)
+    if (value) coordinate.attributes[key] = *value;
+  return coordinate;
+}
+
+void set_own_attributes(const std::string& name, const AttributeChanges& changes) {
+  if (const auto names = changes.find(labels::kDimensionsKey); names != changes.end()) {
+    const Description array = describe(name);
+    const std::vector<std::string> words =
+        absl::StrSplit(names->second.value_or(""), ',', absl::SkipWhitespace());
+    if (names->second && words.size() != array.extents.size())
+      fail(R"("{}" has {} axes, so its dimensions need as many names)", name, array.extents.size());
+  }
+  set_attributes(name, changes);
+}
+
+void set(const Arguments& given) {
+  const AttributeChanges changes = changes_in(given);
+  if (!given.numbers.empty() || !given.text.empty())
+    return set_coordinate(given.array, given.coordinate, coordinate_in(given, changes));
+  if (!given.along.empty()) fail("--along goes with --values or --text");
+  if (changes.empty()) fail("nothing was given to set");
+  if (given.coordinate.empty()) return set_own_attributes(given.array, changes);
+  set_coordinate_attributes(given.array, given.coordinate, changes);
+}
+
+}  // namespace
+
+void define_set(CLI::App& command) {
+  const auto given = std::make_shared<Arguments>();
+  const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* about) {
+    return command.add_option(name, list, about)->delimiter(',')->allow_extra_args(false);
+  };
+  command.description("Set an array's attributes, or one of its coordinates");
+  command.add_option("array", given->array, "The array's name")->required();
+  command.add_option("attributes", given->assignments, "Each as KEY=VALUE");
+  add_list("--unset", given->unset, "Attributes to remove");
+  auto* coordinate = command.add_option("--coordinate", given->coordinate,
+                                        "Set this coordinate and its attributes, not the array's");
+  auto* numbers = add_list("--values", given->numbers, "Its numbers, with commas between");
+  numbers->needs(coordinate);
+  add_list("--text", given->text, "Its names, instead")->needs(coordinate)->excludes(numbers);
+  add_list("--along", given->along, "Its dimensions [default: the one of its own name]");
+  command.callback([given] { set(*given); });
+}
+
+}  // namespace tarn::files
