@@ -17,22 +17,26 @@ store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach) {
   return scope;
 }
 
-Result<store::Snapshot> snapshot_of(Program& program, const store::Scope& scope,
-                                    std::optional<CallId> locks, bool lasting = false) {
-  if (scope.empty()) return store::Snapshot{};
-  return program.connection->ask<store::Snapshot>([&](store::Client& store, auto done) {
-    store.snapshot(scope, locks, [&store, lasting, done](Result<store::Snapshot> snapshot) {
-      if (lasting) store.announce_snapshots();
-      done(std::move(snapshot));
-    });
-  });
+Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, Basis& basis) {
+  if (scope.empty()) return {};
+  return program.connection
+      ->ask([&](store::Client& store, const Done<>& done) {
+        store.snapshot(scope, basis.lock_id(), [&, done](Result<store::Snapshot> snapshot) {
+          if (!snapshot.ok()) return done(snapshot.status());
+          if (lasting) store.announce_snapshots();
+          basis.snapshot = std::move(*snapshot);
+          basis.leaders = leaders_in(store);
+          done(Nothing{});
+        });
+      })
+      .status();
 }
 
 // Returns whether there were any.
-bool forget_removed(Program& program, const store::Scope& scope, std::optional<CallId> locks) {
+bool forget_removed(Program& program, const store::Scope& scope, Basis basis) {
   bool found = false;
   for (const auto& [array, groups] : scope) {
-    if (snapshot_of(program, {{array, groups}}, locks).code() != Code::kNotFound) continue;
+    if (take_snapshot(program, {{array, groups}}, false, basis).code != Code::kNotFound) continue;
     program.arrays.forget(array);
     found = true;
   }
@@ -49,13 +53,18 @@ Result<Basis> try_basis(Program& program, const store::Scope& scope,
     if (!locks.ok()) return locks.status();
     basis.locks = std::move(*locks);
   }
-  Result<store::Snapshot> snapshot = snapshot_of(program, scope, basis.lock_id(), lasting);
-  if (!snapshot.ok()) return snapshot.status();
-  basis.snapshot = std::move(*snapshot);
+  if (Status status = take_snapshot(program, scope, lasting, basis); !status.ok()) return status;
   return basis;
 }
 
 }  // namespace
+
+std::vector<NodeId> leaders_in(const store::Client& store) {
+  std::vector<NodeId> nodes(store.map().groups.size());
+  for (std::uint32_t group = 0; group < nodes.size(); ++group)
+    nodes[group] = store.leader_of(GroupId{group});
+  return nodes;
+}
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
                          std::optional<store::Locks> locks, bool lasting) {
@@ -65,7 +74,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<Ar
                   [&](const auto& entry) { return reach.array && entry.first != *reach.array; });
     const store::Scope scope = scope_of(basis.arrays, reach);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
-    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis.lock_id()))
+    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis))
       return taken;
   }
 }

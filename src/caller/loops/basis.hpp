@@ -21,11 +21,15 @@ struct Basis {
   store::Snapshot snapshot;
   std::vector<CallId> own;
   std::optional<store::Locks> locks;
+  std::vector<NodeId> leaders;  // As the snapshot found them. Empty once they have been used.
 
   std::optional<CallId> lock_id() const { return locks ? std::optional(locks->id) : std::nullopt; }
   // The claim that these blocks are still as the chain sees them.
   store::Unchanged claim(blocks::BlockSets blocks) const;
 };
+
+// Of all the groups, by number.
+std::vector<NodeId> leaders_in(const store::Client& store);
 
 // Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
 // gone. A `lasting` snapshot outlasts the program's being suspended or cut off from the start.

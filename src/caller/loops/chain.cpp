@@ -114,12 +114,8 @@ void Chain::welcome_back(Lock& lock) {
 }
 
 std::vector<NodeId> Chain::leaders() const {
-  return *program_.connection->ask<std::vector<NodeId>>([](store::Client& store, const auto& done) {
-    std::vector<NodeId> nodes(store.map().groups.size());
-    for (std::uint32_t group = 0; group < nodes.size(); ++group)
-      nodes[group] = store.leader_of(GroupId{group});
-    done(std::move(nodes));
-  });
+  return *program_.connection->ask<std::vector<NodeId>>(
+      [](store::Client& store, const auto& done) { done(leaders_in(store)); });
 }
 
 Duration Chain::stake() const {
@@ -404,7 +400,7 @@ Outcome Chain::rebuild() {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
   const auto worker_group = std::make_shared<WorkerGroup>(
-      program_, basis_->arrays, basis_->snapshot, leaders(), least_patience_);
+      program_, basis_->arrays, basis_->snapshot, basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
     for (const Operation& operation : step->operations) {

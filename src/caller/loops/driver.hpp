@@ -2,14 +2,17 @@
 //
 // To hand an operation to another thread and get its result back costs as much as a round trip. So
 // a thread whose operations come back to back runs the loop itself, and the driver's own thread
-// takes over once the loop has been left alone for a moment.
+// takes over once the loop has been left alone for a moment. To wake a thread costs more than the
+// loop spends on its operation, so when many operations end together, other threads do the waking.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/status.hpp"
 #include "net/event_loop.hpp"
@@ -24,30 +27,33 @@ class Driver {
   Driver& operator=(const Driver&) = delete;
   ~Driver();
 
-  // Runs `start(done)` on the loop, and returns what it passes to `done`. Any thread may call it.
+  // Runs `start(done)` on the loop, and returns what it passes, once, to `done`. Any thread may call it.
   // One that is running the loop, such as from a signal handler that exits, gets kBusy.
   template <class T = Nothing, class Start>
   Result<T> await(Start start) {
-    const auto result = std::make_shared<std::optional<Result<T>>>();
-    const Status status = wait_for([result, start = std::move(start)](const Task& end) mutable {
-      start(Done<T>([result, end](Result<T> value) {
-        *result = std::move(value);
-        end();
+    std::optional<Result<T>> result;
+    const Status status = wait_for([&](Waiter* waiter) {
+      start(Done<T>([&result, waiter](Result<T> value) {
+        result = std::move(value);
+        end(*waiter);
       }));
     });
-    return status.ok() ? std::move(**result) : status;
+    return status.ok() ? std::move(*result) : status;
   }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
   struct Waiter;
 
-  Status wait_for(std::function<void(const Task&)> start);
-  void end(Waiter& waiter);
+  Status wait_for(absl::FunctionRef<void(Waiter*)> start);
+  static void end(Waiter& waiter);
+  void wake_ended();
   void run_until(Lock& lock, const bool& ended) noexcept;
   void stand_by();
 
   net::EventLoop& loop_;
+  std::vector<Waiter*> ended_;  // And not yet told. Only the loop uses it.
+
   std::mutex mutex_;
   std::condition_variable left_alone_;
   std::thread::id runner_;  // The thread that is running the loop, if any.

@@ -10,6 +10,8 @@ namespace tarn::store {
 
 namespace {
 
+constexpr Duration kLongestSharedWait = std::chrono::milliseconds(100);
+
 // What one group's replicas have said in a round.
 struct Tally {
   absl::InlinedVector<std::pair<NodeId, std::uint64_t>, 4> terms;
@@ -26,57 +28,84 @@ struct Tally {
   }
 };
 
-blocks::Poll poll_for(const std::vector<blocks::Observe>& requests) {
-  blocks::Poll poll{.own = requests.front().own};
-  std::set<ArrayId> arrays;
-  for (const blocks::Observe& request : requests) {
-    poll.groups.add(number(request.group));
-    arrays.insert(request.arrays.begin(), request.arrays.end());
-  }
-  poll.arrays.assign(arrays.begin(), arrays.end());
-  return poll;
-}
-
 }  // namespace
 
 struct Observer::Round {
-  std::vector<blocks::Observe> requests;
-  Done<Observations> done;  // Empty once the poll has ended.
-  std::vector<Tally> tallies = std::vector<Tally>(requests.size());
-  Observations seen = Observations(requests.size());
-  std::size_t unconfirmed = requests.size();
+  std::vector<Asker> askers;
+  std::vector<GroupId> groups;  // Of all of them, in order.
+  std::vector<Tally> tallies;
+  std::size_t confirmed = 0;
   std::size_t unanswered = 0;
+
+  std::size_t position_of(GroupId group) const {
+    return std::ranges::lower_bound(groups, group) - groups.begin();
+  }
+  // Null unless it is confirmed.
+  const blocks::Observation* seen(const blocks::Observe& request) const {
+    const Tally& tally = tallies[position_of(request.group)];
+    return tally.confirmed ? &*tally.claim.observation : nullptr;
+  }
 };
 
 void Observer::poll(std::vector<blocks::Observe> requests, Done<Observations> done) {
   if (requests.empty()) return cluster_.give(std::move(done), Observations{});
-  const std::set<NodeId> chosen = nodes_for(requests);
+  std::set<ArrayId> arrays;
+  for (const blocks::Observe& request : requests)
+    arrays.insert(request.arrays.begin(), request.arrays.end());
+  if (gathering_.empty()) {
+    cluster_.scheduler().post([this] {
+      for (auto& [subject, askers] : std::exchange(gathering_, {}))
+        begin(subject, std::move(askers));
+    });
+  }
+  std::vector<Asker>& askers = gathering_[{{arrays.begin(), arrays.end()}, requests.front().own}];
+  askers.push_back({std::move(requests), std::move(done)});
+}
+
+void Observer::begin(const Subject& subject, std::vector<Asker> askers) {
+  const auto round = std::make_shared<Round>(Round{std::move(askers)});
+  std::vector<GroupId>& groups = round->groups;
+  for (const Asker& asker : round->askers)
+    for (const blocks::Observe& request : asker.requests) groups.push_back(request.group);
+  std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  round->tallies.resize(groups.size());
+
+  blocks::Poll poll{.arrays = subject.first, .own = subject.second};
+  for (const GroupId group : groups) poll.groups.add(number(group));
+  const std::set<NodeId> chosen = nodes_for(groups);
   const std::vector<NodeId> nodes(chosen.begin(), chosen.end());
-  std::vector<net::Request> calls(nodes.size(), net::request({}, poll_for(requests)));
+  std::vector<net::Request> calls(nodes.size(), net::request({}, poll));
   for (std::size_t k = 0; k < nodes.size(); ++k) calls[k].to = {.node = nodes[k]};
 
-  const auto round = std::make_shared<Round>(Round{std::move(requests), std::move(done)});
   round->unanswered = nodes.size();
   const auto take = [this, round, nodes](std::size_t position, Result<Buffer> bytes) {
     if (bytes.code() == Code::kUnreachable) cluster_.router().note_silence(nodes[position]);
-    if (!round->done) return;
+    if (round->askers.empty()) return;
     if (auto reply = net::parse<blocks::Poll::Reply>(std::move(bytes)); reply.ok()) {
       for (blocks::Standing& standing : *reply) count(*round, nodes[position], std::move(standing));
     }
-    if (round->unconfirmed == 0) return std::exchange(round->done, nullptr)(std::move(round->seen));
-    if (--round->unanswered == 0) ask_the_rest(round);
+    answer(*round, --round->unanswered == 0);
   };
   cluster_.transport().call_each(std::move(calls), blocks::kRouterCalls, take);
+  // A node replies for all its groups at once, and one that an asker doesn't need may be held up.
+  if (std::ranges::all_of(round->askers, [&](const Asker& asker) {
+        return asker.requests.size() == groups.size();
+      }))
+    return;
+  cluster_.scheduler().after(kLongestSharedWait, [this, weak = std::weak_ptr(round)] {
+    if (const auto late = weak.lock()) answer(*late, true);
+  });
 }
 
 // In a wide snapshot the leaders are each other's followers, and nobody else need be asked.
-std::set<NodeId> Observer::nodes_for(const std::vector<blocks::Observe>& requests) {
+std::set<NodeId> Observer::nodes_for(const std::vector<GroupId>& groups) {
   std::set<NodeId> nodes;
-  for (const blocks::Observe& request : requests) nodes.insert(cluster_.leader_of(request.group));
+  for (const GroupId group : groups) nodes.insert(cluster_.leader_of(group));
   const auto is_asked = [&](NodeId node) { return nodes.contains(node); };
-  for (const blocks::Observe& request : requests) {
-    if (!catalog::has_group(cluster_.map(), request.group)) continue;
-    const std::vector<NodeId>& replicas = catalog::replicas_of(cluster_.map(), request.group);
+  for (const GroupId group : groups) {
+    if (!catalog::has_group(cluster_.map(), group)) continue;
+    const std::vector<NodeId>& replicas = catalog::replicas_of(cluster_.map(), group);
     if (2 * std::ranges::count_if(replicas, is_asked) > std::ssize(replicas)) continue;
     for (const NodeId node : replicas) {
       if (!cluster_.router().was_silent_lately(node)) nodes.insert(node);
@@ -87,9 +116,8 @@ std::set<NodeId> Observer::nodes_for(const std::vector<blocks::Observe>& request
 
 void Observer::count(Round& round, NodeId node, blocks::Standing standing) {
   const GroupId group = standing.group;
-  const auto found = std::ranges::lower_bound(round.requests, group, {}, &blocks::Observe::group);
-  if (found == round.requests.end() || found->group != group) return;
-  const auto position = static_cast<std::size_t>(found - round.requests.begin());
+  const std::size_t position = round.position_of(group);
+  if (position == round.groups.size() || round.groups[position] != group) return;
   Tally& tally = round.tallies[position];
   if (tally.confirmed) return;
   tally.terms.emplace_back(node, standing.term);
@@ -99,23 +127,38 @@ void Observer::count(Round& round, NodeId node, blocks::Standing standing) {
   }
   if (!tally.claim.observation || !tally.has_majority()) return;
   tally.confirmed = true;
-  round.seen[position] = *tally.claim.observation;
-  --round.unconfirmed;
+  ++round.confirmed;
   cluster_.router().note_leader(group, tally.leader);
 }
 
-void Observer::ask_the_rest(const std::shared_ptr<Round>& round) {
-  std::vector<blocks::Observe> rest;
-  for (std::size_t k = 0; k < round->requests.size(); ++k) {
-    if (!round->tallies[k].confirmed) rest.push_back(round->requests[k]);
+void Observer::answer(Round& round, bool is_last_chance) {
+  const auto is_seen = [&](const blocks::Observe& request) { return round.seen(request); };
+  for (Asker& asker : round.askers) {
+    if (is_last_chance ||
+        (round.confirmed >= asker.requests.size() && std::ranges::all_of(asker.requests, is_seen)))
+      ask_the_rest(round, std::exchange(asker, {}));
   }
-  ask_leaders(rest, [round, done = std::exchange(round->done, nullptr)](Result<Observations> more) {
-    if (!more.ok()) return done(more.status());
-    auto next = more->begin();
-    for (std::size_t k = 0; k < round->seen.size(); ++k) {
-      if (!round->tallies[k].confirmed) round->seen[k] = *next++;
+  std::erase_if(round.askers, [](const Asker& asker) { return !asker.done; });
+}
+
+void Observer::ask_the_rest(const Round& round, Asker asker) {
+  Observations seen(asker.requests.size());
+  std::vector<blocks::Observe> rest;
+  std::vector<std::size_t> positions;
+  for (std::size_t k = 0; k < seen.size(); ++k) {
+    if (const blocks::Observation* confirmed = round.seen(asker.requests[k])) {
+      seen[k] = *confirmed;
+    } else {
+      rest.push_back(std::move(asker.requests[k]));
+      positions.push_back(k);
     }
-    done(std::move(round->seen));
+  }
+  if (rest.empty()) return asker.done(std::move(seen));
+  ask_leaders(rest, [seen, positions, done = std::move(asker.done)](
+                        const Result<Observations>& more) mutable {
+    if (!more.ok()) return done(more.status());
+    for (std::size_t k = 0; k < positions.size(); ++k) seen[positions[k]] = (*more)[k];
+    done(std::move(seen));
   });
 }
 

@@ -23,17 +23,26 @@ class Observer {
     cluster_.call_all(requests, std::move(done));
   }
   // This sends one message to each node, and counts majorities itself. Groups that have none are
-  // then asked as above. It may observe any of the arrays in any of the groups.
+  // then asked as above. It may observe any of the arrays in any of the groups. Polls of the same
+  // arrays that begin in one turn of the loop share their messages.
   void poll(std::vector<blocks::Observe> requests, Done<Observations> done);
 
  private:
   struct Round;
+  struct Asker {
+    std::vector<blocks::Observe> requests;
+    Done<Observations> done;  // Empty once it has left the round.
+  };
+  using Subject = std::pair<std::vector<ArrayId>, std::vector<CallId>>;  // With `own`.
 
-  std::set<NodeId> nodes_for(const std::vector<blocks::Observe>& requests);
+  void begin(const Subject& subject, std::vector<Asker> askers);
+  std::set<NodeId> nodes_for(const std::vector<GroupId>& groups);
   void count(Round& round, NodeId node, blocks::Standing standing);
-  void ask_the_rest(const std::shared_ptr<Round>& round);
+  void answer(Round& round, bool is_last_chance);
+  void ask_the_rest(const Round& round, Asker asker);
 
   Cluster& cluster_;
+  std::map<Subject, std::vector<Asker>> gathering_;
 };
 
 }  // namespace tarn::store
