@@ -329,6 +329,14 @@ Buffer Page::hold_at_once() const {
   return memory.freeze();
 }
 
+std::optional<BlockMemory> Page::hold_alone() const {
+  if (!frame_) return std::nullopt;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  if (!frame_->memory || frame_->spilled || frame_->moving || frame_->holders > 0)
+    return std::nullopt;
+  return frame_->pager->held(*frame_);
+}
+
 void Page::ask_ahead() const {
   if (!frame_) return;
   Pager& pager = *frame_->pager;

@@ -158,6 +158,8 @@ class Page {
   Result<Buffer> encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const;
   // Empty unless they are in memory.
   Buffer hold_at_once() const;
+  // To be written. Empty unless they are in memory alone, and nobody else holds them.
+  std::optional<BlockMemory> hold_alone() const;
   // Starts to read them, if they are on disk.
   void ask_ahead() const;
 

@@ -9,6 +9,7 @@ constexpr std::size_t kBlockRecordBytes = 768;
 constexpr std::size_t kOverlayEntryBytes = 32;
 constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
 constexpr std::size_t kMemoryPerOwnWrite = 512;
+constexpr std::size_t kMostWritesAtOnce = 256;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 constexpr std::size_t kMostSavedPerMemory = 8;
 
@@ -28,11 +29,13 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
+  const bool is_merged = merge_in_place(key, held);
   Result<Buffer> beneath = beneath_overlay(key, held);
-  if (!beneath.ok() || held.overlay.empty()) return beneath;
+  if (!beneath.ok() || is_merged) return beneath;
   const Result<Page> contents = merged(key, *beneath, held.overlay);
   if (!contents.ok()) return contents.status();
   held.contents = *contents;
+  held.is_private = true;
   held.overlay = Overlay();
   recount(held);
   return held.contents.hold();
@@ -41,8 +44,8 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
 Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
   if (Block* held = find(key)) {
     const std::unique_lock lock(held->contents_mutex, std::try_to_lock);
-    if (!lock || !apply_before(key, *held, launch, true).ok() || !held->overlay.empty()) return {};
-    if (!held->contents.empty()) return held->contents.hold_at_once();
+    if (!lock || !apply_before(key, *held, launch, true).ok() || !merge_in_place(key, *held)) return {};
+    return beneath_at_once(key, *held);
   }
   return cache_.read_at_once(*array(key.first), key.second, index_of(key));
 }
@@ -77,8 +80,9 @@ Status Workspace::add_writes(BlockWrites writes, Turn turn) {
 bool Workspace::takes_writes_at_once(const BlockKey& key, std::uint32_t launch) {
   if (pager_.is_paging() || has_many_lists()) return false;
   Block& held = block(key);
-  const std::lock_guard lock(held.pending_mutex);
-  return held.pending.empty() || held.pending.front().first.launch >= launch;
+  if (!held.has_writes_before(launch)) return true;
+  const std::unique_lock lock(held.contents_mutex, std::try_to_lock);
+  return lock && apply_before(key, held, launch, true).ok();
 }
 
 bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
@@ -144,10 +148,7 @@ Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn 
   if (status.ok() && pager_.is_paging()) status = pager_.make_room(0);
   if (!status.ok()) return status;
   Block& held = block(key);
-  {
-    const std::lock_guard lock(held.pending_mutex);
-    if (held.pending.empty() || held.pending.front().first.launch >= launch) return &held;
-  }
+  if (!held.has_writes_before(launch)) return &held;
   const std::lock_guard lock(held.contents_mutex);
   status = apply_before(key, held, launch);
   return status.ok() ? Result<Block*>(&held) : status;
@@ -167,16 +168,20 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
                                bool at_once) {
   while (block.fault.ok()) {
     decltype(block.pending) oldest;
+    Buffer beneath;
     {
       const std::lock_guard lock(block.pending_mutex);
       if (block.pending.empty() || block.pending.front().first.launch >= launch) break;
-      if (at_once && !block.pending.front().second.is_only_a_complete_draft()) return {Code::kBusy};
+      const auto& [turn, writes] = block.pending.front();
+      if (writes.is_only_a_list(std::min(kMostWritesAtOnce, overlay_room(key, block, turn.step))))
+        beneath = beneath_at_once(key, block);
+      if (at_once && beneath.empty() && !writes.is_only_a_complete_draft()) return {Code::kBusy};
       oldest.splice(oldest.begin(), block.pending, block.pending.begin());
     }
     auto& [turn, writes] = oldest.front();
     listed_bytes_ -= writes.listed_bytes();
     record_bytes_ -= kBlockRecordBytes;
-    block.fault = apply(key, block, turn.step, writes);
+    block.fault = apply(key, block, turn.step, writes, std::move(beneath));
     recount(block);
   }
   return block.fault;
@@ -187,12 +192,36 @@ Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& bloc
   return cache_.read(*array(key.first), key.second, index_of(key));
 }
 
-Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes) {
+Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
+  if (!block.contents.empty()) return block.contents.hold_at_once();
+  return cache_.read_at_once(*array(key.first), key.second, index_of(key));
+}
+
+// An overlay can't leave memory, and a whole block can.
+std::size_t Workspace::overlay_room(const BlockKey& key, const Block& block,
+                                    std::uint32_t step) const {
+  const bool is_cramped = record_bytes_ > pager_.allowance() / 8;
+  const std::size_t limit = overlay_limit(*array(key.first)) / (is_cramped ? 16 : 1);
+  const auto edit = block.unsaved.find(step);
+  return limit - std::min(limit, edit == block.unsaved.end() ? 0 : edit->second.overlay.size());
+}
+
+bool Workspace::merge_in_place(const BlockKey& key, Block& block) {
+  if (block.overlay.empty()) return true;
+  const auto memory = block.is_private ? block.contents.hold_alone() : std::nullopt;
+  if (!memory) return false;
+  store_overlay(*array(key.first), std::exchange(block.overlay, {}), *memory);
+  recount(block);
+  return true;
+}
+
+Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes,
+                        Buffer loaded) {
   const OpenArray& open = *array(key.first);
+  const bool is_few = !loaded.empty();
   Status status =
-      writes.is_only_a_complete_draft() ? Status{} : pager_.make_room(open.shape.bytes());
+      is_few || writes.is_only_a_complete_draft() ? Status{} : pager_.make_room(open.shape.bytes());
   if (!status.ok()) return status;
-  Buffer loaded;
   const auto beneath = [&]() -> const Buffer& {
     if (!loaded.empty()) return loaded;
     const Result<Buffer> result = beneath_overlay(key, block);
@@ -210,9 +239,7 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
   Edit& unsaved = block.unsaved[step];
   for (const auto& [offset, value] : edit->overlay)
     block.overlay[offset] = unsaved.overlay[offset] = value;
-  // An overlay can't leave memory, and a whole block can.
-  const bool is_cramped = record_bytes_ > pager_.allowance() / 8;
-  if (unsaved.overlay.size() > overlay_limit(open) / (is_cramped ? 16 : 1) && edit->whole.empty()) {
+  if (!is_few && edit->whole.empty() && !unsaved.overlay.empty() && overlay_room(key, block, step) == 0) {
     const Result<Page> whole = merged(key, beneath(), block.overlay);
     if (!whole.ok()) return whole.status();
     *edit = {.whole = *whole, .uses_old = true};
@@ -227,6 +254,7 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
   }
   if (!edit->whole.empty()) {
     block.contents = unsaved.whole = edit->whole;
+    block.is_private = false;
     block.overlay = Overlay();
     unsaved.overlay = Overlay();
     cache_.forget(open.spec.id, key.second);

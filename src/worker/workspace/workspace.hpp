@@ -66,6 +66,7 @@ class Workspace : public Snapshot {
   struct Block {
     std::mutex contents_mutex;              // Held while waiting for the disk or the store.
     Page contents;                          // Empty while it is still the snapshot's.
+    bool is_private = false;  // No edit or cache has `contents`, so they may be changed in place.
     Overlay overlay;                        // On top of `contents`.
     std::map<std::uint32_t, Edit> unsaved;  // By step.
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
@@ -74,6 +75,11 @@ class Workspace : public Snapshot {
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
+
+    bool has_writes_before(std::uint32_t launch) {
+      const std::lock_guard lock(pending_mutex);
+      return !pending.empty() && pending.front().first.launch < launch;
+    }
   };
 
   Block* find(const BlockKey& key);
@@ -83,12 +89,19 @@ class Workspace : public Snapshot {
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
   WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
 
-  // These need the block's contents_mutex. With `at_once`, it stops at writes that need work, and
+  // These need the block's contents_mutex. With `at_once`, it stops at writes that would wait or take long, and
   // then fails with kBusy.
   Status apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
                       bool at_once = false);
   Result<Buffer> beneath_overlay(const BlockKey& key, const Block& block);
-  Status apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes);
+  Buffer beneath_at_once(const BlockKey& key, const Block& block);
+  // How many more elements the step's overlay may take.
+  std::size_t overlay_room(const BlockKey& key, const Block& block, std::uint32_t step) const;
+  // `loaded` is what lies beneath the overlay if the writes are few and fit it, and else empty.
+  Status apply(const BlockKey& key, Block& block, std::uint32_t step, WriteSet& writes,
+               Buffer loaded);
+  // Empties the overlay into the contents, if that needs no copy of them.
+  bool merge_in_place(const BlockKey& key, Block& block);
   Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
   void recount(Block& block);
 

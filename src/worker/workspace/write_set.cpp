@@ -187,10 +187,14 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
   return Edit{.whole = draft_->values(), .uses_old = !covered};
 }
 
+void store_overlay(const OpenArray& array, const Overlay& overlay, const BlockMemory& block) {
+  for (const auto& [offset, value] : overlay) array.store(block.data(), offset, value);
+}
+
 void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
                        const BlockMemory& copy) {
   std::ranges::copy(block.bytes(), copy.data());
-  for (const auto& [offset, value] : overlay) array.store(copy.data(), offset, value);
+  store_overlay(array, overlay, copy);
 }
 
 Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay) {

@@ -68,6 +68,10 @@ class WriteSet {
   bool surely_covers_block() const;
   // Whether resolve() has nothing to do or wait for.
   bool is_only_a_complete_draft() const;
+  // Whether it is just a list in memory, of no more than this many writes.
+  bool is_only_a_list(std::size_t most) const {
+    return !draft_ && packed_.empty() && assignment_count_ + increments_.count() <= most;
+  }
 
   // Uses up the writes, and may wait for the disk. `old_element` and `old_block` give the contents
   // before them, and are called only if they are needed.
@@ -108,6 +112,7 @@ inline std::size_t overlay_limit(const OpenArray& array) {
   return std::min<std::size_t>(array.shape.elements() / 16 + 4, 2048);
 }
 
+void store_overlay(const OpenArray& array, const Overlay& overlay, const BlockMemory& block);
 void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
                        const BlockMemory& copy);
 Buffer with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay);
