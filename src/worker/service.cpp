@@ -37,13 +37,16 @@ Service::Service(Host& host) : host_(host) {
   net::Transport& transport = host.transport;
   net::serve<StartLaunch>(transport,
                           [this](const net::Caller&, StartLaunch message, Done<Outcome> done) {
-                            start(std::move(message), std::move(done));
+                            when_connected(&Service::start, std::move(message), std::move(done));
                           });
   net::serve<RelayLaunch>(transport, [this](const net::Caller&, RelayLaunch request, auto done) {
     relay(host_, std::move(request), std::move(done));
   });
   net::serve<SaveStep>(transport, [this](const net::Caller&, const SaveStep& request, auto done) {
     save(request, std::move(done));
+  });
+  net::serve<ReadBoxes>(transport, [this](const net::Caller&, ReadBoxes request, auto done) {
+    when_connected(&Service::read, std::move(request), std::move(done));
   });
   net::serve<CloseWorkspace>(
       transport, [this](const net::Caller&, const CloseWorkspace& request, Done<> done) {
@@ -88,10 +91,16 @@ void Service::connect() {
   });
 }
 
-void Service::start(StartLaunch message, Done<Outcome> done) {
+template <class Message>
+void Service::when_connected(void (Service::*handle)(Message, Done<typename Message::Reply>),
+                             Message message, Done<typename Message::Reply> done) {
   if (!connection_)
-    return awaiting_connection_.push_back([this, message, done] { start(message, done); });
+    return awaiting_connection_.push_back([=, this] { when_connected(handle, message, done); });
   if (!connection_->ok()) return done(fault(Code::kUnreachable, "{}", connection_->message));
+  (this->*handle)(std::move(message), std::move(done));
+}
+
+void Service::start(StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref{message.workspace, message.turn.launch};
   if (closed_.contains(ref.workspace)) return done(over());
   Open& open = open_[ref.workspace];
@@ -113,7 +122,10 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!open.workspace && !message.spec) return done(over());
   if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
-  if (open.launch) open.launch->give_up(over());
+  if (open.launch) {
+    open.launch->give_up(over());
+    open.launch->unpin();
+  }
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
   if (previous) open.launch->keep_copies_of(*previous);
@@ -207,6 +219,15 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
   executors_[next_executor_++ % executors_.size()]->post(
       launch,
       [batch = std::move(batch)](ThreadScheduler& thread) { thread.served_calls().add(batch); });
+}
+
+void Service::read(ReadBoxes request, Done<ReadBoxes::Reply> done) {
+  const auto open = open_.find(request.after.workspace);
+  auto workspace = open == open_.end() ? nullptr : open->second.workspace;
+  if (request.spec)
+    workspace = std::make_shared<workspace::Workspace>(std::move(*request.spec), host_.cache);
+  if (!workspace) return done(over());
+  read_boxes(host_, std::move(workspace), std::move(request), std::move(done));
 }
 
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {

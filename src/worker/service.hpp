@@ -8,6 +8,7 @@
 #include "worker/execute/executor.hpp"
 #include "worker/launch/launch.hpp"
 #include "worker/once.hpp"
+#include "worker/read_boxes.hpp"
 
 namespace tarn::worker {
 
@@ -26,6 +27,9 @@ class Service {
   using WithLaunch = Done<std::shared_ptr<Launch>>;
 
   void connect();
+  template <class Message>
+  void when_connected(void (Service::*handle)(Message, Done<typename Message::Reply>),
+                      Message message, Done<typename Message::Reply> done);
   void start(StartLaunch message, Done<Outcome> done);
   AskAbout::Reply tell_about(const AskAbout& request) const;
   bool stop_bodies();
@@ -36,6 +40,7 @@ class Service {
   template <class Message, class Handler>
   void serve_in_launch(Handler handler);
   void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
+  void read(ReadBoxes request, Done<ReadBoxes::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
   std::shared_ptr<workspace::Workspace> make_workspace(workspace::WorkspaceSpec spec);
   void close(std::uint64_t workspace, Done<> done);

@@ -1,6 +1,7 @@
 // The entry points of forall, reduce and on.
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
@@ -9,6 +10,23 @@ namespace {
 using library::checked;
 using library::job_for;
 using library::run;
+
+// Outside a step, a loop has a snapshot of its own, which need hold only what it touches.
+std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& program,
+                                       const loops::Operation& operation,
+                                       const layout::Layout& layout) {
+  const loops::Footprints::Loop loop{operation.job.kernel, layout.spec().extents};
+  loops::Reach reach{.when_wrong = [&] { program.footprints.note_miss(loop); }};
+  // What a serial loop prints would show twice after a wrong guess.
+  if (!program.serial_kernels.has(loop.first)) reach.groups = program.footprints.guess(loop);
+  const Time began = program.connection->loop().now();
+  return run(what, program, reach, operation, &layout,
+             [&](loops::OpenStep&, const worker::Outcome& outcome) {
+               program.footprints.note_run(loop, outcome, program.arrays.census(),
+                                           program.connection->loop().now() - began);
+               return Status{};
+             });
+}
 using worker::ThreadScheduler;
 
 }  // namespace
@@ -20,7 +38,8 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return {};
   const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  std::vector<worker::Partial> partials = run(what, program, {}, operation, &layout);
+  std::vector<worker::Partial> partials = 
+      library::open_step() != nullptr ? run(what, program, {}, operation, &layout) : run_alone(what, program, operation, layout);
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }
 

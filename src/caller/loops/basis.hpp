@@ -14,6 +14,7 @@ namespace tarn::loops {
 struct Reach {
   std::optional<Slot> array;
   std::optional<std::set<GroupId>> groups;
+  Task when_wrong;  // Set if `groups` is a guess, which is then dropped and not widened.
 };
 
 struct Basis {

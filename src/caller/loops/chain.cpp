@@ -164,12 +164,12 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   return outcome;
 }
 
-Status Chain::read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
-                   const WorkerGroup::TakeBlock& take) {
+Status Chain::read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+                   const WorkerGroup::TakeBox& take) {
   Lock lock(mutex_);
   cover_new_arrays();
   const Result<Outcome> outcome = persist(lock, step, running_, [&](WorkerGroup& worker_group) {
-    return worker_group.read(slot, blocks, step.number, take);
+    return worker_group.read(slot, boxes, take);
   });
   if (outcome.ok()) record(step, *outcome);
   return outcome.status();
@@ -327,7 +327,8 @@ void Chain::close_full_workspaces() {
 Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
   if (outcome.needed && reach_.groups) {
     reach_.groups->insert(*outcome.needed);
-    if (++setbacks.widenings > kMostWidenings) reach_.groups.reset();
+    if (++setbacks.widenings > kMostWidenings || reach_.when_wrong) reach_.groups.reset();
+    if (reach_.when_wrong) reach_.when_wrong();
     basis_is_stale_ = locks_are_stale_ = true;
     return {};
   }

@@ -54,8 +54,8 @@ class Chain {
 
   // The outcome may have a failure, and then the operation has written nothing.
   Result<worker::Outcome> run(Step& step, Operation operation);
-  Status read(Step& step, Slot slot, const std::vector<BlockNumber>& blocks,
-              const WorkerGroup::TakeBlock& take);
+  Status read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+              const WorkerGroup::TakeBox& take);
 
   Savepoint savepoint(const Step& step);
   // Drops the step's later writes. What it has read since still counts, as the closure has seen it.

@@ -13,6 +13,7 @@ constexpr std::size_t kMostBufferedWrites = std::size_t{1} << 20;
 constexpr std::size_t kMostLaterTerms = std::size_t{1} << 22;
 constexpr std::size_t kMostMarkedWrites = 256;  // About what can be copied in a few microseconds.
 constexpr std::size_t kMostCachedBytes = std::size_t{1} << 30;
+constexpr std::size_t kSmallBlockBytes = std::size_t{32} << 10;
 constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 
 }  // namespace
@@ -20,28 +21,12 @@ constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   Status status;
   const Bits value = writes_.read(array, place, [&]() -> Bits {
-    const ArrayId id = array.spec.id;
-    if (const auto found = cache_.find({id, place.block}); found != cache_.end())
-      return array.load(found->second.data(), place.offset);
-
-    // Blocks that are read ahead count as read, so only a scan in progress gets them.
-    const bool scanning =
-        cache_.contains({id, place.block - 1}) && cache_.contains({id, place.block - 2});
-    const std::size_t wanted =
-        scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
-    std::vector<BlockNumber> blocks;
-    for (BlockNumber block = place.block;
-         block < std::min(place.block + wanted, array.layout.block_count()); ++block)
-      blocks.push_back(block);
-    if (cached_bytes_ > kMostCachedBytes) {
-      cache_.clear();
-      cached_bytes_ = 0;
+    if (const auto found = cache_.find({array.spec.id, place.block}); found != cache_.end()) {
+      if (const std::optional<Bits> known = found->second.find(array, place.offset)) return *known;
     }
-    status = chain_.read(step_, array.spec.slot, blocks, [&](BlockNumber block, Bytes contents) {
-      cache_[{id, block}] = Buffer::copy_of(contents);
-      cached_bytes_ += contents.size();
-    });
-    return status.ok() ? array.load(cache_.at({id, place.block}).data(), place.offset) : 0;
+    const Result<Bits> fetched = fetch(array, place);
+    status = fetched.status();
+    return fetched.ok() ? *fetched : 0;
   });
   if (!status.ok()) return status;
   if (later_terms_.empty()) return value;
@@ -50,6 +35,40 @@ Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   const Bits total = add_in_turn(array.spec.type, value, later.mapped());
   writes_.assign(array.spec.slot, place, total);
   return total;
+}
+
+// One element of a block comes by itself, and the whole block once a second is wanted.
+Result<Bits> OpenStep::fetch(const KnownArray& array, layout::Place place) {
+  const ArrayId id = array.spec.id;
+  if (cached_bytes_ > kMostCachedBytes) forget_reads();
+  // Blocks that are read ahead count as read, so only a scan in progress gets them.
+  const auto is_whole = [&](BlockNumber block) {
+    const auto found = cache_.find({id, block});
+    return found != cache_.end() && !found->second.only_offset;
+  };
+  const bool scanning = is_whole(place.block - 1) && is_whole(place.block - 2);
+  const bool alone = !scanning && !cache_.contains({id, place.block}) &&
+                     array.shape.bytes() > kSmallBlockBytes;
+  const std::size_t wanted =
+      scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
+  WorkerGroup::Boxes boxes;
+  for (BlockNumber block = place.block;
+       block < std::min(place.block + wanted, array.layout.block_count()); ++block)
+    boxes.push_back(worker::BlockBox::whole(array, block));
+  if (alone) boxes = {{place.block, boxes.front().lattice().at(place.offset), {1, 1, 1, 1}}};
+  const Status status =
+      chain_.read(step_, array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
+        Cached& cached = cache_[{id, box.block}];
+        cached_bytes_ += contents.size() - cached.values.size();
+        cached = {Buffer::copy_of(contents), alone ? std::optional(place.offset) : std::nullopt};
+      });
+  if (!status.ok()) return status;
+  return *cache_.at({id, place.block}).find(array, place.offset);
+}
+
+void OpenStep::forget_reads() {
+  cache_.clear();
+  cached_bytes_ = 0;
 }
 
 Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits value) {
@@ -90,13 +109,16 @@ Status OpenStep::make_room(const Arrays::Pointer& array) {
 Status OpenStep::get(const KnownArray& array, const layout::Region& region,
                      std::span<std::byte> values) {
   if (Status status = flush(); !status.ok()) return status;
-  return chain_.read(
-      step_, array.spec.slot, array.layout.blocks_in(region),
-      [&](BlockNumber block, Bytes contents) {
-        const layout::Overlap overlap = layout::overlap_of(array.layout, block, region);
-        layout::copy(contents.data(), {array.spec.layout.block, overlap.in_block}, values.data(),
-                     {region.extents, overlap.in_region}, array.element_size);
-      });
+  WorkerGroup::Boxes boxes;
+  for (const BlockNumber block : array.layout.blocks_in(region)) {
+    const detail::Lattice box = layout::overlap_of(array.layout, block, region).in_block;
+    boxes.push_back({block, box.first, box.count});
+  }
+  return chain_.read(step_, array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes part) {
+    layout::copy(part.data(), layout::Selection::packed(box.count), values.data(),
+                 {region.extents, layout::overlap_of(array.layout, box.block, region).in_region},
+                 array.element_size);
+  });
 }
 
 Status OpenStep::put(const KnownArray& array, const layout::Region& region, Bytes values) {
@@ -148,9 +170,7 @@ Result<OpenStep::Mark> OpenStep::mark() {
 void OpenStep::roll_back(Mark mark) {
   writes_ = std::move(mark.writes);
   later_terms_ = std::move(mark.later_terms);
-  if (!chain_.roll_back(step_, std::move(mark.savepoint))) return;
-  cache_.clear();
-  cached_bytes_ = 0;
+  if (chain_.roll_back(step_, std::move(mark.savepoint))) forget_reads();
 }
 
 Status OpenStep::flush_writes() {
@@ -167,7 +187,7 @@ Result<worker::Outcome> OpenStep::run_now(Operation operation) {
   if (!outcome.ok()) return outcome;
   absl::erase_if(cache_, [&](const auto& entry) {
     const bool stale = outcome->arrays_written.contains(entry.first.first);
-    if (stale) cached_bytes_ -= entry.second.size();
+    if (stale) cached_bytes_ -= entry.second.values.size();
     return stale;
   });
   return outcome;

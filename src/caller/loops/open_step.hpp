@@ -38,6 +38,19 @@ class OpenStep {
   void roll_back(Mark mark);
 
  private:
+  // A block, or one element of it.
+  struct Cached {
+    Buffer values;
+    std::optional<std::uint32_t> only_offset;
+
+    std::optional<detail::Bits> find(const KnownArray& array, std::uint32_t offset) const {
+      if (only_offset && offset != *only_offset) return std::nullopt;
+      return array.load(values.data(), only_offset ? 0 : offset);
+    }
+  };
+
+  Result<detail::Bits> fetch(const KnownArray& array, layout::Place place);
+  void forget_reads();
   Status flush_writes();
   Result<worker::Outcome> run_now(Operation operation);
   Status make_room(const Arrays::Pointer& array);
@@ -49,7 +62,7 @@ class OpenStep {
   LaterTerms later_terms_;
   std::size_t later_terms_made_ = 0;
   absl::flat_hash_map<Slot, Arrays::Pointer> written_;
-  absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Buffer> cache_;
+  absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Cached> cache_;
   std::size_t cached_bytes_ = 0;
 };
 

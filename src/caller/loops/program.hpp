@@ -5,6 +5,7 @@
 
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/connection.hpp"
+#include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
 #include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/workers.hpp"
@@ -37,6 +38,7 @@ struct Program {
   HealthWatch health;
   placement::Queues queues;
   SerialKernels serial_kernels;
+  Footprints footprints;
   std::atomic<Time> garbage_gone_at{};
 };
 

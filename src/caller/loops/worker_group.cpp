@@ -18,6 +18,9 @@ using worker::Outcome;
 constexpr std::size_t kBytesPerRound = std::size_t{64}
                                        << 20;  // Of blocks read or written by the caller.
 
+constexpr std::size_t kMostBoxesInRound = 4096;
+constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread decodes them.
+
 constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
 constexpr Duration kLongestGrace = std::chrono::seconds(10);
 
@@ -99,6 +102,7 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
       least_patience_(least_patience) {}
 
 WorkerGroup::~WorkerGroup() {
+  if (launches_ == 0) return;
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
   for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
@@ -218,25 +222,26 @@ NodeId WorkerGroup::runner_for(const Operation::Call& call, std::size_t packed_s
                                  : choices[static_cast<std::size_t>(getpid()) % choices.size()];
 }
 
+Outcome WorkerGroup::enrol(const std::set<NodeId>& nodes) {
+  Incarnations enrolled = incarnations();
+  Outcome started = program_.workers.enrol(nodes, enrolled);
+  const std::lock_guard lock(mutex_);
+  incarnations_ = std::move(enrolled);
+  return started;
+}
+
 Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
                             const std::set<NodeId>& runners, const worker::Job& job,
                             std::uint32_t step, bool serial) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
-  Incarnations enrolled = incarnations();
-  const std::size_t briefed = enrolled.starts.size();
-  Outcome started = program_.workers.enrol(nodes, enrolled);
-  {
-    const std::lock_guard lock(mutex_);
-    incarnations_ = enrolled;
-  }
-  if (!started.status.ok()) return started;
+  const std::size_t briefed = launches_ == 0 ? 0 : incarnations().starts.size();
+  if (Outcome started = enrol(nodes); !started.status.ok()) return started;
 
-  reading_ = std::holds_alternative<worker::Idle>(kind);
   const bool single = std::holds_alternative<worker::SingleCall>(kind);
   worker::StartLaunch message{
       snapshot_.spec().id,
-      enrolled.starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
+      incarnations().starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
       {launches_++, step},
       slots_,
       most_blocks_,
@@ -342,7 +347,6 @@ void WorkerGroup::note_writes(const Outcome& outcome) {
 
 Outcome WorkerGroup::write(const Operation::Writes& writes, std::uint32_t step) {
   Outcome outcome = launch(worker::Idle{}, {}, {}, step);
-  reading_ = false;
   auto messages =
       address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
   note_writes(outcome);
@@ -362,11 +366,15 @@ Outcome WorkerGroup::write(const Operation::Writes& writes, std::uint32_t step) 
 // The results are written as increments and the reads go unreported, so that if another program
 // changes the elements, the step is replayed and doesn't fail.
 Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
-  std::vector<BlockNumber> blocks;
-  for (const auto& [block, elements] : sums.terms) blocks.push_back(block);
+  if (snapshot_.array(sums.slot) == nullptr)
+    return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
+  const workspace::OpenArray& array = *snapshot_.array(sums.slot);
+  Boxes boxes;
+  for (const auto& [block, elements] : sums.terms)
+    boxes.push_back(worker::BlockBox::whole(array, block));
   Operation::Writes writes;
-  const Outcome outcome = read(sums.slot, blocks, step, [&](BlockNumber block, Bytes contents) {
-    const workspace::OpenArray& array = *snapshot_.array(sums.slot);
+  const Outcome outcome = read(sums.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
+    const BlockNumber block = box.block;
     workspace::BlockWrites& changes =
         writes.blocks.emplace_back(workspace::BlockWrites{sums.slot, block});
     for (const auto& [offset, terms] : sums.terms.at(block)) {
@@ -378,30 +386,61 @@ Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
   return outcome.status.ok() ? write(writes, step) : outcome;
 }
 
-Outcome WorkerGroup::read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
-                          const TakeBlock& take) {
+Outcome WorkerGroup::read(Slot slot, const Boxes& boxes, const TakeBox& take) {
   const workspace::OpenArray* array = snapshot_.array(slot);
   if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
-  Outcome outcome = reading_ ? Outcome{} : launch(worker::Idle{}, {}, {}, step);
+  const auto bytes_in = [&](const worker::BlockBox& box) {
+    return static_cast<std::size_t>(box.lattice().size()) * array->element_size;
+  };
+  std::set<NodeId> homes;
+  for (const worker::BlockBox& box : boxes) homes.insert(node_for(array->layout.group_of(box.block)));
+  Outcome outcome = enrol(homes);
   const ProgramId program = incarnations().program;
-  const std::size_t round = std::clamp<std::size_t>(kBytesPerRound / array->shape.bytes(), 1, 1024);
-  for (std::size_t first = 0; first < blocks.size() && outcome.status.ok(); first += round) {
-    std::vector<net::Request> requests;
-    for (std::size_t k = first; k < std::min(first + round, blocks.size()); ++k) {
-      const worker::FetchBlock fetch{{snapshot_.spec().id, launches_ - 1}, slot, blocks[k]};
-      requests.push_back(
-          net::request({node_for(array->layout.group_of(blocks[k])), program}, fetch));
-      outcome.read[array->spec.id].add(blocks[k]);
+  for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {
+    std::size_t count = 0;
+    for (std::size_t bytes = 0;
+         count < std::min(rest.size(), kMostBoxesInRound) && bytes < kBytesPerRound; ++count) {
+      bytes += bytes_in(rest[count]);
+      outcome.read[array->spec.id].add(rest[count].block);
     }
-    outcome.add(call_each<worker::FetchBlock::Reply>(std::move(requests), [&](std::size_t position,
-                                                                              const auto& reply,
-                                                                              Outcome&) {
-      const std::size_t size = array->shape.bytes();
-      take(blocks[first + position],
-           (reply.contents.size() == size ? reply.contents : workspace::zero_block(size)).bytes());
-    }));
+    const auto messages = address_reads(*array, rest.first(count));
+    rest = rest.subspan(count);
+    std::vector<net::Request> requests;
+    requests.reserve(messages.size());
+    for (const auto& [node, message] : messages)
+      requests.push_back(net::request({node, program}, message));
+    outcome.add(call_each<worker::ReadBoxes::Reply>(
+        std::move(requests), [&](std::size_t position, const auto& parts, Outcome&) {
+          const Boxes& asked = messages[position].second.boxes;
+          for (std::size_t k = 0; k < asked.size(); ++k) {
+            const std::size_t size = bytes_in(asked[k]);
+            const bool is_given = k < parts.size() && parts[k].size() == size;
+            take(asked[k], (is_given ? parts[k] : workspace::zero_block(size)).bytes());
+          }
+        }));
   }
   return outcome;
+}
+
+// Each message is for one group.
+std::vector<std::pair<NodeId, worker::ReadBoxes>> WorkerGroup::address_reads(
+    const workspace::OpenArray& array, std::span<const worker::BlockBox> boxes) const {
+  std::vector<std::pair<NodeId, worker::ReadBoxes>> messages;
+  std::map<GroupId, std::size_t> latest;
+  for (const worker::BlockBox& box : boxes) {
+    const GroupId group = array.layout.group_of(box.block);
+    auto [position, is_new] = latest.try_emplace(group, messages.size());
+    if (is_new || messages[position->second].second.boxes.size() * array.shape.bytes() >=
+                      kBlockBytesPerRead) {
+      position->second = messages.size();
+      worker::ReadBoxes message{.after = {snapshot_.spec().id, launches_}, .slot = array.spec.slot};
+      if (const workspace::Home* home = snapshot_.home_of(group); home && launches_ == 0)
+        message.spec = {.arrays = {array.spec}, .homes = {{group, *home}}};
+      messages.emplace_back(node_for(group), std::move(message));
+    }
+    messages[position->second].second.boxes.push_back(box);
+  }
+  return messages;
 }
 
 Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,

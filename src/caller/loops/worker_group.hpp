@@ -8,6 +8,7 @@
 
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
+#include "worker/read_boxes.hpp"
 
 namespace tarn::loops {
 
@@ -36,10 +37,10 @@ class WorkerGroup {
 
   worker::Outcome run(const Operation& operation, std::uint32_t step);
 
-  // Gives each block's contents to `take`, on the loop's thread and in any order.
-  using TakeBlock = std::function<void(BlockNumber, Bytes)>;
-  worker::Outcome read(Slot slot, const std::vector<BlockNumber>& blocks, std::uint32_t step,
-                       const TakeBlock& take);
+  // Gives each box's elements, packed, to `take`, on the loop's thread and in any order.
+  using Boxes = std::vector<worker::BlockBox>;
+  using TakeBox = std::function<void(const worker::BlockBox&, Bytes)>;
+  worker::Outcome read(Slot slot, const Boxes& boxes, const TakeBox& take);
 
   // Has the homes of `groups` upload their writes, and gathers their replies.
   worker::Outcome save(worker::SaveStep request, const std::set<GroupId>& groups,
@@ -49,6 +50,10 @@ class WorkerGroup {
   worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial);
   NodeId node_for(GroupId group) const;
   NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
+  // Starts the workers that aren't running.
+  worker::Outcome enrol(const std::set<NodeId>& nodes);
+  std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
+      const workspace::OpenArray& array, std::span<const worker::BlockBox> boxes) const;
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                          const worker::Job& job, std::uint32_t step, bool serial = false);
   worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
@@ -80,7 +85,6 @@ class WorkerGroup {
   std::atomic<std::uint32_t> launches_ = 0;
   placement::Holders holders_;
   std::set<ArrayId> written_;  // By the last launch.
-  bool reading_ = false;       // The last launch was an idle one, and wrote nothing.
   std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
   std::vector<worker::StandIn> stand_ins_;
 

@@ -45,7 +45,11 @@ void Executor::work() {
   bool busy = false;
   while (true) {
     if (!busy || has_tasks_) run_tasks(!busy);
-    std::erase_if(launches_, [](const auto& part) { return part->launch().is_over(); });
+    std::erase_if(launches_, [](const auto& part) {
+      if (!part->launch().is_over()) return false;
+      part->launch().unpin();
+      return true;
+    });
     busy = false;
     for (const auto& part : launches_) busy |= part->advance();
   }

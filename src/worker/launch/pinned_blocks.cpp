@@ -4,7 +4,7 @@ namespace tarn::worker {
 namespace {
 
 // However large they are, or a body that reads a few arrays would do nothing but load them.
-constexpr std::size_t kFewestBlocks = 4;
+constexpr std::ptrdiff_t kFewestBlocks = 4;
 
 }  // namespace
 
@@ -43,9 +43,12 @@ void PinnedBlocks::take(const workspace::BlockKey& key, Buffer contents) {
 
 void PinnedBlocks::let_go(const workspace::Pager& pager, std::size_t least_bytes) {
   shortages_ = pager.shortages();
-  const std::size_t kept_bytes = std::max(bytes_ / 2, least_bytes);
+  keep_at_most(std::max(bytes_ / 2, least_bytes), kFewestBlocks);
+}
+
+void PinnedBlocks::keep_at_most(std::size_t kept_bytes, std::ptrdiff_t fewest_blocks) {
   auto next = held_.begin();
-  for (; bytes_ > kept_bytes && held_.end() - next > std::ptrdiff_t{kFewestBlocks}; ++next) {
+  for (; bytes_ > kept_bytes && held_.end() - next > fewest_blocks; ++next) {
     const auto [slot, block] = next->first;
     own_tables_[slot].blocks[block] = nullptr;
     own_tables_[slot].shifted[block] = 0;

@@ -39,6 +39,8 @@ class PinnedBlocks {
       let_go(pager, least_bytes);
   }
 
+  void let_all_go() { keep_at_most(0, 0); }
+
   std::size_t copies_seen = 0;  // Of those that the launch has made.
 
  private:
@@ -48,6 +50,7 @@ class PinnedBlocks {
   };
 
   void let_go(const workspace::Pager& pager, std::size_t least_bytes);
+  void keep_at_most(std::size_t kept_bytes, std::ptrdiff_t fewest_blocks);
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local std::uint32_t own_seat =
       0;

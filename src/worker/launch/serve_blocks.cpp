@@ -9,13 +9,6 @@ Status no_such_element() {
   return fault(Code::kInvalid, "a worker was asked for elements that no array has");
 }
 
-Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
-  const MutableBuffer part(box.size() * array.element_size);
-  layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
-               layout::Selection::packed(box.count), array.element_size);
-  return part.freeze();
-}
-
 // A reply that is being filled in. Items whose blocks are not at hand are put off, and each such
 // block is then asked for once.
 struct Answer {
@@ -121,6 +114,15 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
 
 }  // namespace
 
+Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
+  if (workspace::is_zero_block(block)) return {};
+  if (box.count == array.spec.layout.block) return block;
+  const MutableBuffer part(box.size() * array.element_size);
+  layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
+               layout::Selection::packed(box.count), array.element_size);
+  return part.freeze();
+}
+
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
   answer(launch, request, std::move(done));
 }
@@ -140,12 +142,9 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
                  [launch, array = view->array, box = request.box, done = std::move(done),
                   arrived = launch->host().loop.now()](const Result<Buffer>& result) {
                    if (!result.ok()) return done(result.status());
-                   Buffer contents = *result;
-                   if (workspace::is_zero_block(contents)) {
-                     contents = {};
-                   } else if (box) {
-                     contents = part_of(*array, contents, {box->first, box->second});
-                   }
+                   const auto [first, count] =
+                       box.value_or(std::pair(Point4{}, array->spec.layout.block));
+                   Buffer contents = part_of(*array, *result, {first, count});
                    done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
                  });
 }

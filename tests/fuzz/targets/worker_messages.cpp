@@ -2,6 +2,7 @@
 #include "fuzz/targets/samples.hpp"
 #include "worker/globals/changes.hpp"
 #include "worker/protocol.hpp"
+#include "worker/read_boxes.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::fuzz {
@@ -13,7 +14,7 @@ using Messages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
-                worker::RelayLaunch>;
+                worker::RelayLaunch, worker::ReadBoxes>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.

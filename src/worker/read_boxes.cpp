@@ -1,0 +1,52 @@
+#include "worker/read_boxes.hpp"
+
+#include "worker/launch/serve_blocks.hpp"
+
+namespace tarn::worker {
+namespace {
+
+struct Reading {
+  std::shared_ptr<workspace::Workspace> workspace;
+  ReadBoxes request;
+  ReadBoxes::Reply reply{};
+  Status status{};
+
+  // Returns false, if `at_once`, on coming to a block that is not in memory.
+  bool advance(bool at_once) {
+    while (reply.size() < request.boxes.size() && status.ok()) {
+      const BlockBox& box = request.boxes[reply.size()];
+      const workspace::BlockKey key{request.slot, box.block};
+      const Result<Buffer> block = at_once ? workspace->read_at_once(key, request.after.number)
+                                           : workspace->read(key, request.after.number);
+      status = block.status();
+      if (!block.ok()) break;
+      if (block->empty()) return false;
+      reply.push_back(part_of(*workspace->array(request.slot), *block, box.lattice()));
+    }
+    return true;
+  }
+
+  Result<ReadBoxes::Reply> result() {
+    if (!status.ok()) return status;
+    return std::move(reply);
+  }
+};
+
+}  // namespace
+
+void read_boxes(Host& host, std::shared_ptr<workspace::Workspace> workspace, ReadBoxes request,
+                Done<ReadBoxes::Reply> done) {
+  const workspace::OpenArray* array = workspace->array(request.slot);
+  const auto is_there = [&](const BlockBox& box) {
+    return box.block < array->layout.block_count() && array->has_box(box.first, box.count) &&
+           workspace->home_of(array->layout.group_of(box.block)) != nullptr;
+  };
+  if (array == nullptr || !std::ranges::all_of(request.boxes, is_there))
+    return done(fault(Code::kInvalid, "a worker was asked for elements that no array has"));
+  const auto reading = std::make_shared<Reading>(Reading{std::move(workspace), std::move(request)});
+  if (reading->advance(true)) return done(reading->result());
+  host.loop.offload([reading] { reading->advance(false); },
+                    [reading, done = std::move(done)] { done(reading->result()); });
+}
+
+}  // namespace tarn::worker
