@@ -11,6 +11,7 @@
 #include <tarn/tarn.hpp>
 #include <thread>
 
+#include "support/local_cluster.hpp"
 #include "support/samples.hpp"
 
 namespace tarn::testing {
@@ -98,6 +99,10 @@ void check_increments(std::vector<Index> befores, int counter) {
 
 }  // namespace
 
+Command on_cluster(std::vector<std::string> arguments) {
+  return {std::move(arguments), {{"TARN_CLUSTER", std::getenv("TARN_CLUSTER")}}};
+}
+
 void run_client(int number) {
   std::signal(SIGTERM, [](int) { stopping = true; });
   Client client(number);
@@ -113,14 +118,13 @@ void run_client(int number) {
   }
 }
 
-Clients::Clients(const LocalCluster& cluster, int count) {
+Clients::Clients(int count) {
   tarn::create<Index>("users/counters", tarn::Domain{kCounters * kStride});
   // A block is a row, so each client's cells are spread over the cluster.
   tarn::create<Index>("users/cells", tarn::Domain{kCellsPerClient, kMostClients}.distributed(
                                          tarn::Distribution::block, {1, kMostClients}));
   for (int number = 0; number < count; ++number) {
-    processes_.emplace_back(
-        cluster.command({built("bench-users"), "--client", std::to_string(number)}));
+    processes_.emplace_back(on_cluster({built("bench-users"), "--client", std::to_string(number)}));
   }
   for (const auto& process : processes_) {
     if (!eventually([&] { return !process.out().empty(); }))

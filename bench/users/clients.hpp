@@ -5,9 +5,12 @@
 #include <map>
 #include <string>
 
-#include "support/local_cluster.hpp"
+#include "support/process.hpp"
 
 namespace tarn::testing {
+
+// For a program that uses the same cluster as this one.
+Command on_cluster(std::vector<std::string> arguments);
 
 // The whole life of one client: 100 operations a second until SIGTERM. Half are writes, and half
 // are on a few hot counters. It prints each, and throws at an error or a stale answer.
@@ -15,7 +18,7 @@ void run_client(int number);
 
 class Clients {
  public:
-  Clients(const LocalCluster& cluster, int count);
+  explicit Clients(int count);
 
   // The operations that start from now on are reported under this name.
   void begin_phase(std::string name);

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "clients.hpp"
+#include "support/local_cluster.hpp"
 #include "support/samples.hpp"
 
 namespace tarn::testing {
@@ -23,6 +24,8 @@ struct Options {
   bool changes = true;
   std::string lat = "1280";
   std::string lon = "2560";
+  std::string cluster_file;
+  std::optional<LocalCluster> own_cluster;
 };
 
 Outcome succeeded(Outcome outcome) {
@@ -33,8 +36,8 @@ Outcome succeeded(Outcome outcome) {
 // Runs the nightly job over and over while it lives, and checks that the lines never change.
 class NightlyRuns {
  public:
-  NightlyRuns(const LocalCluster& cluster, const Options& options)
-      : command_(cluster.command({built("nightly"), "--lat", options.lat, "--lon", options.lon})),
+  explicit NightlyRuns(const Options& options)
+      : command_(on_cluster({built("nightly"), "--lat", options.lat, "--lon", options.lon})),
         lines_(succeeded(run(command_)).out),
         seconds_(std::async(std::launch::async, [this] { return repeat(); })) {}
   ~NightlyRuns() { stopping_ = true; }
@@ -63,10 +66,10 @@ class NightlyRuns {
   std::future<Samples> seconds_;
 };
 
-void equal_programs(const LocalCluster& cluster, const Options& options) {
+void equal_programs(const Options& options) {
   std::list<Process> programs;
   for (int number = 0; number < options.programs; ++number) {
-    programs.emplace_back(cluster.command(
+    programs.emplace_back(on_cluster(
         {built("nightly"), "--lat", "512", "--lon", "640", "--name", fmt::format("{}", number)}));
   }
   Samples seconds;
@@ -103,11 +106,11 @@ void time_tiny_loops(const tarn::Array<Index, 1>& values, const std::string& whe
   }
 }
 
-void tiny_loops(const LocalCluster& cluster, const Options& options) {
+void tiny_loops(const Options& options) {
   const auto values = tarn::create<Index>(
       "users/tiny", tarn::Domain{64 * options.nodes}.distributed(tarn::Distribution::block, {64}));
   time_tiny_loops(values, "alone");
-  NightlyRuns nightly(cluster, options);
+  NightlyRuns nightly(options);
   time_tiny_loops(values, "beside a nightly run");
   nightly.finish();
 }
@@ -132,26 +135,30 @@ void change_members(const LocalCluster& cluster, Clients& clients) {
   succeeded(cluster.tarn({"add", "--replace", "3"}));
 }
 
-void element_clients(const LocalCluster& cluster, const Options& options) {
-  Clients clients(cluster, options.clients);
+void element_clients(const Options& options) {
+  Clients clients(options.clients);
   clients.begin_phase("alone");
   std::this_thread::sleep_for(4s);
   clients.begin_phase(fmt::format("beside {} programs", options.programs));
-  equal_programs(cluster, options);
+  equal_programs(options);
   clients.begin_phase("beside a nightly run");
-  NightlyRuns nightly(cluster, options);
-  if (options.changes) change_members(cluster, clients);
+  NightlyRuns nightly(options);
+  if (options.changes && options.own_cluster) {
+    change_members(*options.own_cluster, clients);
+  } else {
+    std::this_thread::sleep_for(4s);
+  }
   clients.finish();
   nightly.finish();
 }
 
 int measure(int count, char** arguments) {
-  const std::map<std::string, void (*)(const LocalCluster&, const Options&)> parts{
+  const std::map<std::string, void (*)(const Options&)> parts{
       {"programs", equal_programs}, {"tiny", tiny_loops}, {"clients", element_clients}};
   Options options;
   std::optional<int> client;
   std::vector<std::string> chosen{"programs", "tiny", "clients"};
-  CLI::App app("Measures many users on one cluster on this machine");
+  CLI::App app("Measures many users on one cluster, by default on this machine");
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes", options.nodes)->check(CLI::Range(5, 1000));
   app.add_option("--threads", options.threads);
@@ -160,6 +167,8 @@ int measure(int count, char** arguments) {
   app.add_option("--lat", options.lat, "Of the nightly run beside the others");
   app.add_option("--lon", options.lon, "Of the nightly run beside the others");
   app.add_flag("!--no-changes", options.changes, "Kill, add and drain no nodes");
+  app.add_option("--cluster", options.cluster_file, "The cluster.toml of running nodes to use")
+      ->check(CLI::ExistingFile);
   app.add_option("--client", client)->group("");
   app.add_option("parts", chosen, "clients must come last")->check(CLI::IsMember(parts));
   CLI11_PARSE(app, count, arguments);
@@ -168,9 +177,12 @@ int measure(int count, char** arguments) {
     return 0;
   }
   setlinebuf(stdout);
-  const LocalCluster cluster(options.nodes, {"--threads", std::to_string(options.threads)});
-  setenv("TARN_CLUSTER", cluster.config().c_str(), 1);
-  for (const std::string& part : chosen) parts.at(part)(cluster, options);
+  if (options.cluster_file.empty()) {
+    const std::vector<std::string> threads{"--threads", std::to_string(options.threads)};
+    options.cluster_file = options.own_cluster.emplace(options.nodes, threads).config();
+  }
+  setenv("TARN_CLUSTER", options.cluster_file.c_str(), 1);
+  for (const std::string& part : chosen) parts.at(part)(options);
   return 0;
 }
 

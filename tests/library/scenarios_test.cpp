@@ -53,6 +53,8 @@ std::vector<Setting> settings() {
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.
       {"Steps", 4},
+      {"SmallOperations", 5, "adaptive", 1},
+      {"SmallOperations", 3, "random", 3},
       {"Scattered", 5},
       {"Scattered", 4, "fetch", 3},
       {"ShippedIterations", 5, "adaptive", 1},

@@ -64,6 +64,23 @@ TEST_F(DriverTest, ManyThreadsEachGetTheirOwnResultAndTasksNeverOverlap) {
   EXPECT_EQ(count, kThreads * kTurns);
 }
 
+TEST_F(DriverTest, ThreadsWhoseOperationsEndTogetherAreAllWoken) {
+  constexpr std::size_t kThreads = 60;
+  std::vector<Done<std::size_t>> waiting;
+  const auto work = [&] {
+    for (std::size_t turn = 0; turn < 20; ++turn) {
+      const Result<std::size_t> result = driver.await<std::size_t>([&](Done<std::size_t> done) {
+        waiting.push_back(std::move(done));
+        if (waiting.size() < kThreads) return;
+        for (const Done<std::size_t>& each : std::exchange(waiting, {})) each(turn);
+      });
+      ASSERT_EQ(*result, turn);
+    }
+  };
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+}
+
 TEST_F(DriverTest, AWaitOnTheLoopIsRefusedAndDoesNotHang) {
   const Result<Code> inner = driver.await<Code>([&](const Done<Code>& done) {
     done(driver.await([](const Done<>& never) { never(Nothing{}); }).code());

@@ -181,6 +181,40 @@ TEST_F(Transactions, APollDoesNotWaitForASilentFollower) {
   EXPECT_EQ(ann.tap.sent[blocks::Observe::kMethod], 0);
 }
 
+TEST_F(Transactions, SnapshotsThatBeginTogetherShareOnePoll) {
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
+  ASSERT_THAT(snapshot(ann), IsOk());
+  const int one = std::exchange(ann.tap.sent[blocks::Poll::kMethod], 0);
+  std::vector<std::pair<GroupId, Result<Snapshot>>> taken;
+  for (const GroupId group : {kLeft, kRight, kLeft, kRight}) {
+    ann.client.snapshot({{array, {group}}}, std::nullopt,
+                        [&, group](Result<Snapshot> got) { taken.emplace_back(group, got); });
+  }
+  world.run_for(1s);
+  EXPECT_EQ(ann.tap.sent[blocks::Poll::kMethod], one);
+  ASSERT_EQ(taken.size(), 4);
+  for (const auto& [group, got] : taken) {
+    ASSERT_THAT(got, IsOk());
+    EXPECT_EQ(got->index.size(), 1);
+    EXPECT_THAT(read_at(ann, *got, array, group), Gives(7));
+  }
+}
+
+TEST_F(Transactions, ASharedPollIsNotHeldUpByAnotherAskersGroup) {
+  // It stays prepared, as its decision is lost.
+  bob.tap.lose_requests = {blocks::Decide::kMethod};
+  bob.client.commit(patching(bob.client.begin(kRight), array, {kLeft}, 7), [](const auto&) {});
+  world.run_for(100ms);
+  std::set<GroupId> answered;
+  for (std::uint32_t k = 0; k < first.groups.size(); ++k) {
+    ann.client.snapshot({{array, {GroupId{k}}}}, std::nullopt,
+                        [&, k](const Result<Snapshot>&) { answered.insert(GroupId{k}); });
+  }
+  world.run_for(300ms);
+  EXPECT_EQ(answered.size(), first.groups.size() - 1);
+  EXPECT_FALSE(answered.contains(kLeft));
+}
+
 TEST_F(Transactions, ASnapshotDoesNotStarve) {
   for (int writer = 0; writer < 32; ++writer) keep_adding(array, writer % 2 == 0 ? kLeft : kRight);
   world.run_for(100ms);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "net/event_loop.hpp"
 
 namespace tarn::worker {
@@ -32,12 +34,15 @@ workspace::WorkspaceSpec one_block() {
           .homes = {{layout::Layout(spec).group_of(0), {}}}};
 }
 
+// Adds 1 to every element.
 Deliver increment(std::uint64_t id) {
-  return {.id = id, .writes = {{.slot = kSlot, .increments = {{0}, {1}}}}};
+  std::vector<std::uint32_t> offsets(16);
+  std::iota(offsets.begin(), offsets.end(), 0);
+  return {.id = id, .writes = {{.slot = kSlot, .increments = {offsets, {1}}}}};
 }
 
-// Writes to a block that has an earlier launch's are taken off the loop's thread. A sender that is
-// answered before then lets the next launch begin without them.
+// Writes to a block that has many of an earlier launch's are taken off the loop's thread. A sender
+// that is answered before then lets the next launch begin without them.
 TEST(Launch, ARepeatedDeliveryIsAnsweredWithTheFirstAndCountsOnce) {
   workspace::Pager pager({});
   net::EventLoop loop;

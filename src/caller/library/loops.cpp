@@ -38,8 +38,9 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return {};
   const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  std::vector<worker::Partial> partials = 
-      library::open_step() != nullptr ? run(what, program, {}, operation, &layout) : run_alone(what, program, operation, layout);
+  std::vector<worker::Partial> partials = library::open_step() != nullptr
+                                              ? run(what, program, {}, operation, &layout)
+                                              : run_alone(what, program, operation, layout);
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }
 

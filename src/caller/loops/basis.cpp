@@ -74,8 +74,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<Ar
                   [&](const auto& entry) { return reach.array && entry.first != *reach.array; });
     const store::Scope scope = scope_of(basis.arrays, reach);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
-    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis))
-      return taken;
+    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis)) return taken;
   }
 }
 

@@ -401,7 +401,8 @@ Outcome Chain::rebuild() {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
   const auto worker_group = std::make_shared<WorkerGroup>(
-      program_, basis_->arrays, basis_->snapshot, basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);
+      program_, basis_->arrays, basis_->snapshot,
+      basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
     for (const Operation& operation : step->operations) {

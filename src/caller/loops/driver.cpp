@@ -93,8 +93,9 @@ void Driver::wake_ended() {
   ended_.clear();
   while (asleep.size() > kMostWokenByLoop) {
     const auto first = asleep.end() - std::min(std::ssize(asleep), kMostWokenByHelper);
-    loop_.offload([some = std::vector(first, asleep.end())] { std::ranges::for_each(some, sem_post); },
-                  [] {});
+    loop_.offload(
+        [some = std::vector(first, asleep.end())] { std::ranges::for_each(some, sem_post); },
+        [] {});
     asleep.erase(first, asleep.end());
   }
   std::ranges::for_each(asleep, sem_post);

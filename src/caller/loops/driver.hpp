@@ -27,8 +27,8 @@ class Driver {
   Driver& operator=(const Driver&) = delete;
   ~Driver();
 
-  // Runs `start(done)` on the loop, and returns what it passes, once, to `done`. Any thread may call it.
-  // One that is running the loop, such as from a signal handler that exits, gets kBusy.
+  // Runs `start(done)` on the loop, and returns what it passes, once, to `done`. Any thread may
+  // call it. One that is running the loop, such as from a signal handler that exits, gets kBusy.
   template <class T = Nothing, class Start>
   Result<T> await(Start start) {
     std::optional<Result<T>> result;

@@ -47,8 +47,8 @@ Result<Bits> OpenStep::fetch(const KnownArray& array, layout::Place place) {
     return found != cache_.end() && !found->second.only_offset;
   };
   const bool scanning = is_whole(place.block - 1) && is_whole(place.block - 2);
-  const bool alone = !scanning && !cache_.contains({id, place.block}) &&
-                     array.shape.bytes() > kSmallBlockBytes;
+  const bool alone =
+      !scanning && !cache_.contains({id, place.block}) && array.shape.bytes() > kSmallBlockBytes;
   const std::size_t wanted =
       scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
   WorkerGroup::Boxes boxes;

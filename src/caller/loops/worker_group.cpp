@@ -393,7 +393,8 @@ Outcome WorkerGroup::read(Slot slot, const Boxes& boxes, const TakeBox& take) {
     return static_cast<std::size_t>(box.lattice().size()) * array->element_size;
   };
   std::set<NodeId> homes;
-  for (const worker::BlockBox& box : boxes) homes.insert(node_for(array->layout.group_of(box.block)));
+  for (const worker::BlockBox& box : boxes)
+    homes.insert(node_for(array->layout.group_of(box.block)));
   Outcome outcome = enrol(homes);
   const ProgramId program = incarnations().program;
   for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {

@@ -154,8 +154,8 @@ void Observer::ask_the_rest(const Round& round, Asker asker) {
     }
   }
   if (rest.empty()) return asker.done(std::move(seen));
-  ask_leaders(rest, [seen, positions, done = std::move(asker.done)](
-                        const Result<Observations>& more) mutable {
+  ask_leaders(rest, [seen, positions,
+                     done = std::move(asker.done)](const Result<Observations>& more) mutable {
     if (!more.ok()) return done(more.status());
     for (std::size_t k = 0; k < positions.size(); ++k) seen[positions[k]] = (*more)[k];
     done(std::move(seen));

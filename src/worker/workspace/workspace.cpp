@@ -44,7 +44,8 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
 Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
   if (Block* held = find(key)) {
     const std::unique_lock lock(held->contents_mutex, std::try_to_lock);
-    if (!lock || !apply_before(key, *held, launch, true).ok() || !merge_in_place(key, *held)) return {};
+    if (!lock || !apply_before(key, *held, launch, true).ok() || !merge_in_place(key, *held))
+      return {};
     return beneath_at_once(key, *held);
   }
   return cache_.read_at_once(*array(key.first), key.second, index_of(key));
@@ -239,7 +240,8 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
   Edit& unsaved = block.unsaved[step];
   for (const auto& [offset, value] : edit->overlay)
     block.overlay[offset] = unsaved.overlay[offset] = value;
-  if (!is_few && edit->whole.empty() && !unsaved.overlay.empty() && overlay_room(key, block, step) == 0) {
+  if (!is_few && edit->whole.empty() && !unsaved.overlay.empty() &&
+      overlay_room(key, block, step) == 0) {
     const Result<Page> whole = merged(key, beneath(), block.overlay);
     if (!whole.ok()) return whole.status();
     *edit = {.whole = *whole, .uses_old = true};

@@ -64,10 +64,10 @@ class Workspace : public Snapshot {
 
  private:
   struct Block {
-    std::mutex contents_mutex;              // Held while waiting for the disk or the store.
-    Page contents;                          // Empty while it is still the snapshot's.
-    bool is_private = false;  // No edit or cache has `contents`, so they may be changed in place.
-    Overlay overlay;                        // On top of `contents`.
+    std::mutex contents_mutex;  // Held while waiting for the disk or the store.
+    Page contents;              // Empty while it is still the snapshot's.
+    bool is_private = false;    // No edit or cache has `contents`, so they may be changed in place.
+    Overlay overlay;            // On top of `contents`.
     std::map<std::uint32_t, Edit> unsaved;  // By step.
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
     std::size_t counted_bytes = 0;  // Of the above, in record_bytes_.
@@ -89,8 +89,8 @@ class Workspace : public Snapshot {
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
   WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
 
-  // These need the block's contents_mutex. With `at_once`, it stops at writes that would wait or take long, and
-  // then fails with kBusy.
+  // These need the block's contents_mutex. With `at_once`, it stops at writes that would wait or
+  // take long, and then fails with kBusy.
   Status apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
                       bool at_once = false);
   Result<Buffer> beneath_overlay(const BlockKey& key, const Block& block);
