@@ -78,19 +78,22 @@ TEST_F(Queues, GoRoundAndRoundInMemory) {
   EXPECT_THAT(take(), ElementsAre(7, 9, 2));
 }
 
-TEST_F(Queues, WhenPacedLetOnlyBlocksAheadJoinASweep) {
-  queues.pace();
-  add_for({5, 1, 9});
+TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
+  queues.pace(2);
+  add_for({5, 1, 3, 9});
+  add_for({20}, {.slot = 1, .kind = RecordType::Kind::kWrite});
   EXPECT_THAT(take(), ElementsAre());
   EXPECT_TRUE(queues.allow_sweeps(1));
-  EXPECT_THAT(take(2), ElementsAre(1, 5));
-  add_for({2, 7});
+  EXPECT_THAT(take(3), ElementsAre(1, 3, 5));
+  add_for({1, 3, 7});
   EXPECT_EQ(queues.look_ahead(1).at(0).block, 7);
-  EXPECT_THAT(take(), ElementsAre(7, 9));
+  EXPECT_THAT(take(), ElementsAre(3, 7, 9));
   EXPECT_FALSE(queues.allow_sweeps(1));
   EXPECT_THAT(take(), ElementsAre());
   queues.allow_sweeps(2);
-  EXPECT_THAT(take(), ElementsAre(2));
+  EXPECT_THAT(take(), ElementsAre(1));
+  queues.allow_sweeps(3);
+  EXPECT_THAT(take(), ElementsAre(20));
 }
 
 TEST_F(Queues, PutWritesLastAndGiveUpTheLongestToBeMoved) {

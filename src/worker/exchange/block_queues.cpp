@@ -88,31 +88,38 @@ bool BlockQueues::pack_into(const workspace::Pager::Fresh& page, QueueKey& next)
   return false;
 }
 
-void BlockQueues::pace() {
+void BlockQueues::pace(std::size_t window_blocks) {
   const std::lock_guard lock(mutex_);
-  if (!is_paced_.exchange(true)) cursor_.reset();
+  window_blocks_ = window_blocks;
+  if (!is_paced_.exchange(true)) window_.clear();
 }
 
 bool BlockQueues::allow_sweeps(std::uint32_t count) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(sweeps_, count) == count) return false;
-  cursor_ = QueueKey{};
+  window_ = {QueueKey{}};
   return is_paced_;
 }
 
 std::optional<Slice> BlockQueues::take(std::size_t most) {
   const std::lock_guard lock(mutex_);
-  if (!cursor_) return std::nullopt;
-  auto queue = queues_.lower_bound(*cursor_);
-  if (queue == queues_.end() && is_paced_) {
-    cursor_.reset();
-    return std::nullopt;
+  if (window_.empty()) return std::nullopt;
+  auto queue = queues_.lower_bound(window_.front());
+  if (is_paced_) {
+    const bool ran_iterations = window_.back() != QueueKey{} && !window_.back().writes;
+    if (queue == queues_.end() || (queue->first.writes && ran_iterations)) {
+      window_.clear();
+      return std::nullopt;
+    }
+  } else if (queue == queues_.end()) {
+    if (queues_.empty()) return std::nullopt;
+    queue = queues_.begin();
+    window_ = {QueueKey{}};
   }
-  if (queue == queues_.end()) queue = queues_.begin();
-  if (queue == queues_.end()) return std::nullopt;
-  // What comes back for the same block, with more values or fewer, is still in time.
-  cursor_ = queue->first;
-  cursor_->type = {};
+  QueueKey block = queue->first;
+  block.type = {};
+  if (block > window_.back()) window_.push_back(block);
+  if (window_.size() > window_blocks_) window_.pop_front();
   return cut(queue, queue->first.writes ? kMostWrites : most);
 }
 
@@ -176,9 +183,10 @@ std::vector<QueueKey> BlockQueues::look_ahead(std::size_t count) {
   std::vector<QueueKey> keys;
   std::vector<workspace::Page> pages;
   std::unique_lock lock(mutex_);
-  if (!cursor_) return keys;
-  std::pair last(cursor_->slot, cursor_->block);
-  for (auto queue = queues_.lower_bound(*cursor_); queue != queues_.end(); ++queue) {
+  if (window_.empty()) return keys;
+  std::pair last(window_.back().slot, window_.back().block);
+  for (auto queue = queues_.lower_bound(window_.back()); queue != queues_.end(); ++queue) {
+    if (queue->first.writes != window_.back().writes) break;
     const std::pair block(queue->first.slot, queue->first.block);
     if (std::exchange(last, block) == block) continue;
     if (keys.size() == count) break;

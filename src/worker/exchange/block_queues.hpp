@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <mutex>
 
 #include "worker/exchange/records.hpp"
@@ -49,6 +50,8 @@ struct Slice {
 //
 // In memory the sweep goes round and round, so work flows at once. Once it is *paced*, it stops at
 // the end until it is allowed another, so that each read of a block serves all who will want it.
+// Records still join it if their block is ahead, or in the *window* of those that it has just
+// passed. Writes wait for a sweep that has no iterations.
 class BlockQueues {
  public:
   explicit BlockQueues(workspace::Pager& pager) : pager_(pager) {}
@@ -59,7 +62,7 @@ class BlockQueues {
   std::size_t loose_bytes() const { return loose_bytes_; }
   Status pack(std::size_t most_bytes);
 
-  void pace();
+  void pace(std::size_t window_blocks);
   bool is_paced() const { return is_paced_; }
   // Returns whether that lets any records be taken.
   bool allow_sweeps(std::uint32_t count);
@@ -89,8 +92,9 @@ class BlockQueues {
   std::mutex packing_;
 
   mutable std::mutex mutex_;
-  absl::btree_map<QueueKey, Slice> queues_;      // None is empty.
-  std::optional<QueueKey> cursor_ = QueueKey{};  // Not set between paced sweeps.
+  absl::btree_map<QueueKey, Slice> queues_;  // None is empty.
+  std::deque<QueueKey> window_{QueueKey{}};  // Oldest first. Empty between paced sweeps.
+  std::size_t window_blocks_ = 1;
   std::uint32_t sweeps_ = 0;
   std::size_t loose_runs_ = 0;
 };

@@ -47,10 +47,10 @@ const RecordSorter* RecordOutbox::fullest() const {
   return best;
 }
 
-bool RecordOutbox::send_all() {
+bool RecordOutbox::send_all(bool with_writes) {
   bool sent = false;
   for (auto& [type, sorter] : sorters_) {
-    if (sorter.size() == 0) continue;
+    if (sorter.size() == 0 || (type.kind == RecordType::Kind::kWrite && !with_writes)) continue;
     send(sorter);
     sent = true;
   }

@@ -28,11 +28,13 @@ class RecordOutbox {
 
   // The one with the most iterations, or null.
   const exchange::RecordSorter* fullest() const;
-  // Returns whether there were any.
-  bool send_all();
+  // These return whether there were any.
+  bool send_all() { return send_all(true); }
+  bool send_iterations() { return send_all(false); }
 
  private:
   exchange::RecordSorter& with_room(exchange::RecordType type);
+  bool send_all(bool with_writes);
   void send(exchange::RecordSorter& sorter);
 
   Launch& launch_;

@@ -51,15 +51,23 @@ Sweeper::Sweeper(ThreadScheduler& thread) : thread_(thread), launch_(thread.laun
 std::size_t Sweeper::slice_size() const {
   const placement::Average& record_ns = thread_.records().record_ns();
   if (!record_ns.measured()) return kUntimedSlice;
-  return std::min({static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
-                   launch_.working_bytes() / 64 + 1});
+  return std::min(
+      {static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
+       launch_.working_bytes() * launch_.threads() / launch_.exchange().sweepers() / 64 + 1});
 }
 
 bool Sweeper::advance() {
   if (awaits_copy_) return false;
   if (!slice_) {
     exchange::BlockQueues& queues = launch_.exchange().queues();
-    if (queues.empty() || !(slice_ = queues.take(slice_size()))) return false;
+    if (queues.is_paced() && std::exchange(has_run_, false)) {
+      // Its records may still join this sweep, and the pager knows best which blocks to keep.
+      thread_.record_outbox().send_iterations();
+      launch_.unpin();
+    }
+    if (queues.empty() || PinnedBlocks::seat() > launch_.exchange().sweepers() ||
+        !(slice_ = queues.take(slice_size())))
+      return false;
     if (block() != last_block_) read_ahead();
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
@@ -69,6 +77,7 @@ bool Sweeper::advance() {
   } else {
     slice_->key.writes ? write(array) : run(array);
   }
+  has_run_ = true;
   last_block_ = block();
   slice_.reset();
   return true;
@@ -78,7 +87,7 @@ void Sweeper::read_ahead() {
   const std::size_t fitting = launch_.working_bytes() * launch_.threads() / 2 /
                               launch_.view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
-           std::min(kMostBlocksAhead + launch_.threads(), fitting))) {
+           std::min(kMostBlocksAhead + launch_.exchange().sweepers(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
     if (next.access == Access::kAtHome) {
       launch_.ask_ahead({next.slot, next.block});

@@ -32,6 +32,7 @@ class Sweeper {
   std::optional<exchange::Slice> slice_;
   Buffer contents_;
   bool awaits_copy_ = false;
+  bool has_run_ = false;
   workspace::BlockKey last_block_;
   std::vector<std::uint32_t> starts_;  // By bucket.
 };

@@ -17,6 +17,10 @@ constexpr std::size_t kCreditShare = 16;
 constexpr std::size_t kMostLooseBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostCreditBytes = std::size_t{16} << 20;  // For each thread.
 
+// In blocks. A thread holds its block's neighbours too, and others are being read for it.
+constexpr std::size_t kWindowPerSweeper = 2;
+constexpr std::size_t kBlocksPerSweeper = 12;
+
 // Of all workers together, and of each.
 constexpr std::size_t kSampled = 1 << 16;
 constexpr std::size_t kLeastSample = 256;
@@ -28,7 +32,8 @@ Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
       credit_bytes_(std::min(launch.pager().allowance() / kCreditShare,
-                             kMostCreditBytes * launch.host().threads)) {}
+                             kMostCreditBytes * launch.host().threads)),
+      sweepers_(launch.host().threads) {}
 
 std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.pager().allowance() / kLooseShare, kMostLooseBytes);
@@ -111,8 +116,12 @@ void Exchange::post(std::vector<Parcel> parcels) {
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own))
-    queues_.pace();
+  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own)) {
+    const std::size_t block_bytes = launch_.workspace().array(batch.type.slot)->shape.bytes();
+    sweepers_ = std::clamp<std::size_t>(
+        launch_.pager().allowance() / kBlocksPerSweeper / block_bytes, 1, launch_.threads());
+    queues_.pace(kWindowPerSweeper * (sweepers_ + 1));
+  }
   queues_.add(std::move(batch), is_own);
   launch_.add_work();
   return queues_.loose_bytes() > most_loose_bytes();

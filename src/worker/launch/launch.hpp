@@ -66,7 +66,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const std::uintptr_t* const* tables();
   const std::uintptr_t* empty_table() const { return no_blocks_.data(); }
 
-  // Once it is over: lets go of the calling thread's blocks, so that they can change in place.
+  // Between fibers: lets go of the calling thread's blocks, so that they can leave memory or, once
+  // the launch is over, change in place.
   void unpin() { pinned_[PinnedBlocks::seat()].let_all_go(); }
 
   // Null, once the launch has been given up, if the block's group is not in the snapshot.

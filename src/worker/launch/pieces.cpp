@@ -41,8 +41,8 @@ std::optional<Piece> Pieces::next() {
   std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks();
   for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next();
   if (!piece && !borrowed_.empty()) {
-    piece = borrowed_.back();
-    borrowed_.pop_back();
+    piece = borrowed_.front();
+    borrowed_.pop_front();
   }
   handed_out_ = piece ? handed_out_ + piece->iterations.count : total_.load();
   return piece;
@@ -68,8 +68,8 @@ std::vector<PieceRef> Pieces::lend(Index iterations) {
 
 bool Pieces::borrow(std::span<const PieceRef> pieces) {
   const std::lock_guard lock(mutex_);
-  for (auto ref = pieces.rbegin(); ref != pieces.rend(); ++ref) {
-    const std::optional<Piece> piece = find(*ref);
+  for (const PieceRef& ref : pieces) {
+    const std::optional<Piece> piece = find(ref);
     if (!piece) return false;
     borrowed_.push_back(*piece);
     total_ += piece->iterations.count;

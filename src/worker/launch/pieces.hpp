@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -63,7 +64,7 @@ class Pieces {
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<Pieces>> adopted_;
-  std::vector<Piece> borrowed_;  // Last first.
+  std::deque<Piece> borrowed_;
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;
   std::vector<detail::Stretch> blocks_;  // Those still to come, last first.
