@@ -93,7 +93,9 @@ struct RecordList {
 // The runtime can abandon an iteration only if all of the body is inlined here.
 template <int Rank, class State, class Result>
 [[gnu::flatten]] void run_records(const void* state, RecordList& list) {
-  const State& bound = *static_cast<const State*>(state);
+  // A local copy lets what all iterations share be worked out once.
+  const std::conditional_t<State::kIsPlain, State, const State&> bound =
+      *static_cast<const State*>(state);
   assume_no_window();
   Context& current = context;
   while (list.next != list.end) {

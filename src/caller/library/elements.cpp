@@ -59,6 +59,7 @@ Bits read(Slot slot, Index i, Index j, Index k, Index l) {
 
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
   worker::ThreadScheduler& thread = worker::ThreadScheduler::current();
+  thread.records().ship_if_scouted(slot, block, place, __builtin_return_address(0));
   const worker::View* view = thread.launch().view(slot);
   if (view == nullptr) [[unlikely]]
     thread.fibers().refuse_index(view, 0, 0, 0, 0);

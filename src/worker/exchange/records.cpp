@@ -56,7 +56,7 @@ BatchWriter::BatchWriter(RecordType type, std::size_t bytes)
 void BatchWriter::add(std::uint32_t block, Access access, Bytes records) {
   const auto count = static_cast<std::uint32_t>(records.size() / record_bytes_);
   put(next_, RunHeader{block, count << kAccessBits | static_cast<std::uint32_t>(access)});
-  next_ = std::ranges::copy(records, next_).out;
+  next_ = std::copy(records.begin(), records.end(), next_);
 }
 
 std::optional<Batch> Batch::parse(const Buffer& bytes) {

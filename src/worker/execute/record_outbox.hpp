@@ -12,9 +12,12 @@ class RecordOutbox {
   // What it sends is counted in `outcome`.
   RecordOutbox(Launch& launch, Outcome& outcome) : launch_(launch), outcome_(outcome) {}
 
+  bool has_room_for(exchange::RecordType type) const {
+    return type == last_type_ && !last_->is_full();
+  }
   // The space for a record. It may send earlier ones, and so wait for the disk.
   exchange::Word* add(exchange::RecordType type, std::uint32_t block) {
-    if (!(type == last_type_) || last_->is_full()) [[unlikely]]
+    if (!has_room_for(type)) [[unlikely]]
       last_ = &with_room(last_type_ = type);
     return last_->add(block);
   }

@@ -34,6 +34,8 @@ std::uint64_t wide_at(const Word* words) {
 RecordRunner::RecordRunner(ThreadScheduler& thread)
     : thread_(thread),
       launch_(thread.launch()),
+      ambient_(thread.ambient()),
+      outbox_(thread.record_outbox()),
       record_ns_(thread.executor().site(launch_.kernel(), 0).body_ns) {
   if (launch_.pieces() == nullptr) return;
   list_.code = detail::IndexCode::of(launch_.pieces()->layout().spec().extents, kMostHintBits);
@@ -75,6 +77,8 @@ void RecordRunner::begin(Listing listing, std::size_t count) {
   const bool is_queued = listing_.purpose == Purpose::kQueued;
   logs_ = listing_.purpose == Purpose::kScout ||
           (is_queued && misses_often_[std::min<std::size_t>(listing_.type.carried, 2)]);
+  own_block_ = is_queued ? kNoBlock : listing_.block.value_or(kNoBlock);
+  absent_.clear();
   list_.words = is_queued ? listing_.type.words() : RecordType{}.words();
   list_.block = reinterpret_cast<std::uintptr_t>(space_->data());
   list_.hint_scale = list_.stream_end = 0;
@@ -114,6 +118,7 @@ bool RecordRunner::run_some() {
          launch_.lowest_failure() == filtered_below_) {
     context.index = {};
     thread_.fibers().start({.kind = FiberState::Kind::kRecords, .targets = targets_.data()});
+    scouted_from_ = nullptr;
     thread_.replies().resume_ready();
   }
   taken_ns_ += launch_.age_ns() - began_ns;
@@ -129,7 +134,7 @@ void RecordRunner::end_list() {
     misses_often_[std::min<std::size_t>(listing_.type.carried, 2)] =
         3 * (logs_ ? shipped_ : missed) > count_;
   if (missed > 0) {
-    std::ranges::copy(missed_, space_for(missed_.size()));
+    std::copy(missed_.begin(), missed_.end(), space_for(missed_.size()));
     missed_.clear();
     logs_ = is_rerun_ = true;
     return start_list(missed);
@@ -191,8 +196,10 @@ bool RecordRunner::serve(const View& view, BlockNumber block, std::uint64_t plac
   const bool is_scouted = listing_.purpose == Purpose::kScout && slot == listing_.type.slot &&
                           listing_.type.kind == RecordType::Kind::kRead &&
                           !is_own_block(slot, block);
-  if ((is_scouted || (view.shifted[block] == 0 && lacks(view, block))) && may_leave(from))
+  if ((is_scouted || (view.shifted[block] == 0 && lacks(view, block))) && may_leave(from)) {
+    if (is_scouted) scouted_from_ = from;
     leave_for(RecordType::Kind::kRead, slot, block, place);
+  }
   if (view.shifted[block] == 0) return false;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): as in an inlined read.
   const auto* address =
@@ -217,7 +224,8 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
   if (listing_.purpose == Purpose::kProbe) return true;
   const bool is_scattered = listing_.purpose == Purpose::kQueued && key.first == listing_.type.slot;
   const bool came_for_it = is_scattered && block == listing_.block && !listing_.contents.empty();
-  if (is_scattered && logs_ && !came_for_it) return true;
+  if (is_scattered && !came_for_it && (logs_ || std::ranges::count(absent_, block) > 0))
+    return true;
 
   const InRuntime in_runtime;
   if (came_for_it) launch_.take(key, listing_.contents);
@@ -228,6 +236,7 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
   const workspace::Home* home = launch_.home_of(key);
   if (home == nullptr) return false;
   if (home->node == launch_.host().self.node) return launch_.is_on_disk(key.first);
+  if (is_scattered && absent_.size() < absent_.capacity()) absent_.push_back(block);
   return is_scattered || !thread_.reads().has_earned_copy(view, block);
 }
 
@@ -256,7 +265,7 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
 
 bool RecordRunner::may_leave(const void* from) {
   return globals::heap::allocations == list_.allocations_before &&
-         (from == bare_[0] || from == bare_[1] || is_bare(from)) && thread_.ambient().may_move();
+         (from == bare_[0] || from == bare_[1] || is_bare(from)) && ambient_.may_move();
 }
 
 // The frame must be the kernel's own, with the whole body inlined.
@@ -286,16 +295,14 @@ void RecordRunner::leave_for(RecordType::Kind kind, Slot slot, BlockNumber block
   if (logs_) [[likely]] {
     const std::size_t words = list_.words;
     if (listing_.purpose == Purpose::kQueued && type.words() == words) return stay();
-    Word* out = thread_.record_outbox().add(type, static_cast<std::uint32_t>(block));
-    out[0] = (record[0] & ~list_.hint_mask) | ((place >> hint_drop_) & list_.hint_mask);
-    out[1] = record[1];
+    Word* out = outbox_.add(type, static_cast<std::uint32_t>(block));
+    put_header(out, place);
     if (type.carried > 0) {
       std::copy(record + 2, record + words, out + 2);
       std::copy(logged_.data() + words - 2, logged_.data() + type.words() - 2, out + words);
     }
     ++shipped_;
   } else {
-    const InRuntime in_runtime;
     if (listing_.purpose == Purpose::kProbe) {
       thread_.scout().note_probed(wide_at(record), type.block(static_cast<std::uint32_t>(block)));
     } else {

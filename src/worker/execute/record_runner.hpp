@@ -9,7 +9,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tarn/detail/records.hpp"
+#include "worker/ambient/ambient.hpp"
 #include "worker/execute/record_outbox.hpp"
+#include "worker/globals/allocate.hpp"
 
 namespace tarn::worker {
 
@@ -42,9 +44,11 @@ class RecordRunner {
 
   // Only for a loop whose iterations may be shipped.
   const detail::IndexCode& code() const { return list_.code; }
-  // An element's offset in its block, from a record's first word, perhaps without its lowest bits.
-  std::uint32_t offset_in(exchange::Word word, std::uint32_t shift) const {
-    return ((word - (shift >> hint_drop_)) & list_.hint_mask) << hint_drop_;
+  // Gives an element's offset in its block from a record's first word, perhaps without its lowest
+  // bits.
+  auto hint_reader(std::uint32_t shift) const {
+    return [shift = shift >> hint_drop_, mask = list_.hint_mask,
+            drop = hint_drop_](exchange::Word word) { return ((word - shift) & mask) << drop; };
   }
   // Space for the next list, which begin() then starts.
   exchange::Word* space_for(std::size_t words);
@@ -65,6 +69,19 @@ class RecordRunner {
   // On a fiber.
 
   static void drive(RecordRunner& self);
+  // The commonest case of serve(), for any fiber: a scouted iteration's first read, from the same
+  // place as the last. Having no call to return from, it is about half as dear.
+  [[gnu::always_inline]] void ship_if_scouted(Slot slot, BlockNumber block, std::uint64_t place,
+                                              const void* from) {
+    if (from != scouted_from_ || slot != listing_.type.slot || list_.reads != 0 ||
+        block == own_block_ || detail::context.written != 0 ||
+        globals::heap::allocations != list_.allocations_before || !outbox_.has_room_for({slot}) ||
+        !ambient_.may_move())
+      return;
+    put_header(outbox_.add({slot}, static_cast<std::uint32_t>(block)), place);
+    ++shipped_;
+    leave();
+  }
   // These two are for a fiber of a list, at a read or `on` that the kernel made from `from`. They
   // don't return if the iteration is abandoned. The first gives false if the read must wait.
   bool serve(const View& view, BlockNumber block, std::uint64_t place, const void* from,
@@ -80,16 +97,20 @@ class RecordRunner {
 
  private:
   static constexpr std::size_t kMostInTurn = 2048;
+  static constexpr BlockNumber kNoBlock = ~BlockNumber{0};
   static constexpr std::uint32_t kStaying = ~0U;  // As RecordList::reads.
 
   const exchange::Word* running() const { return list_.next - list_.words; }
+  void put_header(exchange::Word* record, std::uint64_t place) const {
+    record[0] = (running()[0] & ~list_.hint_mask) | ((place >> hint_drop_) & list_.hint_mask);
+    record[1] = running()[1];
+  }
   void prepare();
   void start_list(std::size_t count);
   void end_list();
   void drop_after_failure();
   bool is_own_block(Slot slot, BlockNumber block) const {
-    return listing_.purpose != Listing::Purpose::kQueued && listing_.block == block &&
-           targets_[slot].is_logged;
+    return block == own_block_ && targets_[slot].is_logged;
   }
   bool lacks(const View& view, BlockNumber block);
   bool may_leave(const void* from);
@@ -101,6 +122,8 @@ class RecordRunner {
 
   ThreadScheduler& thread_;
   Launch& launch_;
+  const ambient::Ambient& ambient_;
+  RecordOutbox& outbox_;
   placement::Average& record_ns_;
   std::vector<detail::Target> targets_;
   std::vector<const std::uintptr_t*> empty_tables_;
@@ -108,6 +131,9 @@ class RecordRunner {
 
   Listing listing_;
   detail::RecordList list_;
+  BlockNumber own_block_ = kNoBlock;            // The loop's, unless the list is of queued records.
+  const void* scouted_from_ = nullptr;          // Set only while a fiber is scouting.
+  absl::InlinedVector<BlockNumber, 8> absent_;  // Neighbours of a queued list's block.
   bool has_list_ = false;
   bool logs_ = false;
   const exchange::Word* end_ = nullptr;

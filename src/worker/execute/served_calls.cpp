@@ -25,8 +25,8 @@ void ServedCalls::begin_single_call() {
   Launch& launch = thread_.launch();
   const Buffer& packed = launch.message().job.packed;
   CallRecords call;
-  std::ranges::copy(packed.bytes(),
-                    call.begin({.size = static_cast<std::uint32_t>(packed.size())}));
+  std::copy_n(packed.data(), packed.size(),
+              call.begin({.size = static_cast<std::uint32_t>(packed.size())}));
   making_single_call_ = true;
   const auto ended = [this](RunCalls::Reply reply) {
     if (reply.given_up) return;

@@ -140,8 +140,8 @@ void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, Bucke
   RecordRunner& runner = thread_.records();
   const RecordType type = slice_->key.type;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
-  const auto bucket = [&](const std::byte* record) {
-    return std::min<std::size_t>(bucket_of(runner.offset_in(word_at(record), shift)), buckets - 1);
+  const auto bucket = [=, offset_in = runner.hint_reader(shift)](const std::byte* record) {
+    return std::min<std::size_t>(bucket_of(offset_in(word_at(record))), buckets - 1);
   };
   Word* const out = runner.space_for(slice_->count * type.words());
   starts_.assign(buckets, 0);

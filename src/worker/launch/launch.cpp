@@ -239,7 +239,7 @@ Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {
   Buffer contents = workspace::zero_block(size);
   if (received.size() == size) {
     const workspace::Pager::Fresh fresh = pager_.allocate(size);
-    std::ranges::copy(received.bytes(), fresh.memory.data());
+    std::memcpy(fresh.memory.data(), received.data(), size);
     page = fresh.page.loose();
     contents = fresh.memory.freeze();
   }
