@@ -12,10 +12,15 @@ namespace {
 using storage::Sequel;
 using workspace::BlockKey;
 
-constexpr std::size_t kMostBytesUploading = std::size_t{16} << 20;
-constexpr std::size_t kBytesPerTask = std::size_t{256} << 10;  // Small blocks are encoded together.
-constexpr std::uint32_t kTasksOnDisk =
-    2;  // Besides one for each core, while blocks may be spilled.
+// Each replica may need memory for all that is on its way.
+constexpr std::size_t kBytesUploadingPerThread = std::size_t{8} << 20;
+constexpr std::size_t kMostBytesUploading = std::size_t{32} << 20;
+// The blocks of a task are encoded and sent together, and so wake each thread on their way once.
+constexpr std::size_t kLeastBytesPerTask = std::size_t{256} << 10;
+constexpr std::size_t kMostBytesPerTask = std::size_t{4} << 20;
+constexpr std::size_t kLeastTasksPerThread = 4;
+// Besides one task for each thread, while blocks may have to be read back.
+constexpr std::uint32_t kTasksOnDisk = 2;
 // A save as small as this travels with the commit, as patches. Blobs would cost two more syncs.
 constexpr std::size_t kMostElementsLogged = 512;
 
@@ -44,9 +49,10 @@ class Save : public std::enable_shared_from_this<Save> {
         keys_(workspace_->written_in(request.step)) {}
 
   void advance() {
-    const std::size_t window = std::min(kMostBytesUploading, host_.cache.capacity_bytes() / 16);
+    const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads, kMostBytesUploading,
+                                         host_.cache.capacity_bytes() / 16});
     while (done_ && next_ < keys_.size() && encoding_ < most_tasks() && bytes_uploading_ <= window)
-      encode_some();
+      encode_some(std::min(bytes_per_task_, window / 2 / most_tasks()));
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
     if (next_ < keys_.size() || calls_ > 0) return;
@@ -59,9 +65,16 @@ class Save : public std::enable_shared_from_this<Save> {
     return host_.threads + (host_.cache.pager().is_paging() ? kTasksOnDisk : 0);
   }
 
-  void encode_some() {
+  std::size_t choose_bytes_per_task() const {
+    std::size_t bytes = 0;
+    for (const BlockKey& key : keys_) bytes += workspace_->array(key.first)->shape.bytes();
+    return std::min(bytes / kLeastTasksPerThread / host_.threads, kMostBytesPerTask);
+  }
+
+  void encode_some(std::size_t wanted_bytes) {
+    wanted_bytes = std::max(wanted_bytes, kLeastBytesPerTask);
     const auto batch = std::make_shared<std::vector<Encoded>>();
-    for (std::size_t bytes = 0; next_ < keys_.size() && bytes < kBytesPerTask; ++next_) {
+    for (std::size_t bytes = 0; next_ < keys_.size() && bytes < wanted_bytes; ++next_) {
       batch->push_back({keys_[next_]});
       bytes += workspace_->array(keys_[next_].first)->shape.bytes();
     }
@@ -189,6 +202,7 @@ class Save : public std::enable_shared_from_this<Save> {
   Done<SaveStep::Reply> done_;
   const std::vector<BlockKey> keys_;
   const bool is_small_ = writes_few_elements();
+  const std::size_t bytes_per_task_ = choose_bytes_per_task();
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;

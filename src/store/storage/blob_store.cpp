@@ -14,7 +14,7 @@ constexpr std::uint64_t kBytesPerWrite = std::uint64_t{4} << 20;
 // While more blobs are on the way, a write and a commit wait for this much, or for this long.
 constexpr std::uint64_t kGatheredForWrite = std::uint64_t{3} << 19;
 constexpr std::uint64_t kGatheredForCommit = std::uint64_t{8} << 20;
-constexpr Duration kLongestGathering = std::chrono::milliseconds(30);
+constexpr Duration kLongestGathering = std::chrono::milliseconds(100);
 
 // A write that has to extend the file is slow, and holds up all others.
 constexpr std::uint64_t kLeastAhead = std::uint64_t{8} << 20;
@@ -130,10 +130,11 @@ Status BlobStore::admit(const BlobKey& key, const Blob& blob) const {
 void BlobStore::put(const BlobKey& key, Blob blob, Done<> done, Sequel sequel) {
   if (Status status = admit(key, blob); !status.ok())
     return scheduler_.post([status, done = std::move(done)] { done(status); });
-  const auto [put, is_new] = puts_.try_emplace(key, Put{std::move(blob), puts_made_++});
+  const std::uint64_t size = footprint(blob);
+  const auto [put, is_new] = puts_.try_emplace(key, Put{std::move(blob), size, puts_made_++});
   put->second.waiters.push_back(std::move(done));
   if (is_new) {
-    put_bytes_ += footprint(put->second.blob);
+    put_bytes_ += size;
     entries_.contains(key) ? verify_then_write(key) : enqueue_write(key);
   }
   if (sequel != Sequel::kMoreSoon) return stop_gathering();
@@ -159,7 +160,7 @@ void BlobStore::verify_then_write(const BlobKey& key) {
 }
 
 void BlobStore::enqueue_write(const BlobKey& key) {
-  const std::uint64_t size = footprint(puts_.at(key).blob);
+  const std::uint64_t size = puts_.at(key).footprint;
   if (max_bytes_ && counters_.bytes_held + placed_bytes_ + size > *max_bytes_) {
     return scheduler_.post([this, key] {
       finish_put(key, fault(Code::kNoSpace, "{} is full: it has a limit of {} bytes", disk_.path(),
@@ -173,7 +174,7 @@ void BlobStore::enqueue_write(const BlobKey& key) {
 
 void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   const Put put = std::move(puts_.extract(key).mapped());
-  put_bytes_ -= footprint(put.blob);
+  put_bytes_ -= put.footprint;
   if (status.code == Code::kNoSpace) ++counters_.refused_for_space;
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
@@ -182,7 +183,7 @@ bool BlobStore::is_write_due() const {
   std::uint64_t bytes = 0;
   return std::ranges::any_of(to_write_, [&](const BlobKey& key) {
     const Put& put = puts_.at(key);
-    return put.number < gathering_from_ || (bytes += footprint(put.blob)) >= kGatheredForWrite;
+    return put.number < gathering_from_ || (bytes += put.footprint) >= kGatheredForWrite;
   });
 }
 
@@ -234,7 +235,10 @@ void BlobStore::start_write() {
 }
 
 void BlobStore::on_written(const PlacedBlob& blob) {
-  if (blob.outcome.ok()) return to_commit_.push_back({blob.key, blob.place});
+  if (blob.outcome.ok()) {
+    puts_.at(blob.key).blob.bytes = {};
+    return to_commit_.push_back({blob.key, blob.place});
+  }
   space_.give(blob.place.extent());
   if (blob.outcome.code == Code::kNoSpace && std::exchange(puts_.at(blob.key).may_retry, false)) {
     to_shed_ = space_.spare_bytes();
@@ -336,8 +340,8 @@ void BlobStore::get(const BlobKey& key, Done<Blob> done) {
   if (put == puts_.end() || entries_.contains(key) || put->second.waiters.size() >= kMaxWaiters)
     return enqueue_read({key, std::move(done)});
   put->second.waiters.emplace_back(
-      [this, blob = put->second.blob, done = std::move(done)](const Result<Nothing>& stored) {
-        stored.ok() ? done(blob) : done(not_here(disk_));
+      [this, key, done = std::move(done)](const Result<Nothing>& /*stored*/) {
+        enqueue_read({key, done});
       });
 }
 

@@ -45,7 +45,7 @@ class BlobStore {
   // Succeeds once the blob is durable. A copy that is here already is verified, and replaced if it
   // is damaged. Fails with kBusy (too much is queued), kNoSpace, kIo, kCorrupt (`blob` is not
   // intact), kInvalid (the key names other bytes) or as check_blob_size() does.
-  // With kMoreSoon it may wait for a put with kNone, or for a few hundredths of a second.
+  // With kMoreSoon it may wait for a put with kNone, or for a tenth of a second.
   void put(const BlobKey& key, Blob blob, Done<> done, Sequel sequel = Sequel::kNone);
 
   // Gives verified bytes, after any put of them that is under way. Fails with kNotFound, kBusy, or
@@ -69,7 +69,8 @@ class BlobStore {
     bool damaged = false;
   };
   struct Put {
-    Blob blob;
+    Blob blob;  // Its bytes are let go once they are written, so that the next blob can use them.
+    std::uint64_t footprint = 0;
     std::uint64_t number = 0;  // In the order of arrival.
     std::vector<Done<>> waiters;
     bool may_retry = true;  // Once, after spare space has been given back.
