@@ -142,9 +142,10 @@ Result<std::size_t> Tls::encrypt(std::span<iovec>& pieces) {
   while (!pieces.empty() && total < kEncryptedAtOnce) {
     Bytes record = take_from(pieces, kRecordBytes);
     if (record.size() < kRecordBytes && !pieces.empty()) {
-      auto* end = std::ranges::copy(record, joined.begin()).out;
+      auto* end = std::copy_n(record.data(), record.size(), joined.data());
       while (end != joined.end() && !pieces.empty()) {
-        end = std::ranges::copy(take_from(pieces, joined.end() - end), end).out;
+        const Bytes next = take_from(pieces, joined.end() - end);
+        end = std::copy_n(next.data(), next.size(), end);
       }
       record = {joined.begin(), end};
     }

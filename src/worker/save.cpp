@@ -49,8 +49,8 @@ class Save : public std::enable_shared_from_this<Save> {
         keys_(workspace_->written_in(request.step)) {}
 
   void advance() {
-    const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads, kMostBytesUploading,
-                                         host_.cache.capacity_bytes() / 16});
+    const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
+                                         kMostBytesUploading, host_.cache.capacity_bytes() / 16});
     while (done_ && next_ < keys_.size() && encoding_ < most_tasks() && bytes_uploading_ <= window)
       encode_some(std::min(bytes_per_task_, window / 2 / most_tasks()));
     if (!done_ || encoding_ > 0) return;

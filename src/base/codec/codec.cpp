@@ -210,7 +210,7 @@ bool expand(const Predicted& block, const Block& whole, std::span<std::byte> val
 
 bool expand(const Raw& block, const Block& /*whole*/, std::span<std::byte> values) {
   if (block.values.size() != values.size()) return false;
-  std::ranges::copy(block.values.bytes(), values.begin());
+  std::copy_n(block.values.data(), values.size(), values.data());
   return true;
 }
 

@@ -49,7 +49,7 @@ void Folder::encode(Fold fold, const Version& version, const Buffer& base) {
   replica_->node().scheduler.offload(
       [encoded, base, shape = version.shape, patch = version.patch.copy()] {
         std::vector<std::byte> values(shape.bytes());
-        std::ranges::copy(base.bytes(), values.begin());
+        std::copy_n(base.data(), base.size(), values.data());
         apply_patch(patch, shape.type, values);
         *encoded = codec::encode(shape, values);
       },

@@ -38,7 +38,7 @@ class Gatherer {
     const Bytes in_place = part_in_place(blob);
     const Bytes rest = blob.bytes().subspan(in_place.size());
     const auto copy = copies_.bytes().subspan(copied_, round_up_to_page(rest.size()));
-    std::fill(std::ranges::copy(rest, copy.begin()).out, copy.end(), std::byte{0});
+    std::fill(std::copy(rest.begin(), rest.end(), copy.begin()), copy.end(), std::byte{0});
     copied_ += copy.size();
     append(in_place);
     append(copy);

@@ -30,7 +30,7 @@ void encode_page(std::span<const IndexRecord> records, std::span<std::byte> page
       wire::encode_flat(std::pair(kVersion, std::vector(records.begin(), records.end())));
   const std::span<std::byte> body = page.subspan(kChecksumBytes);
   TARN_CHECK(fields.size() <= body.size());
-  std::ranges::copy(fields.bytes(), body.begin());
+  std::copy_n(fields.data(), fields.size(), body.data());
   const std::uint64_t checksum = checksum_of(body);
   std::memcpy(page.data(), &checksum, sizeof checksum);
 }

@@ -322,7 +322,7 @@ Status Workspace::pack_lists() {
       }
       writes.add({pack->page, used, size});
       for (const Buffer& piece : pieces) {
-        std::ranges::copy(piece.bytes(), pack->memory.data() + used);
+        std::copy_n(piece.data(), piece.size(), pack->memory.data() + used);
         used += piece.size();
       }
     }

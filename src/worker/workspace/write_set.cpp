@@ -175,7 +175,7 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
   if (!covered) {
     const Buffer old = old_block();
     dense != nullptr ? dense->fill_unmarked(array, old.data())
-                     : void(std::ranges::copy(old.bytes(), block));
+                     : void(std::copy_n(old.data(), old.size(), block));
   }
   if (!assignments_.empty()) {
     const BlockMemory winners(array.shape.elements() * sizeof(Index));
@@ -193,7 +193,7 @@ void store_overlay(const OpenArray& array, const Overlay& overlay, const BlockMe
 
 void copy_with_overlay(const OpenArray& array, const Buffer& block, const Overlay& overlay,
                        const BlockMemory& copy) {
-  std::ranges::copy(block.bytes(), copy.data());
+  std::copy_n(block.data(), block.size(), copy.data());
   store_overlay(array, overlay, copy);
 }
 
