@@ -226,7 +226,7 @@ struct InLanes {
   }
 
   static constexpr LaneKernel kKernel{kArgumentSize, sizeof(Result),
-                                      Versions<InLanes, const LaneCalls&>::kForVectorTypes.data()};
+                                      Versions<InLanes, const LaneCalls&>::kAll.data()};
 };
 
 }  // namespace detail

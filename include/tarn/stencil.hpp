@@ -250,7 +250,7 @@ struct Sweep {
 
   static constexpr Kernel kKernel{.load = load<Sweep>,
                                   .unload = unload<Sweep>,
-                                  .sweep = Versions<Sweep, SweepBox&>::kForPlainLoops.data()};
+                                  .sweep = Versions<Sweep, SweepBox&>::kAll.data()};
 };
 
 // A stencil, and the line that runs it.

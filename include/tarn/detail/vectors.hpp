@@ -25,38 +25,52 @@ struct VectorOf {
 #define TARN_WIDE_TARGET
 #endif
 
+// Whether the rest of the calling function has an instruction that a vectoriser fused unasked. The
+// assembler finds out: a macro for each such instruction puts a 1 after this function's label, where
+// there is otherwise the 0 that comes before the next label, or the one that ends the section.
+[[gnu::always_inline]] inline bool rest_is_fused() {
+  bool fused = false;
+#if defined(__x86_64__) && TARN_VECTORISER_FUSES
+  asm volatile(R"(
+    .ifndef .Ltarn_watching
+      .set .Ltarn_watching, 1
+      .pushsection .rodata.tarn_fused, 1, "a"; .byte 0; .popsection
+      .irp kind, vfmaddsub, vfmsubadd
+      .irp form, 132ps, 213ps, 231ps, 132pd, 213pd, 231pd
+        .macro \kind\form operands:vararg
+          .pushsection .rodata.tarn_fused; .byte 1; .popsection
+          %{load%} \kind\form \operands
+        .endm
+      .endr
+      .endr
+    .endif
+    .pushsection .rodata.tarn_fused; .byte 0; .Ltarn_fused%=: .popsection
+    {cmpb $0, .Ltarn_fused%=(%%rip)|cmp BYTE PTR .Ltarn_fused%=[rip], 0})"
+               : "=@ccne"(fused)
+               :
+               : "memory");
+#endif
+  return fused;
+}
+
 // `Function::run<Bytes>(argument)` is inlined whole into each version.
-//
-// The widest target has fused multiply-adds, which some compilers' vectorisers use unasked. So a
-// function that holds a user's arithmetic takes one of the last two lists, and never kAll.
 template <class Function, class Argument>
 struct Versions {
   using List = std::array<void (*)(Argument), kVectorLevels>;
 
   [[gnu::flatten]] static void narrow(Argument argument) { Function::template run<16>(argument); }
 #ifdef __x86_64__
-  [[gnu::flatten, gnu::target("avx2")]] static void middle(Argument argument) {
+  [[gnu::flatten, gnu::noinline, gnu::target("avx2")]] static void middle(Argument argument) {
     Function::template run<32>(argument);
   }
-  [[gnu::flatten, TARN_WIDE_TARGET]] static void wide(Argument argument) {
+  // Only this target has fused multiply-adds.
+  [[gnu::flatten, gnu::noinline, TARN_WIDE_TARGET]] static void wide(Argument argument) {
+    if (rest_is_fused()) return middle(argument);
     Function::template run<64>(argument);
   }
   static constexpr List kAll{narrow, middle, wide};
 #else
   static constexpr List kAll{narrow, narrow, narrow};
-#endif
-
-#if defined(__x86_64__) && TARN_VECTORISER_FUSES
-  [[gnu::flatten, TARN_WIDE_TARGET,
-    gnu::optimize("no-tree-vectorize", "fp-contract=off")]] static void
-  wide_as_written(Argument argument) {
-    Function::template run<64>(argument);
-  }
-  static constexpr List kForPlainLoops{narrow, middle, middle};
-  static constexpr List kForVectorTypes{narrow, middle, wide_as_written};
-#else
-  static constexpr List kForPlainLoops = kAll;
-  static constexpr List kForVectorTypes = kAll;
 #endif
 };
 
