@@ -91,15 +91,18 @@ class Element : detail::mixed_math::Operand {
   const detail::Point4& index() const { return index_; }
 
  private:
+  using Version = detail::Version;
+
   static std::uint64_t all_if(bool condition) { return -static_cast<std::uint64_t>(condition); }
   [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
 
   // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
   // indexed.
   [[gnu::always_inline]] T read() const {
-    if (detail::dense::is_on()) return detail::dense::read<T>(row_, last_axis_, index_[3]);
+    if (is_in(Version::kDense)) return detail::dense::read<T>(row_, last_axis_, index_[3]);
     const detail::Context& context = detail::context;
-    if (detail::version() != detail::Version::kGeneral) return read_in_window();
+    if (is_in(Version::kWindowed) || is_in(Version::kTraced) || is_in(Version::kUnchecked))
+      return read_in_window();
     if (inside_ && (context.written & bit()) == 0) [[likely]] {
       const std::uintptr_t base = context.tables[slot_][block_];
       if (base != 0) [[likely]]
@@ -114,7 +117,7 @@ class Element : detail::mixed_math::Operand {
     const auto within = [&](int a) {
       return static_cast<std::uint64_t>(index_[a]) - window.first[a];
     };
-    if (detail::version() == detail::Version::kTraced) {
+    if (is_in(Version::kTraced)) {
       const auto note = [&](int a, std::uint64_t excess) {
         window.excess[a] =
             detail::Window::Excess(static_cast<std::uint64_t>(window.excess[a]) | excess);
@@ -123,9 +126,9 @@ class Element : detail::mixed_math::Operand {
 #pragma GCC unroll 4
       for (int a = kMaxRank - Rank; a < kMaxRank; ++a)
         note(a, within(a) | (window.count[a] - 1 - within(a)));
-      return detail::from_bits<T>(detail::traced_value(place_));
+      return window.guard_page.at<T>(place_);
     }
-    if (detail::version() == detail::Version::kWindowed) {
+    if (is_in(Version::kWindowed)) {
       // All but the last axis go into one limit, so that an inner loop is left with one test.
       std::uint64_t limit = window.count[kMaxRank - 1] &
                             all_if((slot_ == window.slot) & (detail::context.written == 0));
@@ -138,7 +141,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] T assign(T value) const {
-    if (detail::dense::is_on()) {
+    if (is_in(Version::kDense)) {
       detail::dense::assign(row_, index_, value);
       return value;
     }
@@ -221,7 +224,7 @@ class Element : detail::mixed_math::Operand {
   template <class Function>
   [[gnu::always_inline]] void update(Function function) const {
     T value = read();
-    if (detail::dense::is_on() || detail::context.in_body) {
+    if (is_in(Version::kDense) || detail::context.in_body) {
       assign(function(value));
       return;
     }

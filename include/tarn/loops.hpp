@@ -6,6 +6,7 @@
 
 #include "tarn/detail/kernel.hpp"
 #include "tarn/detail/records.hpp"
+#include "tarn/detail/vectors.hpp"
 #include "tarn/domain.hpp"
 
 namespace tarn {
@@ -30,7 +31,7 @@ void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... ar
 template <class Body, class... Arguments>
 [[gnu::noinline, gnu::noclone, gnu::flatten]] auto call_here(const Body& body,
                                                              const Arguments&... arguments) {
-  assume_no_window();
+  begin_version<Version::kGeneral>();
   const Body local = body;
   return value_of(local, arguments...);
 }
@@ -67,22 +68,23 @@ struct InWindow {
   }
 
   [[gnu::flatten]] static void windowed(const std::byte* in) {
-    if (version() == Version::kWindowed) return answer(in);
+    begin_version<Version::kWindowed>();
+    if (in != nullptr) return answer(in);
     examine_window();
     asm volatile("");  // Keeps this frame on the stack to be examined.
   }
-  [[gnu::flatten]] static void traced(const std::byte* in) {
-    if (version() == Version::kTraced) call_and_ignore(in);
+  [[gnu::flatten, TARN_MIDDLE_TARGET]] static void traced(const std::byte* in) {
+    begin_version<Version::kTraced>();
+    if (!is_in(Version::kTraced)) leave_window();
+    call_and_ignore(in);
   }
-#ifdef __x86_64__
-  [[gnu::target("avx2")]]
-#endif
-  [[gnu::flatten]] static void
-  unchecked(const std::byte* in) {
-    if (version() == Version::kUnchecked) answer(in);
+  [[gnu::flatten, TARN_MIDDLE_TARGET]] static void unchecked(const std::byte* in) {
+    begin_version<Version::kUnchecked>();
+    answer(in);
   }
   [[gnu::flatten]] static void prove_pure(const std::byte* in) {
-    if (version() == Version::kUnchecked && effects_remain()) call_and_ignore(in);
+    begin_version<Version::kUnchecked>();
+    if (context.window.guard_page.at<bool>(0)) call_and_ignore(in);
   }
 
   static constexpr WindowCalls kCalls{windowed, traced, unchecked, prove_pure};

@@ -260,7 +260,7 @@ struct AxisReduction {
   // Calls the body on a stretch of `width` neighbouring lines, along the domain's rows.
   [[gnu::noinline, gnu::flatten]] void evaluate(const Stretch& stretch, Index width, Value* values,
                                                 Index depth) const {
-    assume_no_window();
+    begin_version<Version::kGeneral>();
     const std::conditional_t<BoundBody::kIsPlain, BoundBody, const BoundBody&> local = body;
     const Lattice& line = stretch.lattice;
     const bool across = plan.is_kept[kLast];

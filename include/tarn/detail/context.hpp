@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "tarn/detail/version.hpp"
 #include "tarn/domain.hpp"
 
 namespace tarn::detail {
@@ -61,7 +62,19 @@ struct Target {
   bool is_logged = false;  // It has no such place, and goes to the WriteLog.
 };
 
-// The one block that a call may read in the versions below.
+// A page that can't be read. The compiler drops a load that nothing depends on, and any other load
+// from here leaves the window. The stride is 0, so that every place is in the page.
+struct GuardPage {
+  const void* values = nullptr;
+  std::uint64_t stride = 0;
+
+  template <class T>
+  [[gnu::always_inline]] T at(std::uint64_t place) const {
+    return static_cast<const T*>(values)[place * stride];
+  }
+};
+
+// The one block that a call may read in its windowed, traced and unchecked versions.
 struct Window {
   Slot slot = kNoSlot;
   const void* values = nullptr;
@@ -72,14 +85,7 @@ struct Window {
   // array. Kept apart, most of them can be worked out before a body's loops.
   enum class Excess : Index {};
   std::array<Excess, kMaxRank + 1> excess{};
-};
-
-// The versions in which the body of `on` is compiled.
-enum class Version : std::uint8_t {
-  kGeneral,
-  kWindowed,  // It leaves at a read outside the window.
-  kTraced,    // It notes whether its reads lie in the window, and leaves if it needs their values.
-  kUnchecked  // It takes that for granted, so its loops can be vectorised.
+  GuardPage guard_page;
 };
 
 // A `+=`, or an assignment of the iteration's own element, as a body notes it.
@@ -121,21 +127,9 @@ struct Context {
 
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Context context;
 
-// Other than kGeneral just once, as such a version begins. Being `const`, it tells the compiler
-// which version of every access inlined there to keep. Wherever it is really asked again, the
-// general version runs, and is right too.
-[[gnu::const]] Version version() noexcept;
-// These are `const` so that the compiler drops the calls that nothing depends on. Any that remains
-// leaves the window.
-[[gnu::const]] Bits traced_value(std::uint64_t place) noexcept;
-[[gnu::const]] bool effects_remain() noexcept;
 // It never throws. But were it noexcept, a body with destructors would have no table of them to be
 // found by.
 [[noreturn, gnu::cold]] void leave_window();
-
-[[gnu::always_inline]] inline void assume_no_window() {
-  if (version() != Version::kGeneral) __builtin_unreachable();
-}
 
 // These take the index in registers, which keeps a body's frame small.
 Bits read(Slot slot, Index i, Index j, Index k, Index l);

@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "tarn/detail/context.hpp"
+#include "tarn/detail/vectors.hpp"
 
 namespace tarn::detail::dense {
 
@@ -49,22 +50,11 @@ struct Iteration {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Span span;
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Iteration iteration;
 
-// Both are always true, but the compiler is told so only of the first, in the dense version.
-[[gnu::const]] bool premise() noexcept;
-[[gnu::const]] bool unknown() noexcept;
-
 // Iterations before `at` have ended. If there is a slot, that array's reads at some distance along
 // the row don't lie in one block. Like leave_window(), it must not be noexcept.
 [[noreturn, gnu::cold]] void leave_row(Index at, Slot slot, Index distance);
 // Has the worker look at the calling function. It uses none that has destructors or handlers.
 void examine();
-
-// Whether this is inlined in the dense version. It costs nothing at run time. (A const variable
-// would be made false by the language, and a plain premise() would be known too late.)
-[[gnu::always_inline]] inline bool is_on() {
-  bool known = premise() ? true : unknown();  // NOLINT(readability-simplify-boolean-expr)
-  return __builtin_constant_p(known) && known;
-}
 
 [[gnu::always_inline]] inline Index value(Word word) { return static_cast<Index>(word); }
 [[gnu::always_inline]] inline Index bit_of(Slot slot) { return Index{1} << (slot % 64); }
@@ -150,18 +140,14 @@ template <int Rank, class Result, class State>
 // Runs `count` iterations from Context::index, or calls examine() if that is 0. A processor without
 // these vectors does without it.
 template <int Rank, class State, class Result>
-#ifdef __x86_64__
-[[gnu::target("avx2")]]
-#endif
-[[gnu::flatten]] void
-run_row(const void* state, Index count, void* __restrict space) {
+[[gnu::flatten, TARN_MIDDLE_TARGET]] void run_row(const void* state, Index count, void* __restrict space) {
   if (count <= 0) {
     examine();
     asm volatile("");  // Keeps this frame on the stack to be examined.
     return;
   }
-  if (!premise()) __builtin_unreachable();
-  if (!is_on()) return rule_out();
+  begin_version<Version::kDense>();
+  if (!is_in(Version::kDense)) return rule_out();
   const std::conditional_t<State::kIsPlain, State, const State&> bound =
       *static_cast<const State*>(state);
   const Point4& start = context.index;

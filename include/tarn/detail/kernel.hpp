@@ -61,12 +61,12 @@ struct Row {
 struct RecordList;
 struct SweepBox;
 
-// A call's other versions. Each is for when version() will name it.
+// A call's other versions.
 struct WindowCalls {
-  void (*windowed)(const std::byte* packed) = nullptr;  // Or else it calls examine_window().
-  void (*traced)(const std::byte* packed) = nullptr;
-  // These need vectors of 32 bytes. The second leaves the window unless the compiler has found that
+  void (*windowed)(const std::byte* packed) = nullptr;  // Given null, it calls examine_window().
+  // These need vectors of 32 bytes. The last leaves the window unless the compiler has found that
   // the body does nothing but give a result, so that it will read just what it was traced to.
+  void (*traced)(const std::byte* packed) = nullptr;
   void (*unchecked)(const std::byte* packed) = nullptr;
   void (*prove_pure)(const std::byte* packed) = nullptr;
 };
@@ -204,7 +204,7 @@ template <int Rank, class State, class Result>
   // With several axes, a local copy lets the work for all but the last be done once for the row.
   constexpr bool kCopied = Rank > 1 && State::kIsPlain;
   const std::conditional_t<kCopied, State, const State&> bound = *static_cast<const State*>(state);
-  assume_no_window();
+  begin_version<Version::kGeneral>();
   Context& current = context;
   Point<Rank> index = narrow<Rank>(current.index);
   const Index step = row.step;

@@ -96,7 +96,7 @@ template <int Rank, class State, class Result>
   // A local copy lets what all iterations share be worked out once.
   const std::conditional_t<State::kIsPlain, State, const State&> bound =
       *static_cast<const State*>(state);
-  assume_no_window();
+  begin_version<Version::kGeneral>();
   Context& current = context;
   while (list.next != list.end) {
     std::uint64_t word = 0;

@@ -19,6 +19,11 @@ struct VectorOf {
   typedef T Type __attribute__((vector_size(Bytes)));
 };
 
+#ifdef __x86_64__
+#define TARN_MIDDLE_TARGET gnu::target("avx2")
+#else
+#define TARN_MIDDLE_TARGET
+#endif
 #if defined(__x86_64__) && !defined(__clang__)
 #define TARN_WIDE_TARGET gnu::target("avx512f,avx512vl,avx512bw,avx512dq,prefer-vector-width=512")
 #else
@@ -60,7 +65,7 @@ struct Versions {
 
   [[gnu::flatten]] static void narrow(Argument argument) { Function::template run<16>(argument); }
 #ifdef __x86_64__
-  [[gnu::flatten, gnu::noinline, gnu::target("avx2")]] static void middle(Argument argument) {
+  [[gnu::flatten, gnu::noinline, TARN_MIDDLE_TARGET]] static void middle(Argument argument) {
     Function::template run<32>(argument);
   }
   // Only this target has fused multiply-adds.
@@ -73,7 +78,5 @@ struct Versions {
   static constexpr List kAll{narrow, narrow, narrow};
 #endif
 };
-
-#undef TARN_WIDE_TARGET
 
 }  // namespace tarn::detail

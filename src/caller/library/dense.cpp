@@ -8,9 +8,6 @@ namespace tarn::detail::dense {
 constinit thread_local Span span;
 constinit thread_local Iteration iteration;
 
-bool premise() noexcept { return true; }
-bool unknown() noexcept { return true; }
-
 void leave_row(Index at, Slot slot, Index distance) {
   worker::ThreadScheduler::current().dense_rows().leave_row(at, slot, distance);
 }

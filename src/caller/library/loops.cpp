@@ -65,9 +65,6 @@ const std::byte* ship_call() {
   const ambient::Kept kept;
   return ThreadScheduler::current().calls().ship_call();
 }
-Version version() noexcept { return worker::WindowCalls::version(); }
-Bits traced_value(std::uint64_t /*place*/) noexcept { leave_window(); }
-bool effects_remain() noexcept { leave_window(); }
 void examine_window() {
   ThreadScheduler::current().windows().examine_window(__builtin_return_address(0));
 }

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/context/detail/fcontext.hpp>
 #include <csignal>
 #include <cstdlib>
 #include <mutex>
@@ -17,6 +16,8 @@
 
 #include "base/check.hpp"
 #include "worker/ambient/ambient.hpp"
+#include "worker/execute/guard_page.hpp"
+#include "worker/execute/stack_switch.hpp"
 #include "worker/globals/globals.hpp"
 
 #ifdef __SANITIZE_THREAD__
@@ -29,10 +30,6 @@ constexpr auto kSetHandler = sigaction;
 
 namespace tarn::worker {
 namespace {
-
-using boost::context::detail::jump_fcontext;
-using boost::context::detail::make_fcontext;
-using boost::context::detail::transfer_t;
 
 // One mapping holds, from the bottom: the signal handler's stack, a guard, and the fibers' stack.
 constexpr std::size_t kSignalStackBytes = std::size_t{256} << 10;
@@ -119,14 +116,9 @@ Parked::~Parked() {
 struct Fibers::Switch {
   [[gnu::tls_model("initial-exec")]] static inline thread_local Fibers* current = nullptr;
 
-  static void enter(transfer_t from) {
-    Fibers& fibers = *current;
-    fibers.scheduler_ = from.fctx;
-    fibers.entry_(fibers.argument_);
-  }
-
   // A crash in a body ends only its fiber. Any other is the runtime's, and ends the process.
-  static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+  static void on_signal(int signal, siginfo_t* info, void* context) {
+    if (signal == SIGSEGV && absorb_guard_fault(info->si_addr, context)) return;
     if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
     if (signal == SIGSEGV && globals::resume_after_fault(info->si_addr, is_on_fiber())) return;
     Fibers* fibers = current;
@@ -178,10 +170,21 @@ bool Fibers::is_on_fiber() {
 
 std::size_t Fibers::parked_bytes() { return Parked::Chunk::bytes_in_use; }
 
+template <class Enter>
+Fibers::Ending Fibers::run(Enter enter) {
+  const Stack own = tell_sanitizer({top_ - kBodyStackBytes, kBodyStackBytes});
+  enter();
+  scheduler_ = nullptr;
+  tell_sanitizer(own);
+  const auto* bottom =
+      ending_ == Ending::kCrashed ? top_ - kBodyStackBytes : static_cast<std::byte*>(fiber_);
+  ASAN_UNPOISON_MEMORY_REGION(bottom, top_ - bottom);
+  if (ending_ == Ending::kSuspended) park(bottom);
+  return ending_;
+}
+
 Fibers::Ending Fibers::start(void (*entry)(void*), void* argument) {
-  entry_ = entry;
-  argument_ = argument;
-  return run(make_fcontext(top_, kBodyStackBytes, Switch::enter), nullptr);
+  return run([&] { tarn_start_on_stack(&scheduler_, top_, entry, argument); });
 }
 
 Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
@@ -196,19 +199,7 @@ Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
     parked.oldest_ = chunk.release();
     if (parked.oldest_ == nullptr) parked.newest_ = nullptr;
   }
-  return run(top_ - size, value);
-}
-
-Fibers::Ending Fibers::run(void* fiber, const void* value) {
-  const Stack own = tell_sanitizer({top_ - kBodyStackBytes, kBodyStackBytes});
-  const auto* bottom =
-      static_cast<const std::byte*>(jump_fcontext(fiber, const_cast<void*>(value)).fctx);
-  scheduler_ = nullptr;
-  tell_sanitizer(own);
-  if (ending_ == Ending::kCrashed) bottom = top_ - kBodyStackBytes;
-  ASAN_UNPOISON_MEMORY_REGION(bottom, top_ - bottom);
-  if (ending_ == Ending::kSuspended) park(bottom);
-  return ending_;
+  return run([&] { tarn_switch_stack(&scheduler_, top_ - size, value); });
 }
 
 void Fibers::park(const std::byte* bottom) {
@@ -230,16 +221,14 @@ void Fibers::park(const std::byte* bottom) {
 const void* Fibers::suspend(Parked& into) {
   parking_ = &into;
   ending_ = Ending::kSuspended;
-  const transfer_t back = jump_fcontext(scheduler_, nullptr);
-  scheduler_ = back.fctx;
-  return back.data;
+  return tarn_switch_stack(&fiber_, scheduler_, nullptr);
 }
 
 void Fibers::finish() { leave(Ending::kFinished); }
 
 void Fibers::leave(Ending ending) {
   ending_ = ending;
-  jump_fcontext(scheduler_, nullptr);
+  tarn_switch_stack(&fiber_, scheduler_, nullptr);
   __builtin_unreachable();
 }
 

@@ -60,15 +60,16 @@ class Fibers {
 
  private:
   struct Switch;
-  Ending run(void* fiber, const void* value);
+  template <class Enter>
+  Ending run(Enter enter);
   [[noreturn]] void leave(Ending ending);
   void park(const std::byte* bottom);
 
   std::byte* mapping_;
   std::byte* top_;
-  void* scheduler_ = nullptr;  // Null while no fiber runs.
-  void (*entry_)(void*) = nullptr;
-  void* argument_ = nullptr;
+  // Where each stack was left. The first is null while no fiber runs.
+  void* scheduler_ = nullptr;
+  void* fiber_ = nullptr;
   Parked* parking_ = nullptr;
   Ending ending_ = Ending::kFinished;
   Crash crash_;

@@ -2,13 +2,13 @@
 
 #include "tarn/detail/vectors.hpp"
 #include "worker/execute/frames.hpp"
+#include "worker/execute/guard_page.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
 namespace {
 
 using detail::context;
-using detail::Version;
 
 constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops trying.
 
@@ -22,22 +22,19 @@ constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops tr
 }  // namespace
 
 // False if it left the window.
-bool WindowCalls::run_version(Version version, void (*call)(const std::byte*),
+bool WindowCalls::run_version(void (*call)(const std::byte*),
                               const std::byte* packed) {
   std::array<void*, 5> exit{};
   thread_.fibers().state().window_exit = exit.data();
-  entering = version;
-  const bool ended = call_with_exit(exit.data(), call, packed);
-  entering = Version::kGeneral;  // A version with nothing left in it has not asked.
-  return ended;
+  return call_with_exit(exit.data(), call, packed);
 }
 
 bool WindowCalls::try_unchecked(const detail::WindowCalls& calls, Use& use,
                                 const std::byte* packed) {
   context.window.excess = {};
-  use.is_traceable = run_version(Version::kTraced, calls.traced, packed);
+  use.is_traceable = run_version(calls.traced, packed);
   return use.is_traceable && std::ranges::min(context.window.excess) >= detail::Window::Excess{} &&
-         run_version(Version::kUnchecked, calls.unchecked, packed);
+         run_version(calls.unchecked, packed);
 }
 
 bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockKey& key,
@@ -52,9 +49,10 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
   Use& use = entry->second;
   if (is_new) {
     examined_ = &use;
-    run_version(Version::kGeneral, calls.windowed, nullptr);
+    context.window.guard_page.values = guard_page();
+    run_version(calls.windowed, nullptr);
     use.is_traceable = use.allowed && detail::vector_level() > 0 &&
-                       run_version(Version::kUnchecked, calls.prove_pure, packed);
+                       run_version(calls.prove_pure, packed);
   }
   if (!use.allowed) return false;
 
@@ -62,12 +60,13 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
     const detail::Lattice indices = view->array->layout.indices_of(block);
     context.window = {slot, view->find(block), view->array->layout.shift_of(block), indices.first,
                       indices.count};
+    context.window.guard_page.values = guard_page();
     block_ = block;
   }
   const std::uint64_t allocations = globals::heap::allocations;
   ++use.tries;
   if (use.is_traceable && try_unchecked(calls, use, packed)) return true;
-  if (!use.is_traceable && run_version(Version::kWindowed, calls.windowed, packed)) return true;
+  if (!use.is_traceable && run_version(calls.windowed, packed)) return true;
 
   thread_.ambient().note_move();
   thread_.writes().drop_all();

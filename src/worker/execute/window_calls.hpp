@@ -21,7 +21,6 @@ class WindowCalls {
                 const std::byte* packed);
 
   // As their namesakes in detail.
-  static detail::Version version() { return std::exchange(entering, detail::Version::kGeneral); }
   void examine_window(const void* return_address);
   [[noreturn]] void leave_window();
 
@@ -33,12 +32,9 @@ class WindowCalls {
     std::uint64_t strays = 0;
   };
 
-  bool run_version(detail::Version version, void (*call)(const std::byte*),
+  bool run_version(void (*call)(const std::byte*),
                    const std::byte* packed);
   bool try_unchecked(const detail::WindowCalls& calls, Use& use, const std::byte* packed);
-
-  [[gnu::tls_model(
-      "initial-exec")]] static constinit inline thread_local detail::Version entering{};
 
   ThreadScheduler& thread_;
   absl::node_hash_map<const detail::Kernel*, Use> uses_;

@@ -53,7 +53,7 @@ constexpr auto kEverywhere = [](Index, Index) { return true; };
 TEST(DenseRows, AreUsedForAPlainBody) {
   const Twin<double, 2> twin("a", grid());
   forall(grid(), [a = twin.array](Index y, Index x) {
-    if (x > 0) a(y, x) = detail::dense::is_on() ? 1e300 : a(y, x) - a(y, x - 1);
+    if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
   });
   EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2);
 }

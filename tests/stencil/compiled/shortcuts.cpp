@@ -1,5 +1,6 @@
 // The worker jumps out of a body to replay it after a remote read, and when a shipped call strays
 // from its block. Neither may change an answer or skip a destructor. Nodes have one thread here.
+#include <cfenv>
 #include <cstdlib>
 
 #include "../serial.hpp"
@@ -205,6 +206,38 @@ TEST_F(Shortcuts, GiveAReductionEachValueOnce) {
   EXPECT_EQ(reduce(grid, sum, body), expected);
   EXPECT_EQ(reduce(grid, std::plus<>(), body), expected);
 }
+
+// Tracing this finds that it needs a value, without which it would never end.
+TEST_F(Shortcuts, SearchOnTrueValuesInTheCallersRoundingMode) {
+  const auto search = [](const auto& read, Index k) {
+    const Index first = start_of(k) / kBlock * kBlock + k;
+    Index i = first;
+    while (read(i) % 8 != 1) ++i;
+    return static_cast<double>(i - first + 1) / 49;
+  };
+  const auto found = fresh<double>("found", out.domain());
+  std::fesetround(FE_UPWARD);
+  forall(out.domain(), [=, table = table](Index k) {
+    found(k) = on(table(start_of(k)), [=] { return search(table, k); });
+  });
+  std::vector<double> expected(kIterations);
+  for (Index k = 0; k < kIterations; ++k) expected[k] = search(value_at, k);
+  std::fesetround(FE_TONEAREST);
+  EXPECT_TRUE(same_bits(found.get(), expected));
+}
+
+#if defined(__OPTIMIZE__) && defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
+// A call's other versions rule themselves out silently.
+TEST_F(Shortcuts, RunAPlainCallUnchecked) {
+  if (std::string_view(std::getenv("TARN_POLICY")) != "ship") return;
+  const Index unchecked = reduce(out.domain(), sum, [table = table](Index k) {
+    const Index i = start_of(k);
+    return on(table(i), [=] { return (table(i) != 0) * Index{is_in(detail::Version::kUnchecked)}; });
+  });
+  EXPECT_GT(unchecked, kIterations / 2);
+}
+#endif
 
 TEST_F(Shortcuts, ReportAStrayOutOfBounds) {
   const auto body = [table = table](Index k) {

@@ -1,0 +1,40 @@
+#include "worker/execute/guard_page.hpp"
+
+#include <sys/mman.h>
+#include <ucontext.h>
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/check.hpp"
+#include "tarn/detail/context.hpp"
+
+namespace tarn::worker {
+namespace {
+
+std::atomic<const void*> mapped = nullptr;
+
+}  // namespace
+
+const void* guard_page() {
+  static const void* const kPage = mapped =
+      mmap(nullptr, sizeof(detail::Bits), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  TARN_CHECK(kPage != MAP_FAILED);
+  return kPage;
+}
+
+// Only x86-64 has the versions that load from it.
+bool absorb_guard_fault([[maybe_unused]] const void* address,
+                        [[maybe_unused]] void* signal_context) {
+#ifdef __x86_64__
+  if (address == nullptr || address != mapped) return false;
+  greg_t* registers = static_cast<ucontext_t*>(signal_context)->uc_mcontext.gregs;
+  registers[REG_RSP] = (registers[REG_RSP] & -16) - 8;  // As a call would leave it.
+  registers[REG_RIP] = reinterpret_cast<greg_t>(&detail::leave_window);
+  return true;
+#else
+  return false;
+#endif
+}
+
+}  // namespace tarn::worker

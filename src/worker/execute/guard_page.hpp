@@ -1,0 +1,12 @@
+// The page from which a traced call loads its values: see detail::GuardPage.
+#pragma once
+
+namespace tarn::worker {
+
+const void* guard_page();
+
+// For the handler of SIGSEGV. If the fault was there, the thread leaves its call's window once the
+// handler has returned, and so has its floating-point controls and signal mask back.
+bool absorb_guard_fault(const void* address, void* signal_context);
+
+}  // namespace tarn::worker
