@@ -31,8 +31,9 @@ struct VectorOf {
 #endif
 
 // Whether the rest of the calling function has an instruction that a vectoriser fused unasked. The
-// assembler finds out: a macro for each such instruction puts a 1 after this function's label, where
-// there is otherwise the 0 that comes before the next label, or the one that ends the section.
+// assembler finds out: a macro for each such instruction puts a 1 after this function's label,
+// where there is otherwise the 0 that comes before the next label, or the one that ends the
+// section.
 [[gnu::always_inline]] inline bool rest_is_fused() {
   bool fused = false;
 #if defined(__x86_64__) && TARN_VECTORISER_FUSES

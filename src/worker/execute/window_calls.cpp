@@ -22,8 +22,7 @@ constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops tr
 }  // namespace
 
 // False if it left the window.
-bool WindowCalls::run_version(void (*call)(const std::byte*),
-                              const std::byte* packed) {
+bool WindowCalls::run_version(void (*call)(const std::byte*), const std::byte* packed) {
   std::array<void*, 5> exit{};
   thread_.fibers().state().window_exit = exit.data();
   return call_with_exit(exit.data(), call, packed);
@@ -51,8 +50,8 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
     examined_ = &use;
     context.window.guard_page.values = guard_page();
     run_version(calls.windowed, nullptr);
-    use.is_traceable = use.allowed && detail::vector_level() > 0 &&
-                       run_version(calls.prove_pure, packed);
+    use.is_traceable =
+        use.allowed && detail::vector_level() > 0 && run_version(calls.prove_pure, packed);
   }
   if (!use.allowed) return false;
 

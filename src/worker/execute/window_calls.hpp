@@ -32,8 +32,7 @@ class WindowCalls {
     std::uint64_t strays = 0;
   };
 
-  bool run_version(void (*call)(const std::byte*),
-                   const std::byte* packed);
+  bool run_version(void (*call)(const std::byte*), const std::byte* packed);
   bool try_unchecked(const detail::WindowCalls& calls, Use& use, const std::byte* packed);
 
   ThreadScheduler& thread_;

@@ -209,11 +209,12 @@ TEST_F(Shortcuts, GiveAReductionEachValueOnce) {
 
 // Tracing this finds that it needs a value, without which it would never end.
 TEST_F(Shortcuts, SearchOnTrueValuesInTheCallersRoundingMode) {
-  const auto search = [](const auto& read, Index k) {
+  const volatile double hidden = 49;  // Or the compiler may divide, to nearest.
+  const auto search = [divisor = +hidden](const auto& read, Index k) {
     const Index first = start_of(k) / kBlock * kBlock + k;
     Index i = first;
     while (read(i) % 8 != 1) ++i;
-    return static_cast<double>(i - first + 1) / 49;
+    return static_cast<double>(i - first + 1) / divisor;
   };
   const auto found = fresh<double>("found", out.domain());
   std::fesetround(FE_UPWARD);
@@ -233,7 +234,8 @@ TEST_F(Shortcuts, RunAPlainCallUnchecked) {
   if (std::string_view(std::getenv("TARN_POLICY")) != "ship") return;
   const Index unchecked = reduce(out.domain(), sum, [table = table](Index k) {
     const Index i = start_of(k);
-    return on(table(i), [=] { return (table(i) != 0) * Index{is_in(detail::Version::kUnchecked)}; });
+    return on(table(i),
+              [=] { return (table(i) != 0) * Index{is_in(detail::Version::kUnchecked)}; });
   });
   EXPECT_GT(unchecked, kIterations / 2);
 }
