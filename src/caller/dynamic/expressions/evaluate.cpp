@@ -11,7 +11,7 @@ namespace {
 
 template <class T>
 [[gnu::noinline]] void read_array(const Node& node, const Lanes& lanes, double* out) {
-  detail::assume_no_window();
+  detail::begin_version<detail::Version::kGeneral>();
   const auto array = node.array.as<T>();
   std::array<Lanes::Axis, kMaxRank> axes{};
   std::copy_n(lanes.axes.begin(), node.rank(), axes.end() - node.rank());
