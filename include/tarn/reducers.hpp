@@ -82,9 +82,14 @@ struct Totals : Reducer {
     static_assert(ElementValue<T>, "the body must return a float, a double or an integer");
     Partial<T> partial{.count = stretch.count};
     if constexpr (std::is_integral_v<T>) {
-      std::conditional_t<kWanted == Total::kSum, std::uint64_t, __int128_t> sum = 0;
-      for (Index k = 0; k < stretch.count; ++k) sum += values[k];
-      partial.sum = sum;
+      // One sum would wait for each addition.
+      constexpr Index kSums = 8;
+      std::conditional_t<kWanted == Total::kSum, std::uint64_t, __int128_t> sums[kSums]{};
+      Index k = 0;
+      for (; k + kSums <= stretch.count; k += kSums)
+        for (Index j = 0; j < kSums; ++j) sums[j] += values[k + j];
+      for (; k < stretch.count; ++k) sums[0] += values[k];
+      for (const auto sum : sums) partial.sum += sum;
     } else if constexpr (kSkipNan) {
       partial.count = add_numbers(partial.sum, values, stretch.count);
     } else {
@@ -271,20 +276,32 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
   template <class T>
   using Partial = List<typename Reducers::template Partial<Part<I, T>>...>;
 
-  template <std::size_t K, class T>
-  auto fold_part(const T* values, const Stretch& stretch) const {
-    if constexpr (Product<T>) {
-      const auto parts = std::make_unique_for_overwrite<Part<K, T>[]>(stretch.count);
-      for (Index k = 0; k < stretch.count; ++k) parts[k] = part<K>(values[k]);
-      return item<K>(reducers).fold(parts.get(), stretch);
-    } else {
-      return item<K>(reducers).fold(values, stretch);
+  // Each reducer's part of some tuples, side by side.
+  template <class T>
+  struct Columns {
+    const T* values;
+    Index count;
+    std::tuple<std::unique_ptr<Part<I, T>[]>...> parts{
+        std::make_unique_for_overwrite<Part<I, T>[]>(count)...};
+
+    template <int Bytes>
+    static void run(Columns& columns) {
+      fill(columns.values, columns.count, std::get<I>(columns.parts).get()...);
     }
-  }
+    static void fill(const T* values, Index count, Part<I, T>* __restrict... parts) {
+      for (Index k = 0; k < count; ++k) ((parts[k] = part<I>(values[k])), ...);
+    }
+  };
 
   template <class T>
   Partial<T> fold(const T* values, const Stretch& stretch) const {
-    return list_of(fold_part<I>(values, stretch)...);
+    if constexpr (Product<T>) {
+      Columns<T> columns{values, stretch.count};
+      Versions<Columns<T>, Columns<T>&>::kAll[vector_level()](columns);
+      return list_of(item<I>(reducers).fold(std::get<I>(columns.parts).get(), stretch)...);
+    } else {
+      return list_of(item<I>(reducers).fold(values, stretch)...);
+    }
   }
 
   template <class T>

@@ -37,13 +37,14 @@ struct Span {
 // The compiler passes on what is stored here, and then drops the stores.
 struct Iteration {
   struct Forgotten {};
-  constexpr Iteration() : at(), written(), stage(), clouded() {}
+  constexpr Iteration() : at(), written(), stage(), is_first(), clouded() {}
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): it tells the compiler just that.
   explicit Iteration(Forgotten /*unused*/) {}
 
   Word at;       // Along the row.
   Word written;  // As Context::written.
   Stage stage;
+  enum class First : bool {} is_first;  // To get as far as this, in its row.
   Word clouded;  // Known to be 0, until there is a call that the compiler can't see into.
 };
 
@@ -76,6 +77,17 @@ struct RowOfArray {
 
 // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
 // indexed.
+
+// A block's rows are short and follow one another, but the processor loses track between them.
+template <class T>
+[[gnu::always_inline]] inline void prefetch_later_row(const T* row) {
+  constexpr std::uintptr_t kAheadBytes = 4096, kLineBytes = 64, kUsualLength = 64;
+#pragma GCC unroll 8
+  for (std::uintptr_t at = 0; at < kUsualLength * sizeof(T); at += kLineBytes)
+    __builtin_prefetch(
+        reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(row) + kAheadBytes + at));
+}
+
 template <class T>
 [[gnu::always_inline]] inline T read(const RowOfArray& array, const Axis& axis, Index index) {
   const Index at = value(iteration.at);
@@ -93,7 +105,9 @@ template <class T>
   if (base == 0) leave(at);
   if (iteration.stage == Stage::kBegun) iteration.stage = Stage::kHasRead;
   using Read = Cell<T, Stage::kHasRead>;
-  return static_cast<T>(reinterpret_cast<const Read*>(base + array.place * sizeof(T))[index].value);
+  const Read* cell = reinterpret_cast<const Read*>(base + array.place * sizeof(T)) + index;
+  if (follows_row && distance == 0 && static_cast<bool>(iteration.is_first)) prefetch_later_row(cell);
+  return static_cast<T>(cell->value);
 }
 
 template <class T>
@@ -114,9 +128,26 @@ template <class T>
 }
 // NOLINTEND(performance-no-int-to-ptr)
 
-template <int Rank, class Result, class State>
+// The compiler stores the members of a tuple in vectors only if they have one type.
+template <class Result>
+[[gnu::always_inline]] inline void store(const Result& result, Result* place) {
+  if constexpr (std::is_class_v<Result> && alignof(Result) == sizeof(Word) && sizeof(Result) <= 64) {
+    enum class [[gnu::may_alias]] Part : Bits {};
+#pragma GCC unroll 8
+    for (std::size_t k = 0; k < sizeof(Result) / sizeof(Part); ++k) {
+      Part part{};
+      std::memcpy(&part, reinterpret_cast<const std::byte*>(&result) + k * sizeof part, sizeof part);
+      reinterpret_cast<Part*>(place)[k] = part;
+    }
+  } else {
+    new (place) Result(result);
+  }
+}
+
+template <int Rank, bool kIsFirst, class Result, class State>
 [[gnu::always_inline]] inline void iterate(const State& bound, const Span& row, Index done,
                                            Result* results) {
+  iteration.is_first = Iteration::First{kIsFirst};
   const Index at = value(row.first) + done;
   iteration.at = Word{at};
   iteration.written = Word{};
@@ -125,7 +156,7 @@ template <int Rank, class Result, class State>
   if constexpr (std::is_void_v<Result>) {
     bound(index);
   } else {
-    new (results + done) Result(bound(index));
+    store(bound(index), results + done);
   }
 }
 
@@ -163,7 +194,7 @@ template <int Rank, class State, class Result>
   Index done = 0;
   for (; done < count; ++done) {
     iteration.clouded = Word{};
-    iterate<Rank>(bound, row, done, results);
+    iterate<Rank, true>(bound, row, done, results);
     if (iteration.clouded != Word{}) return rule_out();
     const Stage stage = iteration.stage;
     forget();
@@ -171,7 +202,7 @@ template <int Rank, class State, class Result>
   }
   // The compiler vectorises this behind its own test that the rows read and written don't overlap.
   for (; done < count; ++done) {
-    iterate<Rank>(bound, row, done, results);
+    iterate<Rank, false>(bound, row, done, results);
     forget();
   }
 }
