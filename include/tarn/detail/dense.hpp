@@ -106,7 +106,8 @@ template <class T>
   if (iteration.stage == Stage::kBegun) iteration.stage = Stage::kHasRead;
   using Read = Cell<T, Stage::kHasRead>;
   const Read* cell = reinterpret_cast<const Read*>(base + array.place * sizeof(T)) + index;
-  if (follows_row && distance == 0 && static_cast<bool>(iteration.is_first)) prefetch_later_row(cell);
+  if (follows_row && distance == 0 && static_cast<bool>(iteration.is_first))
+    prefetch_later_row(cell);
   return static_cast<T>(cell->value);
 }
 
@@ -131,12 +132,14 @@ template <class T>
 // The compiler stores the members of a tuple in vectors only if they have one type.
 template <class Result>
 [[gnu::always_inline]] inline void store(const Result& result, Result* place) {
-  if constexpr (std::is_class_v<Result> && alignof(Result) == sizeof(Word) && sizeof(Result) <= 64) {
-    enum class [[gnu::may_alias]] Part : Bits {};
+  if constexpr (std::is_class_v<Result> && alignof(Result) == sizeof(Word) &&
+                sizeof(Result) <= 64) {
+    enum class [[gnu::may_alias]] Part : Bits{};
 #pragma GCC unroll 8
     for (std::size_t k = 0; k < sizeof(Result) / sizeof(Part); ++k) {
       Part part{};
-      std::memcpy(&part, reinterpret_cast<const std::byte*>(&result) + k * sizeof part, sizeof part);
+      std::memcpy(&part, reinterpret_cast<const std::byte*>(&result) + k * sizeof part,
+                  sizeof part);
       reinterpret_cast<Part*>(place)[k] = part;
     }
   } else {

@@ -49,8 +49,11 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
   for (const auto& [group, runner] : loop.runners)
     if (runner == launch.host().self.node) groups.push_back(group);
   const workspace::OpenArray& swept = *launch.view(pass_.arrays.front())->array;
-  const stencil_form::Means means{launch.host().threads, launch.working_bytes()};
-  for (const layout::Region& region : stencil_form::regions_of(swept.layout, groups)) {
+  const std::vector<layout::Region> regions = stencil_form::regions_of(swept.layout, groups);
+  stencil_form::Means means{launch.host().threads, launch.working_bytes()};
+  for (const layout::Region& region : regions)
+    means.elements += detail::Lattice{.count = region.extents}.size();
+  for (const layout::Region& region : regions) {
     Halos of_band;
     Index band = -1;
     for (const Tile& tile : tiles_of(region, swept.layout, pass_, swept.element_size, means)) {
@@ -59,6 +62,12 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
       tiles_.push_back(tile);
       halos_.push_back(halos_of(tile, of_band));
     }
+  }
+  most_threads_ = means.threads;
+  if (!launch.is_on_disk(swept.spec.slot)) return;
+  for (const Tile& tile : tiles_) {
+    most_threads_ = std::min(
+        most_threads_, threads_within_memory(tile, swept.layout, pass_, swept.element_size, means));
   }
 }
 
@@ -126,7 +135,15 @@ void Sweeps::release_tiles() {
   if (ready_ > before) launch_.host().wake_threads();
 }
 
+// The first threads to ask are those that sweep.
+bool Sweeps::may_sweep() {
+  const std::lock_guard lock(mutex_);
+  if (threads_.size() < most_threads_) threads_.insert(std::this_thread::get_id());
+  return threads_.contains(std::this_thread::get_id());
+}
+
 const Tile* Sweeps::next_tile() {
+  if (!may_sweep()) return nullptr;
   std::size_t next = started_;
   do {
     if (next == ready_) return nullptr;
@@ -135,7 +152,7 @@ const Tile* Sweeps::next_tile() {
     launch_.host().loop.post([this, launch = launch_.shared_from_this()] { fetch_halos(); });
   // Threads that found no tile ready must hear that none is left.
   if (next + 1 == tiles_.size()) launch_.host().wake_threads();
-  ask_ahead(next + launch_.host().threads);
+  ask_ahead(next + most_threads_);
   return &tiles_[next];
 }
 

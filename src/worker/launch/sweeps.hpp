@@ -5,6 +5,9 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <set>
+#include <thread>
 #include <vector>
 
 #include "worker/protocol.hpp"
@@ -48,6 +51,7 @@ class Sweeps {
   Halos halos_of(const stencil_form::Tile& tile, Halos& of_band);
   std::size_t fetch(const workspace::BlockKey& key, const std::shared_ptr<Halo>& halo);
   void release_tiles();
+  bool may_sweep();
   void ask_ahead(std::size_t tile) const;
 
   Launch& launch_;
@@ -56,6 +60,10 @@ class Sweeps {
   std::vector<stencil_form::Tile> tiles_;
   std::vector<Halos> halos_;  // Of each tile, until it starts.
   blocks::BlockSets read_;
+
+  std::size_t most_threads_ = 0;
+  std::mutex mutex_;
+  std::set<std::thread::id> threads_;  // That sweep. Under the mutex.
 
   // Counts of tiles, from the first: each is at most the one before.
   std::atomic<std::size_t> asked_ = 0;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 namespace tarn::stencil_form {
@@ -174,11 +175,14 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
   Cut cut = cut_for(region, layout.spec().extents, pass, element_size);
   Lattice grid{.first = region.first};
   for (int a = 0; a < kMaxRank; ++a) grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
-  const Index waves = divide_up(static_cast<Index>(2 * means.threads - 1), grid.size());
+  const auto fewest_tiles =
+      static_cast<Index>(std::ceil(static_cast<double>(2 * means.threads - 1) * volume(region) /
+                                   static_cast<double>(means.elements)));
+  const Index waves = divide_up(fewest_tiles, grid.size());
   const Point4 band = band_for(region, cut, layout.spec().block, pass, element_size, means);
   cut.tile[cut.wave_axis] =
       std::min(divide_up(region.extents[cut.wave_axis], waves), band[cut.wave_axis]);
-  const bool is_large = volume(region) * static_cast<double>(element_size) >
+  const bool is_large = static_cast<double>(means.elements) * static_cast<double>(element_size) >
                         static_cast<double>(means.threads) * kSharedCacheBytes;
   grid.count[cut.wave_axis] = divide_up(region.extents[cut.wave_axis], cut.tile[cut.wave_axis]);
   grid.step = cut.tile;
@@ -200,6 +204,21 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
   if (grid.count[kLastAxis] > 2)
     std::rotate(tiles.begin(), tiles.begin() + 1, tiles.begin() + grid.count[kLastAxis]);
   return tiles;
+}
+
+std::size_t threads_within_memory(const Tile& tile, const layout::Layout& layout, const Pass& pass,
+                                  std::size_t element_size, const Means& means) {
+  // Neighbouring tiles share the blocks at their sides, but not those before and behind the wave.
+  const int axis = tile.wave_axis;
+  const Index block = layout.spec().block[axis];
+  Region read = tile.region;
+  read.extents[axis] += 2 * block * divide_up(pass.depth * pass.radius[axis], block);
+  const double elements =
+      volume(read) * static_cast<double>(pass.arrays.size()) + volume(tile.region);
+  const double bytes =
+      elements * static_cast<double>(element_size) + own_cache_bytes() + kSharedCacheBytes;
+  const auto room = static_cast<double>(2 * means.threads * means.working_bytes);
+  return std::clamp<std::size_t>(static_cast<std::size_t>(room / bytes), 1, means.threads);
 }
 
 Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,

@@ -34,7 +34,13 @@ struct Tile {
 struct Means {
   std::size_t threads = 1;
   std::size_t working_bytes = 0;  // For the blocks that one thread holds.
+  Index elements = 0;             // In all its regions, over which the threads are shared.
 };
+
+// How many threads can sweep such tiles at once, if their blocks are to stay in memory for the
+// next band. More would read each block from the disk several times.
+std::size_t threads_within_memory(const Tile& tile, const layout::Layout& layout, const Pass& pass,
+                                  std::size_t element_size, const Means& means);
 
 // Cuts a region into tiles whose planes fit in a core's cache, and whose blocks in its working
 // memory. They come in bands across the wave's axis, so that tiles which share blocks are close.
