@@ -35,8 +35,9 @@ can't be had without the instruction.
 
 | option | verdict |
 |---|---|
-| search the compiled kernel for the instruction, or redefine it as an assembler macro | reasoned only. It keeps the speed, but rests on reading machine code |
-| **with that compiler, no vectoriser on a target that can fuse** | chosen. Stencils use AVX2. Lanes, whose vectors are written out, keep AVX-512 with the vectoriser off |
+| search the compiled kernel for the instruction | reasoned only. It rests on reading machine code, and on knowing where a function ends |
+| with that compiler, no vectoriser on a target that can fuse | ef58ff0. Every stencil paid, as below, for a fault that few meet |
+| **assembler macros for the twelve instructions, which set a flag of the function's own** | chosen. A function whose flag is set hands over to its AVX2 version. The macros are defined inside the function, so link-time optimisation can't part them from it |
 
 Millions of updates in a second of one core's processor time, on a tile in cache, in three alternated runs:
 

@@ -21,6 +21,15 @@ own minimum, and searches again only if the answer is zero, subnormal, infinite 
 within 46 of each other is split by four floating-point additions, where the integer window takes 22 operations. We had
 avoided floating-point arithmetic because of rounding modes, but within that depth each step is exact in all of them.
 
+In the nightly's statistics, with AVX2, 29% of the dense rows' samples waited for the row's first loads, and a quarter
+stored the pairs one member at a time, because g++ makes vectors only of members of one type. Rows now prefetch, pairs are
+stored as words, and all columns are taken apart in one pass. An integer sum had one accumulator, and so took a cycle a value.
+
+| option | verdict |
+|---|---|
+| bodies write each member to a column of its own | reasoned only. It would save a tenth more, but every version of a body, and the shipping of iterations, would have to know the columns |
+| dense rows for AVX-512 too, which has the 64-bit multiplication that a checksum needs | not built. Compiling the first program is too near its 5 s |
+
 ## Lanes
 
 We suspected spills, or too few vectors in flight. One call of the nightly's column function, with its gathering, takes
@@ -60,6 +69,9 @@ long. Counting their waits truly gave 13, and counting their reads as dense gave
 Strips of 64 results instead of 32 read twice as much at each cache miss. In one pair of runs the mean over the first axis
 went from 94 to 124, and that over the second from 158 to 180. An idle machine with AVX2 then gave 108 and 125, which is
 no better than before any of this, and 110 for the last axis, which is worse.
+
+Over the first axis, 3,274 samples are now in calling the body, at about 200 ns for a row of 64: each row is a miss, 32 KiB from
+the last. Sockets, copies and fresh pages take over 3,000 more, so prefetching alone would not reach the aim.
 
 ## Increments
 
