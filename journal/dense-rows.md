@@ -28,6 +28,8 @@ Each of these was found by reading the code that g++ 12 made for ten small loops
 | `&&` between the bounds of each axis | one invariant test stayed in a loop of rank 3, and stopped it vectorising |
 | counting a pause in iterations handed over | an abandoned iteration used up a whole row's worth, so one remote row doubled the pause to its limit |
 
+The way in which an access finds its version now serves [calls too](body-versions.md).
+
 ## What is left
 
 Alternated with the version before, the nightly's statistics took 0.20, 0.21 and 0.23 s against 0.37, 0.37 and 0.38, with

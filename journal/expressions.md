@@ -60,6 +60,9 @@ on 3 nodes of a busy machine, in three alternated runs:
 | `map` | 837, 1,186, 1,134 | 935, 1,011, 995 |
 | `chains` | 4.4, 5.8, 4.4 | 4.3, 6.1, 6.1 |
 
+With AVX-512 back, the nightly's kernel took 7,059, 7,243 and 7,496 samples against 7,962, 8,930 and 8,898 with AVX2, alternately
+on 4 nodes of a busy machine.
+
 ## Functions of constants
 
 g++ folds a mathematical function of constants with correct rounding, which the C library may miss by one bit, and it
@@ -71,6 +74,15 @@ on inlining and unrolling, so a body's dense and general versions could differ, 
 | `-frounding-math` | stops the folding, but not the change to `pow`. And with it g++ 12.2 compiles `float t[] = {0.001914, 0.630539}` to -8.02e15 and 0.872 |
 | `-fno-builtin-exp` and so on | reasoned only. `std::exp(float)` names the built-in function itself, `constexpr double pi = std::acos(-1.0)` would stop compiling, and `x / std::log(2.0)` would call the library every time |
 | **an inline definition of each function, which calls the library under another name** | chosen. Literals are folded before inlining, so alike in all versions, and nothing else is. `pow` tests for the two exponents at run time |
+
+The price is that the compiler no longer knows that `exp` changes only `errno`, so such a body doesn't run densely, and that it doesn't
+merge `sin` and `cos`. These are ms for a `forall` over 4 million doubles on 3 nodes of a busy machine, in three alternated runs:
+
+| body | a653020 | now |
+|---|---|---|
+| `exp(v)` | 12.3, 12.7, 6.8 | 20.9, 16.6, 19.0 |
+| `sin(v) * cos(v)` | 28.3, 29.3, 19.5 | 32.0, 32.7, 34.2 |
+| `pow(v, 2) / log(2.0)` | 2.8, 3.1, 1.9 | 2.9, 2.9, 3.0 |
 
 We also suspected the merging of `sin` and `cos` into `sincos`, but the library gave the same bits for 20 million arguments.
 

@@ -24,6 +24,8 @@ avoided floating-point arithmetic because of rounding modes, but within that dep
 In the nightly's statistics, with AVX2, 29% of the dense rows' samples waited for the row's first loads, and a quarter
 stored the pairs one member at a time, because g++ makes vectors only of members of one type. Rows now prefetch, pairs are
 stored as words, and all columns are taken apart in one pass. An integer sum had one accumulator, and so took a cycle a value.
+Together those parts took 1,482, 2,062 and 1,946 samples against 2,768, 1,990 and 3,003, alternately on a busy machine. What
+is left is mostly the checksum's own multiplications.
 
 | option | verdict |
 |---|---|

@@ -78,11 +78,65 @@ Alternated with the version before, on a machine with AVX2, the nightly's sweeps
 1.18 and 1.63. Other parts had changed too. We then put the rings in huge pages, and started with a tile that needs little
 halo. Three later runs on another such machine took 0.91 to 0.95 s, so neither is shown to help.
 
-## What is left
+## Where the rest goes
 
-The waves alone account for 0.4 s of that. In each pass the slowest worker takes nearly twice as long as the quickest. We
-think that some virtual processors share a core, since arithmetic that uses no memory slows by 1.6 times on 16 threads too.
-Tiles are not moved between nodes.
+We timed each tile of the medium nightly on 16 cores of an idle machine with AVX2, in three runs. A worker has two tiles.
+
+| ms in a cycle, over the workers | least | most |
+|---|---|---|
+| before the first tile starts | 7 | 39 |
+| the tiles' own processor time | 83 | 174 |
+| other threads on its core during them | 12 | 45 |
+| all | 123 | 245 |
+
+We had blamed halos and copies. In a program that only sweeps, on 4 nodes, the kernel takes 7,627 samples, copies into
+the rings about 900, copies out 226, and halos, with their sockets, under 400. So what delays the first tile is most likely
+the last cycle's save, which shares the core.
+
+The spread is not Tarn's. The waves alone, in 16 threads that share nothing, show it too. These are ms of each thread's
+processor time, the middle one of three runs, where one thread by itself takes 80:
+
+| depth, width, planes a step | least | median | most |
+|---|---|---|---|
+| **20, 160, 2** | 83 | 115 | 182 |
+| 20, 160, 4 | 88 | 125 | 187 |
+| 20, 128, 2 | 88 | 121 | 178 |
+| 20, 216, 2 | 79 | 119 | 189 |
+| 20, 320, 2 | 80 | 176 | 278 |
+| 10, 128, 2 | 91 | 122 | 179 |
+| 10, 216, 3 | 86 | 120 | 182 |
+
+No shape helps the slowest, so we take it that two virtual processors share a core there, and that this kernel gains nothing
+from that. Four cycles then can't take much under 0.7 s on such a machine unless work moves between nodes. With AVX-512, one
+thread takes 48 ms.
+
+| option | verdict |
+|---|---|
+| lend tiles to quicker nodes | reasoned only. A tile must travel both ways, and it could save at most the 60 ms between the median and the slowest |
+| write each result over a row that is done with, as the MPI version does | reasoned only. It saves a quarter of the cache's traffic, but is wrong for diagonal neighbours and for overlapping end vectors |
+
+## Beyond memory
+
+The planner already made 20 sweeps in one pass. But a tile can't be shorter than a block, so with four threads and 100 MiB
+the running tiles pushed out the blocks that the next band shares. Only as many threads as fit now sweep. This is
+`bench-memory --lat 2560 sweeps`, with 1,600 MiB on 4 nodes of 100 MiB:
+
+| 20 sweeps of unsaved data | read, in fields | written | peak, MiB |
+|---|---|---|---|
+| 1 thread (spilled raw) | 1.15 | 1.07 | 65 |
+| 4 threads, all sweeping | 2.12 | 0.71 | 90, and 106 on saved data |
+| **4 threads, as many as fit** | 1.37, 1.38 | 0.65, 0.68 | 69, and 86 |
+| the same, with room for half as many | 1.28 | 0.65 | 68, and 79 |
+| the same, with strips two thirds as wide | 1.39 | 0.66 | 67, and 79 |
+| **16 threads, as many as fit** | 1.92 | 0.68 | 81, and 93 |
+
+These are single runs on a busy machine, so their times mean little. Where less than a field is written the spill was encoded, so
+a block is really read about twice with 4 threads, and three times with 16. We think that the threads' own memory leaves too
+little for a band. A model of the planner with a plain least-recently-used cache reads 1.03 fields from an allowance of 150 MiB, and
+1.00 at the lab's size. For the smallest allowances, a long tile that lets its blocks go as the wave passes should read about 1.6
+with any number of threads. It was not built.
+
+## What is left
 
 A stencil of rank 4 has rows of 32 in its blocks and halos on four axes, so its passes are shallow, and it spends as long
 in copies as in arithmetic.

@@ -27,7 +27,7 @@ struct VectorOf {
 #if defined(__x86_64__) && !defined(__clang__)
 #define TARN_WIDE_TARGET gnu::target("avx512f,avx512vl,avx512bw,avx512dq,prefer-vector-width=512")
 #else
-#define TARN_WIDE_TARGET
+#define TARN_WIDE_TARGET TARN_MIDDLE_TARGET
 #endif
 
 // Whether the rest of the calling function has an instruction that a vectoriser fused unasked. The
