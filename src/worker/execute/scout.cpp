@@ -1,6 +1,6 @@
 #include "worker/execute/scout.hpp"
 
-#include "worker/cpu_time.hpp"
+#include "base/os/cpu_time.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -85,7 +85,7 @@ bool Scout::list(bool probes, Index most) {
 // It is timed in parts, as the first finds its code cold.
 bool Scout::probe() {
   constexpr Index kPart = placement::kProbedIterations / 2;
-  const double cpu_ns = thread_cpu_ns();
+  const double cpu_ns = os::thread_cpu_ns();
   if (timed_ > 0)
     iteration_ns_ = std::min(iteration_ns_, (cpu_ns - cpu_ns_) / static_cast<double>(timed_));
   cpu_ns_ = cpu_ns;

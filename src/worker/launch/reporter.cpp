@@ -75,7 +75,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
 // Iterations may differ widely, so only the latest count.
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
-  const Mark now{launch_.pieces()->started(), launch_.age_ns(), process_cpu_ns()};
+  const Mark now{launch_.pieces()->started(), launch_.age_ns(), os::process_cpu_ns()};
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);

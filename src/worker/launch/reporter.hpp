@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "worker/cpu_time.hpp"
+#include "base/os/cpu_time.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::worker {
@@ -42,7 +42,7 @@ class Reporter {
   Time asked_at_;
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
-  Mark iterations_{.cpu_ns = process_cpu_ns()};
+  Mark iterations_{.cpu_ns = os::process_cpu_ns()};
   Mark records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;

@@ -1,20 +1,14 @@
 #include "worker/workspace/spill_encoder.hpp"
 
 #include <algorithm>
-#include <ctime>
 
 #include "base/buffer_pool.hpp"
+#include "base/os/cpu_time.hpp"
 
 namespace tarn::workspace {
 namespace {
 
 constexpr unsigned kMostLosses = 5;  // One block in 32 is then tried.
-
-double thread_ns() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -26,9 +20,9 @@ Buffer SpillEncoder::encode(const codec::BlockShape& shape, Bytes values, double
     --to_pass_;
     return {};
   }
-  const double began = thread_ns();
+  const double began = os::thread_cpu_ns();
   Buffer encoded = encoder_.encode(shape, values);
-  const double cost_ns = (thread_ns() - began) / cores_;
+  const double cost_ns = (os::thread_cpu_ns() - began) / cores_;
   const std::size_t saved = values.size() - std::min(values.size(), encoded.size());
   const bool pays =
       disk_ns_per_byte == 0 || static_cast<double>(saved) * disk_ns_per_byte > cost_ns;

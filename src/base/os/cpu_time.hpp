@@ -3,7 +3,7 @@
 
 #include <ctime>
 
-namespace tarn::worker {
+namespace tarn::os {
 
 inline double cpu_ns(clockid_t clock) {
   timespec time{};
@@ -14,4 +14,4 @@ inline double cpu_ns(clockid_t clock) {
 inline double process_cpu_ns() { return cpu_ns(CLOCK_PROCESS_CPUTIME_ID); }
 inline double thread_cpu_ns() { return cpu_ns(CLOCK_THREAD_CPUTIME_ID); }
 
-}  // namespace tarn::worker
+}  // namespace tarn::os
