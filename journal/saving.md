@@ -4,7 +4,8 @@
 
 The medium nightly run saves 4.47 GB. Encoding and writing took 10 of its 90 core-seconds while 16 more lay
 idle. Beside it, 200 clients' p99 was 52 to 64 ms however the processors were shared
-([scheduling](scheduling.md)). [The encoder](encoding.md) has its own entry. Figures here are from 16 nodes on an
+([scheduling](scheduling.md)). [The encoder](encoding.md) has its own entry, and so has
+[later work on the cost](save-cost.md). Figures here are from 16 nodes on an
 otherwise idle virtual machine with AVX2, unless they say otherwise.
 
 ## When to encode
