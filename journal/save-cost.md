@@ -127,7 +127,7 @@ machine (`./run bench memory --nodes 4 --threads 4 --lat 2048 --cycles 1 nightly
 | raw | 12.3, 12.2, 12.7 | 13.6 to 13.9 | 4.7 | 97 to 103 |
 | **encoded** | 9.6, 9.1, 9.8 | 8.5 to 8.8 | 3.9 | 98 to 107 |
 
-Both pass the cap, which is small for four threads. The fill alone is slower, 0.50 to 0.65 s against 0.42 to 0.48, as
+Both exceed the cap, though sweeps and their saves alone peak at 69 MiB. The fill alone is slower, 0.50 to 0.65 s against 0.42 to 0.48, as
 noise hardly shrinks. With one thread a node and a disk of 2 GB/s (busy, one run each), a fill, its sweeps and their save
 took 3.33 s against 3.39.
 
