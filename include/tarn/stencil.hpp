@@ -94,8 +94,13 @@ struct AnyStencil {
   Index sweeps = 1;
 };
 
-void run_stencil(SourceLine source, const Kernel& kernel, const AnyStencil& stencil,
-                 std::vector<std::byte> packed);
+// The same sweep as an ordinary loop over the elements, which is slow, but can be serial.
+const void* load_element_sweep(const std::byte* packed);
+void unload_element_sweep(const void* state);
+void sweep_elements(const void* state, const Row& row);
+
+void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_elements,
+                 const AnyStencil& stencil, const std::vector<std::byte>& packed);
 
 }  // namespace detail
 
@@ -251,6 +256,8 @@ struct Sweep {
   static constexpr Kernel kKernel{.load = load<Sweep>,
                                   .unload = unload<Sweep>,
                                   .sweep = Versions<Sweep, SweepBox&>::kAll.data()};
+  static constexpr Kernel kByElements{
+      .load = load_element_sweep, .unload = unload_element_sweep, .run_row = sweep_elements};
 };
 
 // A stencil, and the line that runs it.
@@ -288,7 +295,8 @@ void stencil(const Array<T, Rank>& array,
                   ". Nothing was written; give it one for each axis");
     }
   }
-  detail::run_stencil(shape.source, detail::Sweep<Rank, Body, T, Inputs...>::kKernel, erased,
+  using Sweep = detail::Sweep<Rank, Body, T, Inputs...>;
+  detail::run_stencil(shape.source, Sweep::kKernel, Sweep::kByElements, erased,
                       detail::packed(body));
 }
 

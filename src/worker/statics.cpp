@@ -28,7 +28,7 @@ Launch* launch_reaching(const void* guard) {
                                                             : nullptr;
 }
 
-// The initialisers that a rehearsal has reached. They nest, and a stencil's run on many threads.
+// The initialisers that a rehearsal has reached. They may nest.
 class Rehearsal {
  public:
   void reset() {
@@ -132,6 +132,12 @@ void statics::check_for_writes(Launch& launch) {
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
     launch.give_up(needs_serial(written));
+  if (errno != EFAULT) [[likely]]
+    return;
+  errno = 0;
+  launch.ask_for_serial(
+      "a system call in its body could not write to its buffer, as happens if that is static. Make "
+      "it a local variable");
 }
 
 void statics::conclude(const StartLaunch& message, Outcome& outcome) {

@@ -71,10 +71,10 @@ TEST_F(Calls, ANameIsAppliedOnceAndRememberedForAWeek) {
 }
 
 TEST_F(Calls, ANameLapsesWithTheLastArrayThatItsCallWrote) {
-  const auto commit = [](std::uint32_t number, std::set<ArrayId> wrote) {
+  const auto commit = [](std::uint32_t number, Written wrote) {
     return Decide{kHome, call(number), 0, true, "day", {}, std::move(wrote)};
   };
-  succeed(commit(1, {ArrayId{50}, ArrayId{51}}));
+  succeed(commit(1, {{ArrayId{50}, "u"}, {ArrayId{51}, "v"}}));
   EXPECT_EQ(state.use_of("day"), NameUse::kApplied);
   succeed(DropArray{kHome, ArrayId{50}});
   restart();
@@ -85,10 +85,25 @@ TEST_F(Calls, ANameLapsesWithTheLastArrayThatItsCallWrote) {
   EXPECT_EQ(value_of(Settle{kHome, {}, "day"}), 1U);
 
   pass_hours(20);
-  succeed(CommitAlone{kHome, part(call(3), patching(0, 3)), "day", {kArray}});
+  succeed(CommitAlone{kHome, part(call(3), patching(0, 3)), "day", {{kArray, "w"}}});
   EXPECT_EQ(element(0), 3U);
   pass_hours(7 * 24);
   EXPECT_EQ(state.use_of("day"), NameUse::kApplied);
+}
+
+TEST_F(Calls, ANameLastsAsLongAsAnArrayThatItsCallWrote) {
+  const Written wrote{{ArrayId{50}, "u"}, {ArrayId{51}, "v"}};
+  succeed(Decide{kHome, call(1), 0, true, "day", {}, wrote});
+  pass_hours(30 * 24);
+  restart();
+  EXPECT_EQ(state.use_of("day"), NameUse::kApplied);
+  EXPECT_EQ(state.record_of("day").wrote, wrote);
+  succeed(DropArray{kHome, ArrayId{50}});
+  pass_hours(1);
+  EXPECT_EQ(state.use_of("day"), NameUse::kPartlyLapsed);
+  succeed(DropArray{kHome, ArrayId{51}});
+  pass_hours(1);
+  EXPECT_TRUE(state.calls().empty());
 }
 
 TEST_F(Calls, EntriesOfFormatTwoAreRead) {

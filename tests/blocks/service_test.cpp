@@ -183,13 +183,13 @@ TEST_F(Serving, OnlyANodeDropsAnArray) {
 
 TEST_F(Serving, NamesArePrivateToEachUser) {
   ask(CommitAlone{kHome, part(call(1), patching(0, 1)), "cycle 1"});
-  EXPECT_EQ(ask(WasApplied{kHome, "cycle 1"}), NameUse::kApplied);
+  EXPECT_EQ(ask(WasApplied{kHome, "cycle 1"}).use, NameUse::kApplied);
   sim::Process& stranger = world.start_client("stranger");
-  const auto applied = world.await<NameUse>([&](auto done) {
+  const auto applied = world.await<NameRecord>([&](auto done) {
     net::call(stranger, {NodeId{0}}, WasApplied{kHome, "cycle 1"}, {}, done);
   });
   ASSERT_TRUE(applied.ok());
-  EXPECT_EQ(*applied, NameUse::kFree);
+  EXPECT_EQ(applied->use, NameUse::kFree);
 }
 
 class ShortHours : public ServiceTest {

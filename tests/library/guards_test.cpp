@@ -72,6 +72,30 @@ TEST(Statics, ALoopThatFailsLeavesThemAlone) {
 
 TEST(Statics, AStencilMayInitialiseAConstant) { EXPECT_EQ(run_statics("stencil"), "2\n"); }
 
+TEST(Statics, AStencilsConstantIsThatOfTheFirstElementToReachIt) {
+  EXPECT_EQ(run_statics("stencil_order"), "2601 2600\n");
+}
+
+TEST(Statics, AStencilThatWritesOneRunsInIndexOrder) {
+  EXPECT_EQ(run_statics("stencil_counter", "calls"), "1995 1996\n");
+}
+
+TEST(Statics, AConstantOfAReductionAlongAxesIsThatOfTheFirstIndexToReachIt) {
+  EXPECT_EQ(run_statics("along_order"), "23600\n");
+}
+
+TEST(Statics, MayBeFilledBySystemCalls) {
+  EXPECT_EQ(run_statics("system_calls", "header"), "4 4 4 1000\n");
+}
+
+TEST(Flags, ThatAParallelLoopMayHaveRaisedCannotBeTested) {
+  const LocalCluster cluster(3);
+  const Outcome outcome = run(cluster.command({PROGRAMS "statics", "flags"}));
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_EQ(outcome.out, "");
+  EXPECT_THAT(outcome.err, HasSubstr("Call feclearexcept before that loop"));
+}
+
 TEST(Mathematics, ThatRoundsOtherwiseInAWorkerIsRefusedEvenBehindALibrary) {
   const LocalCluster cluster(3);
   EXPECT_EQ(output_of(cluster, "mathematics", "NOTHING", ""), "same\n");

@@ -51,10 +51,11 @@ Routine<> Caller::settle_name(std::uint64_t name) {
 
 Routine<> Caller::ask_about_name(std::uint64_t name) {
   const auto entry = begin("question about a name");
-  const auto applied = co_await until<blocks::NameUse>(
+  const auto applied = co_await until<blocks::NameRecord>(
       [&](auto done) { client_.use_of_name(text_of_name(name), done); });
   if (applied.ok()) {
-    const auto access = *applied != blocks::NameUse::kFree ? history::read : history::read_other;
+    const auto access =
+        applied->use != blocks::NameUse::kFree ? history::read : history::read_other;
     ledger_[entry].accesses.push_back(access(call_name_cell(name), kNameApplied));
   }
   ledger_.end(entry, applied.status());

@@ -64,9 +64,9 @@ class Release : public StoreTest {
     expect_array(caller, "zeros", 100, [](Index) { return 0; });
     EXPECT_EQ(run(caller, &Client::open, "field")->attributes.at("units"), "K");
     EXPECT_EQ(run(caller, &Client::list, "")->size(), 5);
-    EXPECT_THAT(run(caller, &Client::use_of_name, "first"), Gives(blocks::NameUse::kApplied));
-    EXPECT_THAT(run(caller, &Client::use_of_name, "second"), Gives(blocks::NameUse::kApplied));
-    EXPECT_THAT(run(caller, &Client::use_of_name, "third"), Gives(blocks::NameUse::kFree));
+    EXPECT_EQ(run(caller, &Client::use_of_name, "first")->use, blocks::NameUse::kApplied);
+    EXPECT_EQ(run(caller, &Client::use_of_name, "second")->use, blocks::NameUse::kApplied);
+    EXPECT_EQ(run(caller, &Client::use_of_name, "third")->use, blocks::NameUse::kFree);
   }
 };
 

@@ -274,9 +274,9 @@ TEST_F(Transactions, OwnBlindPatchesAreNoChangeButWhatTheyCoverIs) {
 }
 
 TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
-  EXPECT_THAT(run(ann, &Client::use_of_name, "cycle 1"), Gives(blocks::NameUse::kFree));
+  EXPECT_EQ(run(ann, &Client::use_of_name, "cycle 1")->use, blocks::NameUse::kFree);
   EXPECT_THAT(run(ann, &Client::commit, setting_both(1, "cycle 1")), IsOk());
-  EXPECT_THAT(run(ann, &Client::use_of_name, "cycle 1"), Gives(blocks::NameUse::kApplied));
+  EXPECT_EQ(run(ann, &Client::use_of_name, "cycle 1")->use, blocks::NameUse::kApplied);
   EXPECT_EQ(run(ann, &Client::commit, setting_both(2, "cycle 1")).code(), Code::kExists);
   EXPECT_THAT(run(ann, &Client::settle, "cycle 2"), Gives(false));
   EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kInvalid);

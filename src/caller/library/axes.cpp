@@ -145,6 +145,21 @@ std::exception_ptr attempt(absl::FunctionRef<void()> way) {
   }
 }
 
+void run_best_way(Ways& ways, const Result<catalog::LayoutSpec>& spec, const AnyDomain& results) {
+  const bool has_indices = spec.ok() && Lattice{.count = ways.plan.extents}.size() > 0;
+  if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
+      !attempt([&] { ways.by_blocks(*spec); }))
+    return;
+  if (!ways.must_be_serial()) {
+    const auto by_results = library::checked(ways.what, loops::layout_for(ways.program, results));
+    const auto error = attempt([&] { ways.run(ways.loop(by_results, ways.kernels.results)); });
+    if (!error) return;
+    if (has_indices && !ways.must_be_serial()) ways.find_failure(*spec);
+    if (!ways.must_be_serial()) std::rethrow_exception(error);
+  }
+  ways.run(ways.loop(library::checked(ways.what, spec), ways.kernels.serial));
+}
+
 }  // namespace
 
 void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& domain,
@@ -154,18 +169,14 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
   Ways ways{what, library::program(what), kernels, plan_axes(domain, reduced, into, results),
             packed};
   const auto spec = loops::layout_for(ways.program, domain);
-  const bool has_indices = spec.ok() && Lattice{.count = domain.extents}.size() > 0;
-  if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
-      !attempt([&] { ways.by_blocks(*spec); }))
-    return;
-  if (!ways.must_be_serial()) {
-    const auto by_results = library::checked(what, loops::layout_for(ways.program, results));
-    const auto error = attempt([&] { ways.run(ways.loop(by_results, kernels.results)); });
-    if (!error) return;
-    if (has_indices && !ways.must_be_serial()) ways.find_failure(*spec);
-    if (!ways.must_be_serial()) std::rethrow_exception(error);
+  while (true) {
+    try {
+      return run_best_way(ways, spec, results);
+    } catch (const library::NeedsRehearsal&) {
+      const loops::Operation serial = ways.loop(library::checked(what, spec), kernels.serial);
+      if (!library::rehearse(what, ways.program, serial, layout::Layout(*spec))) return;
+    }
   }
-  ways.run(ways.loop(library::checked(what, spec), kernels.serial));
 }
 
 void expect_no_writes() {

@@ -17,6 +17,7 @@
 #include <ctime>
 
 #include "worker/ambient/ambient.hpp"
+#include "worker/ambient/exception_flags.hpp"
 #include "worker/globals/start.hpp"
 
 // The linker gives the bounds of this library's code.
@@ -74,21 +75,46 @@ void refuse_change(const void* code, const char* name) {
     refuse("the body called {}, which would change only its own worker. Call it in main", name);
 }
 
+bool is_programs(const void* code) {
+  return globals::has_started() &&
+         find_range(globals::start().own_modules, globals::address_of(code)) != nullptr;
+}
+
 // `learnt` and `lost` are the exception flags that now do, and no longer do, follow from this
 // iteration alone.
 void hold_environment(const void* code, int learnt = 0, int lost = 0) {
   if (Ambient* ambient = ambient_of(code)) {
     ambient->hold({.environment = true});
-    held.known_flags = (held.known_flags | learnt) & ~lost;
+    ambient->note_flags_cleared(learnt);
+    held.known_flags &= ~lost;
+  } else if (learnt != 0 && is_programs(code)) {
+    flag_knowledge.note_clearing(learnt);
   }
 }
 
 void check_flags_known(const void* code, int flags) {
-  Ambient* ambient = ambient_of(code);
-  if (ambient != nullptr && (flags & FE_ALL_EXCEPT & ~held.known_flags) != 0)
-    ambient->ask_for_serial(
-        "the body tests floating-point exception flags that earlier iterations may have raised. "
-        "Call feclearexcept first, in every iteration");
+  if (Ambient* ambient = ambient_of(code)) ambient->note_flags_tested(flags);
+}
+
+// It has no way to report an error.
+void check_main_knows(const void* code, int flags_not_set) {
+  const int unknown = flags_not_set & flag_knowledge.unknown;
+  if (unknown == 0 || !is_programs(code)) return;
+  fmt::print(stderr,
+             "tarn: fetestexcept can't tell whether a parallel loop raised {}. Call feclearexcept "
+             "before that loop\n",
+             name_of_flag(unknown));
+  std::exit(EXIT_FAILURE);
+}
+
+// A system call reports EFAULT where a body's own write would fault, and be dealt with.
+template <class Result>
+Result checked_fill(const void* code, void* out, bool has_failed, Result result) {
+  if (has_failed && errno == EFAULT && is_bodys(code)) {
+    auto* first = static_cast<volatile char*>(out);
+    *first = *first;
+  }
+  return result;
 }
 
 // Whether it is for the worker to answer. If not, the variable is not set.
@@ -214,6 +240,21 @@ TARN_PATH(int, lstat64, (const char* path, void* facts), (path, facts))
 TARN_INTERPOSE(char*, getcwd, (char* out, std::size_t size), check_path(caller, ".", false);
                return real(out, size))
 
+#define TARN_READ(name, parameters, arguments)                                  \
+  TARN_INTERPOSE(ssize_t, name, parameters, const ssize_t got = real arguments; \
+                 return checked_fill(caller, out, got < 0, got))
+#define TARN_FREAD(name)                                                            \
+  TARN_INTERPOSE(std::size_t, name,                                                 \
+                 (void* out, std::size_t size, std::size_t count, std::FILE* file), \
+                 const std::size_t got = real(out, size, count, file);              \
+                 return checked_fill(caller, out, got < count, got))
+
+TARN_READ(read, (int file, void* out, std::size_t size), (file, out, size))
+TARN_READ(pread, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
+TARN_READ(pread64, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
+TARN_FREAD(fread)
+TARN_FREAD(fread_unlocked)
+
 #define TARN_FENV(name, parameters, arguments, learnt, lost)                    \
   TARN_INTERPOSE(int, name, parameters, hold_environment(caller, learnt, lost); \
                  return real arguments)
@@ -227,7 +268,8 @@ TARN_FENV(feholdexcept, (std::fenv_t * saved), (saved), FE_ALL_EXCEPT, 0)
 TARN_FENV(fesetenv, (const std::fenv_t* saved), (saved), 0, FE_ALL_EXCEPT)
 TARN_FENV(feupdateenv, (const std::fenv_t* saved), (saved), 0, FE_ALL_EXCEPT)
 TARN_FENV(fesetexceptflag, (const std::fexcept_t* saved, int flags), (saved, flags), 0, flags)
-TARN_INTERPOSE(int, fetestexcept, (int flags), check_flags_known(caller, flags); return real(flags))
+TARN_INTERPOSE(int, fetestexcept, (int flags), check_flags_known(caller, flags);
+               check_main_knows(caller, flags & ~real(flags)); return real(flags))
 TARN_INTERPOSE(int, fegetexceptflag, (std::fexcept_t * saved, int flags),
                check_flags_known(caller, flags);
                return real(saved, flags))

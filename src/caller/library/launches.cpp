@@ -4,6 +4,7 @@
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "worker/ambient/exception_flags.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
@@ -12,20 +13,22 @@ namespace tarn::library {
 namespace {
 
 // Workers are first trusted to have made the program's large constant tables themselves, and bodies
-// to find the statics that they use initialised.
+// to find the statics that they use initialised. A rehearsal that was asked for gives kInitialises.
 Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation& operation) {
   worker::Job& job = operation.job;
+  const bool only_rehearses = job.rehearsal;
   while (true) {
     Result<worker::Outcome> result = step.run(operation);
     if (result.code() == Code::kOtherTables) {
       std::optional<Buffer> more = globals::capture_more_than(job.globals);
       if (!more) return result;
       job.globals = std::move(*more);
-    } else if (result.code() == Code::kInitialises) {
+    } else if (result.code() == Code::kInitialises && operation.can_be_serial()) {
       job.rehearsal = true;
     } else if (job.rehearsal && result.ok() && result->failure && !result->statics.empty()) {
       // Another thread's rehearsal may have come first, and then the next try finds its values.
       static_cast<void>(globals::take_back(result->statics));
+      if (only_rehearses) return Status{Code::kInitialises};
       job.globals = capture_globals();
       job.rehearsal = false;
     } else {
@@ -54,6 +57,7 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
   worker::Outcome outcome;
   in_step(what, reach, [&](loops::OpenStep& step) {
     Result<worker::Outcome> result = run_with_statics(step, operation);
+    if (result.code() == Code::kInitialises) throw NeedsRehearsal{};
     if (!result.ok()) return result.status();
     outcome = std::move(*result);
     if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
@@ -70,8 +74,20 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
     if (Status status = globals::take_back(outcome.statics); !status.ok()) raise(what, status);
   }
   note_loop(what, program.connection->loop().now() - start, outcome);
-  if (outcome.thread && !operation.job.globals.empty()) outcome.thread->install();
+  if (!operation.job.globals.empty())
+    outcome.thread ? outcome.thread->install() : ambient::note_parallel_loop();
   return std::move(outcome.partials);
+}
+
+bool rehearse(const std::string& what, loops::Program& program, loops::Operation operation,
+              const layout::Layout& iterations) {
+  operation.job.rehearsal = true;
+  try {
+    run(what, program, {}, std::move(operation), &iterations);
+    return false;
+  } catch (const NeedsRehearsal&) {
+    return true;
+  }
 }
 
 loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,

@@ -19,6 +19,15 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
 // Goes on from an operation's outcome, in the same step.
 using Sequel = std::function<Status(loops::OpenStep&, const worker::Outcome&)>;
 
+// From run(), for an operation that can't be serial: its body has reached a static's initialiser.
+// It has written nothing. Rehearse a form of it that can, and try again.
+struct NeedsRehearsal {};
+
+// Runs a loop serially until its body has initialised a static, and takes the value. Returns false,
+// with the loop saved, if it came to its end instead.
+bool rehearse(const std::string& what, loops::Program& program, loops::Operation operation,
+              const layout::Layout& iterations);
+
 // Runs an operation, and returns its partial results. `iterations` is null for a single call.
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
                                  const loops::Reach& reach, loops::Operation operation,

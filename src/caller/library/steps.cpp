@@ -84,10 +84,24 @@ std::shared_ptr<loops::Chain> chain_for(loops::Program& program, const StepOptio
   return std::make_shared<loops::Chain>(program, loops::Reach{}, std::move(locked));
 }
 
+// A job that is run again would go on as if the new array held the step's results.
+Status check_not_replaced(loops::Program& program, ArrayId written, const std::string& name) {
+  if (name.empty()) return {};
+  const Result<catalog::ArrayInfo> now = program.connection->ask<catalog::ArrayInfo>(
+      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+  if (now.code() == Code::kNotFound || (now.ok() && now->id == written)) return {};
+  if (!now.ok()) return now.status();
+  return fault(Code::kInvalid,
+               "it was saved before, but the \"{0}\" that it wrote has since been renamed, and "
+               "another array is now \"{0}\". So it can neither be skipped nor run again, and has "
+               "written nothing. Give it a new name",
+               name);
+}
+
 NameUse use_of(loops::Program& program, const std::string& name) {
   const std::string what = fmt::format("the step named \"{}\"", name);
-  const NameUse use =
-      checked(what, program.connection->ask<NameUse>([&](store::Client& store, auto done) {
+  const auto [use, wrote] = checked(
+      what, program.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
         store.use_of_name(name, std::move(done));
       }));
   if (use == NameUse::kPartlyLapsed)
@@ -95,6 +109,9 @@ NameUse use_of(loops::Program& program, const std::string& name) {
                       "it was saved before, and some of the arrays that it wrote have since been "
                       "removed, but not all. So it can neither be skipped nor run again, and has "
                       "written nothing. Remove the others too, or give it a new name"));
+  if (use == NameUse::kApplied) {
+    for (const auto& [array, then] : wrote) check(what, check_not_replaced(program, array, then));
+  }
   return use;
 }
 

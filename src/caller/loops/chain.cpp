@@ -267,7 +267,8 @@ Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& commi
 
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.lock_id()};
-  if (!step.name.empty()) commit.naming = {step.effects.arrays_written, step.name_has_lapsed};
+  if (!step.name.empty())
+    commit.naming = {basis.arrays.names_of(step.effects.arrays_written), step.name_has_lapsed};
   outcome.status = connection
                        .ask([&](store::Client& store, auto done) {
                          store.commit(std::move(commit), std::move(done));

@@ -33,10 +33,12 @@ void CallRecords::close_name(const std::string& name, bool applied) {
   names_.try_emplace(name, Name{applied, hour_});
 }
 
-void CallRecords::end_hour(const EndHour& entry) {
+void CallRecords::end_hour(const EndHour& entry, const NameTest& is_in_use) {
   if (entry.hour != hour_) return;
   ++hour_;
-  std::erase_if(names_, [this](const auto& item) { return hour_ - item.second.hour > kNameHours; });
+  std::erase_if(names_, [&](const auto& item) {
+    return hour_ - item.second.hour > kNameHours && !is_in_use(item.first);
+  });
   table_.expire(hour_, entry.born_before_s);
 }
 

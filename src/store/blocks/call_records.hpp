@@ -1,6 +1,7 @@
 // What a group remembers of calls, so that each takes effect exactly once.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -46,7 +47,9 @@ class CallRecords {
 
   // The group counts hours by its log, so that a clock that jumps can't shorten its memory.
   std::uint32_t hour() const { return hour_; }
-  void end_hour(const EndHour& entry);
+  // A name that is in use outlasts kNameHours.
+  using NameTest = std::function<bool(const std::string&)>;
+  void end_hour(const EndHour& entry, const NameTest& is_in_use);
   bool empty() const { return table_.sessions.empty() && names_.empty(); }
 
   TARN_FIELDS(table_.sessions, names_, hour_, table_.expired)

@@ -107,8 +107,7 @@ Outcome GroupState::on(Decide entry) {
   return entry.commit && name_refused ? Outcome{status_of(fate)} : verdict_of(fate);
 }
 
-Fate GroupState::decide(const CallId& id, bool commit, const std::string& name,
-                        std::set<ArrayId> wrote) {
+Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, Written wrote) {
   if (unresolved_.contains(id)) return Fate::kApplied;
   Fate fate = commit ? Fate::kApplied : Fate::kAborted;
   if (const auto record = calls_.find(id)) {
@@ -136,10 +135,15 @@ NameUse GroupState::use_of(const std::string& name) const {
   if (!calls_.find_name(name).value_or(false)) return NameUse::kFree;
   const auto written = written_under_.find(name);
   if (written == written_under_.end()) return NameUse::kApplied;
-  const auto dropped =
-      std::ranges::count_if(written->second, [this](ArrayId array) { return is_dropped(array); });
+  const auto dropped = std::ranges::count_if(
+      written->second, [this](const auto& item) { return is_dropped(item.first); });
   if (dropped == 0) return NameUse::kApplied;
   return dropped == std::ssize(written->second) ? NameUse::kLapsed : NameUse::kPartlyLapsed;
+}
+
+NameRecord GroupState::record_of(const std::string& name) const {
+  const auto written = written_under_.find(name);
+  return {use_of(name), written == written_under_.end() ? Written{} : written->second};
 }
 
 void GroupState::finish(const CallId& id, Fate fate) {
@@ -215,7 +219,11 @@ Outcome GroupState::on(const Fold& entry) {
 }
 
 Outcome GroupState::on(const EndHour& entry) {
-  calls_.end_hour(entry);
+  calls_.end_hour(entry, [this](const std::string& name) {
+    const auto written = written_under_.find(name);
+    return written != written_under_.end() && !written->second.empty() &&
+           use_of(name) != NameUse::kLapsed;
+  });
   std::erase_if(written_under_, [this](const auto& item) { return !calls_.find_name(item.first); });
   return {};
 }

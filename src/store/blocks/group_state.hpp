@@ -45,6 +45,7 @@ class GroupState {
   // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
   NameUse use_of(const std::string& name) const;
+  NameRecord record_of(const std::string& name) const;
 
   LogIndex applied() const { return applied_; }
   const Versions& versions() const { return versions_; }
@@ -72,7 +73,7 @@ class GroupState {
 
   Outcome prepare(Part part);
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
-  Fate decide(const CallId& id, bool commit, const std::string& name, std::set<ArrayId> wrote = {});
+  Fate decide(const CallId& id, bool commit, const std::string& name, Written wrote = {});
   // The fate of a commit that takes this name.
   Fate fate_under(const std::string& name) const;
   // Resolves this group's part, and closes the call.
@@ -87,7 +88,7 @@ class GroupState {
   CallRecords calls_;
   std::map<CallId, std::vector<GroupId>> unresolved_;
   RangeSet dropped_;
-  std::map<std::string, std::set<ArrayId>> written_under_;  // By name, for applied calls.
+  std::map<std::string, Written> written_under_;  // By name, for applied calls.
 };
 
 }  // namespace tarn::blocks

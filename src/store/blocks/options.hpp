@@ -21,7 +21,7 @@ struct ServiceOptions {
   Ticks upload_lease = 30;      // For staged writes and blobs, which are in nobody's way.
   Ticks hold_limit = 10;        // A transaction prepared for this long is aborted if others wait.
   Ticks resolve_after = 4;      // The recording group then resolves a commit itself.
-  Ticks ticks_per_hour = 7200;  // Sessions last a day, and names a week, of such hours.
+  Ticks ticks_per_hour = 7200;  // Sessions last a day, and unused names a week, of such hours.
 
   // The grace covers no more than this many log entries.
   std::uint64_t grace_entries = 100'000;

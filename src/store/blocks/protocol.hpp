@@ -196,7 +196,7 @@ struct Decide {
   bool commit = false;
   std::string name;  // Or empty.
   std::vector<GroupId> others;
-  std::set<ArrayId> wrote;  // With a name: the transaction's arrays, in all groups.
+  Written wrote;  // With a name: the transaction's arrays, in all groups.
   TARN_FIELDS(group, transaction, oldest, commit, name, others, wrote)
 };
 
@@ -209,8 +209,8 @@ struct CommitAlone {
   using Reply = Nothing;
   GroupId group{};
   Part part;
-  std::string name;         // Or empty.
-  std::set<ArrayId> wrote;  // With a name.
+  std::string name;  // Or empty.
+  Written wrote;     // With a name.
   TARN_FIELDS(group, part, name, wrote)
 };
 
@@ -279,7 +279,7 @@ struct Settle {
 struct WasApplied {
   static constexpr net::Method kMethod = 313;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = NameUse;
+  using Reply = NameRecord;
   GroupId group{};
   std::string name;
   TARN_FIELDS(group, name)

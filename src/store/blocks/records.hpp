@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -65,12 +66,22 @@ struct BlockContents {
   TARN_FIELDS(stamp, encoded, patch)
 };
 
-// Whether a transaction of some name was applied in the last week.
+// The arrays that a named transaction wrote, with the names that they had then.
+using Written = std::map<ArrayId, std::string>;
+
+// Whether a transaction of some name was applied. That is remembered while any array that it wrote
+// exists, and for at least a week.
 enum class NameUse : std::uint8_t {
   kFree,  // None was, though Settle may have ruled the name out.
   kApplied,
   kPartlyLapsed,  // Some of the arrays that it wrote have been dropped since.
   kLapsed,        // All have, so another may take the name. Settle still says that it was applied.
+};
+
+struct NameRecord {
+  NameUse use = NameUse::kFree;
+  Written wrote;
+  TARN_FIELDS(use, wrote)
 };
 
 }  // namespace tarn::blocks

@@ -31,10 +31,16 @@ Status check_recorded_in(const CallId& call, GroupId group) {
   return first_fault({check_call(call), require(call.group == group, "another group records it")});
 }
 
-Status check_name(const std::string& name, const std::set<ArrayId>& wrote = {}) {
+constexpr std::size_t kMaxWrittenNameBytes = 4096;
+
+Status check_name(const std::string& name, const Written& wrote = {}) {
   if (wrote.size() > kMaxNamedArrays)
     return fault(Code::kLimit, "a named call may write {} arrays. Nothing was written",
                  kMaxNamedArrays);
+  for (const auto& [array, then] : wrote) {
+    if (then.size() > kMaxWrittenNameBytes)
+      return fault(Code::kLimit, "an array's name is too long");
+  }
   if (name.size() <= kMaxNameBytes) return {};
   return fault(Code::kLimit, "a call's name has {} bytes, and the limit is {}. Nothing was written",
                name.size(), kMaxNameBytes);

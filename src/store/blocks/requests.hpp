@@ -14,7 +14,7 @@ void answer(Replica& replica, Observe request, Done<Observation> done);
 void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Poll::Reply> done);
 void answer(Replica& replica, Read request, Done<Read::Reply> done);
 void answer(Replica& replica, Validate request, Done<> done);
-void answer(Replica& replica, WasApplied request, Done<NameUse> done);
+void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
 
 // In commit_requests.cpp.
 void answer(Replica& replica, Prepare request, Done<> done);

@@ -178,10 +178,10 @@ void answer(Replica& replica, Validate request, Done<> done) {
                });
 }
 
-void answer(Replica& replica, WasApplied request, Done<NameUse> done) {
+void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
   replica.read(
       {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
-        status.ok() ? done(replica.state().use_of(name)) : done(status);
+        status.ok() ? done(replica.state().record_of(name)) : done(status);
       });
 }
 

@@ -97,7 +97,7 @@ void Calls::settle(const std::string& call, Done<bool> done) {
                 std::move(done));
 }
 
-void Calls::use_of_name(const std::string& name, Done<blocks::NameUse> done) {
+void Calls::use_of_name(const std::string& name, Done<blocks::NameRecord> done) {
   if (const Status status = check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }

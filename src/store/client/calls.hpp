@@ -17,7 +17,7 @@ class Calls {
   // See Client.
   void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);
   void settle(const std::string& call, Done<bool> done);
-  void use_of_name(const std::string& name, Done<blocks::NameUse> done);
+  void use_of_name(const std::string& name, Done<blocks::NameRecord> done);
 
   // Gives the outcome of an edit that was applied, or else the fault. A removal is done only once
   // every group has dropped the array.

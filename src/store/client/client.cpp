@@ -112,7 +112,7 @@ void Client::settle(std::string call, Done<bool> done) {
   parts_->calls.settle(call, std::move(done));
 }
 
-void Client::use_of_name(std::string name, Done<blocks::NameUse> done) {
+void Client::use_of_name(std::string name, Done<blocks::NameRecord> done) {
   parts_->calls.use_of_name(name, std::move(done));
 }
 

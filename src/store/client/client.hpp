@@ -56,7 +56,7 @@ struct Staged {
 
 // What a named transaction adds to its commit.
 struct Naming {
-  std::set<ArrayId> wrote;  // The name lapses once all of these are removed.
+  blocks::Written wrote;  // The name lapses once all of these are removed.
   // The name has lapsed before. Settling it would give the earlier call's outcome, so an unknown
   // one carries the transaction's own ID.
   bool is_reused = false;
@@ -134,7 +134,7 @@ class Client {
   // runtime call ID, or a caller's own name.
   void settle(std::string call, Done<bool> done);
   // Gives whether a transaction of this name was applied, and changes nothing.
-  void use_of_name(std::string name, Done<blocks::NameUse> done);
+  void use_of_name(std::string name, Done<blocks::NameRecord> done);
 
   // The state at one instant between this call and its end. Never starves: it locks arrays that
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller

@@ -6,6 +6,8 @@
 #include <atomic>
 #include <mutex>
 
+#include "worker/ambient/exception_flags.hpp"
+
 // Null unless the program uses OpenMP.
 extern "C" {
 [[gnu::weak]] int omp_get_level();
@@ -52,6 +54,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient)
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
   if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);
+  if (ambient.watched_flags_ != 0) std::feclearexcept(FE_ALL_EXCEPT);
   held = {.environment = ambient.is_serial_, .known_flags = 0};
   has_news = ambient.objection_.has_value();
   turn_taker = &ambient;
@@ -59,6 +62,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
 
 Ambient::Turn::~Turn() {
   Ambient& ambient = *std::exchange(turn_taker, nullptr);
+  ambient.look_at_flags();  // For lanes.
   if (std::exchange(ambient.has_run_in_turn_, false)) ambient.publish_left();
   if (ambient.callers_.modes != Modes::kDefault) set_modes(Modes::kDefault);
 }
@@ -87,14 +91,16 @@ void Ambient::begin_watchfully() {
     std::fesetenv(&*left_environment_);
   } else {
     std::feclearexcept(FE_ALL_EXCEPT);
-    fesetexcept(callers_.exception_flags);
+    fesetexcept(callers_.exception_flags & ~callers_.traps);
   }
+  detail::context.attention |= callers_.traps != 0;
   errno = left_error_number_;
 }
 
 void Ambient::end_watchfully() {
   if (!is_serial_) return end_iteration_watchfully();
   left_error_number_ = errno;
+  look_for_traps();
   std::fegetenv(&left_environment_.emplace());
   has_run_in_turn_ = true;
   set_modes(callers_.modes);
@@ -103,7 +109,7 @@ void Ambient::end_watchfully() {
 
 void Ambient::end_iteration_watchfully() {
   has_news |= refusal_by_a_thread != nullptr;
-  if (is_serial_) return;
+  if (is_serial_) return look_for_traps();
   if ((held.environment || program_sets_modes_inline()) && current_modes() != callers_.modes) {
     set_modes(callers_.modes);
     ask_for_serial(
@@ -133,6 +139,42 @@ void Ambient::check_stack_is_private() {
     ask_for_serial(
         "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
         "elements first, or let the loop supply the parallelism");
+}
+
+void Ambient::object_to_flags() {
+  const int raised = std::fetestexcept(watched_flags_);
+  if (raised == 0 || objection_) return;
+  object(
+      {fmt::format("the body may raise {}, which main has cleared or made trap, and only a serial "
+                   "loop can tell. Clear only the flags that you test, or count NaNs with reduce",
+                   name_of_flag(raised)),
+       true});
+}
+
+void Ambient::look_for_traps() {
+  if (callers_.traps == 0) return;
+  detail::context.attention = true;
+  if (const int raised = std::fetestexcept(callers_.traps); raised != 0)
+    refuse(fmt::format("the body raised {}, which main has made trap", name_of_flag(raised)));
+}
+
+void Ambient::note_flags_cleared(int flags) {
+  held.known_flags |= flags;
+  if ((flags & (callers_.cleared_flags | callers_.traps)) != 0)
+    ask_for_serial("both the body and main clear floating-point exception flags. Leave it to one");
+}
+
+void Ambient::note_flags_tested(int flags) {
+  const int inherited = flags & FE_ALL_EXCEPT & ~held.known_flags;
+  if ((inherited & callers_.unknown_flags) != 0) {
+    refuse(
+        "the body tests floating-point exception flags that an earlier loop may have raised. Call "
+        "feclearexcept first");
+  } else if (inherited != 0) {
+    ask_for_serial(
+        "the body tests floating-point exception flags that earlier iterations may have raised. "
+        "Call feclearexcept first, in every iteration");
+  }
 }
 
 void Ambient::hold(Held more) {

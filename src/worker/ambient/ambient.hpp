@@ -89,6 +89,7 @@ class Ambient {
   // needs it too.
   void end_iteration() {
     detail::context.attention = false;
+    look_at_flags();
     if (needs_look()) [[unlikely]]
       end_iteration_watchfully();
   }
@@ -100,8 +101,14 @@ class Ambient {
   void note_move();
   // Its stack is about to be put aside.
   void note_suspension() {
+    look_at_flags();
     if (needs_look()) [[unlikely]]
       check_stack_is_private();
+  }
+  // Before a fiber ends, as the exception flags may end with it.
+  void look_at_flags() {
+    if (watched_flags_ != 0) [[unlikely]]
+      object_to_flags();
   }
   // Its fiber has been suspended, or has ended in any way.
   void note_stop() {
@@ -114,6 +121,8 @@ class Ambient {
 
   // From the functions that a body calls.
   void hold(Held more);
+  void note_flags_cleared(int flags);
+  void note_flags_tested(int flags);
   void ask_for_serial(const char* cause);
   void refuse(std::string cause);
   void note_opened(int descriptor) { opened_.insert(descriptor); }
@@ -129,6 +138,8 @@ class Ambient {
   void end_iteration_watchfully();
   bool is_as_it_began() const;
   void check_stack_is_private();
+  void object_to_flags();
+  void look_for_traps();
   void object(Objection objection);
   void publish_left() const;
 
@@ -137,6 +148,7 @@ class Ambient {
   const ThreadState& callers_;
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
+  const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool is_watchful_;  // Some changes would make no call and no fault.
   std::optional<Objection> objection_;
   // What the latest iteration of a serial launch left.

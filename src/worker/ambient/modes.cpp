@@ -3,6 +3,7 @@
 #include <fpu_control.h>
 
 #include <algorithm>
+#include <cfenv>
 #include <cstring>
 
 #include "worker/globals/objects.hpp"
@@ -75,6 +76,15 @@ Modes current_modes() { return Modes{(read_registers() & ~kFlags) ^ kInitial}; }
 
 void set_modes(Modes modes) {
   write_registers((read_registers() & kFlags) | (static_cast<std::uint32_t>(modes) ^ kInitial));
+}
+
+int enabled_traps() {
+#ifdef __x86_64__
+  // fegetexcept() looks only at the x87.
+  return static_cast<int>(~(__builtin_ia32_stmxcsr() >> 7) & FE_ALL_EXCEPT) | fegetexcept();
+#else
+  return fegetexcept();
+#endif
 }
 
 Modes without_traps(Modes modes) { return Modes{static_cast<std::uint32_t>(modes) & ~kTraps}; }

@@ -12,7 +12,10 @@ enum class Modes : std::uint32_t { kDefault };
 Modes current_modes();
 void set_modes(Modes modes);
 
-// The same, but no operation raises SIGFPE.
+// The exception flags that raise SIGFPE.
+int enabled_traps();
+
+// The same modes, but no operation raises SIGFPE.
 Modes without_traps(Modes modes);
 
 // Whether the executable or its own libraries may hold an instruction that sets them, as

@@ -3,12 +3,19 @@
 #include <cerrno>
 #include <cfenv>
 
+#include "worker/ambient/exception_flags.hpp"
+
 namespace tarn::ambient {
 
-// Traps stay behind, as the runtime's own arithmetic runs under these modes too.
+// Traps are no part of the modes, as the runtime's own arithmetic runs under those too.
 ThreadState ThreadState::capture() {
-  return {without_traps(current_modes()), std::fetestexcept(FE_ALL_EXCEPT), errno,
-          capture_thread_locals()};
+  return {without_traps(current_modes()),
+          std::fetestexcept(FE_ALL_EXCEPT),
+          errno,
+          capture_thread_locals(),
+          enabled_traps(),
+          flag_knowledge.cleared,
+          flag_knowledge.unknown};
 }
 
 void ThreadState::install() const {

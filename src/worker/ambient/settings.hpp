@@ -12,7 +12,15 @@ struct ThreadState {
   int exception_flags = 0;
   int error_number = 0;
   std::vector<ThreadValues> thread_locals;
-  TARN_FIELDS(modes, exception_flags, error_number, thread_locals)
+  // Sets of exception flags: see exception_flags.hpp.
+  int traps = 0;
+  int cleared_flags = 0;
+  int unknown_flags = 0;
+  TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
+              unknown_flags)
+
+  // Those that a loop can't raise without its caller noticing.
+  int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }
 
   // The calling thread's.
   static ThreadState capture();
@@ -28,7 +36,10 @@ struct Settings {
   static Settings capture() { return {ThreadState::capture(), capture_process_state()}; }
 
   // Whether a new thread would compute the same.
-  bool is_as_new() const { return thread.modes == Modes::kDefault && thread.thread_locals.empty(); }
+  bool is_as_new() const {
+    return thread.modes == Modes::kDefault && thread.thread_locals.empty() &&
+           thread.watched_flags() == 0;
+  }
 };
 
 }  // namespace tarn::ambient

@@ -58,6 +58,7 @@ void BodyFibers::enter(void* self) {
   } catch (...) {
     fibers.fail_with_current_exception();
   }
+  fibers.thread_.ambient().look_at_flags();
   fibers.fibers_.finish();
 }
 

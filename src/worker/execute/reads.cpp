@@ -1,5 +1,7 @@
 #include "worker/execute/reads.hpp"
 
+#include <future>
+
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -8,6 +10,9 @@ namespace {
 constexpr std::size_t kBatchReads = 1024;
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
 constexpr double kMostProjection = 8;
+// A copy that has left memory once will probably do so again.
+constexpr double kCopyOverFetches = 8;
+constexpr auto kLookForFaults = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -99,8 +104,42 @@ void Reads::note(Route& known, const workspace::BlockKey& key, bool comes_to_han
 }
 
 [[gnu::noinline]] Bits Reads::read_whole(const View& view, layout::Place place) {
+  if (thread_.launch().is_serial() && is_cheaper_alone(view, place.block))
+    return fetch_alone(view, place);
   copy(view, place.block);
   return view.array->load(view.find(place.block), place.offset);
+}
+
+// A serial loop copies each block once. If the copy leaves memory, another must be earned.
+bool Reads::is_cheaper_alone(const View& view, BlockNumber block) {
+  Launch& launch = thread_.launch();
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  Route& known = route(view, block);
+  if (!known.logged || known.home == launch.host().self.node || launch.bring(key)) return false;
+  known.spent_ns += static_cast<float>(thread_.model().links().least_round_trip_ns());
+  if (known.spent_ns < kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()))
+    return true;
+  known.spent_ns = 0;
+  return false;
+}
+
+// The thread waits, and not just its fiber, so nothing else runs in the middle of an iteration.
+Bits Reads::fetch_alone(const View& view, layout::Place place) {
+  Launch& launch = thread_.launch();
+  const std::array addresses{address_of(place)};
+  const auto value = std::make_shared<std::promise<Buffer>>();
+  std::future<Buffer> coming = value->get_future();
+  launch.call<Gather>(
+      route(view, place.block).home,
+      {launch.ref(), view.array->spec.slot, AddressForm(*view.array).pack(addresses)},
+      [value](Gather::Reply reply, Duration) { value->set_value(std::move(reply.values)); });
+  ++thread_.moved(view).elements_fetched;
+  while (coming.wait_for(kLookForFaults) != std::future_status::ready) {
+    if (launch.is_over()) thread_.fibers().quit();
+  }
+  const Buffer values = coming.get();
+  const std::byte* in = values.data();
+  return detail::unpack<Bits>(in);
 }
 
 void Reads::copy(const View& view, BlockNumber block) {

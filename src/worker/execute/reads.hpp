@@ -90,6 +90,8 @@ class Reads {
   // Null if the block is at hand, or should be brought there.
   Batch* batch_for(const View& view, BlockNumber block, Route& known);
   Bits read_whole(const View& view, layout::Place place);
+  bool is_cheaper_alone(const View& view, BlockNumber block);
+  Bits fetch_alone(const View& view, layout::Place place);
   Bits await(Batch& batch, layout::Place place);
   const std::byte* read_from_part(const View& view, const Point4& index);
   Route& locate(const View& view, BlockNumber block);

@@ -113,6 +113,8 @@ void mark_start() {
   heap::enter(has_callers_addresses() ? heap::Phase::kOff : heap::Phase::kInMain);
 }
 
+bool has_started() { return state != nullptr; }
+
 const Start& start() { return *state; }
 
 }  // namespace tarn::globals

@@ -31,5 +31,7 @@ struct Start {
 
 // Valid after mark_start().
 const Start& start();
+// False before mark_load(), and in a process without an executable of its own.
+bool has_started();
 
 }  // namespace tarn::globals

@@ -65,4 +65,13 @@ inline Index wrapped(Index index, Index extent) {
   return index >= 0 && index < extent ? index : (index % extent + extent) % extent;
 }
 
+// The index that stands in for one beyond an edge. An axis that wraps is loaded with its overhang
+// instead.
+inline Index stand_in(Index index, Index extent, Edge edge) {
+  if (edge == Edge::wrap) return index;
+  if (edge != Edge::reflect || extent == 1) return std::clamp<Index>(index, 0, extent - 1);
+  const Index folded = wrapped(index, 2 * extent - 2);
+  return folded < extent ? folded : 2 * extent - 2 - folded;
+}
+
 }  // namespace tarn::stencil_form

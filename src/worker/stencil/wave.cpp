@@ -18,15 +18,6 @@ constexpr Index kSlack = kLargestRadius;
 Index round_up(Index count, Index grain) { return layout::divide_up(count, grain) * grain; }
 Index end_of(const Region& region, int axis) { return region.first[axis] + region.extents[axis]; }
 
-// The index that stands in for one beyond an edge. An axis that wraps is loaded with its overhang
-// instead.
-Index stand_in(Index index, Index extent, Edge edge) {
-  if (edge == Edge::wrap) return index;
-  if (edge != Edge::reflect || extent == 1) return std::clamp<Index>(index, 0, extent - 1);
-  const Index folded = wrapped(index, 2 * extent - 2);
-  return folded < extent ? folded : 2 * extent - 2 - folded;
-}
-
 // A constant size turns a copy into one instruction.
 template <class Function>
 void with_size(Index size, Function function) {

@@ -25,10 +25,10 @@ CLUSTERS = {
 SERIAL_COMPILER = ["g++", "-std=c++20", "-Og", "-ffp-contract=off", "-w"]
 # How TARN_REPORT shows that the runtime took a path.
 PATHS = {
-    "sent iterations to their data": r" [1-9]\d* iterations sent",
+    "sent iterations to their data": r" [1-9]\d* iterations shipped in",
     "fetched elements": r" [1-9]\d* elements fetched",
     "copied blocks": r" [1-9]\d* bytes of blocks copied",
-    "moved iterations": r" [1-9]\d* iterations moved",
+    "lent iterations": r" [1-9]\d* lent iterations",
     "ran serially": r"serially",
     "shipped calls": r" [1-9]\d* shipped to the owner",
 }

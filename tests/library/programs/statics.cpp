@@ -1,5 +1,11 @@
 // Runs bodies that write or initialise static variables, and prints what they and main see.
+#include <fcntl.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <cfenv>
 #include <cstdio>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <random>
@@ -119,12 +125,76 @@ void stencil() {
   std::printf("%g\n", a.get()[500]);
 }
 
+// The initialiser is first reached in the third sweep, by element 600.
+void stencil_order() {
+  const auto a = tarn::create<Index>("a", kLine);
+  tarn::forall(kLine, [=](Index i) { a(i) = i < 600 ? -kSize : i; });
+  tarn::stencil(a, tarn::Stencil<1>(1, {tarn::Edge::clamp}, 5), [](auto u) {
+    return u(0) < 0 ? u(0) : u(0) < 2 * kSize ? u(0) + kSize : first_seen(u(0)) + 1;
+  });
+  std::printf("%ld %ld\n", a.get()[999], first_seen(0));
+}
+
+void stencil_counter() {
+  const auto a = tarn::create<Index>("a", kLine);
+  tarn::stencil(a, tarn::Stencil<1>(1, {tarn::Edge::fixed}, 2),
+                [](auto u) { return u(-1) + calls++; });
+  std::printf("%ld %ld\n", a.get()[500], calls);
+}
+
+void along_order() {
+  const auto grid = tarn::Domain{40, 600}.distributed(tarn::Distribution::block_cyclic, {8, 32});
+  const auto totals = tarn::create<Index>("totals", tarn::Domain{600});
+  tarn::reduce(grid, tarn::along(totals, 0), tarn::sum,
+               [](Index y, Index x) { return 50 * y + x < 590 ? 0 : first_seen(1000 * y + x); });
+  std::printf("%ld\n", totals.get()[599]);
+}
+
+char header[1 << 16];
+
+void system_calls() {
+  const auto count = [](auto fill) {
+    std::printf("%ld ", total([=](Index i) { return i % 250 == 0 && fill() && header[1] == 'E'; }));
+    header[1] = 0;
+  };
+  static constexpr const char* kFile = "/proc/self/exe";
+  count([] {
+    const int file = open(kFile, O_RDONLY);
+    const bool filled = read(file, header, 16) == 16;
+    return close(file) == 0 && filled;
+  });
+  count([] {
+    std::FILE* file = std::fopen(kFile, "r");
+    const bool filled = std::fread(header, sizeof header, 1, file) == 1;
+    return std::fclose(file) == 0 && filled;
+  });
+  count([] { return std::ifstream(kFile).read(header, sizeof header).good(); });
+  std::printf("%ld\n", total([](Index) {
+                static utsname system;
+                return uname(&system) == 0;
+              }));
+}
+
+void flags() {
+  total([](Index i) { return 1 / static_cast<double>(i) > 1; });
+  std::printf("%d\n", std::fetestexcept(FE_DIVBYZERO));
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
-  const std::map<std::string_view, void (*)()> scenarios{
-      {"integers", integers}, {"counter", counter},     {"memo", memo},
-      {"scratch", scratch},   {"constants", constants}, {"side_effect", side_effect},
-      {"failure", failure},   {"stencil", stencil}};
+  const std::map<std::string_view, void (*)()> scenarios{{"integers", integers},
+                                                         {"counter", counter},
+                                                         {"memo", memo},
+                                                         {"scratch", scratch},
+                                                         {"constants", constants},
+                                                         {"side_effect", side_effect},
+                                                         {"failure", failure},
+                                                         {"stencil", stencil},
+                                                         {"stencil_order", stencil_order},
+                                                         {"stencil_counter", stencil_counter},
+                                                         {"along_order", along_order},
+                                                         {"system_calls", system_calls},
+                                                         {"flags", flags}};
   scenarios.at(arguments[1])();
 }

@@ -259,6 +259,35 @@ TEST_F(Ambient, ExceptionFlagsAreAsInAPlainLoop) {
   EXPECT_THAT(expect_as_plain(sticky), HasSubstr("feclearexcept"));
 }
 
+TEST_F(Ambient, ACallerThatClearsFlagsGetsThoseOfAPlainLoop) {
+  ::testing::internal::CaptureStderr();
+  from_outside([&] {
+    for (const Index zero_at : {Index{-1}, Index{3000}}) {
+      std::feclearexcept(FE_ALL_EXCEPT);
+      forall(a_.domain(), [=, a = a_, out = out_](Index i) {
+        out(i) = call(a, far(i), [=] { return over(a(far(i)), static_cast<double>(i - zero_at)); });
+      });
+      EXPECT_EQ(std::fetestexcept(FE_ALL_EXCEPT & ~FE_INEXACT), zero_at < 0 ? 0 : FE_DIVBYZERO);
+      if (zero_at >= 0) continue;
+      EXPECT_THAT(::testing::internal::GetCapturedStderr(), IsEmpty());
+      ::testing::internal::CaptureStderr();
+    }
+  });
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("FE_DIVBYZERO"));
+}
+
+TEST_F(Ambient, ATrapThatMainEnablesFailsTheLoopAtItsFirstIteration) {
+  from_outside([&] {
+    if (feenableexcept(FE_INVALID) < 0) GTEST_SKIP() << "this processor has no traps";
+    const auto total = [a = a_](double limit) {
+      return reduce(a.domain(), sum, [=](Index i) { return logarithm(limit - a(i)); });
+    };
+    EXPECT_GT(total(kSize + 1), 0);
+    EXPECT_THAT(error_from([&] { total(700.5); }),
+                AllOf(HasSubstr("(700)"), HasSubstr("FE_INVALID")));
+  });
+}
+
 TEST_F(Ambient, AThreadMayWriteTheBodysLocals) {
   expect_as_plain([](const auto& a, Index i) {
     if (i % 512 != 0) return 0.0;

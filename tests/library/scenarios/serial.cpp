@@ -48,6 +48,18 @@ TEST(Serial, ReadsStillSeeTheSnapshotOfMoreThanFitsInMemory) {
   EXPECT_EQ(reduce(line.domain(), sum, [=](Index i) { return Index{line(i) != kSize - 1}; }), 0);
 }
 
+TEST(Serial, ScatteredReadsOfMoreThanFitsInMemoryGiveTheirElements) {
+  constexpr Index kSize = 2'000'000;
+  const auto line = fresh<Index>("line", Domain{kSize});
+  forall(line.domain(), [=](Index i) { line(i) = 3 * i; });
+  EXPECT_EQ(reduce(Domain{3000}, sum,
+                   [=](Index i) {
+                     const auto at = static_cast<Index>(mix(i, 1) % kSize);
+                     return Index{line(at) != 3 * at};
+                   }),
+            0);
+}
+
 TEST(Serial, AReductionAlongAxesKeepsTheOrderOfItsDomain) {
   const Domain domain = Domain{3, 70, 5}.distributed(Distribution::block_cyclic, {2, 16, 2});
   const auto totals = fresh<Index>("totals", Domain{3, 5});

@@ -284,6 +284,20 @@ TEST(Steps, WithinAnotherDropTheirRoundedIncrementsToo) {
   EXPECT_EQ(total.get().front(), 0.1 + 0.1 + 0.1);
 }
 
+TEST(Steps, AreNotSkippedIfAnotherArrayHasTakenTheNameOfTheirs) {
+  const auto job = [](const std::string& array) {
+    return step(named("to be kept"), [&] { open<int, 1>(array)(0) += 1; });
+  };
+  tarn::remove("kept output");
+  fresh<int>("output", Domain{4});
+  EXPECT_TRUE(job("output"));
+  tarn::rename("output", "kept output");
+  EXPECT_FALSE(job("kept output"));
+  const auto second = create<int>("output", Domain{4});
+  EXPECT_THAT(error_from([&] { job("output"); }), HasSubstr("has since been renamed"));
+  EXPECT_THAT(second.get(), Each(0));
+}
+
 TEST(Steps, StillDependOnWhatAFailedInnerStepReadOrOverwrote) {
   const Line a = fresh<Index>("a", spread(kSize));
   const Line b = fresh<Index>("b", spread(kSize));

@@ -36,13 +36,12 @@ TEST(Numbers, PassThroughScratchArrays) {
         return gap(scratch, x, y);
       },
       distance);
-  // The forall then runs serially, and is checked. The stencil can't.
+  // Both loops then run serially.
   const auto shared = [](double x, double y) {
     thread_local double scratch[2];
     return gap(scratch, x, y);
   };
-  EXPECT_THAT(error_from([&] { expect_same(shared, distance); }),
-              AllOf(HasSubstr("stencil at"), HasSubstr("thread_local")));
+  expect_same(shared, distance);
 }
 
 // Rotates the wind on some levels, and sums the momentum flux.

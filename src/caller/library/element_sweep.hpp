@@ -1,0 +1,23 @@
+// One sweep of a stencil as an ordinary loop, whose iterations gather their own neighbourhoods.
+#pragma once
+
+#include <vector>
+
+#include "worker/code_address.hpp"
+#include "worker/stencil/plan.hpp"
+
+namespace tarn::library {
+
+struct ElementSweep {
+  worker::CodeAddress by_tiles;
+  stencil_form::Pass pass;
+  std::vector<std::uint64_t> element_sizes;  // Of the pass's arrays.
+  detail::Point4 extents{};
+  std::vector<std::byte> body;
+  TARN_FIELDS(by_tiles, pass, element_sizes, extents, body)
+
+  // For detail::load_element_sweep().
+  std::vector<std::byte> packed() const;
+};
+
+}  // namespace tarn::library
