@@ -45,6 +45,7 @@ class Startup {
       const Duration patience =
           outstanding.verdict.code == Code::kDenied ? kPatienceForRefusal : outstanding.patience;
       if (outstanding.count == 0 || clock.now() - progressed > patience) {
+        if (outstanding.verdict.code == Code::kDenied) return take_back(outstanding.verdict);
         if (!outstanding.verdict.ok()) return outstanding.verdict;
         return started_.size();
       }
@@ -57,7 +58,8 @@ class Startup {
     for (const auto& [id, status] : connection_.ask_each(nodes_, node::GetStatus{})) {
       if (status.ok()) continue;
       ++outstanding.count;
-      outstanding.verdict = no_answer(id, status.status());
+      if (outstanding.verdict.code != Code::kDenied)
+        outstanding.verdict = no_answer(id, status.status());
     }
     return outstanding;
   }
@@ -81,6 +83,8 @@ class Startup {
     }
     for (const auto& [id, status] : state->nodes) {
       // One that is not ours to start may be paused, and the others serve without it.
+      if (status.code() == Code::kDenied)
+        return {SIZE_MAX, kPatience, no_answer(id, status.status())};
       if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
       outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};
     }
@@ -102,6 +106,18 @@ class Startup {
       started_[node] = *child;
     }
     return {};
+  }
+
+  // After other faults the nodes stay, as they may yet catch up, and `tarn recover` needs them.
+  // After a refusal, of this version or of this key, they could only be in the way.
+  Status take_back(const Status& refusal) const {
+    std::vector<NodeId> nodes;
+    nodes.reserve(started_.size());
+    for (const auto& [node, process] : started_) nodes.push_back(node);
+    const Result<std::size_t> stopped = local_.stop(nodes);
+    return stopped.ok()
+               ? refusal
+               : fault(refusal.code, "{}. Also, {}", refusal.message, stopped.status().message);
   }
 
   Status exited(NodeId node, int wait_status) const {

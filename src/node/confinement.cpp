@@ -53,7 +53,7 @@ constexpr std::string_view kAllowedCalls =
     // Descriptors that it has.
     "read readv pread64 preadv preadv2 write writev pwrite64 pwritev pwritev2 lseek close dup dup2 "
     "dup3 pipe pipe2 fstat fstatfs fsync fdatasync sync_file_range ftruncate fallocate fadvise64 "
-    "getdents64 poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait "
+    "flock getdents64 poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait "
     "epoll_pwait eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime "
     "recvfrom recvmsg shutdown getsockopt getsockname getpeername "
     // Paths: these either change nothing, or are governed by Landlock.
@@ -128,7 +128,8 @@ void allow_file_control(Filter& filter) {
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_WRONLY)});
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_RDWR)});
   }
-  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC}) {
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC, F_GETLK,
+                            F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW}) {
     filter.allow("fcntl", {equals(1, command)});
   }
   for (const int request : {FIONBIO, FIONREAD, TCGETS}) filter.allow("ioctl", {equals(1, request)});

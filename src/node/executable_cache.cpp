@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/sha.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 namespace tarn::node {
@@ -12,6 +13,13 @@ Status write_verified(const os::Path& file, const Digest& digest, const Buffer& 
     return fault(Code::kInvalid,
                  "the program's executable doesn't match its digest. Nothing was run; if it was "
                  "being rebuilt, start it again");
+  }
+  if (struct statvfs disk{};
+      ::statvfs(file.parent_path().c_str(), &disk) == 0 && (disk.f_flag & ST_NOEXEC) != 0) {
+    return fault(Code::kIo,
+                 "a node can't run programs, as its folder {} is on a file system that is mounted "
+                 "noexec. Give the node another --dir, or have that one mounted with exec",
+                 file.parent_path().string());
   }
   const auto opened = os::open(file, O_WRONLY | O_CREAT | O_EXCL, 0500);
   const Status written = opened.ok() ? os::write_all(*opened, contents.text()) : opened.status();

@@ -1,12 +1,14 @@
 #include "node/metrics.hpp"
 
-#include <prometheus/collectable.h>
+#include <absl/strings/numbers.h>
+#include <httplib.h>
 #include <prometheus/counter.h>
-#include <prometheus/exposer.h>
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace tarn::node {
 namespace {
@@ -96,11 +98,11 @@ void add_worker(Figures& figures, const WorkerStatus& worker) {
   }
 }
 
-class Source final : public prometheus::Collectable {
+class Source {
  public:
   explicit Source(std::function<Result<NodeStatus>()> status) : status_(std::move(status)) {}
 
-  std::vector<prometheus::MetricFamily> Collect() const override {
+  std::vector<prometheus::MetricFamily> collect() const {
     const Result<NodeStatus> status = status_();
     Figures figures;
     figures.gauge("tarn_serving", "Whether the node has read its disk", status.ok(),
@@ -130,25 +132,42 @@ class Source final : public prometheus::Collectable {
   std::function<Result<NodeStatus>()> status_;
 };
 
-struct Endpoint {
-  std::shared_ptr<Source> source;
-  prometheus::Exposer exposer;
-
-  Endpoint(const std::string& address, std::function<Result<NodeStatus>()> status)
-      : source(std::make_shared<Source>(std::move(status))), exposer(address) {
-    exposer.RegisterCollectable(source);
-  }
-};
+// "HOST:PORT", "[IPV6]:PORT", or a port alone for every IPv4 address.
+bool bind_to(httplib::Server& server, const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  std::string host = colon == std::string::npos ? "0.0.0.0" : address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  int port = 0;
+  // The library's own options would let two nodes share a port.
+  server.set_socket_options([](int socket) {
+    const int on = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  return absl::SimpleAtoi(address.substr(colon + 1), &port) && port >= 0 && port <= UINT16_MAX &&
+         !host.empty() && server.bind_to_port(host, port);
+}
 
 }  // namespace
 
-Result<std::shared_ptr<void>> serve_metrics(const std::string& address,
-                                            std::function<Result<NodeStatus>()> status) {
-  try {
-    return std::shared_ptr<void>(std::make_shared<Endpoint>(address, std::move(status)));
-  } catch (const std::exception&) {
-    return fault(Code::kIo, "cannot serve metrics at {}, which must be a free HOST:PORT", address);
+Status serve_metrics(const std::string& address, std::function<Result<NodeStatus>()> status) {
+  constexpr std::size_t kThreads = 2;
+  const auto server = std::make_shared<httplib::Server>();
+  server->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
+  server->set_keep_alive_max_count(1);
+  server->set_payload_max_length(0);
+  server->Get("/metrics", [source = Source(std::move(status))](const httplib::Request&,
+                                                               httplib::Response& response) {
+    response.set_content(prometheus::TextSerializer().Serialize(source.collect()),
+                         "text/plain; charset=utf-8");
+  });
+  if (!bind_to(*server, address)) {
+    return fault(
+        Code::kIo,
+        "cannot serve metrics at {}, which must be a free HOST:PORT or [IPV6]:PORT of this machine",
+        address);
   }
+  std::thread([server] { server->listen_after_bind(); }).detach();
+  return {};
 }
 
 }  // namespace tarn::node

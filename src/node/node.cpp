@@ -50,7 +50,11 @@ Result<os::Descriptor> claim_pid_file(const os::Path& file) {
   }
   if (::ftruncate(opened->get(), 0) != 0) return os::system_fault(errno, "empty the pid file");
   const Status written = os::write_all(*opened, fmt::format("{}\n", ::getpid()));
-  if (!written.ok()) return written;
+  if (written.code == Code::kNoSpace) {
+    spdlog::warn("{} stays empty, as the disk is full", file.string());  // Its lock still tells.
+  } else if (!written.ok()) {
+    return written;
+  }
   return opened;
 }
 
@@ -176,10 +180,15 @@ class Node {
 
   Status start_supervisor() {
     const os::Path folder = options_.folder / "workers";
-    std::error_code error;
-    std::filesystem::remove_all(folder, error);
-    if (error) return os::system_fault(error.value(), "empty " + folder.string());
     if (Status made = os::make_folder(folder); !made.ok()) return made;
+    // The folder itself stays, as a full disk would have no room for a new one.
+    std::error_code error;
+    std::filesystem::directory_iterator entry(folder, error);
+    while (!error && entry != end(entry)) {
+      std::filesystem::remove_all(*entry, error);
+      if (!error) entry.increment(error);
+    }
+    if (error) return os::system_fault(error.value(), "empty " + folder.string());
     supervisor_.emplace(
         loop_, *transport_, options_.id, folder,
         WorkerOptions{.threads = cluster_.threads,
@@ -204,11 +213,9 @@ class Node {
 
   Status start_metrics() {
     if (options_.metrics.empty()) return {};
-    auto serving = serve_metrics(options_.metrics, [this] {
+    return serve_metrics(options_.metrics, [this] {
       return await<NodeStatus>(loop_, [this](const auto& done) { done(status({})); });
     });
-    if (serving.ok()) metrics_ = std::move(*serving);
-    return serving.status();
   }
 
   Result<NodeStatus> status(const net::Caller& caller) {
@@ -243,7 +250,6 @@ class Node {
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
   std::optional<health::Service> health_;
-  std::shared_ptr<void> metrics_;
   bool serving_ = false;
   Status failure_;
 };

@@ -20,8 +20,6 @@ constexpr std::size_t kMaxEndings = 1024;
 constexpr std::size_t kMaxLabelBytes = 100;
 constexpr std::size_t kMaxActivityBytes = 4000;
 constexpr std::uint64_t kExecutableCacheBytes = std::uint64_t{512} << 20;
-// A worker fills its allowance with data. Its code, stacks and buffers come on top.
-constexpr std::uint64_t kMemoryMarginBytes = std::uint64_t{256} << 20;
 
 bool may_control(const net::Caller& caller, const net::Caller& owner) {
   return caller.user.empty() || caller.user == owner.user;
@@ -216,6 +214,7 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
     return end(worker, started.status());
   }
   worker->pid = started->pid;
+  worker->scratch = scratch;
   worker->executable = std::move(executable);
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
@@ -243,15 +242,30 @@ void Supervisor::tick() {
     if (options_.memory_bytes != 0) worker->memory.resident = os::private_memory(worker->pid);
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
-    } else if (options_.memory_bytes != 0 && !is_trusted(*worker) &&
-               worker->memory.resident > options_.memory_bytes + kMemoryMarginBytes) {
-      end(worker, no_worker(*worker, fmt::format("was killed for using more than {} MiB of memory",
-                                                 options_.memory_bytes >> 20)));
+    } else {
+      enforce_limits(worker);
     }
   }
   share_memory();
   ticking_ = false;
   schedule_tick();
+}
+
+void Supervisor::enforce_limits(const WorkerHandle& worker) {
+  if (std::exchange(worker->is_being_measured, true)) return;
+  const auto use = std::make_shared<WorkerUse>();
+  loop_.offload(
+      [use, pid = worker->pid, scratch = worker->scratch] { *use = measure_worker(pid, scratch); },
+      [this, worker, use] {
+        worker->is_being_measured = false;
+        if (!is_current(worker)) return;
+        const auto excess =
+            excess_of(*use, std::exchange(worker->use, *use), options_, is_trusted(*worker));
+        if (!excess) return;
+        const Status reason = no_worker(*worker, *excess);
+        spdlog::warn("{}", reason.message);
+        end(worker, reason);
+      });
 }
 
 // Load can delay an answer for any time, but leaves the worker waiting for a core.

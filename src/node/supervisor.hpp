@@ -12,6 +12,7 @@
 #include "node/executable_cache.hpp"
 #include "node/memory_shares.hpp"
 #include "node/worker_launcher.hpp"
+#include "node/worker_limits.hpp"
 
 namespace tarn::node {
 
@@ -42,6 +43,9 @@ class Supervisor {
     pid_t pid = 0;  // 0 unless the process exists.
     int silent_ticks = 0;
     MemoryUse memory;
+    os::Path scratch;
+    WorkerUse use;
+    bool is_being_measured = false;
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
 
@@ -67,6 +71,7 @@ class Supervisor {
   void process_ended(const WorkerHandle& worker, const Ending& ending);
   void tick();
   void ping(const WorkerHandle& worker);
+  void enforce_limits(const WorkerHandle& worker);
   void schedule_tick();
   void share_memory();
 

@@ -13,8 +13,8 @@ struct WorkerOptions {
   std::uint32_t threads = 1;
   std::uint64_t memory_bytes = 0;  // For the node and all its workers, or 0 for no limit.
   std::uint64_t disk_bytes = 0;
-  // The operator is the only user. Their workers may read any file that is not hidden, have no hard
-  // limit on memory, and run unconfined if the kernel can't confine them.
+  // The operator is the only user. Their workers may read any file that is not hidden, have a
+  // looser limit on memory, and run unconfined if the kernel can't confine them.
   bool one_user = false;
   os::Path prefix;                 // Has bin/tarn-confine, bin/tarn-worker and lib/libtarn.so.
   std::vector<os::Path> readable;  // Beyond the system's programs and libraries.

@@ -127,6 +127,19 @@ TEST(UpTest, NeverStartsANodeOnOtherData) {
               fails_saying("no cluster.toml"));
 }
 
+TEST(UpTest, StopsWhatItStartedIfItIsRefused) {
+  const LocalCluster cluster;
+  const LocalCluster other;
+  const pid_t kept = cluster.pid(0);
+  cluster.kill(1);
+  cluster.kill(2);
+  fs::copy_file(other.folder() / "client.key", cluster.folder() / "client.key",
+                fs::copy_options::overwrite_existing);
+  EXPECT_THAT(tarn({"up", "--dir", cluster.folder()}), fails_saying("refused"));
+  EXPECT_TRUE(is_running(kept));
+  EXPECT_THAT(tarn({"down", "--dir", cluster.folder()}).out, ::testing::HasSubstr("Stopped 1 "));
+}
+
 TEST(UpTest, RefusesAnEditedListOfNodes) {
   const LocalCluster cluster(4);
   ASSERT_THAT(tarn({"down", "--dir", cluster.folder()}), succeeds());

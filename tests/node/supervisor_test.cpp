@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
+#include <sys/resource.h>
 #include <thread>
 
 #include "node/admin_protocol.hpp"
@@ -138,13 +138,22 @@ TEST_F(SupervisorTest, KeepsUsersFromEachOthersWorkers) {
   EXPECT_EQ(alice.probe("thread"), "ok");
 }
 
-TEST(SupervisorLimitTest, KillsAUsersWorkerThatTakesTooMuchMemory) {
-  const LocalCluster cluster(3, {"--memory", "16M"});
-  Program alice(cluster, "alice");
-  ASSERT_EQ(alice.start().message, "");
-  alice.probe("hold", "300");
-  ASSERT_TRUE(eventually([&] { return !alice.keep().ok(); }));
-  EXPECT_THAT(alice.keep().message, HasSubstr("more than 16 MiB"));
+TEST(SupervisorLimitTest, KillsAWorkerThatTakesTooMuch) {
+  const LocalCluster cluster(3, {"--memory", "16M", "--disk", "16M", "--threads", "1"});
+  const std::string threads = std::to_string(300 + std::thread::hardware_concurrency());
+  for (const auto& [user, action, argument, message] : std::vector<std::array<std::string, 4>>{
+           {"alice", "hold", "300", "more than 16 MiB of memory"},
+           {"alice", "share", "300", "more than 16 MiB of memory"},
+           {"alice", "large-file", "table", "more than 16 MiB of temporary files"},
+           {"", "large-file", "", "more than 16 MiB of temporary files"},
+           {"", "share", "1100", "more than 16 MiB of memory"},
+           {"", "hold-threads", threads, " threads"}}) {
+    Program program(cluster, user);
+    ASSERT_EQ(program.start().message, "");
+    program.probe(action, argument);
+    ASSERT_TRUE(eventually([&] { return !program.keep().ok(); })) << action;
+    EXPECT_THAT(program.keep().message, HasSubstr(message));
+  }
 }
 
 }  // namespace

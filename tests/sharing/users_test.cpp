@@ -73,6 +73,10 @@ TEST_F(TwoUsers, ABodyThatTakesTooMuchMemoryFailsItsLoop) {
   EXPECT_EQ(run(tenant(ann, "sum", "a")).out, kSum);
 }
 
+TEST_F(TwoUsers, AProgramThatIsOutOfDescriptorsIsToldSo) {
+  EXPECT_THAT(run(tenant(ann, "crowded", "a")), fails_saying("run out of file descriptors"));
+}
+
 TEST_F(TwoUsers, CancellingFailsTheLoopAndSavesNothing) {
   Process program(tenant(ann, "hang", "a"));
   ASSERT_TRUE(runs_a_loop());

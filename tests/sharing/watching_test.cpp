@@ -26,8 +26,8 @@ std::string free_port() {
   return std::to_string(acceptor.local_endpoint().port());
 }
 
-std::string scrape(const std::string& port) {
-  tcp::iostream stream("127.0.0.1", port);
+std::string scrape(const std::string& port, const std::string& host = "127.0.0.1") {
+  tcp::iostream stream(host, port);
   stream << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
   return {std::istreambuf_iterator<char>(stream), {}};
 }
@@ -62,6 +62,26 @@ TEST_F(TwoUsers, MetricsEscapeAProgramsName) {
   const Process program(command);
   EXPECT_TRUE(
       eventually_shows(metrics, HasSubstr(R"(tarn_worker_memory_bytes{name="a\"b\\c d%FF",)")));
+}
+
+TEST(Metrics, AreServedOverIpv6AndOnNoSharedPort) {
+  asio::io_context context;
+  tcp::acceptor trial(context);
+  std::error_code error;
+  if (trial.open(tcp::v6(), error) || trial.bind({asio::ip::address_v6::loopback(), 0}, error))
+    GTEST_SKIP() << "this machine has no IPv6";
+  const std::string port = std::to_string(trial.local_endpoint().port());
+  trial.close();
+  const LocalCluster cluster;
+  const auto node = [&](int id, const std::string& address) {
+    cluster.kill(id);
+    return cluster.command({built("tarn"), "node", "--id", std::to_string(id), "--dir",
+                            cluster.node_folder(id), "--metrics", address});
+  };
+  const Process first(node(0, "[::1]:" + port));
+  EXPECT_TRUE(eventually_shows([&] { return scrape(port, "::1"); }, HasSubstr("\ntarn_serving")));
+  EXPECT_THAT(run(node(1, "[::1]:" + port)), fails_saying("cannot serve metrics"));
+  EXPECT_THAT(run(node(2, "[::1]")), fails_saying("cannot serve metrics"));
 }
 
 TEST_F(TwoUsers, ALongLoopShowsProgressOnlyOnATerminal) {

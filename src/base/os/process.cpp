@@ -155,6 +155,23 @@ bool is_runnable(pid_t process) {
   return false;
 }
 
+Status check_spare_descriptors() {
+  constexpr std::size_t kFew = 8;
+  std::array<Descriptor, kFew> spare;
+  for (Descriptor& descriptor : spare) {
+    descriptor = Descriptor(::open("/", O_PATH | O_CLOEXEC));
+    if (descriptor || errno != EMFILE) continue;
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    return fault(
+        Code::kLimit,
+        "this program has run out of file descriptors, of which it may have {}. Close some "
+        "of its open files, or raise the limit with `ulimit -n`",
+        limit.rlim_cur);
+  }
+  return {};
+}
+
 void allow_many_files() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);

@@ -54,6 +54,9 @@ double processor_seconds(pid_t process);
 // Whether any of its threads is running, or waiting for a core.
 bool is_runnable(pid_t process);
 
+// kLimit, with advice, unless this process can open a few more files or sockets.
+Status check_spare_descriptors();
+
 // Raises the limit on open files as far as it goes.
 void allow_many_files();
 

@@ -7,6 +7,7 @@
 
 #include <cstdlib>
 
+#include "base/os/process.hpp"
 #include "base/version/version.hpp"
 #include "caller/library/report.hpp"
 #include "tarn/error.hpp"
@@ -48,12 +49,21 @@ Result<std::filesystem::path> start_own_cluster() {
                command);
 }
 
+// The first time that netcdf-c opens a path, it asks for $HOME and the working folder, which a body
+// may not. It needs them only to reach servers and relative paths, which a worker can't.
+void start_netcdf_if_linked() {
+  const auto open =
+      reinterpret_cast<int (*)(const char*, int, int*)>(dlsym(RTLD_DEFAULT, "nc_open"));
+  if (int never_opened = 0; open != nullptr) open("/dev/null", 0, &never_opened);
+}
+
 // It is never destroyed, because other threads may use it until the process ends.
 loops::Program* connect() {
   constexpr std::string_view kWhat = "connecting to the cluster";
   if (!variable(node::kWorkerVariable).empty())
     throw Error(
         "Tarn can't be used before main, because workers run a program's static initialisers too");
+  if (Status spare = os::check_spare_descriptors(); !spare.ok()) raise(kWhat, spare);
   // The loop's thread may be opening a connection while the process exits.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
@@ -88,6 +98,7 @@ void check_version(const char* built_with) {
 void before_main(const char* built_with) {
   check_version(built_with);
   globals::mark_start();
+  if (!variable(node::kWorkerVariable).empty()) start_netcdf_if_linked();
   worker::serve_if_worker();
   has_own_executable = true;
 }
@@ -129,7 +140,12 @@ ambient::Settings capture_settings() {
 }
 
 void raise(std::string_view what, const Status& status) {
-  const std::string message = fmt::format("{} failed: {}", what, status.message);
+  // To a program that can open no socket, every node seems to be down.
+  const bool may_be_local = status.code == Code::kUnreachable || status.code == Code::kNoMajority ||
+                            status.code == Code::kIo || status.code == Code::kOutcomeUnknown;
+  const Status spare = may_be_local ? os::check_spare_descriptors() : Status{};
+  std::string message = fmt::format("{} failed: {}", what, (spare.ok() ? status : spare).message);
+  if (!spare.ok() && status.code == Code::kOutcomeUnknown) message += ". So " + status.message;
   if (status.code == Code::kOutcomeUnknown) throw OutcomeUnknown(message, store::call_in(status));
   if (status.code == Code::kConflict) throw Conflict(message);
   throw Error(message);

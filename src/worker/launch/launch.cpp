@@ -34,6 +34,7 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
 }
 
 Launch::~Launch() {
+  if (forecast_) forecast_->end();
   if (state_ != nullptr) kernel_->unload(state_);
 }
 
@@ -68,10 +69,25 @@ void Launch::begin() {
     });
   });
   pager_.watch_shortages(on_shortage_);
+  forecast_writes();
   const auto* loop = std::get_if<Loop>(&message_.kind);
   if (loop == nullptr || !loop->stencil) return;
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();
+}
+
+void Launch::forecast_writes() {
+  if (progress()) {
+    double bytes = 0;
+    for (Slot slot = 0; slot < message_.slots; ++slot) {
+      if (const workspace::OpenArray* open = workspace_->array(slot))
+        bytes += static_cast<double>(open->layout.block_count()) *
+                 static_cast<double>(open->shape.bytes());
+    }
+    forecast_ = std::make_shared<workspace::SpillForecast>([this] { return pieces_->progress(); },
+                                                           message_.nodes.size(), bytes);
+  }
+  pager_.heed(forecast_);
 }
 
 const workspace::Home* Launch::home_of(const BlockKey& key) {

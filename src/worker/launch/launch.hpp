@@ -170,6 +170,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
  private:
   void send(Peers::Call call);
+  void forecast_writes();
   std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
   Result<Buffer> await_copy(const workspace::BlockKey& key);
   const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
@@ -194,6 +195,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<PinnedBlocks> pinned_;  // By seat.
   std::shared_ptr<Task> on_shortage_;
+  std::shared_ptr<workspace::SpillForecast> forecast_;
   Exchange exchange_{*this};
   // Copies are loose pages, as they can be fetched again.
   using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;

@@ -44,6 +44,8 @@ class Pager {
   // disk does. Not for the loop's thread.
   Status make_room(std::size_t bytes);
 
+  void heed(std::shared_ptr<SpillForecast> forecast) { spill_.heed(std::move(forecast)); }
+
   std::size_t allowance() const { return allowance_; }
   void set_allowance(std::size_t bytes);
   // Whether anything has had to leave memory, or soon will.

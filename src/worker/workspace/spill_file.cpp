@@ -114,6 +114,11 @@ void SpillFile::erase(const Entry& entry) {
   --entries_;
 }
 
+void SpillFile::heed(std::shared_ptr<SpillForecast> forecast) {
+  const std::lock_guard lock(mutex_);
+  forecast_ = std::move(forecast);
+}
+
 void SpillFile::shrink() {
   const std::lock_guard growing(growing_);
   {
@@ -128,9 +133,10 @@ Result<Extent> SpillFile::take(std::uint64_t size) {
   std::unique_lock lock(mutex_);
   const Extent extent = space_.take(size);
   ++entries_;
+  const std::shared_ptr<SpillForecast> forecast = forecast_;
   lock.unlock();
   Status status = file_ ? Status{} : open();
-  if (status.ok() && extent.end() > file_bytes_) status = grow_to(extent.end());
+  if (status.ok() && extent.end() > file_bytes_) status = grow_to(extent.end(), forecast.get());
   if (status.ok()) return extent;
   erase({extent});
   return status;
@@ -147,9 +153,11 @@ Status SpillFile::open() {
   return {};
 }
 
-Status SpillFile::grow_to(std::uint64_t size) {
-  if (most_bytes_ != 0 && size > most_bytes_)
-    return no_space(fmt::format("of which --disk allows {} MiB", most_bytes_ >> 20));
+Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
+  const auto limit = [&] {
+    return fmt::format("of which --disk allows {} MiB", most_bytes_ >> 20);
+  };
+  if (most_bytes_ != 0 && size > most_bytes_) return no_space(limit());
   size = std::max(size, file_bytes_ + kGrowthBytes);
   if (most_bytes_ != 0) size = std::min(size, most_bytes_);
   struct statfs disk {};
@@ -157,6 +165,10 @@ Status SpillFile::grow_to(std::uint64_t size) {
   const std::uint64_t reserved = std::min(disk.f_blocks * disk.f_bsize / 20, kMostReservedBytes);
   if (disk.f_bavail * disk.f_bsize < reserved + size - file_bytes_)
     return no_space("which is nearly full");
+  std::uint64_t room = disk.f_bavail * disk.f_bsize + file_bytes_ - reserved;
+  if (most_bytes_ != 0) room = std::min(room, most_bytes_);
+  if (const auto sizes = forecast != nullptr ? forecast->objection(size, room) : std::nullopt)
+    return no_space(fmt::format("{}. {}", room == most_bytes_ ? limit() : "by far", *sizes));
   while (::fallocate(file_.get(), 0, static_cast<off_t>(file_bytes_),
                      static_cast<off_t>(size - file_bytes_)) < 0 &&
          errno != EOPNOTSUPP) {

@@ -7,6 +7,7 @@
 #include "base/os/file.hpp"
 #include "base/scheduler.hpp"
 #include "store/storage/free_space.hpp"
+#include "worker/workspace/spill_forecast.hpp"
 
 namespace tarn::workspace {
 
@@ -29,6 +30,8 @@ class SpillFile {
   // `bytes` has the entry's size. Fails if they have changed.
   Status read(const Entry& entry, std::span<std::byte> bytes);
   void erase(const Entry& entry);
+  // It grows only while the newest loop's forecast allows.
+  void heed(std::shared_ptr<SpillForecast> forecast);
   // Gives its space back to the file system, if it holds nothing.
   void shrink();
   // For how long the disk has lately been busy for each byte, or 0 before it has moved any.
@@ -42,7 +45,7 @@ class SpillFile {
   Result<Extent> take(std::uint64_t size);
   // These need `growing_`.
   Status open();
-  Status grow_to(std::uint64_t size);
+  Status grow_to(std::uint64_t size, SpillForecast* forecast);
 
   const os::Path folder_;
   const std::uint64_t most_bytes_;
@@ -51,6 +54,7 @@ class SpillFile {
   std::uint64_t file_bytes_ = 0;
   std::mutex mutex_;
   storage::FreeSpace space_;
+  std::shared_ptr<SpillForecast> forecast_;
   std::uint64_t entries_ = 0;
   int transfers_running_ = 0;
   Time last_noted_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -41,6 +42,27 @@ std::string hold_mebibytes(Text count) {
   return "ok";
 }
 
+std::string share_mebibytes(Text count) {
+  const std::size_t size = std::stoul(count) << 20;
+  return verdict(::mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0) != MAP_FAILED);
+}
+
+std::string hold_threads(Text count) {
+  for (int left = std::stoi(count); left > 0; --left) std::thread(::pause).detach();
+  return "ok";
+}
+
+// With no name, it has none.
+std::string keep_a_large_file(Text name) {
+  auto file =
+      name.empty() ? os::open(".", O_TMPFILE | O_WRONLY) : os::open(name, O_WRONLY | O_CREAT);
+  const bool written =
+      file.ok() && os::write_all(*file, std::string(std::size_t{100} << 20, 'x')).ok();
+  if (written && name.empty()) file->release();
+  return verdict(written);
+}
+
 std::string list_variables(Text) {
   std::string names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
@@ -72,6 +94,9 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"process", start_process},
       {"thread", start_thread},
       {"hold", hold_mebibytes},
+      {"share", share_mebibytes},
+      {"hold-threads", hold_threads},
+      {"large-file", keep_a_large_file},
       {"variables", list_variables},
       {"die", die}};
   return actions.at(probe.action)(probe.argument);

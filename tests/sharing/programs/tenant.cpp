@@ -1,4 +1,5 @@
 // A user's program for the tests of a shared cluster: `tenant VERB ARRAY`.
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -55,8 +56,41 @@ void poll(const Numbers& array) {
   }
 }
 
+void lock(const Numbers& array) {
+  tarn::step(tarn::exclusive(array), [&] { std::printf("%ld\n", Index{array(0)}); });
+}
+
+void litter(const Numbers& array) {
+  tarn::on(array(0), [] {
+    std::FILE* file = std::fopen("litter", "w");
+    const std::vector<char> bytes(kSize, 'x');
+    while (true) {
+      std::fwrite(bytes.data(), 1, bytes.size(), file);
+      ::usleep(300);
+    }
+  });
+}
+
+// 80 TB, of which it writes one row or all.
+void fill_vast(const std::string& name, bool all) {
+  const auto vast = tarn::create<double>(name, tarn::Domain(100'000, 10'000, 10'000));
+  tarn::forall(all ? vast.domain() : tarn::Domain(1, 1, 10'000), [=](Index t, Index y, Index x) {
+    vast(t, y, x) = static_cast<double>(t + x) + 0.37 * static_cast<double>(y);
+  });
+}
+
+void use_up_descriptors() {
+  const rlimit few{64, 64};
+  ::setrlimit(RLIMIT_NOFILE, &few);
+  int last = -1;
+  for (int next = 0; next >= 0; next = ::dup(0)) last = next;
+  ::close(last);
+}
+
 void act(const std::string& verb, const std::string& name) {
   if (verb == "create") return fill(tarn::create<Index>(name, tarn::Domain{kSize}));
+  if (verb == "vast" || verb == "sparse") return fill_vast(name, verb == "vast");
+  if (verb == "crowded") use_up_descriptors();
   if (verb == "publish") return tarn::share(name, tarn::kEverybody, tarn::Right::read);
   if (verb == "remove") return static_cast<void>(tarn::remove(name));
   if (verb == "list") {
@@ -64,9 +98,11 @@ void act(const std::string& verb, const std::string& name) {
     return;
   }
   const std::map<std::string, std::function<void(const Numbers&)>> verbs{
-      {"fill", fill}, {"sum", sum},     {"sum-forever", sum_forever},
-      {"hang", hang}, {"hoard", hoard}, {"poll", poll}};
-  verbs.at(verb)(tarn::open<Index, 1>(name));
+      {"fill", fill}, {"sum", sum},      {"sum-forever", sum_forever},
+      {"hang", hang}, {"hoard", hoard},  {"poll", poll},
+      {"lock", lock}, {"litter", litter}};
+  const Numbers array = tarn::open<Index, 1>(name);
+  verbs.at(verb)(array);
 }
 
 }  // namespace

@@ -1,0 +1,102 @@
+#include "node/worker_limits.hpp"
+
+#include <sys/stat.h>
+
+#include <fstream>
+#include <map>
+#include <sstream>
+#include <thread>
+
+namespace tarn::node {
+namespace {
+
+constexpr std::uint64_t kMiB = std::uint64_t{1} << 20;
+// A worker fills its allowance with data. Its code, stacks and buffers come on top.
+constexpr std::uint64_t kMemoryMarginBytes = 256 * kMiB;
+// With one user nobody else is harmed, so this only keeps a runaway from taking the machine down.
+constexpr std::uint64_t kTrustedMarginBytes = 1024 * kMiB;
+// Unsaved writes may take all of --disk.
+constexpr std::uint64_t kFileMarginBytes = 64 * kMiB;
+// Half of what unsaved writes leave free, so that those are refused before this is reached.
+constexpr std::uint64_t kMostReservedBytes = 2048 * kMiB;
+constexpr std::uint64_t kReservedShare = 40;
+constexpr std::uint64_t kSpareThreads = 256;
+constexpr std::uint64_t kBytesPerStatBlock = 512;
+
+void read_status(pid_t worker, WorkerUse& use) {
+  std::ifstream status(fmt::format("/proc/{}/status", worker));
+  for (std::string line; std::getline(status, line);) {
+    std::string key;
+    std::uint64_t value = 0;
+    std::istringstream(line) >> key >> value;
+    if (key == "RssAnon:" || key == "RssShmem:" || key == "VmSwap:")
+      use.memory_bytes += value << 10;
+    if (key == "Threads:") use.threads = value;
+  }
+}
+
+std::uint64_t file_bytes_of(pid_t worker, const os::Path& scratch) {
+  std::map<ino_t, std::uint64_t> sizes;
+  struct stat file {};
+  std::error_code error;
+  // The link to a file that has lost its name still shows where it was.
+  std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", worker), error);
+  for (; open != end(open); open.increment(error)) {
+    std::error_code closed;
+    if (std::filesystem::read_symlink(*open, closed).native().starts_with(scratch.native() + '/') &&
+        ::stat(open->path().c_str(), &file) == 0)
+      sizes[file.st_ino] = file.st_blocks;
+  }
+  std::filesystem::recursive_directory_iterator entry(
+      scratch, std::filesystem::directory_options::skip_permission_denied, error);
+  for (; entry != end(entry); entry.increment(error))
+    if (::lstat(entry->path().c_str(), &file) == 0) sizes[file.st_ino] = file.st_blocks;
+  std::uint64_t blocks = 0;
+  for (const auto& [inode, size] : sizes) blocks += size;
+  return blocks * kBytesPerStatBlock;
+}
+
+}  // namespace
+
+WorkerUse measure_worker(pid_t worker, const os::Path& scratch) {
+  WorkerUse use;
+  read_status(worker, use);
+  std::error_code error;
+  const os::Path folder = std::filesystem::canonical(scratch, error);
+  if (error) return use;
+  use.file_bytes = file_bytes_of(worker, folder);
+  if (const auto space = std::filesystem::space(folder, error); !error) {
+    use.disk_bytes = space.capacity;
+    use.free_bytes = space.available;
+  }
+  return use;
+}
+
+std::optional<std::string> excess_of(const WorkerUse& use, const WorkerUse& before,
+                                     const WorkerOptions& options, bool trusted) {
+  const std::uint64_t margin =
+      trusted ? options.memory_bytes + kTrustedMarginBytes : kMemoryMarginBytes;
+  if (options.memory_bytes != 0 && use.memory_bytes > options.memory_bytes + margin) {
+    return fmt::format(
+        "was killed for using more than {} MiB of memory, the node's --memory: it had {} MiB",
+        options.memory_bytes / kMiB, use.memory_bytes / kMiB);
+  }
+  // Each thread of bodies may call a library that starts one for each core.
+  static const std::uint64_t kCores = std::thread::hardware_concurrency();
+  const std::uint64_t most_threads = kSpareThreads + options.threads * (kCores + 4);
+  if (use.threads > most_threads)
+    return fmt::format("was killed for having more than {} threads", most_threads);
+  if (options.disk_bytes != 0 && use.file_bytes > options.disk_bytes + kFileMarginBytes) {
+    return fmt::format(
+        "was killed for keeping more than {} MiB of temporary files, the node's --disk",
+        options.disk_bytes / kMiB);
+  }
+  if (use.free_bytes < std::min(use.disk_bytes / kReservedShare, kMostReservedBytes) &&
+      use.file_bytes > before.file_bytes + kMiB) {
+    return fmt::format("was killed for filling the node's disk with {} MiB of temporary files",
+                       use.file_bytes / kMiB);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tarn::node
