@@ -57,3 +57,20 @@ whole test suite.
 
 - Routes take no account of speed, so beyond 64 nodes a slow link holds up all that it relays.
 - Messages have no price. At 200 nodes batches hold ten calls, and the model's times vary threefold from run to run.
+
+## Plans from a census
+
+The rule above prices one call at a time, at about 30 ns, from what one thread has seen. Light iterations went round it,
+by a plan that every worker made from the same sample. That plan could use nothing that was measured, as all had to agree,
+so a slow link or processor changed nothing, and stealing was needed afterwards.
+
+Now the caller plans, from a census that comes up the launch tree. We had ruled this out for its round trip, and for central
+state that grows with the blocks. But workers go on scouting during the round trip, and the forecast is at most 65,536
+samples or 256 a node, whatever the array's size.
+
+The planner bisects on the time at which all workers could finish, and tries each level greedily. A node finishes when its
+processors and its link both have, so a copy is worth more on a slow link if it relieves the owner's, and less if not.
+Measurements of like nodes differ by up to half, so a node's own figure is used only when it is over 1.5 times the median.
+
+The rule for single calls remains for iterations that can't be abandoned, for a second `on`, and for loops of under 1,024
+iterations a worker, where the waves would cost more than they save.

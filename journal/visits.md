@@ -1,5 +1,7 @@
 # Sending iterations to their data
 
+The design below has been replaced by [one exchange](exchange.md). Its findings on traced calls still hold.
+
 ## The problem
 
 With [abandoning and replaying](batching.md), a lookup of the nightly ran the start of its body three times and made

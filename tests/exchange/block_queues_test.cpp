@@ -17,7 +17,7 @@ using ::testing::ElementsAre;
 class Queues : public ::testing::Test {
  protected:
   static constexpr std::size_t kAllowance = 2 << 20;
-  static constexpr std::uint64_t kBlocks = 300;
+  static constexpr std::uint64_t kBlocks = 24;
 
   void add_for(std::initializer_list<std::uint32_t> blocks, RecordType type = kReads) {
     RecordSorter sorter(type, blocks.size());
@@ -43,7 +43,7 @@ TEST_F(Queues, HoldFourTimesTheAllowanceAndGiveEachRecordOnce) {
   Contents given;
   Contents found;
   const auto take_one = [&] {
-    std::optional<Slice> slice = queues.take(1 + random() % 3000);
+    std::optional<Slice> slice = queues.take(1 + random() % 8000);
     if (!slice || !slice->hold().ok()) return false;
     for (const Buffer& run : slice->loose)
       note(found, slice->key.type, slice->key.block, run.bytes());
@@ -61,7 +61,7 @@ TEST_F(Queues, HoldFourTimesTheAllowanceAndGiveEachRecordOnce) {
     queues.add(batch_of(sorter, kBlocks), false);
     ASSERT_TRUE(queues.pack(kMostLoose).ok());
     EXPECT_LE(queues.loose_bytes(), kMostLoose);
-    if (random() % 4 == 0) take_one();
+    if (random() % 32 == 0) take_one();
   }
   EXPECT_LE(workspace::block_bytes_in_use(), 2 * kAllowance);
   while (take_one()) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <regex>
 #include <thread>
 
 #include "support/local_cluster.hpp"
@@ -79,6 +80,45 @@ TEST(Nightly, OutlivesANode) {
   cluster.kill(1);
   EXPECT_NE(program.out(), lines) << "the run ended before the node did";
   expect_lines(program.wait(), lines);
+}
+
+// Each node's share of the field is over three times its memory.
+constexpr Size kBeyondMemory{"beyond", 4, 1024, 1600, 1, 2, 3};
+const std::vector<std::string> kSmallMemory{"--memory", "32M", "--threads", "2"};
+
+// How often the loop that counts the hits, which is the lookups', went over the disks.
+int sweeps_of_lookups(const std::string& report) {
+  std::smatch match;
+  const std::string rest = report.substr(report.find("nightly/hits"));
+  return std::regex_search(rest, match, std::regex("(\\d+) sweeps")) ? std::stoi(match[1]) : -1;
+}
+
+// One sweep for each of a lookup's two reads, and one for its write.
+TEST(Nightly, LooksUpDataOnDiskInThreeSweeps) {
+  const LocalCluster cluster(kBeyondMemory.nodes, kSmallMemory);
+  Command command = nightly(cluster, kBeyondMemory);
+  command.environment["TARN_REPORT"] = "1";
+  const Outcome outcome = run(command);
+  EXPECT_EQ(outcome.out, reference_lines(kBeyondMemory)) << outcome;
+  EXPECT_EQ(sweeps_of_lookups(outcome.err), 3) << outcome;
+}
+
+// The lines include a checksum of the hits, which shows any that counted twice.
+TEST(Nightly, OutlivesANodeInTheMiddleOfLookupsThatHaveSpilled) {
+  const LocalCluster cluster(kBeyondMemory.nodes, kSmallMemory);
+  Command command = nightly(cluster, kBeyondMemory);
+  command.environment["TARN_REPORT"] = "2";
+  Process program(command);
+  for (int tries = 0; tries < 60'000 && program.err().find("stencil at") == std::string::npos;
+       ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  cluster.kill(1);
+  const std::string by_then = program.err();
+  EXPECT_THAT(by_then.substr(by_then.find("stencil at")), ::testing::Not(HasSubstr("forall at")))
+      << "the lookups ended before the node did";
+  const Outcome outcome = program.wait();
+  EXPECT_EQ(outcome.out, reference_lines(kBeyondMemory)) << outcome;
 }
 
 TEST(Nightly, ResumesAfterItsCallerIsKilled) {

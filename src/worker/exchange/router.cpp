@@ -6,7 +6,7 @@
 namespace tarn::exchange {
 namespace {
 
-constexpr std::size_t kBundleBytes = std::size_t{256} << 10;
+constexpr std::size_t kBundleBytes = std::size_t{512} << 10;
 constexpr std::size_t kParcelOverheadBytes = 16;
 
 std::size_t size_of(const Parcel& parcel) { return parcel.bytes.size() + kParcelOverheadBytes; }

@@ -157,6 +157,7 @@ bool Scout::scout() {
     if (is_futile) back_off(target_.slot);
     stop_scouting();
     thread_.record_outbox().send_all();
+    exchange.flush();
   } else {
     list(false, kPieceIterations);
   }

@@ -39,6 +39,7 @@ bool ThreadScheduler::advance() {
   // else's.
   const bool served = served_calls_.start_some();
   if (start_tile() || start_work() || served) return true;
+  if (!scout_.is_active() || !launch_->exchange().has_credit()) launch_->exchange().flush();
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
   return calls_.send_all() || lanes_.run_all() || sent || rest_if_done(epoch);
@@ -102,7 +103,8 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
-  if (record_outbox_.send_all() || writes_.send_all()) return true;
+  const bool sent = record_outbox_.send_all();
+  if (writes_.send_all() || sent) return true;
   // Records may have been passed over for want of credit.
   if (sweeper_.advance()) return true;
 

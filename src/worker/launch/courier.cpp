@@ -141,6 +141,7 @@ void Courier::follow(const placement::Plan& plan) {
     if (transfer.from == self) move(transfer);
   for (const placement::Transfer& loan : plan.loans)
     if (loan.from == self) lend(loan);
+  exchange.flush();
 }
 
 void Courier::move(const placement::Transfer& move) {

@@ -17,6 +17,10 @@ constexpr std::size_t kCreditShare = 16;
 constexpr std::size_t kMostLooseBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostCreditBytes = std::size_t{16} << 20;  // For each thread.
 
+// A message costs as much as some 50 KiB in it, mostly for the threads that it wakes.
+constexpr std::size_t kPostedPerNode = std::size_t{192} << 10;
+constexpr std::size_t kMostPostedBytes = std::size_t{8} << 20;
+
 // In blocks. A thread holds its block's neighbours too, and others are being read for it.
 constexpr std::size_t kWindowPerSweeper = 2;
 constexpr std::size_t kBlocksPerSweeper = 12;
@@ -98,21 +102,35 @@ void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome
         return launch_.give_up(status);
 }
 
-// Writes are applied as they arrive, and so wake nobody.
 void Exchange::post(std::vector<Parcel> parcels) {
-  if (parcels.empty()) return;
-  std::size_t bytes = 0;
-  for (const Parcel& parcel : parcels) bytes += parcel.bytes.size();
-  const bool wakes = parcels.front().kind != Parcel::Kind::kWrites;
-  unarrived_bytes_ += bytes;
-  launch_.on_loop([this, parcels = std::move(parcels), bytes, wakes](LaunchLoop& loop) mutable {
-    loop.courier.send(std::move(parcels), [this, &loop, bytes, wakes] {
-      delivered_ += wakes ? 1 : 0;
-      if (unarrived_bytes_.fetch_sub(bytes) >= credit_bytes_ && has_credit())
-        launch_.host().wake_threads();
-      loop.reporter.review();
-    });
-  });
+  std::unique_lock lock(mutex_);
+  for (Parcel& parcel : parcels) {
+    unarrived_bytes_ += parcel.bytes.size();
+    posted_bytes_ += parcel.bytes.size();
+    posted_.push_back(std::move(parcel));
+  }
+  lock.unlock();
+  if (posted_bytes_ >= std::min({kPostedPerNode * launch_.message().nodes.size(), kMostPostedBytes,
+                                 credit_bytes_ / 2}))
+    flush();
+}
+
+// Writes are applied as they arrive, and so wake nobody.
+void Exchange::flush() {
+  if (posted_bytes_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  const std::size_t bytes = posted_bytes_.exchange(0);
+  const bool wakes = std::ranges::any_of(
+      posted_, [](const Parcel& parcel) { return parcel.kind != Parcel::Kind::kWrites; });
+  launch_.on_loop(
+      [this, parcels = std::exchange(posted_, {}), bytes, wakes](LaunchLoop& loop) mutable {
+        loop.courier.send(std::move(parcels), [this, &loop, bytes, wakes] {
+          delivered_ += wakes ? 1 : 0;
+          if (unarrived_bytes_.fetch_sub(bytes) >= credit_bytes_ && has_credit())
+            launch_.host().wake_threads();
+          loop.reporter.review();
+        });
+      });
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {

@@ -31,7 +31,9 @@ class Exchange {
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
   void send(std::vector<workspace::BlockWrites> writes, Outcome& outcome);
+  // Parcels wait until there are enough for large messages, or until flush().
   void post(std::vector<exchange::Parcel> parcels);
+  void flush();
   // Without credit, a thread should start nothing that makes more. It is woken when there is some.
   bool has_credit() const { return unarrived_bytes_ < credit_bytes_; }
   bool has_unarrived() const { return unarrived_bytes_ > 0; }
@@ -81,6 +83,8 @@ class Exchange {
   mutable std::mutex mutex_;
   std::shared_ptr<const exchange::Routes> routes_ = std::make_shared<exchange::Routes>();
   placement::Demands forecast_;
+  std::vector<exchange::Parcel> posted_;
+  std::atomic<std::size_t> posted_bytes_ = 0;
 };
 
 }  // namespace tarn::worker

@@ -72,6 +72,45 @@ TEST_F(ShippedIterations, OwnElementsAndIncrementsArrive) {
                             kIterations, [](Index k) { return k % 3 == 0 && k < 5000 ? 9 : 0; }));
 }
 
+TEST_F(ShippedIterations, PositionsComeFromArraysBeforeAndValuesAfter) {
+  const auto rows = fresh<std::int16_t>("rows", out_.domain());
+  const auto columns = fresh<Index>("columns", Domain{kIterations + 3});
+  forall(out_.domain(), [=](Index k) {
+    rows(k) = static_cast<std::int16_t>(spot(k).y);
+    columns(k + 3) = spot(k).x;
+  });
+  forall(out_.domain(), [=, table = table_, out = out_](Index k) {
+    const Index y = rows(k);
+    const double value = table(y, +columns(k + 3));
+    out(k) = value - rows(k);
+  });
+  EXPECT_EQ(out_.get(), tabulated<double>(kIterations, [](Index k) {
+              return entry(spot(k).y, spot(k).x) - static_cast<double>(spot(k).y);
+            }));
+}
+
+// Some are longer than a record can carry, and each counts its links as it goes.
+TEST_F(ShippedIterations, ChainsCountEachLinkOnce) {
+  const auto links = fresh<Index>("links", Domain{1});
+  const auto length = [](Index k) -> Index { return k % 50 == 0 ? 45 : k % 4; };
+  const auto follow = [=](const auto& read, Index k, const auto& count) {
+    Index at = k;
+    for (Index link = 0; link < length(k); ++link) {
+      count();
+      at += static_cast<Index>(read(spot(at).y, spot(at).x)) + 1;
+    }
+    return at;
+  };
+  forall(out_.domain(), [=, table = table_, out = out_](Index k) {
+    out(k) = static_cast<double>(follow(table, k, [=] { links(0) += 1; }));
+  });
+  Index counted = 0;
+  EXPECT_EQ(out_.get(), tabulated<double>(kIterations, [&](Index k) {
+              return follow(entry, k, [&] { ++counted; });
+            }));
+  EXPECT_EQ(+links(0), counted);
+}
+
 TEST_F(ShippedIterations, AnIterationSeesItsOwnWritesInOrder) {
   const auto last = fresh<Index>("last", Domain{10});
   forall(out_.domain(), [table = table_, out = out_](Index k) { out(k) = static_cast<double>(k); });

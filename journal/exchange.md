@@ -1,0 +1,73 @@
+# One exchange for scattered work
+
+## The problem
+
+With a field four times their memory, 8 machines read it 313 times in one cycle of the nightly run, and 3 nodes with
+four threads read it 115 times where one thread read it 25. The cause was the size of a round of
+[visits](visits.md): an origin kept its pieces open until their results came back, so a round had to fit memory, and
+each round of each thread swept the disk by itself.
+
+The worker also had a mechanism for each case: replays, visits, relief, loans, a carousel, and a plan made from a common
+sample with fixed costs. Positions from arrays fitted none of them.
+
+## The design
+
+Nothing comes back. An iteration's own element travels home as a record, and a reduction's value is folded where the
+iteration ends. So no piece stays open, a queue is only bytes, and bytes can spill. The
+[manual](../docs/internals/exchange.md) has the rest. These were the choices.
+
+| question | taken | passed over, and why |
+|---|---|---|
+| what a queue is for | one block | bins of 16 blocks. They exist to bound the open chunks, but a queue here is a list of slices of the messages that came, and a packing holds all queues in order of block, so an empty or short queue costs nothing |
+| how a record names its values | by their order, each with a 32-bit tag | by address, at 16 bytes a value. Order alone, at 8, would hand a body that reads a clock another element's value |
+| what a second miss carries | all that was read, found by running the iteration once more with empty tables | only the value that it came for. A body with several reads would then go back and forth |
+| how a loop is found to be scattered | its next 64 iterations are left at their first miss, and then run one way or the other | a dry run, which must drop writes and can't be suspended; or counting real misses, which on disk costs a block for each, for each thread |
+| how it ends | counts through the launch tree | an acknowledgement for each iteration, which needs its origin to keep it. The same waves carry the plans and pace the disk |
+| what is counted | deliveries, when they are acknowledged | sends. A send still on its way at one census would look unchanged at the next |
+| credit through relays | acknowledged end to end, with a lane for each number of hops made | hop by hop. In a grid that is not full, steps are not in order of dimension, and lanes can wait in a cycle |
+
+Lending became one more kind of parcel, decided by the same plans, which removed its own requests and timers.
+
+## Passes over the disk
+
+Device reads by the lookups alone, in fields, with the spilled records and writes. Three nodes, one run each.
+
+| | 1 thread | 4 | 16 |
+|---|---|---|---|
+| the release (1,600 MiB, a whole cycle) | 25 | 115 | |
+| one cursor; a record for a block behind it waits for the next sweep (800 MiB, 66 MiB a node) | 2.91 | 3.90 | 4.56 |
+| a trailing window, records sent on after each slice, blocks unpinned after each, and writes in a sweep of their own (1,200 MiB, 100 MiB a node) | 2.18 | 2.37 | 4.66 |
+| only as many threads sweep as have 12 blocks each | | | 4.64, with the peak down from 106 MiB to 90 |
+
+We expected the pager's own order to serve as the window. It does for reads behind the cursor, but a record for the
+very next block sat in its thread's sorter until the sweep had passed, and one late record costs a whole block.
+
+Sixteen threads in 100 MiB are still slow. Their stacks and the allocator's arenas take 28 MiB of a 50 MiB allowance,
+which leaves about 15 blocks for the window, the read-ahead and the packed records together.
+
+## The processors
+
+Our first figures on an idle machine were no better than the release's: lookups took 1.29 to 1.62 s against 1.28 to 1.42
+(medium, 16 cores of an AMD EPYC with AVX2, saves included). The profile had three surprises.
+
+- g++ 12 compiles `std::ranges::copy` from a span of bytes to a pointer as a loop over bytes. It was 1.2 core-seconds
+  of the run, half of it in code that the release had too.
+- Leaving a scouted iteration took three calls, and 15 ns on a busy Zen 5 core. With the common case in one function, it takes 7.
+- Each message costs 40 to 50 µs in a virtual machine, for the threads that it wakes, and parcels averaged 37 KB. They now
+  wait until there are about 192 KiB for each worker, or the thread has nothing else to do.
+
+What is left is the body. It is one chain of nine multiplications and up to five divisions, with a branch that goes each way
+about half the time, and it runs twice. A local copy of the closure, so that its invariants are hoisted, took 9% off in one profile. A
+scouted iteration gains nothing from that, as each one enters the kernel afresh.
+
+## Faults that the change brought to light
+
+| fault | now |
+|---|---|
+| A thread spun for ever if exactly 32 MiB were awaited: one test allowed more iterations at that figure and another didn't | Both use the same comparison |
+| The dense version of a row was left with a jump after `malloc`, which leaked. g++ knows that `malloc` changes no other memory, so the call did not rule the version out | Programs are built without that knowledge, since the runtime's `malloc` counts its calls |
+
+## Lost with it
+
+A reduction with a user's operator must combine its values in order, so its iterations are no longer shipped: they
+are suspended and fetch. Its values could travel as records to the worker that folds their chunk. We have not built that.
