@@ -87,6 +87,14 @@ class Element : detail::mixed_math::Operand {
   }
   bool compare_exchange(T& expected, T desired) && { return exchange(expected, desired); }
 
+  // For the library's own bodies: where the element lies if its block is at hand, or else null. The
+  // rest of the block's row follows it. Any other access may move them.
+  const T* address() const {
+    if (!inside_ || (detail::context.written & bit()) != 0) return nullptr;
+    const std::uintptr_t base = detail::context.tables[slot_][block_];
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    return base == 0 ? nullptr : reinterpret_cast<const T*>(base + place_ * sizeof(T));
+  }
   detail::Slot slot() const { return slot_; }
   const detail::Point4& index() const { return index_; }
 

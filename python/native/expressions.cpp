@@ -58,7 +58,11 @@ void save(const Formula& self, const std::string& name, const Names& dimensions,
   for (const auto& [label_name, parts] : given) {
     const auto& [axes, extents, values, own] = parts;
     labels::Label& label = field.labels[label_name];
-    label.values = values_from(values);
+    if (py::isinstance<py::list>(values)) {
+      label.text = values.cast<labels::Strings>();
+    } else {
+      label.values = values_from(values);
+    }
     label.variable = {label_name, label.values.type, axes, extents, attributes_from(own)};
   }
   run(Effect::kWrites, [=] {

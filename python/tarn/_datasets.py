@@ -111,12 +111,18 @@ def _save(dataset: xr.Dataset, key: Hashable, name: str) -> None:
 
 def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
     values = variable.values
-    if values.dtype.kind not in "iuf":
-        raise TypeError(f"the coordinate {name!r} can't be stored, as it holds {values.dtype}")
+    stored: Any = values.ravel().tolist()
+    if values.dtype.kind in "iuf":
+        stored = _numbers(values)
+    elif not all(isinstance(item, str) for item in stored):
+        raise TypeError(
+            f"the coordinate {name!r} holds neither numbers, times nor text, so it can't be "
+            f"stored. Convert it, or drop it"
+        )
     attributes = dict(variable.attrs)
     if np.isnan(attributes.get("_FillValue", 0)):
         del attributes["_FillValue"]  # xarray gives one to every variable of floats.
-    return list(map(str, variable.dims)), list(values.shape), _numbers(values), _typed(attributes)
+    return list(map(str, variable.dims)), list(values.shape), stored, _typed(attributes)
 
 
 def _numbers(values: Any) -> "_native.Values":

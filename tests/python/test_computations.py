@@ -167,6 +167,8 @@ def test_a_result_is_saved_with_its_coordinates(fields: tuple[Any, Any], tmp_pat
     run(TARN, "export", name, tmp_path / "out.nc")
     xr.testing.assert_identical(xr.load_dataarray(tmp_path / "out.nc"), tarn.load(saved))
     np.testing.assert_equal(saved.attrs, attributes)
+    seasons = [a.groupby("time.season").mean() for a in fields]
+    check(tarn.save(seasons[0], new_name()), seasons[1])
     with pytest.raises(tarn.Error, match="exists"):
         tarn.save(field, name)
     with pytest.raises(ValueError, match="float"):

@@ -83,6 +83,8 @@ struct Kernel {
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
   // Each iteration reads on and on, so few share the wait for a read.
   bool has_long_iterations = false;
+  // A row's first iteration does the work of the rest, so none starts while one is suspended.
+  bool works_by_rows = false;
 
   // For reductions. `fold` makes a partial result of a stretch's values, and `merge` appends one
   // partial result to another. Unless `ordered`, any order gives the same bits.

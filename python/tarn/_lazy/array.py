@@ -158,10 +158,10 @@ class LazyArray(NDArrayOperatorsMixin):
         name = ufunc.__name__
         if dtype.kind == "b":
             name = {"add": "logical_or", "invert": "logical_not"}.get(name, name)
-        result = apply(name, dtype, *inputs)
         if dtype.kind in "iu" and name in ("floor_divide", "remainder", "fmod"):
-            return apply("where", dtype, inputs[1], apply(name, float, *inputs), 0)
-        return result
+            # As in NumPy, an integer that is divided by 0 gives 0.
+            return apply("where", float, inputs[1], apply(name, float, *inputs), 0).astype(dtype)
+        return apply(name, dtype, *inputs)
 
     def __getitem__(self, key: object) -> "LazyArray":
         return self.viewed(*views.indexed(self.shape, key))

@@ -9,7 +9,8 @@ from tarn._lazy.array import LazyArray, apply, implements, lazy, sample_of
 
 @implements(np.where)
 def where(condition: Any, x: Any, y: Any) -> LazyArray:
-    return apply("where", np.result_type(sample_of(x), sample_of(y)), condition, x, y)
+    dtype = np.result_type(sample_of(x), sample_of(y))
+    return apply("where", dtype, condition, lazy(x).astype(dtype), lazy(y).astype(dtype))
 
 
 @implements(np.clip)

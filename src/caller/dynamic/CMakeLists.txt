@@ -6,3 +6,5 @@ target_link_libraries(tarn_dynamic PUBLIC tarn)
 target_link_options(tarn_dynamic PRIVATE LINKER:--no-undefined LINKER:--build-id)
 target_compile_options(tarn_dynamic PRIVATE -O3)
 tarn_runs_on_fibers(tarn_dynamic PRIVATE)
+# A parallel loop has no traps, and reports no flags. Knowing so, g++ vectorises sums that skip NaN.
+set_source_files_properties(expressions/folds.cpp PROPERTIES COMPILE_OPTIONS -fno-trapping-math)

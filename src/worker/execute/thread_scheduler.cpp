@@ -53,10 +53,15 @@ std::size_t ThreadScheduler::concurrency() const {
                                                         launch_->exchange().queues().iterations());
 }
 
+bool ThreadScheduler::waits_for_row() const {
+  return launch_->kernel().works_by_rows && fibers_.suspended() > 0;
+}
+
 // The first test lets one iteration run however much other launches on this thread have parked.
 bool ThreadScheduler::has_room_to_wait() {
   const std::size_t room = launch_->working_bytes() / 2;
   writes_.send_if_full();
+  if (waits_for_row()) return false;
   return (fibers_.suspended() == 0 || Fibers::parked_bytes() < std::min(kMostParkedBytes, room)) &&
          !reads_.is_crowded() && replies_.bytes_awaited() < std::min(kMostBytesAwaited, room) &&
          launch_->exchange().has_credit() && !calls_.has_enough_under_way();
@@ -72,9 +77,9 @@ bool ThreadScheduler::start_work() {
 
 bool ThreadScheduler::start_rows() {
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
-  for (int turn = 0;
-       turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
-       replies_.bytes_awaited() < kMostBytesAwaited && !reads_.is_crowded() && !launch_->is_over();
+  for (int turn = 0; turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
+                     !waits_for_row() && replies_.bytes_awaited() < kMostBytesAwaited &&
+                     !reads_.is_crowded() && !launch_->is_over();
        ++turn)
     fibers_.start({.kind = FiberState::Kind::kRows,
                    .targets = cursor_.piece()->targets->inlined.data(),

@@ -67,6 +67,7 @@ class ThreadScheduler {
   Scout& scout() { return scout_; }
 
  private:
+  bool waits_for_row() const;
   bool has_room_to_wait();
   bool start_work();
   bool start_rows();

@@ -6,6 +6,7 @@
 
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/loop.hpp"
+#include "caller/dynamic/expressions/sharing.hpp"
 #include "tarn/error.hpp"
 
 namespace tarn::dynamic {
@@ -81,8 +82,8 @@ class Plan {
     const auto run_all = [&] {
       for (const auto& [ready, target] : stages_) {
         checkpoint();
-        ready->kind == kValues ? put(*ready, target)
-                               : run_loop(ready, weights_.at(ready).cost, target);
+        ready->values.size() > 1 ? put(*ready, target)
+                                 : run_loop(with_sharing(ready), weights_.at(ready).cost, target);
       }
     };
     if (stages_.size() == 1) return run_all();  // A loop that conflicts is run again by itself.
@@ -126,7 +127,9 @@ class Plan {
       const Expression& ready = prepared_.at(input);
       inputs.push_back(is_worth_storing(ready, *node) ? stored(ready) : ready);
     }
-    const Expression ready = inputs == node->inputs ? node : with_inputs(*node, inputs);
+    Expression ready = inputs == node->inputs ? node : with_inputs(*node, inputs);
+    if (ready->values.size() <= kMostValuesSent)
+      ready = by_key_.try_emplace(key_of(*ready), ready).first->second;
     Weight sum{0, 0};
     for (const Expression& input : inputs) {
       const Weight& own = weights_.at(input);
@@ -161,6 +164,7 @@ class Plan {
   }
 
   std::map<Expression, Expression> prepared_;
+  std::map<std::vector<std::byte>, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
   std::vector<std::pair<Expression, Array>> stages_;

@@ -17,12 +17,18 @@ template <class T>
   std::copy_n(lanes.axes.begin(), node.rank(), axes.end() - node.rank());
   const auto [i, j, k, l] = axes;
   const int count = lanes.count;
-  if (i.varies() || j.varies() || k.varies() || l.listed != nullptr) {
-    for (int n = 0; n < count; ++n)
-      out[n] = static_cast<double>(+array(i.at(n), j.at(n), k.at(n), l.at(n)));
-  } else {
-    for (int n = 0; n < count; ++n)
-      out[n] = static_cast<double>(+array(i.first, j.first, k.first, l.first + l.step * n));
+  const bool is_row = !i.varies() && !j.varies() && !k.varies() && l.step == 1;
+  const Index block = array.domain().erased().block.back();
+  for (int n = 0; n < count;) {
+    auto element = array(i.at(n), j.at(n), k.at(n), l.at(n));
+    const T* row = is_row ? element.address() : nullptr;
+    if (row == nullptr) {
+      out[n++] = static_cast<double>(+std::move(element));
+      continue;
+    }
+    const auto length = static_cast<int>(std::min<Index>(count - n, block - l.at(n) % block));
+    std::transform(row, row + length, out + n, [](T value) { return static_cast<double>(value); });
+    n += length;
   }
   if constexpr (std::is_integral_v<T> && sizeof(T) == 8) convert(node.type, {out, out + count});
 }
@@ -84,6 +90,13 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
   operate(node.operation, node.type, {out, out + lanes.count}, others[0].data(), others[1].data());
 }
 
+[[gnu::noinline]] void evaluate_sharing(const Node& node, const Lanes& lanes, double* out) {
+  std::array<double, kMostLanes> values;
+  evaluate(*node.inputs.front(), lanes, values.data());
+  const Lanes::Known known{node.inputs.front().get(), values.data(), lanes.known};
+  evaluate(*node.inputs.back(), {lanes.count, lanes.axes, &known}, out);
+}
+
 // Neighbouring lanes that lie in the same input go on together.
 [[gnu::noinline]] void evaluate_join(const Node& node, const Lanes& lanes, double* out) {
   const Lanes::Axis& along = lanes.axes[node.axis];
@@ -105,7 +118,11 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
 }  // namespace
 
 void evaluate(const Node& node, const Lanes& lanes, double* out) {
+  for (const Lanes::Known* known = lanes.known; known != nullptr; known = known->next)
+    if (known->node == &node) return void(std::copy_n(known->values, lanes.count, out));
   switch (node.kind) {
+    case Node::Kind::kSharing:
+      return evaluate_sharing(node, lanes, out);
     case Node::Kind::kArray:
       return with_element_type(node.type, [&]<class T>(T) { read_array<T>(node, lanes, out); });
     case Node::Kind::kValues:

@@ -20,8 +20,16 @@ struct Lanes {
     bool varies() const { return listed != nullptr || step != 0; }
   };
 
+  // A node's values at these indices.
+  struct Known {
+    const Node* node = nullptr;
+    const double* values = nullptr;
+    const Known* next = nullptr;
+  };
+
   int count = 1;
   std::array<Axis, kMaxAxes> axes{};
+  const Known* known = nullptr;
 
   Lanes some(int first, int how_many) const {
     Lanes part{how_many, axes};

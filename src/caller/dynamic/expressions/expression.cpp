@@ -54,11 +54,22 @@ bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
 
 template <class AnyNode>
 auto plain_fields(AnyNode& node) {
-  return std::tie(node.kind, node.type, node.extents, node.array, node.values, node.operation,
-                  node.axis, node.ends, node.folding);
+  auto& [fold, skips_nan, parameter, between] = node.folding;
+  return std::tie(node.kind, node.type, node.extents, node.values, node.operation, node.axis,
+                  node.ends, fold, skips_nan, parameter, between);
 }
 
 using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
+
+PackedMaps maps_of(const Node& node) {
+  PackedMaps maps;
+  for (const AxisMap& map : node.maps) maps.emplace_back(map.offset, map.strides, map.table);
+  return maps;
+}
+
+bool is(const Node& node, std::string_view operation) {
+  return node.kind == kOperation && node.operation == operation_named(operation, 1);
+}
 
 }  // namespace
 
@@ -84,6 +95,8 @@ Expression view(const Expression& input, Shape extents, std::vector<AxisMap> map
                 (count_of(extents) == 0 || stays_inside(maps[a], extents, input->extents[a])),
             "a view reaches outside its input");
   }
+  if (input->values.size() == 1)
+    return made({.type = input->type, .extents = std::move(extents), .values = input->values});
   Expression base = input;
   if (input->kind == kView &&
       std::ranges::all_of(maps, [](const AxisMap& map) { return map.table.empty(); })) {
@@ -106,6 +119,14 @@ Expression apply(std::string_view operation, ElementType type, std::vector<Expre
   Shape extents = inputs.front()->extents;
   for (const Expression& input : inputs)
     require(input->extents == extents, "an operation's inputs must have equal extents");
+  // xarray writes these for each term of a sum or count, and each has an operation of its own.
+  const Node& first = *inputs.front();
+  if (operation == "logical_not" && is(first, "isnan"))
+    return apply("is_number", type, first.inputs);
+  if (operation == "where" && is(first, "is_number") && first.inputs.front() == inputs[1])
+    return apply("fill_nan", type, {inputs[1], inputs[2]});
+  if (operation == "where" && is(first, "isnan") && first.inputs.front() == inputs[2])
+    return apply("fill_nan", type, {inputs[2], inputs[1]});
   return made({.kind = kOperation,
                .type = type,
                .extents = std::move(extents),
@@ -152,6 +173,12 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
                .folding = folding});
 }
 
+Expression sharing(const Expression& part, const Expression& user) {
+  require(part->extents == user->extents, "a shared part must have its user's extents");
+  return made(
+      {.kind = kSharing, .type = user->type, .extents = user->extents, .inputs = {part, user}});
+}
+
 Expression with_inputs(const Node& node, std::vector<Expression> inputs) {
   Node other = node;
   other.inputs = std::move(inputs);
@@ -195,6 +222,13 @@ std::vector<Expression> nodes_of(const Expression& root) {
   return nodes;
 }
 
+std::vector<std::byte> key_of(const Node& node) {
+  std::vector<std::uintptr_t> inputs;
+  for (const Expression& input : node.inputs)
+    inputs.push_back(reinterpret_cast<std::uintptr_t>(input.get()));
+  return detail::packed(plain_fields(node), node.array.slot(), inputs, maps_of(node));
+}
+
 std::vector<std::byte> pack_expression(const Expression& root) {
   const std::vector<Expression> nodes = nodes_of(root);
   std::vector<std::byte> bytes = detail::packed(nodes.size());
@@ -202,9 +236,8 @@ std::vector<std::byte> pack_expression(const Expression& root) {
   for (const Expression& node : nodes) {
     Shape inputs;
     for (const Expression& input : node->inputs) inputs.push_back(numbers.at(input));
-    PackedMaps maps;
-    for (const AxisMap& map : node->maps) maps.emplace_back(map.offset, map.strides, map.table);
-    std::ranges::copy(detail::packed(plain_fields(*node), inputs, maps), std::back_inserter(bytes));
+    std::ranges::copy(detail::packed(plain_fields(*node), node->array, inputs, maps_of(*node)),
+                      std::back_inserter(bytes));
     numbers.emplace(node, std::ssize(numbers));
   }
   return bytes;
@@ -216,6 +249,7 @@ Expression unpack_expression(const std::byte*& in) {
     Node node;
     std::apply([&]<class... T>(T&... field) { ((field = detail::unpack<T>(in)), ...); },
                plain_fields(node));
+    node.array = detail::unpack<Array>(in);
     for (const Index input : detail::unpack<Shape>(in)) node.inputs.push_back(nodes[input]);
     for (auto& [offset, strides, table] : detail::unpack<PackedMaps>(in))
       node.maps.push_back({offset, std::move(strides), std::move(table)});

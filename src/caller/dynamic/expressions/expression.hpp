@@ -50,7 +50,15 @@ using Expression = std::shared_ptr<const Node>;
 
 // Made only by the functions below, which throw unless their arguments fit together.
 struct Node {
-  enum class Kind : std::uint8_t { kArray, kValues, kView, kOperation, kJoin, kReduction };
+  enum class Kind : std::uint8_t {
+    kArray,
+    kValues,
+    kView,
+    kOperation,
+    kJoin,
+    kReduction,
+    kSharing
+  };
 
   Kind kind = Kind::kValues;
   ElementType type = ElementType::float64;
@@ -58,7 +66,7 @@ struct Node {
   std::vector<Expression> inputs;
 
   Array array;
-  std::vector<double> values;  // In row-major order.
+  std::vector<double> values;  // In row-major order, or one for all.
   std::vector<AxisMap> maps;   // One for each axis of the input.
   int operation = 0;
   int axis = 0;  // Of a join,
@@ -81,6 +89,9 @@ Expression join(std::vector<Expression> inputs, int axis);
 Expression reduction(const Expression& input, const std::vector<int>& axes, const Folding& folding,
                      ElementType type);
 
+// Has the values of `user`, whose operations find those of `part` without computing them again.
+Expression sharing(const Expression& part, const Expression& user);
+
 // The same node, over other inputs of the same extents.
 Expression with_inputs(const Node& node, std::vector<Expression> inputs);
 
@@ -93,6 +104,9 @@ Expression filled(const Shape& extents, double value);
 
 // Each distinct node once, after its inputs.
 std::vector<Expression> nodes_of(const Expression& root);
+
+// Nodes that have equal keys have equal values.
+std::vector<std::byte> key_of(const Node& node);
 
 // For the way to a worker.
 std::vector<std::byte> pack_expression(const Expression& root);

@@ -61,13 +61,17 @@ template <class Term>
 [[gnu::noinline]] void add_up(const Node& node, const Lanes& lanes, double* __restrict sums,
                               double* __restrict counts, Term term) {
   std::fill_n(sums, lanes.count, 0);
+  if (!node.folding.skips_nan) {
+    std::fill_n(counts, lanes.count, static_cast<double>(node.terms()));
+    return for_each_term(node, lanes, [=](int lane, Index /*term*/, double value) {
+      sums[lane] += term(lane, value);
+    });
+  }
   std::fill_n(counts, lanes.count, 0);
-  const bool keeps_nan = !node.folding.skips_nan;
-  for_each_term(node, lanes, [&](int lane, Index /*term*/, double value) {
-    const bool is_kept = keeps_nan | !std::isnan(value);
+  for_each_term(node, lanes, [=](int lane, Index /*term*/, double value) {
     const double added = term(lane, value);
-    sums[lane] += is_kept ? added : 0.0;
-    counts[lane] += is_kept ? 1.0 : 0.0;
+    sums[lane] += std::isnan(value) ? 0.0 : added;
+    counts[lane] += std::isnan(value) ? 0.0 : 1.0;
   });
 }
 

@@ -1,7 +1,7 @@
 // There are two loops. Both compute up to kMostLanes elements of a row at once.
 //   - Over elements: the first iteration computes the values, and each iteration assigns its own,
-//     which is much the quickest way to write. But if the first has to wait for another node's
-//     block, the others start without it, and each computes the values again.
+//     which is much the quickest way to write. But a thread is idle while it waits for another
+//     node's block.
 //   - Over strips: one iteration computes the values and assigns them all. That suits costly values
 //     whose inputs lie elsewhere.
 #include "caller/dynamic/expressions/loop.hpp"
@@ -39,7 +39,7 @@ struct Assignment {
     for (int a = 0; a < kMaxRank; ++a) lanes.axes[a].first = first[a];
     lanes.axes[kMaxRank - 1].step = 1;
     evaluate(*expression, lanes, values);
-    convert(target.type(), {values, values + count});
+    if (target.type() < ElementType::float32) convert(target.type(), {values, values + count});
   }
 
   // One strip.
@@ -83,15 +83,18 @@ void run_elements(const void* state, const detail::Row& row) {
   }
 }
 
-constexpr detail::Kernel kernel_with(void (*run_row)(const void*, const detail::Row&)) {
+constexpr detail::Kernel kernel_with(void (*run_row)(const void*, const detail::Row&),
+                                     bool by_rows) {
   return {.load = detail::load<Assignment>,
           .unload = detail::unload<Assignment>,
           .run_row = run_row,
-          .has_long_iterations = true};
+          .has_long_iterations = true,
+          .works_by_rows = by_rows};
 }
 
-constexpr detail::Kernel kOverElements = kernel_with(run_elements);
-constexpr detail::Kernel kOverStrips = kernel_with(detail::run_row<kMaxRank, Assignment, void>);
+constexpr detail::Kernel kOverElements = kernel_with(run_elements, true);
+constexpr detail::Kernel kOverStrips =
+    kernel_with(detail::run_row<kMaxRank, Assignment, void>, false);
 
 // Along each axis, how many neighbouring elements read the same blocks, or 0 if that is not known.
 Shape grain_of(const Expression& root) {

@@ -13,7 +13,18 @@ struct Operation {
   std::string_view name;
   std::size_t inputs = 0;
   void (*run)(std::span<double> values, const double* second, const double* third) = nullptr;
+  bool needs_conversion = true;  // Or else its results fit any type that they would be given.
 };
+
+template <class Function, class... Inputs>
+double result_of(Inputs... inputs) {
+  const auto result = Function{}(inputs...);
+  if constexpr (std::is_same_v<decltype(result), const bool>) {
+    return result ? 1.0 : 0.0;  // Unlike a conversion, this is vectorised.
+  } else {
+    return result;
+  }
+}
 
 template <class Function>
 constexpr Operation operation(std::string_view name, Function /*function*/) {
@@ -22,11 +33,20 @@ constexpr Operation operation(std::string_view name, Function /*function*/) {
                                                                                   : 3;
   return {name, kInputs, [](std::span<double> values, const double* second, const double* third) {
             for (std::size_t n = 0; n < values.size(); ++n) {
-              if constexpr (kInputs == 1) values[n] = Function{}(values[n]);
-              if constexpr (kInputs == 2) values[n] = Function{}(values[n], second[n]);
-              if constexpr (kInputs == 3) values[n] = Function{}(values[n], second[n], third[n]);
+              double& value = values[n];
+              if constexpr (kInputs == 1) value = result_of<Function>(value);
+              if constexpr (kInputs == 2) value = result_of<Function>(value, second[n]);
+              if constexpr (kInputs == 3) value = result_of<Function>(value, second[n], third[n]);
             }
           }};
+}
+
+// One that gives true or false, or one of its inputs.
+template <class Function>
+constexpr Operation choice(std::string_view name, Function function) {
+  Operation made = operation(name, function);
+  made.needs_conversion = false;
+  return made;
 }
 
 // It has the sign of the divisor.
@@ -91,10 +111,10 @@ constexpr std::array kOperations{
     operation("ceil", [](double a) { return std::ceil(a); }),
     operation("trunc", [](double a) { return std::trunc(a); }),
     operation("rint", [](double a) { return std::rint(a); }),
-    operation("isnan", [](double a) { return std::isnan(a); }),
-    operation("isinf", [](double a) { return std::isinf(a); }),
-    operation("isfinite", [](double a) { return std::isfinite(a); }),
-    operation("logical_not", [](double a) { return a == 0; }),
+    choice("isnan", [](double a) { return std::isnan(a); }),
+    choice("isinf", [](double a) { return std::isinf(a); }),
+    choice("isfinite", [](double a) { return std::isfinite(a); }),
+    choice("logical_not", [](double a) { return a == 0; }),
     operation("add", [](double a, double b) { return a + b; }),
     operation("subtract", [](double a, double b) { return a - b; }),
     operation("multiply", [](double a, double b) { return a * b; }),
@@ -110,21 +130,24 @@ constexpr std::array kOperations{
     operation("maximum", [](double a, double b) { return a > b || std::isnan(a) ? a : b; }),
     operation("fmin", [](double a, double b) { return std::fmin(a, b); }),
     operation("fmax", [](double a, double b) { return std::fmax(a, b); }),
-    operation("equal", [](double a, double b) { return a == b; }),
-    operation("not_equal", [](double a, double b) { return a != b; }),
-    operation("less", [](double a, double b) { return a < b; }),
-    operation("less_equal", [](double a, double b) { return a <= b; }),
-    operation("greater", [](double a, double b) { return a > b; }),
-    operation("greater_equal", [](double a, double b) { return a >= b; }),
-    operation("logical_and", [](double a, double b) { return a != 0 && b != 0; }),
-    operation("logical_or", [](double a, double b) { return a != 0 || b != 0; }),
-    operation("logical_xor", [](double a, double b) { return (a != 0) != (b != 0); }),
+    choice("equal", [](double a, double b) { return a == b; }),
+    choice("not_equal", [](double a, double b) { return a != b; }),
+    choice("less", [](double a, double b) { return a < b; }),
+    choice("less_equal", [](double a, double b) { return a <= b; }),
+    choice("greater", [](double a, double b) { return a > b; }),
+    choice("greater_equal", [](double a, double b) { return a >= b; }),
+    choice("logical_and", [](double a, double b) { return a != 0 && b != 0; }),
+    choice("logical_or", [](double a, double b) { return a != 0 || b != 0; }),
+    choice("logical_xor", [](double a, double b) { return (a != 0) != (b != 0); }),
     operation("bitwise_and", [](double a, double b) { return double(Index(a) & Index(b)); }),
     operation("bitwise_or", [](double a, double b) { return double(Index(a) | Index(b)); }),
     operation("bitwise_xor", [](double a, double b) { return double(Index(a) ^ Index(b)); }),
     operation("invert", [](double a) { return -1 - a; }),
-    operation("where", [](double is_so, double a, double b) { return is_so != 0 ? a : b; }),
-    // These are not NumPy's. They find the quantiles of very many values.
+    choice("where", [](double is_so, double a, double b) { return is_so != 0 ? a : b; }),
+    // The rest are not NumPy's. These do the work of several that often come together,
+    choice("is_number", [](double a) { return !std::isnan(a); }),
+    choice("fill_nan", [](double a, double b) { return std::isnan(a) ? b : a; }),
+    // and these find the quantiles of very many values.
     operation("halfway", [](double a, double b) { return halfway(a, b); }),
     operation("quantile_place", [](double n, double q,
                                    double way) { return quantile_place(n, q, Between(int(way))); }),
@@ -155,7 +178,7 @@ int operation_named(std::string_view name, std::size_t inputs) {
 void operate(int operation, ElementType type, std::span<double> values, const double* second,
              const double* third) {
   kOperations[operation].run(values, second, third);
-  convert(type, values);
+  if (kOperations[operation].needs_conversion) convert(type, values);
 }
 
 void convert(ElementType type, std::span<double> values) {
