@@ -80,12 +80,17 @@ a packer that spreads values over -32767 to 32767 puts the true minimum on the f
 | always mask | every plain integer variable becomes floats |
 | mask, and import again as floats if one is found | the array's type depends on its values, and 65535 is often data |
 | refuse | the user can't go on without rewriting the file |
-| mask if the array holds floats anyway, and warn whenever the value occurs (chosen) | a warning can be missed |
+| mask if the array holds floats anyway, and warn whenever the value occurs (the first choice) | a warning can be missed, and then a wrong number stands |
+| refuse if the value occurs, with an option that chooses (chosen) | a script that worked can stop |
+
+One case is not refused: packed integers that mark missing values in no other way. The NetCDF guide settles that, and
+unwritten cells have no other sign. With `_Unsigned` the fill lies amid the data, and neither reader masks it. Zarr 3's
+`fill_value` is data to xarray, but a store whose fill is -9999 would give a wrong mean, so it too needs the option.
 
 **Float limits on packed integers.** CF means stored units, reanalyses mean unpacked ones, and packing tools
 leave old limits as they were. We considered taking the reading whose width best fits the type, but that is a guess, and
 it blanks good data when it is wrong. So we rule out a reading only where it can't be meant. If both
-remain, a value is missing only if both exclude it, and the import warns if they differ on one.
+remain, a value is missing only if both exclude it, and the import fails if they differ on one, unless `--limits` chooses.
 
 **Fill values in coordinates.** They used to be ignored, as CF forbids them. Masking them all would blank the
 0 of a time axis in Zarr stores that have `fill_value` 0 throughout, so a 0 in an ordered axis is data. Limits are
@@ -100,6 +105,31 @@ a program that wanted only the calendar, so it gives the exact integers as well.
 Nine public files give the same figures as before, which are xarray's. Variants of a `cluster.toml` (25) and of Zarr's three
 kinds of metadata file (111) found no misread or crash, and one message that did not say where JSON was malformed.
 
+## Ordinary files that were refused
+
+Of sixteen such files, most had one of three causes: time was looked for only in a dimension's own coordinate, labels
+could hold only numbers, and Zarr was tied to folders and to codecs on bytes. Options here were reasoned, not measured.
+
+**Over four axes.** Arrays have four at most, in the public types and in every kernel. Raising that would cost every
+program compile time. An array for each member would break "all or nothing". So leading axes are stacked, and the stored
+field keeps the real ones. Dropping axes of length 1 would pass the example, but not a real ensemble.
+
+**UDUNITS** compares units and gives the length of a unit of time. It does not do the dates: it knows one calendar, and
+its month is a twelfth of a tropical year, which puts "1 month since January 1" on January 31. It also takes `kg/kg` for
+`mol/mol`, so a ratio must cancel the same unit in both files.
+
+**zstd in NetCDF.** Debian 12 has no plugin for it by itself, and asking users to set a path is no fix. HDF5 lets a
+program register a filter, and Zarr's decoders were at hand.
+
+**Text** could have been stored as CF's arrays of characters, with no new format. Every reader of labels would then have
+had to know of the extra axis, and joins to pad. A member of its own cost a version and eleven lines to read the old ones.
+
+**A layout is noted only if it is not the default.** The default block depends on the cluster's size, so a restored array
+that kept an old default would no longer be laid out like new arrays of its extents.
+
+**Compressed NetCDF** is deflated by our threads and handed to HDF5 chunk by chunk, as netcdf-c would do it on one core
+under the lock. It is not the default, since it takes several times the processor time.
+
 ## Wrong guesses
 
 - We read an absent Zarr chunk with a null `fill_value` as NaN, as the specification leaves it undefined.
@@ -109,3 +139,4 @@ kinds of metadata file (111) found no misread or crash, and one message that did
 - `import tarn` failed for lack of static thread-local space. One random generator took 2.5 kB of it.
 - xarray's adapter for indexing gave wrong rows for a reversed, strided slice in Debian's version, so the
   engine reads slices itself.
+- We took the default block for a function of the extents alone, and a three-node round trip gained a layout note.

@@ -25,6 +25,14 @@ TEST_F(TwoUsers, AnArrayIsPrivateUntilItIsShared) {
   EXPECT_THAT(run(tenant(bob, "remove", "a")), fails_saying("belongs to ann"));
 }
 
+TEST_F(TwoUsers, OnlyAWriterMayLock) {
+  ASSERT_THAT(run(tenant(ann, "publish", "a")), succeeds());
+  EXPECT_THAT(run(tenant(bob, "lock", "a")), fails_saying("bob may only read \"a\""));
+  EXPECT_EQ(run(tenant(ann, "lock", "a")).out, "2\n");
+  ASSERT_THAT(tarn_as(ann, {"share", "a", "bob", "--write"}), succeeds());
+  EXPECT_EQ(run(tenant(bob, "lock", "a")).out, "2\n");
+}
+
 TEST_F(TwoUsers, UnsharingStopsARunningReader) {
   ASSERT_THAT(run(tenant(ann, "publish", "a")), succeeds());
   Process reader(tenant(bob, "sum-forever", "a"));

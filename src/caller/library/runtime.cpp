@@ -49,12 +49,12 @@ Result<std::filesystem::path> start_own_cluster() {
                command);
 }
 
-// The first time that netcdf-c opens a path, it asks for $HOME and the working folder, which a body
-// may not. It needs them only to reach servers and relative paths, which a worker can't.
+// netcdf-c asks for $HOME and the working folder as it starts, and as it first converts a path. A
+// body may not, so this comes first. They serve only to reach servers and relative paths.
 void start_netcdf_if_linked() {
-  const auto open =
-      reinterpret_cast<int (*)(const char*, int, int*)>(dlsym(RTLD_DEFAULT, "nc_open"));
-  if (int never_opened = 0; open != nullptr) open("/dev/null", 0, &never_opened);
+  const auto start = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "nc_initialize"));
+  const auto convert = reinterpret_cast<char* (*)(const char*)>(dlsym(RTLD_DEFAULT, "NCpathcvt"));
+  if (start != nullptr && start() == 0 && convert != nullptr) std::free(convert("/"));
 }
 
 // It is never destroyed, because other threads may use it until the process ends.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "caller/loops/lock_rights.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -424,6 +426,9 @@ Outcome Chain::rebuild() {
 }
 
 Status Chain::renew_basis() {
+  if (exclusive_ && !basis_) {
+    if (Status allowed = check_may_lock(program_, listed_); !allowed.ok()) return allowed;
+  }
   if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
   Result<Basis> fresh =
       take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt, !reruns_);

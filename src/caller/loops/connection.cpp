@@ -20,6 +20,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
 
 Connection::Connection(const config::Cluster& cluster, const config::ClientKey& key)
     : worker_memory_bytes_(cluster.memory_bytes),
+      user_(key.user),
       transport_(net::make_client_transport(loop_, cluster, key)) {
   std::vector<NodeId> seeds;
   for (const config::Node& node : cluster.nodes) seeds.push_back(node.id);

@@ -22,6 +22,7 @@ class Connection {
   Scheduler& loop() { return loop_; }
   net::ClientTransport& transport() { return *transport_; }  // For use on the loop.
   std::shared_ptr<const catalog::ClusterMap> map() const;
+  const std::string& user() const { return user_; }  // Empty for the operator.
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
 
   // Runs `start(store, done)` on the loop.
@@ -38,6 +39,7 @@ class Connection {
   void learn(const catalog::ClusterMap& map);
 
   const std::size_t worker_memory_bytes_;
+  const std::string user_;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
   std::unique_ptr<net::ClientTransport> transport_;
   std::unique_ptr<store::Client> store_;
