@@ -21,7 +21,7 @@ The dense version's `premise()` and `unknown()` had been counted among the false
 
 The nightly's bodies compile to the same loops. The patch call's unchecked version has 123 instructions against 132, and
 its windowed one 258 against 270. A helper that is not inlined no longer calls `version()` at each read. The compiler
-allocates 237 MB for the first program, against 235. Letting the three forms of a call share one fact, which takes a read
+allocates 237 MB for the first program, against 235, and takes 3.15 to 3.24 s on an idle machine with AVX2. Letting the three forms of a call share one fact, which takes a read
 from seven questions to four, gave 236, and was not kept.
 
 ## Values that a trace must not need

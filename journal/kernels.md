@@ -30,7 +30,7 @@ is left is mostly the checksum's own multiplications.
 | option | verdict |
 |---|---|
 | bodies write each member to a column of its own | reasoned only. It would save a tenth more, but every version of a body, and the shipping of iterations, would have to know the columns |
-| dense rows for AVX-512 too, which has the 64-bit multiplication that a checksum needs | not built. Compiling the first program is too near its 5 s |
+| dense rows for AVX-512 too, which has the 64-bit multiplication that a checksum needs | not built. It adds a version to every loop. We feared for the 5 s that compiling the first program may take, but that later measured 3.2 s |
 
 ## Lanes
 

@@ -107,11 +107,18 @@ processor time, the middle one of three runs, where one thread by itself takes 8
 | 10, 216, 3 | 86 | 120 | 182 |
 
 No shape helps the slowest, so we take it that two virtual processors share a core there, and that this kernel gains nothing
-from that. Four cycles then can't take much under 0.7 s on such a machine unless work moves between nodes. With AVX-512, one
-thread takes 48 ms.
+from that. With AVX-512, on another machine, one thread takes 48 ms.
+
+How then does MPI make four cycles in 0.46 to 0.66 s? Not by its kernel: one rank by itself takes 73 to 77 ms for such a
+share, scaled from four fifths of it, against our 81. But its ranks poll, and ours sleep. In three runs, the 16 threads'
+median was 115, 101 and 111 ms if they slept at the barrier between rounds, and 89, 86 and 86 if they spun there. The slowest still took 172
+or so. We think that the host wakes an idle virtual processor beside a busy one. Keeping a node's own core awake while a program
+runs would then help every phase. It has not been tried.
 
 | option | verdict |
 |---|---|
+| unroll the row four times | 81 to 83 ms, against 81 to 82 |
+| one plane a step, with MPI's depth of 10 and width of 128 | 95 ms |
 | lend tiles to quicker nodes | reasoned only. A tile must travel both ways, and it could save at most the 60 ms between the median and the slowest |
 | write each result over a row that is done with, as the MPI version does | reasoned only. It saves a quarter of the cache's traffic, but is wrong for diagonal neighbours and for overlapping end vectors |
 
