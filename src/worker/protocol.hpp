@@ -180,8 +180,9 @@ struct StartLaunch {
   // One thread of the one runner starts each iteration, in row-major order, once the last has
   // ended. None is suspended, abandoned or tried twice. Never set for a stencil.
   bool serial = false;
+  std::vector<std::uint64_t> closes;  // Earlier workspaces, as by CloseWorkspace.
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins, serial)
+              job, stand_ins, serial, closes)
   using Reply = Outcome;
 };
 

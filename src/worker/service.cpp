@@ -102,6 +102,7 @@ void Service::when_connected(void (Service::*handle)(Message, Done<typename Mess
 
 void Service::start(StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref{message.workspace, message.turn.launch};
+  for (const std::uint64_t id : std::exchange(message.closes, {})) close(id, [](const auto&) {});
   if (closed_.contains(ref.workspace)) return done(over());
   Open& open = open_[ref.workspace];
   if (open.launch && open.launch->ref() >= ref) {

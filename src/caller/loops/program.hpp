@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "caller/loops/arrays.hpp"
+#include "caller/loops/closings.hpp"
 #include "caller/loops/connection.hpp"
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
@@ -39,6 +40,7 @@ struct Program {
   placement::Queues queues;
   SerialKernels serial_kernels;
   Footprints footprints;
+  Closings closings{*connection};
   std::atomic<Time> garbage_gone_at{};
 };
 

@@ -22,6 +22,9 @@ constexpr std::size_t kMostBoxesInRound = 4096;
 constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread decodes them.
 
 constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
+// A workspace that has lasted longer may hold much memory, and is closed at once.
+constexpr Duration kLongestPutOff = std::chrono::milliseconds(100);
+constexpr Duration kShortestPutOff = std::chrono::milliseconds(20);
 constexpr Duration kLongestGrace = std::chrono::seconds(10);
 
 std::atomic<std::uint64_t> workspaces = 0;
@@ -106,8 +109,14 @@ WorkerGroup::~WorkerGroup() {
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
   for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
-  program_.connection->tell_each(
-      requests_for(nodes, incarnations_.program, worker::CloseWorkspace{snapshot_.spec().id}));
+  std::ranges::sort(nodes);
+  Closings::Closing closing{snapshot_.spec().id, incarnations_.program, std::move(nodes)};
+  const Duration age = program_.connection->loop().now() - made_;
+  if (has_failed_ || age > kLongestPutOff) {
+    program_.closings.send(closing);
+  } else {
+    program_.closings.put_off(std::move(closing), std::max(age, kShortestPutOff));
+  }
 }
 
 void WorkerGroup::close() {
@@ -254,8 +263,14 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
       stand_ins_,
       serial};
   if (serial && program_.serial_kernels.has(job.kernel)) message.job.rehearsal = false;
+  const auto closings = program_.closings.take(incarnations().program, message.nodes);
+  for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome =
       single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
+  if (!outcome.status.ok() || outcome.failure || !stand_ins_.empty()) {
+    has_failed_ = true;
+    for (const Closings::Closing& closing : closings) program_.closings.send(closing);
+  }
   note_writes(outcome);
   return outcome;
 }

@@ -81,6 +81,8 @@ class WorkerGroup {
   const Slot slots_;
   const std::uint64_t most_blocks_;
   const Duration least_patience_;
+  const Time made_ = program_.connection->loop().now();
+  bool has_failed_ = false;  // In a launch, whose bodies may still be running.
   std::atomic<Duration> stake_{};
   std::atomic<std::uint32_t> launches_ = 0;
   placement::Holders holders_;

@@ -10,6 +10,7 @@ namespace tarn::store {
 
 namespace {
 
+constexpr Duration kLongestGathering = std::chrono::milliseconds(1);
 constexpr Duration kLongestSharedWait = std::chrono::milliseconds(100);
 
 // What one group's replicas have said in a round.
@@ -31,6 +32,7 @@ struct Tally {
 }  // namespace
 
 struct Observer::Round {
+  Subject subject;
   std::vector<Asker> askers;
   std::vector<GroupId> groups;  // Of all of them, in order.
   std::vector<Tally> tallies;
@@ -52,18 +54,20 @@ void Observer::poll(std::vector<blocks::Observe> requests, Done<Observations> do
   std::set<ArrayId> arrays;
   for (const blocks::Observe& request : requests)
     arrays.insert(request.arrays.begin(), request.arrays.end());
-  if (gathering_.empty()) {
-    cluster_.scheduler().post([this] {
-      for (auto& [subject, askers] : std::exchange(gathering_, {}))
-        begin(subject, std::move(askers));
-    });
-  }
-  std::vector<Asker>& askers = gathering_[{{arrays.begin(), arrays.end()}, requests.front().own}];
+  const Subject subject{{arrays.begin(), arrays.end()}, requests.front().own};
+  std::vector<Asker>& askers = gathering_[subject];
   askers.push_back({std::move(requests), std::move(done)});
+  if (askers.size() > 1) return;
+  const Task start = [this, subject] { begin(subject); };
+  under_way_.contains(subject) ? cluster_.scheduler().after(kLongestGathering, start)
+                               : cluster_.scheduler().post(start);
 }
 
-void Observer::begin(const Subject& subject, std::vector<Asker> askers) {
-  const auto round = std::make_shared<Round>(Round{std::move(askers)});
+void Observer::begin(const Subject& subject) {
+  auto gathered = gathering_.extract(subject);
+  if (!gathered) return;
+  under_way_.insert(subject);
+  const auto round = std::make_shared<Round>(Round{subject, std::move(gathered.mapped())});
   std::vector<GroupId>& groups = round->groups;
   for (const Asker& asker : round->askers)
     for (const blocks::Observe& request : asker.requests) groups.push_back(request.group);
@@ -132,6 +136,7 @@ void Observer::count(Round& round, NodeId node, blocks::Standing standing) {
 }
 
 void Observer::answer(Round& round, bool is_last_chance) {
+  if (round.askers.empty()) return;
   const auto is_seen = [&](const blocks::Observe& request) { return round.seen(request); };
   for (Asker& asker : round.askers) {
     if (is_last_chance ||
@@ -139,6 +144,9 @@ void Observer::answer(Round& round, bool is_last_chance) {
       ask_the_rest(round, std::exchange(asker, {}));
   }
   std::erase_if(round.askers, [](const Asker& asker) { return !asker.done; });
+  if (!round.askers.empty()) return;
+  under_way_.erase(under_way_.find(round.subject));
+  begin(round.subject);
 }
 
 void Observer::ask_the_rest(const Round& round, Asker asker) {

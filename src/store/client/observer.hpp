@@ -24,7 +24,7 @@ class Observer {
   }
   // This sends one message to each node, and counts majorities itself. Groups that have none are
   // then asked as above. It may observe any of the arrays in any of the groups. Polls of the same
-  // arrays that begin in one turn of the loop share their messages.
+  // arrays share their messages, if they begin together or while another is under way.
   void poll(std::vector<blocks::Observe> requests, Done<Observations> done);
 
  private:
@@ -35,7 +35,7 @@ class Observer {
   };
   using Subject = std::pair<std::vector<ArrayId>, std::vector<CallId>>;  // With `own`.
 
-  void begin(const Subject& subject, std::vector<Asker> askers);
+  void begin(const Subject& subject);
   std::set<NodeId> nodes_for(const std::vector<GroupId>& groups);
   void count(Round& round, NodeId node, blocks::Standing standing);
   void answer(Round& round, bool is_last_chance);
@@ -43,6 +43,7 @@ class Observer {
 
   Cluster& cluster_;
   std::map<Subject, std::vector<Asker>> gathering_;
+  std::multiset<Subject> under_way_;
 };
 
 }  // namespace tarn::store
