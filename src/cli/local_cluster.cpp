@@ -17,6 +17,8 @@
 
 #include "base/os/process.hpp"
 
+#include "base/os/trial.hpp"
+
 namespace tarn::cli {
 namespace {
 
@@ -113,7 +115,7 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   return os::spawn({.arguments = arguments,
                     .descriptors = {os::kNullDevice, log->get(), log->get()},
                     .folder = "/",
-                    .own_session = true});
+                    .own_session = !(os::trial() & 32)});
 }
 
 Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
