@@ -89,7 +89,7 @@ void equal_programs(const Options& options) {
 void time_tiny_loops(const tarn::Array<Index, 1>& values, const std::string& when) {
   Samples reading;
   Samples writing;
-  for (Index round = 1; round <= 100; ++round) {
+  for (Index round = 1; round <= 200; ++round) {
     writing.add(milliseconds_of(
         [&] { tarn::forall(values.domain(), [=](Index k) { values(k) = round; }); }));
     std::this_thread::sleep_for(5ms);
@@ -109,6 +109,7 @@ void time_tiny_loops(const tarn::Array<Index, 1>& values, const std::string& whe
 void tiny_loops(const Options& options) {
   const auto values = tarn::create<Index>(
       "users/tiny", tarn::Domain{64 * options.nodes}.distributed(tarn::Distribution::block, {64}));
+  time_tiny_loops(values, "alone");
   NightlyRuns nightly(options);
   time_tiny_loops(values, "beside a nightly run");
   nightly.finish();
@@ -137,7 +138,7 @@ void change_members(const LocalCluster& cluster, Clients& clients) {
 void element_clients(const Options& options) {
   Clients clients(options.clients);
   clients.begin_phase("alone");
-  std::this_thread::sleep_for(1s);
+  std::this_thread::sleep_for(4s);
   clients.begin_phase(fmt::format("beside {} programs", options.programs));
   equal_programs(options);
   clients.begin_phase("beside a nightly run");
@@ -145,7 +146,7 @@ void element_clients(const Options& options) {
   if (options.changes && options.own_cluster) {
     change_members(*options.own_cluster, clients);
   } else {
-    std::this_thread::sleep_for(1s);
+    std::this_thread::sleep_for(4s);
   }
   clients.finish();
   nightly.finish();

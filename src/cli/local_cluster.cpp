@@ -17,8 +17,6 @@
 
 #include "base/os/process.hpp"
 
-#include "base/os/trial.hpp"
-
 namespace tarn::cli {
 namespace {
 
@@ -115,7 +113,7 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   return os::spawn({.arguments = arguments,
                     .descriptors = {os::kNullDevice, log->get(), log->get()},
                     .folder = "/",
-                    .own_session = !(os::trial() & 32)});
+                    .own_session = true});
 }
 
 Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {

@@ -99,7 +99,7 @@ void allow_calls_on_itself(Filter& filter) {
   for (const char* call : {"kill", "tgkill", "rt_sigqueueinfo", "rt_tgsigqueueinfo"}) {
     filter.allow(call, {equals(0, ::getpid())});
   }
-  for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler", "sched_setattr"}) {
+  for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler"}) {
     filter.allow(call, {equals(0, 0)});
   }
   filter.allow("setpriority", {equals(0, PRIO_PROCESS), equals(1, 0)});

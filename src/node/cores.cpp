@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/os/trial.hpp"
-
 namespace tarn::node {
 
 std::span<const int> share_of(std::span<const int> cores, std::size_t rank, std::size_t nodes,
@@ -31,7 +29,6 @@ void keep_to_own_cores(const config::Cluster& cluster, NodeId self) {
   for (const int core : share_of(cores, rank, cluster.nodes.size(), cluster.threads)) {
     CPU_SET(core, &allowed);
   }
-  if (os::trial() & 8) return void(os::worker_cores = allowed);
   ::sched_setaffinity(0, sizeof allowed, &allowed);  // If this fails, only time is lost.
 }
 

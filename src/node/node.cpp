@@ -25,8 +25,6 @@
 #include "store/server/server.hpp"
 #include "store/storage/posix_disk.hpp"
 
-#include "base/os/trial.hpp"
-
 namespace tarn::node {
 namespace {
 
@@ -264,7 +262,6 @@ Status run_node(const NodeOptions& options) {
   cluster->threads = options.threads.value_or(cluster->threads);
   cluster->memory_bytes = options.memory_bytes.value_or(cluster->memory_bytes);
   cluster->disk_bytes = options.disk_bytes.value_or(cluster->disk_bytes);
-  if (os::trial() & 2) os::set_slice(100000);
   if (options.own_cores) keep_to_own_cores(*cluster, options.id);
   os::allow_many_files();
   fit_buffer_pool(cluster->memory_bytes);

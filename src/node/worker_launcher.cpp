@@ -6,8 +6,6 @@
 
 #include "node/confinement.hpp"
 
-#include "base/os/trial.hpp"
-
 namespace tarn::node {
 namespace {
 
@@ -44,7 +42,6 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   std::vector<std::string> environment{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
-  environment.push_back("TARN_X=" + std::to_string(os::trial()));
   if (worker.addresses.empty()) return environment;
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.

@@ -15,8 +15,6 @@
 #include <ctime>
 #include <fstream>
 
-#include "base/os/trial.hpp"
-
 namespace tarn::os {
 namespace {
 
@@ -84,7 +82,6 @@ Result<pid_t> spawn(const Launch& launch) {
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return system_fault(error, "run " + launch.arguments[0]);
-  if (CPU_COUNT(&worker_cores) > 0) sched_setaffinity(child, sizeof worker_cores, &worker_cores);
   return child;
 }
 

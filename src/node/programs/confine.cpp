@@ -11,8 +11,6 @@
 #include "base/os/process.hpp"
 #include "node/confinement.hpp"
 
-#include "base/os/trial.hpp"
-
 namespace tarn::node {
 namespace {
 
@@ -21,7 +19,6 @@ constexpr int kNiceness = 10;
 // When cores or memory run short, the node must be served before its workers.
 void yield_to_node() {
   [[maybe_unused]] const int niceness = ::nice(kNiceness);
-  if ((os::trial() & 18) == 2) os::set_slice(0);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);

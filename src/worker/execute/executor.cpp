@@ -4,8 +4,6 @@
 
 #include "worker/execute/thread_scheduler.hpp"
 
-#include "base/os/trial.hpp"
-
 namespace tarn::worker {
 
 Executor::Executor() {
@@ -41,9 +39,6 @@ void Executor::enqueue(Task task) {
 
 void Executor::work() {
   pthread_setname_np(pthread_self(), ambient::kThreadName);
-  if (os::trial() & 4) os::set_slice(0, SCHED_IDLE);
-  else if (os::trial() & 1) os::set_slice(12000000);
-  else if (os::trial() & 16) os::set_slice(0);
   PinnedBlocks::take_seat();
   Fibers fibers;
   fibers_ = &fibers;
