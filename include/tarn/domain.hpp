@@ -31,7 +31,7 @@ struct AnyDomain {
   int rank = 1;
   Distribution distribution = Distribution::block;
   Point4 extents{};
-  Point4 block{};  // All zeros for the default.
+  Point4 block{};  // Zeros where the runtime is to choose.
 };
 
 int owner_of(const AnyDomain& domain, const Point4& index);
@@ -52,14 +52,18 @@ class Domain {
   constexpr explicit Domain(const Point<Rank>& extents) : extents_(extents) {}
 
   // The same indices, spread another way. A block is the unit of storage and replication, and holds
-  // at most 2^21 elements. By default it holds up to 2^17, and is as near a cube as the extents
-  // allow.
+  // at most 2^21 elements. By default it holds up to 2^17, and is near a cube. Sides that are 0
+  // are chosen to suit the others.
   constexpr Domain distributed(Distribution distribution, const Point<Rank>& block = {}) const {
     Domain other = *this;
     other.distribution_ = distribution;
     other.block_ = block;
     return other;
   }
+
+  // The same indices, for an array that extend() can add to. Each index of the first axis has
+  // blocks of its own, so it suits one that stands for thousands of elements or more.
+  constexpr Domain growing() const { return distributed(Distribution::block, {1}); }
 
   constexpr const Point<Rank>& extents() const { return extents_; }
   constexpr Index extent(int axis) const { return extents_.at(axis); }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "tarn/array.hpp"
+#include "tarn/extend.hpp"
 
 namespace tarn {
 
@@ -105,6 +106,24 @@ void set_coordinate(const std::string& name, const std::string& coordinate_name,
 // Changes attributes of a coordinate, as set_attributes() does those of an array.
 void set_coordinate_attributes(const std::string& name, const std::string& coordinate_name,
                                const AttributeChanges& changes);
+
+// The new values of coordinates, by name. Only their elements count, in the units that they have.
+using NewCoordinates = std::map<std::string, Coordinate>;
+
+namespace detail {
+AnyArray extend_with(const std::string& name, ElementType type, int rank, Index count,
+                     const NewCoordinates& coordinates, const Fill& fill);
+}  // namespace detail
+
+// Like extend() in <tarn/extend.hpp>, for an array that has coordinates. Each that lies along the
+// first axis needs its new values, which appear at the same moment as the data. If that axis's own
+// coordinate ascends, they must carry that on.
+template <ElementValue T, int Rank, std::invocable<const Array<T, Rank>&, Index> Function>
+Array<T, Rank> extend(const std::string& name, Index count, const NewCoordinates& coordinates,
+                      const Function& fill) {
+  return Array<T, Rank>(detail::extend_with(name, element_type_of<T>, Rank, count, coordinates,
+                                            detail::erased_fill<T, Rank>(fill)));
+}
 
 // Like remove(), but also frees the space of coordinates that were too large for the attributes.
 bool remove_with_coordinates(const std::string& name);

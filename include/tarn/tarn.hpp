@@ -5,6 +5,7 @@
 #include "tarn/collect.hpp"
 #include "tarn/domain.hpp"
 #include "tarn/error.hpp"
+#include "tarn/extend.hpp"
 #include "tarn/lanes.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/random.hpp"

@@ -5,6 +5,7 @@
 #include <pybind11/stl.h>
 
 #include "caller/dynamic/loops.hpp"
+#include "files/labels/growing.hpp"
 #include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
@@ -115,10 +116,42 @@ void define_reads(py::class_<Handle>& type) {
   });
 }
 
+// Integers cross as such, since a double would round times in nanoseconds.
+using NewElements =
+    std::map<std::string,
+             std::variant<std::vector<std::int64_t>, std::vector<double>, labels::Strings>>;
+
+labels::NewElements exactly(const NewElements& given) {
+  labels::NewElements more;
+  for (const auto& entry : given) {
+    const auto add = [&]<class T>(const std::vector<T>& all) {
+      using Element = std::conditional_t<std::is_arithmetic_v<T>, labels::Number, T>;
+      more[entry.first] = std::vector<Element>(all.begin(), all.end());
+    };
+    std::visit(add, entry.second);
+  }
+  return more;
+}
+
 void define_writes(py::class_<Handle>& type) {
   type.def("write_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
     run(kWrites, [=, array = self.array, memory = Memory(in, false)] {
       write_box(array, {first, extents}, memory.bytes());
+    });
+  });
+  type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
+                        const NewElements& given) {
+    const labels::NewElements more = exactly(given);
+    return call(kWrites, [=, name = self.description.name, memory = Memory(in, false)] {
+      const auto fill = [&](const dynamic::Array& longer, Index first) {
+        dynamic::Region box = dynamic::whole(extents);
+        box.first.front() = first;
+        write_box(longer, box, memory.bytes());
+        stop_if_abandoned();
+      };
+      labels::extend(name, extents.at(0), more, fill);
+      const Description array = describe(name);
+      return Handle{array, dynamic::Array::open(array)};
     });
   });
   type.def("fill", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {

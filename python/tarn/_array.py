@@ -153,6 +153,27 @@ class Array:
         else:
             self._handle.write_box(selection.first, selection.extents, np.ascontiguousarray(values))
 
+    def append(self, values: ArrayLike, coords: Mapping[str, ArrayLike] | None = None) -> "Array":
+        """Adds to the first axis, atomically, and returns the longer array. Use that from then on.
+
+        `coords` has the new values of each coordinate along that axis, in its own units.
+        """
+        given = self._converted(values)
+        if names_of(self) and names_of(values):
+            given = self._aligned(
+                given, values, Selection(..., self.shape, self.dims), self.dims[0]
+            )
+        if given.ndim != self.ndim or given.shape[1:] != self.shape[1:]:
+            raise ValueError(f"values of shape {given.shape} can't be appended to {self.shape}")
+        more = {name: np.ravel(elements) for name, elements in (coords or {}).items()}
+        for name, elements in more.items():
+            if elements.dtype.kind not in "iufU":
+                raise TypeError(
+                    f"{name!r} takes numbers in its units or text, not {elements.dtype}"
+                )
+        lists = {name: elements.tolist() for name, elements in more.items()}
+        return Array(self._handle.append(given.shape, np.ascontiguousarray(given), lists))
+
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""
         pair = np.resize(self._converted(increment).reshape(()), 2)
@@ -218,12 +239,16 @@ class Array:
             raise IndexError(f"an element is named by {self.ndim} integers, not by {index!r}")
         return selection.first
 
-    def _aligned(self, values: NDArray[Any], source: Any, selection: Selection) -> NDArray[Any]:
-        """Orders the axes of `source` by their names. Its coordinates must be this array's."""
+    def _aligned(
+        self, values: NDArray[Any], source: Any, selection: Selection, new: str = ""
+    ) -> NDArray[Any]:
+        """Orders the axes of `source` by their names. Its coordinates must be this array's, except
+        along the axis `new`.
+        """
         dims = selection.result_dims()
         values = lined_up(values, names_of(source), dims)
         coords = getattr(source, "coords", {})
-        shared = [dim for dim in names_of(source) if dim in dims and dim in coords]
+        shared = [dim for dim in names_of(source) if dim in dims and dim in coords and dim != new]
         labels = self._handle.field()[1] if shared else {}
         for dim in shared:
             if dim in labels and labels[dim][0] == [dim]:
@@ -260,10 +285,12 @@ def create(
     like: Array | None = None,
     distribution: Literal["block", "block_cyclic", "cyclic"] = "block",
     block: Sequence[int] = (),
+    growing: bool = False,
 ) -> Array:
     """Makes an array of zeros. Raises Error if the name is taken.
 
-    With `like`, it also has that array's attributes, and those of its coordinates that fit.
+    With `like`, it also has that array's attributes, and those of its coordinates that fit. With
+    `growing`, it can be appended to.
     """
     extents = list(shape) if isinstance(shape, Sequence) else [shape]
     attributes = dict(attrs or {})
@@ -275,6 +302,10 @@ def create(
         if len(dims) != len(extents) or any(not dim.strip() or "," in dim for dim in dims):
             raise ValueError(f"the {len(extents)} axes each need a name, with no comma: {dims}")
         attributes["dimensions"] = ",".join(dims)
+    if growing:
+        if block or distribution != "block":
+            raise ValueError("a growing array chooses its own distribution and blocks")
+        block = [1] + [0] * (len(extents) - 1)
     spread = _native.Distribution.__members__.get(distribution)
     if spread is None:
         raise ValueError(f"there is no distribution {distribution!r}")

@@ -150,6 +150,26 @@ TEST_F(CatalogState, UnfinishedImportsAreHiddenAndRemovedAfterADay) {
   EXPECT_THAT(names(), ElementsAre("y"));
 }
 
+TEST_F(CatalogState, AnExtensionNeedsTheOwnerTheLatestReservationAndQuota) {
+  const LayoutSpec layout{.extents = {1, 1, 1, 10}, .deal = {.cell = {0, 0, 0, 1}, .run = 1}};
+  apply(1, ChangeUser{.user = "ann"}, "");
+  apply(2, ChangeUser{ChangeUser::Kind::kSetQuota, "ann", 8 * 20}, "");
+  const ArrayId id = apply(3, Create{{.name = "a", .layout = layout}}).array;
+  std::uint64_t sequence = 3;
+  const auto code_of = [&](const Extend& extend, const std::string& user = "ann") {
+    return apply(++sequence, SetAttributes{.name = "a", .extend = extend}, user).status.code;
+  };
+  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 21}}), Code::kNoSpace);
+  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 20}}, "bob"), Code::kDenied);
+  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 20}}), Code::kOk);
+  EXPECT_EQ(code_of({id, 10, "first", 10, {"second", 20}}), Code::kOk);
+  state = *State::load(flatten(state.save()));
+  EXPECT_EQ(code_of({id, 10, "first", 20, {}}), Code::kConflict);
+  EXPECT_EQ(code_of({id, 10, "second", 20, {}}), Code::kOk);
+  EXPECT_EQ(code_of({id, 10, "", 20, {}}), Code::kConflict);
+  EXPECT_EQ(state.directory().open("a", "ann")->layout.length(), 20);
+}
+
 TEST_F(CatalogState, ASnapshotHoldsEverything) {
   const ArrayId first = apply(1, create("a")).array;
   state = *State::load(flatten(state.save()));

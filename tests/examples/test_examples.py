@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import tarn
 import xarray as xr
 from conftest import BUILD, TARN, imported, run
 
@@ -92,3 +93,19 @@ def test_backup(tmp_path: Path) -> None:
     assert printed == "Tromsø had 6 mm on the last day. The layout is as it was\n"
     backup = xr.load_dataset(tmp_path / "backup.nc")
     assert backup.snow.sel(time="2026-01-03", station="Bergen") == 2 and backup.rain.units == "mm"
+
+
+def test_daily(tmp_path: Path) -> None:
+    printed = [example("daily", "days") for _ in range(3)]
+    assert printed[-1] == "3 days; the last is at 280.50 K\n"
+    days = tarn.open("days")
+    new = np.full((2, 181, 360), 300, "f4")
+    with pytest.raises(tarn.Error, match="needs new values"):
+        days.append(new)
+    for times, why in [([2, 3], "repeat"), ([3], "needs 2 new values")]:
+        with pytest.raises(tarn.Error, match=why):
+            days.append(new, coords={"time": times})
+    assert list(days.append(new, coords={"time": [3, 31]}).coords["time"]) == [0, 1, 2, 3, 31]
+    result = exported("days", tmp_path)
+    assert result.dims == ("time", "lat", "lon") and result.time[-1] == np.datetime64("2026-02-01")
+    np.testing.assert_array_equal(result.max(("lat", "lon")), [280, 280.25, 280.5, 300, 300])

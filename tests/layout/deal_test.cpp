@@ -192,6 +192,15 @@ TEST(Deal, KeepsEachBlocksNumberAndGroupAsTheSlowestAxisGrows) {
   }
 }
 
+TEST(Deal, PutsAGrowingCubeBesideItsMapInLargeBlocks) {
+  for (const std::uint32_t shares : {3, 16, 128}) {
+    const LayoutSpec grown = *extended(planned(Domain{0, 721, 1440}.growing(), shares), 100);
+    expect_together(grown, planned(Domain{721, 1440}, shares), last_two);
+    EXPECT_EQ(grown.block[1], 1);
+    EXPECT_LE(Layout(grown).block_count(), 100 * 6 * shares);
+  }
+}
+
 TEST(Deal, OfManyRoundsListsEachBlockOnceAndInItsGroup) {
   std::mt19937_64 random(1);
   const auto from_one = [&](Index most) { return 1 + static_cast<Index>(random() % most); };

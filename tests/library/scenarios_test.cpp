@@ -49,6 +49,7 @@ std::vector<Setting> settings() {
   std::vector<Setting> all{
       {"Arrays"},
       {"Elements"},
+      {"Growing"},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.

@@ -78,8 +78,20 @@ GroupId Dealer::group_of(const Point4& block) const {
   return static_cast<GroupId>(group < groups_ ? group : group - groups_);
 }
 
-bool Dealer::fills_all_groups() const {
-  return cells_in(0) >= groups_ && Lattice{.count = blocks_}.size() > 0;
+std::vector<GroupId> Dealer::groups() const {
+  Lattice cells;
+  for (int a = 0; a < kMaxRank; ++a) {
+    cells.step[a] = deal_.cell[a] == 0 ? std::max<Index>(blocks_[a], 1) : deal_.cell[a];
+    cells.count[a] = divide_up(blocks_[a], cells.step[a]);
+  }
+  const bool fills_all = cells.size() >= cells_ && cells_in(0) >= groups_;
+  std::vector<bool> is_used(groups_, fills_all);
+  for (Index k = 0; !fills_all && k < cells.size(); ++k)
+    is_used[number(group_of(cells.at(k)))] = true;
+  std::vector<GroupId> groups;
+  for (Index group = 0; group < groups_; ++group)
+    if (is_used[group]) groups.push_back(static_cast<GroupId>(group));
+  return groups;
 }
 
 void Dealer::add_boxes(GroupId group, Index round, std::vector<Lattice>& boxes) const {

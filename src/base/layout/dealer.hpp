@@ -23,8 +23,8 @@ class Dealer {
   GroupId group_of(const detail::Point4& block) const;
   // Appends the boxes of blocks that a group is dealt in one round.
   void add_boxes(GroupId group, Index round, std::vector<detail::Lattice>& boxes) const;
-  // Whether each group certainly has a block.
-  bool fills_all_groups() const;
+  // Those that have any block, in order.
+  std::vector<GroupId> groups() const;
 
  private:
   struct Spot {

@@ -203,10 +203,10 @@ Point4 Layout::box_extents() const {
 }
 
 std::vector<GroupId> Layout::groups() const {
-  const bool all = dealer_ && dealer_->fills_all_groups();
+  if (dealer_) return dealer_->groups();
   std::vector<GroupId> groups;
   for (std::uint32_t group = 0; group < spec_.shares * spec_.groups_per_share; ++group)
-    if (all || !blocks_of(GroupId{group}).empty()) groups.push_back(GroupId{group});
+    if (blocks_in_grid(GroupId{group}).count > 0) groups.push_back(GroupId{group});
   return groups;
 }
 

@@ -38,6 +38,10 @@ Result<catalog::LayoutSpec> plan_loop(const detail::AnyDomain& domain, std::uint
                                       std::uint32_t groups_per_share,
                                       std::span<const catalog::LayoutSpec> others);
 
+// The layout with `count` more indices along its first axis. Each block keeps its number and group.
+// kInvalid if it can't grow, or not so far.
+Result<catalog::LayoutSpec> extended(catalog::LayoutSpec spec, Index count);
+
 class Layout {
  public:
   explicit Layout(const catalog::LayoutSpec& spec);

@@ -59,12 +59,12 @@ Status check(const detail::AnyDomain& domain) {
                  "Check its extents, or use several arrays",
                  shape);
   const auto max_block = static_cast<Index>(codec::kMaxBlockElements);
-  if (domain.block != Point4{} &&
-      (*std::min_element(domain.block.begin(), domain.block.end()) < 1 ||
-       capped_product(domain.block, max_block) > max_block))
+  Point4 chosen = domain.block;
+  std::ranges::replace(chosen, 0, 1);
+  if (std::ranges::min(chosen) < 1 || capped_product(chosen, max_block) > max_block)
     return fault(Code::kInvalid,
-                 "the block shape {} is not allowed: each extent must be at least 1, and their "
-                 "product at most {}",
+                 "the block shape {} is not allowed: no extent may be negative, and their "
+                 "product may be at most {}",
                  shape_text(domain.block, domain.rank), max_block);
   return {};
 }
@@ -139,12 +139,16 @@ Result<LayoutSpec> plan(const detail::AnyDomain& domain, std::uint32_t shares,
                         std::uint32_t groups_per_share, std::span<const LayoutSpec> others) {
   if (const LayoutSpec* same = find(others, domain, domain.block)) return *same;
   if (Status status = check(domain); !status.ok()) return status;
-  const LayoutSpec spec{.rank = static_cast<std::uint8_t>(domain.rank),
-                        .distribution = domain.distribution,
-                        .extents = domain.extents,
-                        .block = domain.block,
-                        .shares = shares,
-                        .groups_per_share = groups_per_share};
+  LayoutSpec spec{.rank = static_cast<std::uint8_t>(domain.rank),
+                  .distribution = domain.distribution,
+                  .extents = domain.extents,
+                  .block = domain.block,
+                  .shares = shares,
+                  .groups_per_share = groups_per_share};
+  if (spec.block != Point4{} && std::ranges::min(spec.block) == 0) {
+    spec.block = completed_block(spec);
+    if (const LayoutSpec* same = find(others, domain, spec.block)) return *same;
+  }
   Result<LayoutSpec> planned =
       domain.distribution == Distribution::block ? with_deal(spec, others) : with_grid(spec);
   if (!planned.ok() || domain.block != Point4{}) return planned;
@@ -166,6 +170,22 @@ Result<LayoutSpec> plan_loop(const detail::AnyDomain& domain, std::uint32_t shar
   for (const LayoutSpec& other : others)
     if (has_domain(other, domain) && nodes_of(other) >= nodes_of(*planned)) return other;
   return planned;
+}
+
+Result<LayoutSpec> extended(LayoutSpec spec, Index count) {
+  if (!spec.can_grow())
+    return fault(
+        Code::kInvalid,
+        "it was not made to grow, as its blocks don't end where its first axis does. Copy "
+        "it once into an array that is: one over a growing() domain, one with growing=True "
+        "in Python, or one that `tarn import --append` began");
+  if (count < 0 || count > kMaxExtent)
+    return fault(Code::kInvalid, "{} is not a number of indices to add", count);
+  spec.set_length(spec.length() + count);
+  Status status = check({spec.rank, spec.distribution, spec.extents, spec.block});
+  if (status.ok()) status = check_block_count(spec, spec.block, spec.grid);
+  if (!status.ok()) return status;
+  return spec;
 }
 
 }  // namespace tarn::layout

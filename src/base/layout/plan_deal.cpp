@@ -62,11 +62,10 @@ Index divisor_near(Index whole, Index wanted, Index limit) {
 
 // A shape near `wanted` that divides a cell, and is not too large for a block. It is 1 where the
 // cell is 0.
-Point4 tile_near(const Point4& cell, const Point4& wanted) {
+Point4 tile_near(const Point4& cell, const Point4& wanted, Index limit = kLargestDefaultBlock) {
   Point4 tile{1, 1, 1, 1};
   for (int a = kMaxRank - 1; a >= 0; --a)
-    if (cell[a] > 1)
-      tile[a] = divisor_near(cell[a], wanted[a], kLargestDefaultBlock / product(tile));
+    if (cell[a] > 1) tile[a] = divisor_near(cell[a], wanted[a], limit / product(tile));
   return tile;
 }
 
@@ -347,8 +346,7 @@ std::optional<LayoutSpec> with(LayoutSpec spec, const Point4& dealt, const Candi
 
 // Each block is a cell. An array that has too few for all shares reaches more of them as it grows.
 LayoutSpec deal_every_axis(LayoutSpec spec) {
-  Point4 extents = spec.extents;
-  std::ranges::replace(extents, 0, 1);
+  const Point4 extents = spec.extents;
   const auto candidate = [&] { return Candidate(extents, spec.block, spec.shares); };
   if (spec.block == Point4{}) {
     Index target = block_target(spec);
@@ -382,8 +380,30 @@ std::optional<std::array<int, kMaxRank>> match_axes(const LayoutSpec& spec,
 
 }  // namespace
 
+Point4 completed_block(LayoutSpec spec) {
+  Point4 block = spec.block;
+  for (int a = 0; a < kMaxRank; ++a)
+    if (block[a] > 0 || spec.extents[a] == 0) spec.extents[a] = 1;
+  std::ranges::replace(block, 0, 1);
+  const auto usual =
+      deal_map(map_of(spec), spec.shares, Index{spec.shares} * spec.groups_per_share);
+  const Point4 cell = usual ? dealt_cell(*usual) : Point4{};
+  const Index room = std::max<Index>(1, kLargestDefaultBlock / product(block));
+  const Point4 tile = tile_near(cell, cell, room);
+  for (int a = 0; a < kMaxRank; ++a)
+    if (cell[a] > 0) spec.extents[a] = 1;
+  const Point4 others = near_cube(spec.extents, std::max<Index>(1, room / product(tile)));
+  for (int a = 0; a < kMaxRank; ++a) block[a] *= tile[a] * others[a];
+  return block;
+}
+
 LayoutSpec with_own_deal(LayoutSpec spec) {
-  if (product(spec.extents) == 0) return deal_every_axis(spec);
+  if (const Point4 extents = spec.extents; product(extents) == 0) {  // It may yet grow.
+    std::ranges::replace(spec.extents, 0, 1);
+    spec = with_own_deal(spec);
+    spec.extents = extents;
+    return spec;
+  }
   const Point4 map = map_of(spec);
   if (const auto usual = deal_map(map, spec.shares, Index{spec.shares} * spec.groups_per_share)) {
     if (spec.block == Point4{}) spec.block = block_for(spec, *usual);

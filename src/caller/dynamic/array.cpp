@@ -29,12 +29,31 @@ Array Array::open(const Description& description) {
   return {detail::open(description.name, description.type, rank), description.type};
 }
 
+Array Array::extend(const Description& description, Index count, const Fill& fill,
+                    const AttributeChanges& changes, const Attributes& expected) {
+  const auto typed_fill = [&](const detail::AnyArray& longer, Index first) {
+    if (first != description.extents.front())
+      throw Conflict("another program extended \"" + description.name + "\" meanwhile");
+    fill({longer, description.type}, first);
+  };
+  const auto rank = static_cast<int>(description.extents.size());
+  return {detail::extend(description.name, description.type, rank, count, typed_fill, changes,
+                         expected),
+          description.type};
+}
+
 void Array::get(const Region& region, std::span<std::byte> values) const {
   detail::get(array_.slot, box_of(region), values);
 }
 
 void Array::put(const Region& region, std::span<const std::byte> values) const {
   detail::put(array_.slot, box_of(region), values);
+}
+
+Shape growing_block(const Shape& extents) {
+  Shape block(extents.size());
+  if (!block.empty()) block.front() = 1;
+  return block;
 }
 
 Point<kMaxRank> widened(const Shape& shape, Index fill) {

@@ -6,6 +6,7 @@
 
 #include "caller/dynamic/shape.hpp"
 #include "tarn/array.hpp"
+#include "tarn/extend.hpp"
 
 namespace tarn::dynamic {
 
@@ -17,6 +18,11 @@ class Array {
                       const Attributes& attributes = {},
                       Distribution distribution = Distribution::block, const Shape& block = {});
   static Array open(const Description& description);
+  // As tarn::extend, with attributes that change at the same moment. Throws Conflict unless the
+  // array is still as long as `description` says.
+  using Fill = std::function<void(const Array& longer, Index first)>;
+  static Array extend(const Description& description, Index count, const Fill& fill,
+                      const AttributeChanges& changes, const Attributes& expected);
   // A handle on nothing.
   Array() = default;
 
@@ -25,6 +31,7 @@ class Array {
   Shape extents() const { return narrowed(array_.domain.extents); }
   Shape block() const { return narrowed(array_.domain.block); }
   Distribution distribution() const { return array_.domain.distribution; }
+  const detail::AnyArray& erased() const { return array_; }
   detail::Slot slot() const { return array_.slot; }
 
   void get(const Region& region, std::span<std::byte> values) const;
@@ -48,6 +55,9 @@ class Array {
   detail::AnyArray array_;
   ElementType type_{};
 };
+
+// The block that Domain::growing() asks for.
+Shape growing_block(const Shape& extents);
 
 // `shape`, with `fill` for the leading axes that it lacks.
 Point<kMaxRank> widened(const Shape& shape, Index fill);

@@ -1,4 +1,6 @@
 // Creating, opening and listing arrays, and copying boxes in and out.
+#include "caller/library/arrays.hpp"
+
 #include <algorithm>
 
 #include "caller/library/runtime.hpp"
@@ -10,14 +12,6 @@ namespace tarn {
 namespace {
 
 using library::checked;
-
-detail::AnyArray handle_for(loops::Program& program, const catalog::ArrayInfo& info) {
-  const loops::Arrays::Pointer array = program.arrays.add(info);
-  const catalog::LayoutSpec& spec = info.layout;
-  return {array->spec.slot,
-          {spec.rank, spec.distribution, spec.extents, spec.block},
-          array->layout.axes()};
-}
 
 Result<catalog::ArrayInfo> look_up(loops::Program& program, const std::string& name) {
   return program.connection->ask<catalog::ArrayInfo>(
@@ -47,6 +41,25 @@ std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detai
 
 }  // namespace
 
+catalog::ArrayInfo library::record_of(std::string_view what, loops::Program& program,
+                                      const std::string& name, ElementType type, int rank) {
+  catalog::ArrayInfo info = checked(what, look_up(program, name));
+  if (info.type != type || info.layout.rank != rank) {
+    library::raise(what, fault(Code::kInvalid,
+                               "it holds {} and has rank {}, but was opened as {} of rank {}. "
+                               "Change the arguments of tarn::open<T, Rank>",
+                               name_of(info.type), info.layout.rank, name_of(type), rank));
+  }
+  return info;
+}
+
+detail::AnyArray library::handle_for(const loops::KnownArray& array) {
+  const catalog::LayoutSpec& spec = array.spec.layout;
+  return {array.spec.slot,
+          {spec.rank, spec.distribution, spec.extents, spec.block},
+          array.layout.axes()};
+}
+
 namespace detail {
 
 AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
@@ -60,23 +73,22 @@ AnyArray create(const std::string& name, ElementType type, const AnyDomain& doma
       .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
                                            program.arrays.layouts())),
       .attributes = attributes};
-  return handle_for(program, checked(what, program.connection->ask<catalog::ArrayInfo>(
-                                               [&](store::Client& store, auto done) {
-                                                 store.create(info, std::move(done));
-                                               })));
+  const catalog::ArrayInfo created = checked(
+      what, program.connection->ask<catalog::ArrayInfo>(
+                [&](store::Client& store, auto done) { store.create(info, std::move(done)); }));
+  return library::handle_for(*program.arrays.add(created));
 }
 
 AnyArray open(const std::string& name, ElementType type, int rank) {
   loops::Program& program = library::program("tarn::open");
   const std::string what = fmt::format("opening \"{}\"", name);
-  const catalog::ArrayInfo info = checked(what, look_up(program, name));
-  if (info.type != type || info.layout.rank != rank) {
-    library::raise(what, fault(Code::kInvalid,
-                               "it holds {} and has rank {}, but was opened as {} of rank {}. "
-                               "Change the arguments of tarn::open<T, Rank>",
-                               name_of(info.type), info.layout.rank, name_of(type), rank));
+  const catalog::ArrayInfo info = library::record_of(what, program, name, type, rank);
+  // If it has grown, its handles are replaced, but not under a step that may have used them.
+  if (const auto known = program.arrays.find(info.id); known && known->spec.layout != info.layout) {
+    if (library::open_step() != nullptr) return library::handle_for(*known);
+    library::finish_saves();
   }
-  return handle_for(program, info);
+  return library::handle_for(*program.arrays.add(info));
 }
 
 int owner_of(const AnyDomain& domain, const Point4& index) {

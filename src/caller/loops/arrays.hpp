@@ -26,14 +26,23 @@ class Arrays {
  public:
   using Pointer = std::shared_ptr<const KnownArray>;
 
+  // An array whose length has changed gets a new slot, and loses its old one.
   Pointer add(const catalog::ArrayInfo& info) {
     const std::lock_guard lock(mutex_);
-    for (const auto& [slot, array] : live_)
-      if (array->spec.id == info.id) return array;
+    if (Pointer known = with_id(info.id)) {
+      if (known->spec.layout == info.layout) return known;
+      live_.erase(known->spec.slot);
+    }
     auto array = std::make_shared<KnownArray>(
         workspace::ArraySpec{slots_, info.id, info.name, info.type, info.layout});
     most_blocks_ = std::max(most_blocks_, array->layout.block_count());
     return live_[slots_++] = array;
+  }
+
+  // Undoes an add(). `earlier` is null if the array was not open before that.
+  void put_back(Slot added, const Pointer& earlier) {
+    const std::lock_guard lock(mutex_);
+    if (live_.erase(added) > 0 && earlier) live_[earlier->spec.slot] = earlier;
   }
 
   void forget(ArrayId id) {
@@ -46,6 +55,11 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     const auto found = live_.find(slot);
     return found == live_.end() ? nullptr : found->second;
+  }
+
+  Pointer find(ArrayId id) const {
+    const std::lock_guard lock(mutex_);
+    return with_id(id);
   }
 
   struct Census {
@@ -79,6 +93,12 @@ class Arrays {
   }
 
  private:
+  Pointer with_id(ArrayId id) const {
+    for (const auto& [slot, array] : live_)
+      if (array->spec.id == id) return array;
+    return nullptr;
+  }
+
   mutable std::mutex mutex_;
   std::map<Slot, Pointer> live_;
   Slot slots_ = detail::kNoSlot + 1;

@@ -196,33 +196,38 @@ Field load(const Description& array, Axes axes) {
   return field;
 }
 
+void replace(const Description& array, const Field& field, const AttributeEdit& edit) {
+  const dynamic::PendingName pending_name;
+  const Attributes stored = store(field, pending_name.text());
+  Attributes expected = array.attributes;
+  AttributeChanges changes;
+  for (const auto& [key, value] : array.attributes) changes[key] = std::nullopt;
+  for (const auto& [key, value] : stored) {
+    changes[key] = value;
+    expected.try_emplace(key);
+  }
+  publish(stored, pending_name.text());
+  try {
+    edit(changes, expected);
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (...) {
+    release(stored);
+    throw;
+  }
+  release(array.attributes);
+}
+
 void update(const std::string& array_name, const std::function<void(Field&)>& change) {
   while (true) {
     const Description array = describe(array_name);
     Field field = load(array, Axes::kOfVariable);
     change(field);
-    const dynamic::PendingName pending_name;
-    const Attributes stored = store(field, pending_name.text());
-    Attributes expected = array.attributes;
-    AttributeChanges changes;
-    for (const auto& [key, value] : array.attributes) changes[key] = std::nullopt;
-    for (const auto& [key, value] : stored) {
-      changes[key] = value;
-      expected.try_emplace(key);
-    }
-    publish(stored, pending_name.text());
     try {
-      set_attributes(array_name, changes, expected);
+      return replace(array, field, std::bind_front(set_attributes, array_name));
     } catch (const Conflict&) {
-      release(stored);
       continue;
-    } catch (const OutcomeUnknown&) {
-      throw;
-    } catch (const Error&) {
-      release(stored);
-      throw;
     }
-    return release(array.attributes);
   }
 }
 

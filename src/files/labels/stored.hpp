@@ -37,6 +37,11 @@ enum class Axes : std::uint8_t { kOfArray, kOfVariable };
 // name is the last part of the array's. If this user can't read the labels, it warns and has none.
 Field load(const Description& array, Axes axes = Axes::kOfArray);
 
+// Stores `field` in place of the array's. `edit` must change the attributes as set_attributes()
+// does.
+using AttributeEdit = std::function<void(const AttributeChanges&, const Attributes& expected)>;
+void replace(const Description& array, const Field& field, const AttributeEdit& edit);
+
 // Loads an array's field with the variable's axes, lets `change` edit it, and stores it,
 // atomically. `change` is called again if another program changed the attributes meanwhile.
 void update(const std::string& array_name, const std::function<void(Field&)>& change);

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
 // How labels/stored.hpp names the array that holds another's large coordinates.
-constexpr const char* kCoordinatesKey = "tarn:field";
 constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
 
 Status taken(const std::string& name) {
@@ -29,6 +28,17 @@ Status full(const std::string& name) {
       name, kMaxCatalogBytes >> 20);
 }
 
+Status extend(ArrayInfo& array, const Extend& change) {
+  if (array.id != change.array || array.layout.length() != change.length ||
+      array.reservation.step != change.step)
+    return fault(Code::kConflict, "another program extended or replaced \"{}\"", array.name);
+  if (!array.layout.can_grow() || array.with_length(change.end()).size_overflows())
+    return fault(Code::kInvalid, "\"{}\" can't be extended so", array.name);
+  array.layout.set_length(change.new_length);
+  array.reservation = change.reservation;
+  return {};
+}
+
 }  // namespace
 
 Outcome Directory::create(ArrayInfo array, const Origin& origin) {
@@ -38,6 +48,7 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   array.id = id;
   array.owner = origin.user;
   array.shares.clear();
+  array.reservation = {};
   grants_[id].owner = origin.user;
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
@@ -69,6 +80,8 @@ Status Directory::set_attributes(const SetAttributes& change, const Origin& orig
       return fault(Code::kConflict, "another program changed the attributes of \"{}\"", held.name);
   }
   ArrayInfo changed = held;
+  if (change.extend)
+    if (Status status = extend(changed, *change.extend); !status.ok()) return status;
   for (const auto& [key, value] : change.changes) {
     changed.attributes.erase(key);
     if (value) changed.attributes[key] = *value;
@@ -132,10 +145,11 @@ Status Directory::check_quota(const ArrayInfo& array, const std::string& user,
     if (entry.array.owner == user) left -= std::min(left, bytes_of(entry.array));
   }
   if (bytes_of(array) <= left) return {};
-  return fault(Code::kNoSpace,
-               "cannot create \"{}\": it takes {} bytes, and {} has {} left of a quota of {}. "
-               "Remove some arrays, or ask the operator for more",
-               array.name, bytes_of(array), user, left, quota);
+  return fault(
+      Code::kNoSpace,
+      "there is no room for \"{}\": it needs {} bytes, and {} has {} left of a quota of {}. "
+      "Remove some arrays, or ask the operator for more",
+      array.name, bytes_of(array), user, left, quota);
 }
 
 ArrayInfo Directory::with_shares(ArrayInfo array) const {

@@ -33,13 +33,6 @@ bool well_formed(const LayoutSpec& layout) {
          layout.groups_per_share >= 1 && well_formed(layout.deal);
 }
 
-bool size_overflows(const ArrayInfo& array) {
-  auto bytes = static_cast<Index>(size_of(array.type));
-  return std::ranges::any_of(array.layout.extents, [&](Index extent) {
-    return __builtin_mul_overflow(bytes, extent, &bytes);
-  });
-}
-
 Status check(const Create& create) {
   const ArrayInfo& array = create.array;
   if (Status status = check_name(array.name); !status.ok()) return status;
@@ -47,7 +40,7 @@ Status check(const Create& create) {
     return fault(Code::kInvalid, "cannot create \"{}\": its type or layout is malformed",
                  array.name);
   }
-  if (size_overflows(array)) {
+  if (array.size_overflows()) {
     return fault(Code::kLimit,
                  "cannot create \"{}\": its size in bytes overflows 63 bits. Check its extents",
                  array.name);
@@ -56,6 +49,10 @@ Status check(const Create& create) {
 }
 
 Status check(const SetAttributes& change) {
+  if (const auto& extend = change.extend;
+      extend && (extend->length < 0 || extend->new_length < extend->length ||
+                 extend->reservation.step.size() > kMaxLabelBytes))
+    return fault(Code::kInvalid, "an extension of an array is malformed");
   ArrayInfo array{.name = change.name};
   for (const auto& [key, value] : change.changes) array.attributes[key] = value.value_or("");
   const Status name = check_name(change.name);

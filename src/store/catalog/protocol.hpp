@@ -94,13 +94,27 @@ struct ChangeUser {
   TARN_FIELDS(kind, user, quota_bytes)
 };
 
+// Gives an array a new length and reservation. kConflict unless it still has the ID, the length and
+// the reserved step that come first here. kNoSpace if its owner's quota would be passed.
+struct Extend {
+  ArrayId array{};
+  Index length = 0;
+  std::string step;
+  Index new_length = 0;
+  Reservation reservation;
+  TARN_FIELDS(array, length, step, new_length, reservation)
+
+  Index end() const { return std::max(new_length, reservation.end); }
+};
+
 // Only an array's owner, or the operator, may. kConflict unless each attribute in `expected` has
 // that value, where an absent one is empty.
 struct SetAttributes {
   std::string name;
   std::map<std::string, std::optional<std::string>> changes;  // None removes one.
   std::map<std::string, std::string> expected;
-  TARN_FIELDS(name, changes, expected)
+  std::optional<Extend> extend;  // It happens along with the changes, or neither does.
+  TARN_FIELDS(name, changes, expected, extend)
 };
 
 using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes>;

@@ -1,6 +1,7 @@
 // What the catalog knows: members, groups and named arrays.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -91,8 +92,28 @@ struct LayoutSpec {
   Deal deal;
   TARN_FIELDS(rank, distribution, extents, block, grid, first_share, shares, groups_per_share, deal)
 
+  // The extent of the first axis.
+  Index length() const { return extents[kMaxRank - rank]; }
+  void set_length(Index length) { extents[kMaxRank - rank] = length; }
+  // No block may hold both old and new elements: a program that knows only the old length could
+  // overwrite it whole.
+  bool can_grow() const { return deal.exists() && length() % block[kMaxRank - rank] == 0; }
   bool operator==(const LayoutSpec&) const = default;
 };
+
+// Says that a step may have written blocks beyond an array's length, to extend it.
+struct Reservation {
+  static constexpr std::uint32_t kSinceFormat = 3;
+
+  std::string step;  // Its name.
+  Index end = 0;     // Of what it, or an earlier one, may have written.
+  TARN_FIELDS(step, end)
+
+  bool exists() const { return !step.empty(); }
+};
+
+// The attribute in which labels/stored.hpp keeps an array's coordinates, or names their array.
+inline constexpr const char* kCoordinatesKey = "tarn:field";
 
 struct ArrayInfo {
   ArrayId id{};  // Chosen by the catalog.
@@ -101,8 +122,22 @@ struct ArrayInfo {
   ElementType type = ElementType::float64;
   LayoutSpec layout;
   std::map<std::string, std::string> attributes;
-  Shares shares;  // Set by the catalog.
-  TARN_FIELDS(id, name, owner, type, layout, attributes, shares)
+  Shares shares;            // Set by the catalog.
+  Reservation reservation;  // Set by the catalog.
+  TARN_FIELDS(id, name, owner, type, layout, attributes, shares, reservation)
+
+  // Whether its size in bytes would pass 63 bits.
+  bool size_overflows() const {
+    auto bytes = static_cast<Index>(size_of(type));
+    return std::ranges::any_of(layout.extents, [&](Index extent) {
+      return __builtin_mul_overflow(bytes, extent, &bytes);
+    });
+  }
+  ArrayInfo with_length(Index length) const {
+    ArrayInfo other = *this;
+    other.layout.set_length(length);
+    return other;
+  }
 };
 
 }  // namespace tarn::catalog

@@ -83,18 +83,19 @@ Outcome State::on(const entry::FinishMove& finish) {
   return {};
 }
 
+Status State::check_quota(const ArrayInfo& added, const std::string& owner) const {
+  const auto user = map().users.find(owner);
+  if (user == map().users.end() || !user->second.quota_bytes) return {};
+  return directory_.check_quota(added, owner, *user->second.quota_bytes);
+}
+
 Outcome State::edit(const Create& create, const Origin& origin) {
   const LayoutSpec& layout = create.array.layout;
   if (std::uint64_t{layout.shares} * layout.groups_per_share > map().groups.size()) {
     return {fault(Code::kInvalid, "cannot create \"{}\": its layout is for a larger cluster",
                   create.array.name)};
   }
-  const auto user = map().users.find(origin.user);
-  if (const auto quota = user == map().users.end() ? std::nullopt : user->second.quota_bytes) {
-    if (Status room = directory_.check_quota(create.array, origin.user, *quota); !room.ok()) {
-      return {room};
-    }
-  }
+  if (Status room = check_quota(create.array, origin.user); !room.ok()) return {room};
   return directory_.create(create.array, origin);
 }
 
@@ -107,6 +108,11 @@ Outcome State::edit(const Rename& rename, const Origin& origin) {
 }
 
 Outcome State::edit(const SetAttributes& change, const Origin& origin) {
+  if (const auto array = directory_.open(change.name, origin.user); array.ok() && change.extend) {
+    const Index added = std::max<Index>(change.extend->end() - array->layout.length(), 0);
+    if (Status room = check_quota(array->with_length(added), array->owner); !room.ok())
+      return {room};
+  }
   return {directory_.set_attributes(change, origin)};
 }
 

@@ -82,6 +82,7 @@ class State {
   Outcome on(const entry::StartMoves& start);
   Outcome on(const entry::FinishMove& finish);
 
+  Status check_quota(const ArrayInfo& added, const std::string& owner) const;
   Outcome edit(const Create& create, const Origin& origin);
   Outcome edit(const Remove& remove, const Origin& origin);
   Outcome edit(const Rename& rename, const Origin& origin);

@@ -68,6 +68,7 @@ struct OpenArray {
 };
 
 inline constexpr const char* kDeadHandle =
-    "an array's handle was used after the array was removed, or was never opened";
+    "an array's handle was used after the array was removed, or extended and opened anew, or it "
+    "was never opened";
 
 }  // namespace tarn::workspace

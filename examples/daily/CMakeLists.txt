@@ -1,0 +1,2 @@
+tarn_example(daily)
+target_link_libraries(example-daily PRIVATE tarn::files)

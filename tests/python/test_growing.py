@@ -1,0 +1,27 @@
+"""Appending to arrays."""
+
+import numpy as np
+import pytest
+import tarn
+from conftest import new_name
+
+
+def test_appended_values_follow_the_old_ones() -> None:
+    values = np.random.default_rng(1).normal(size=(7, 40, 50)).astype("f4")
+    first = tarn.create(new_name(), (0, 40, 50), "f4", growing=True)
+    array = first.append(values[:1]).append(values[1:1]).append(values[1:])
+    assert array.shape == values.shape
+    np.testing.assert_array_equal(tarn.open(array.name)[...], values)
+
+
+def test_what_does_not_fit_is_refused_and_changes_nothing() -> None:
+    array = tarn.create(new_name(), (2, 40, 50), "i2", growing=True)
+    with pytest.raises(ValueError, match="shape"):
+        array.append(np.zeros((40, 50), "i2"))
+    with pytest.raises(ValueError, match="would change"):
+        array.append(np.full((1, 40, 50), 0.5))
+    with pytest.raises(tarn.Error, match="no coordinate"):
+        array.append(np.zeros((1, 40, 50), "i2"), coords={"time": [1]})
+    assert array[...].shape == tarn.open(array.name).shape == (2, 40, 50)
+    with pytest.raises(tarn.Error, match="not made to grow"):
+        tarn.create(new_name(), (3, 40), block=(2, 40)).append(np.zeros((1, 40)))
