@@ -59,3 +59,29 @@ the log had been given the right of way on the disk:
 
 Both miss the aim of 10 ms beside a nightly run. The disk no longer hides the wait for a core, so the five candidates
 above deserve another trial, as does holding only the workers to their cores. Neither has been tried since.
+
+## A second trial, with cores of their own
+
+Commit 058cbbd has the candidates. A *slice* is the time that Linux lets a thread run before it looks again, and a thread
+with a shorter one may take the core from one with a longer. Each row is one run of `bench-users --no-changes --programs 20
+--lat 1024 --lon 1280 tiny clients`, with shorter phases, on an idle 32-core machine. All are p99s, in ms.
+
+| candidates | 200 clients alone | beside a nightly run | beside 20 programs | a tiny loop that reads, beside the run | one that writes |
+|---|---|---|---|---|---|
+| none (kept) | 11 | 22 | 58 | 58 | 105 |
+| 0.1 ms slices for event loops, 12 ms for bodies | 4.2 | 39 | 69 | 44 | 96 |
+| that, and only workers held to their cores | 11 | 45 | 63 | 47 | 105 |
+| only workers held to their cores | 18 | 34 | 70 | 69 | 92 |
+| bodies in the idle class | 5.3 | 25 | 80 | 56 | 109 |
+| that, with all nodes in one session | 17 | 33 | 64 | 57 | 103 |
+
+The aims are 10, 25 and 50 ms, and nothing came near them, so all were removed. The first column is one second of an idle
+cluster, and shows how much one run can differ from the next.
+
+Since the order on a core changes nothing, the next suspect is the disk, and it has not been tested. A new log grows by 1 MiB
+every 256 syncs, and a sync that changes a file's size may wait for the file system's journal, which the blobs share. To tell,
+run the same command on a file system in memory, and on logs that have reached their full size.
+
+On 16 separate machines of two cores, whose traffic goes through tunnels, the network hides the rest. With 40 clients the p99
+was 27 ms both alone and beside a nightly run of 768 x 960; with 200 clients on one machine of 8 cores, 45 and 53. A tiny loop
+that writes had a median of 29 ms and a p99 of 196. Short slices gave 151, and the idle class 182, in one run of 100 loops each.

@@ -58,3 +58,70 @@ The runs of each vary by about as much as that. It was kept because many clients
 - **The simulator covered snapshots after own commits.** A planted bug there was missed. Callers paused after each
   commit, and no array had two blocks in one group. Both are mended. One subtle variant, which needs a single
   delayed message, was still missed in 4,000 seeds, and has a scripted test.
+
+# Small operations in ordinary programs
+
+## The problem
+
+Six of `bench/programs` do many small things, and their cost followed blocks, nodes and threads, not elements.
+
+| what a profile or a reading of the code showed | change |
+|---|---|
+| A loop that changed three elements of a block made the next copy all of it, on another thread | Change the copy in place, on the loop's thread (382486d), and a block that the step has made likewise (732ca8b) |
+| A `get` launched an idle loop on every home, and then fetched whole blocks | One request for just the boxes, with no launch (d8243c3) |
+| The caller's loop woke every waiting thread itself, and polled three nodes for each | Other threads do the waking, and polls are shared (2cbf9fd, 793b4b4) |
+| A lone loop polled and launched on every node of every open array | Take only the groups that it touched the last time (d8243c3) |
+| Closing a workspace was a pass through all its workers | The next launch carries it (793b4b4) |
+
+These are seconds at the large size, with 8 nodes on an idle machine of 8 cores. Each is one run, on two machines of which the second
+was slower and less steady. The first machine's figure for `small_boxes` at a653020 was lost; a third machine took 8.2.
+
+| program | a653020 | d8243c3 | 793b4b4 | on the second machine | aim |
+|---|---|---|---|---|---|
+| `small_boxes` | | 1.13 | 1.06 | 15.8, 1.42, 2.24 | a fifteenth |
+| `outside_calls` | 1.95 | 1.47 | 1.29 | 2.87, 1.94, 1.73 | a quarter |
+| `turnstiles` | 6.03 | 2.73 | 2.35 | 10.8, 5.20, 3.74 | a third |
+| `sparse_edits` | 6.89 | 0.63 | 0.61 | 8.84, 1.19, 1.01 | 0.28 |
+| `cg` | 0.75 | 0.72 | 0.69 | 1.02, 1.38, 1.02 | 0.26 |
+| `work_list` | 3.08 | 2.77 | 2.79 | 4.39, 6.40, 4.55 | 0.6 |
+
+All six still miss. On 200 nodes of a busy machine, in ms, with three alternate runs' medians of 41 loops:
+
+| | a653020 | 732ca8b |
+|---|---|---|
+| an empty loop | 15.7 to 18.6 | 12.9 to 15.6 |
+| the same, with an array open on every node | 27.4 to 29.6 | 13.1 to 15.1 |
+| a sum of that array | 26.4 to 31.3 | 25.1 to 27.1 |
+| a saved loop over one block, with that array open | 26.0 to 32.7 | 4.0 to 9.2 |
+
+A loop that does read every node still makes two passes.
+
+## The floors
+
+On the first machine a bare round trip takes 0.045 ms and a sync 0.22. A tiny loop in a step takes 0.11 ms on one node and 0.33 on
+eight, a read 0.13, and a write 0.44. The floors below are sums of those, not measurements.
+
+| program | what it must do in turn | floor, s |
+|---|---|---|
+| `turnstiles` | 1,000 writes and 1,000 reads in each thread | 0.57 |
+| `sparse_edits` | 500 launches, each with a read and a delivery | 0.21, before its save |
+| `work_list` | 1,200 launches, each with two reads, a delivery and a `get` | 0.61, before any iteration runs |
+
+`turnstiles` is one block, so one leader spends about 8 µs on each operation. `work_list`'s domain is one block too, so one thread
+suspends all 2,500 iterations twice, while the cores are idle for 73% of the time. In `cg` they are idle for half of it. In
+`outside_calls`, before 793b4b4, over half of the caller's loop was in `sendmsg`.
+
+## Options that were only reasoned about
+
+| option | verdict |
+|---|---|
+| Have the nodes answer small boxes, as they do elements | One round trip and no workers. But a node keeps 32 MiB decoded, so a larger array would cost a decoding for each box |
+| Keep a thread's last snapshot, and validate afterwards | A body could meet stale data that no order of events explains, and hang on it |
+| Change a block in place whoever holds it, since the launch before has ended | A copy for another worker may still be on its way out. Threads now let go of an ended launch's blocks, and a block that is still held is copied |
+| One message and one log entry for many operations on a block | The likely next step for `turnstiles`. It needs a new kind of log record |
+| Collect in row-major chunks, as a user's operator does | Chunks ignore blocks, and their iterations can't go to their data. Each item carries its position instead, and the caller sorts |
+
+## Wrong guess
+
+**A launch's blocks were free once the next began.** Each thread let go of them only when the whole launch was destroyed, which came
+after the next one's first reads. So blocks were still copied, until threads let go at once.
