@@ -122,13 +122,13 @@ its month is a twelfth of a tropical year, which puts "1 month since January 1" 
 program register a filter, and Zarr's decoders were at hand.
 
 **Text** could have been stored as CF's arrays of characters, with no new format. Every reader of labels would then have
-had to know of the extra axis, and joins to pad. A member of its own cost a version and eleven lines to read the old ones.
+had to know of the extra axis, and joins to pad. A member of its own cost a version and a few lines to read the old ones.
 
 **A layout is noted only if it is not the default.** The default block depends on the cluster's size, so a restored array
 that kept an old default would no longer be laid out like new arrays of its extents.
 
 **Compressed NetCDF** is deflated by our threads and handed to HDF5 chunk by chunk, as netcdf-c would do it on one core
-under the lock. It is not the default, since it takes several times the processor time.
+under the lock. It is not the default, since even so 253 MiB took 3.0 s against 0.85 s.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Limits on a shared machine
 
-Each fault here was first seen on a three-node cluster on a small tmpfs. The options were reasoned, not measured.
+The trials were on three-node clusters, on a small tmpfs. The options were reasoned, not measured.
 
 ## Holding a worker to its limits
 

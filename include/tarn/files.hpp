@@ -46,6 +46,13 @@ inline Imported import_file(const std::filesystem::path& file, const std::string
   return import_files({file}, variable, name, progress, readings);
 }
 
+// As import_files(), but adds the files to the end of the array, along time, which must be its
+// first axis. They must agree with it as files that are joined must, and come later. All are added
+// or none. If there is no such array, this makes one that can grow.
+Imported append_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
+                      const std::string& name, const Progress& progress = {},
+                      const Readings& readings = {});
+
 struct ExportOptions {
   bool overwrite = false;
   int zarr_version = 2;

@@ -19,8 +19,8 @@ Values as_floats(const Values& stored, ElementType type, const Convert& convert)
 
 [[noreturn]] void inexact(Number number, ElementType type) {
   fail(
-      "it holds {:.21}, but must become {}, which would round that. Rewrite the variable as "
-      "floats, or without missing values",
+      "it holds {:.21}, but must become {}, which would round that. Rewrite the variable in "
+      "that type, or without missing values",
       number, name_of(type));
 }
 

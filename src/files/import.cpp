@@ -3,7 +3,9 @@
 
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
+#include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
+#include "files/sequel.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
 #include "files/unstacked_array.hpp"
@@ -42,23 +44,76 @@ void copy_in(const files::Series& series, const dynamic::Array& target, const Pr
   for (std::future<void>& thread : threads) thread.get();
 }
 
-}  // namespace
+Imported make(const files::Series& series, const std::string& name, bool growing,
+              const Progress& progress) {
+  const labels::Variable main = labels::stacked(series.field().variable);
+  if (growing) files::times_to_grow_along(series.field());
+  const Attributes attributes = labels::make_array(
+      name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
+        copy_in(series,
+                growing ? dynamic::Array::create(hidden, main.type, main.extents, stored,
+                                                 Distribution::block,
+                                                 dynamic::growing_block(main.extents))
+                        : files::create_as_noted(hidden, main, stored, series.layout()),
+                progress);
+      });
+  return {{name, main.type, main.extents, attributes}, series.warnings()};
+}
 
-Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
-                      const std::string& name, const Progress& progress, const Readings& readings) {
+// The values are put in the one step that extends the array, so by this thread alone.
+Imported append(const files::Series& series, Description array, const Progress& progress) {
+  files::Warnings warnings;
+  for (const std::string& text : series.warnings()) warnings.add("{}", text);
+  const labels::NewElements more =
+      files::sequel_to(labels::load(array, labels::Axes::kOfVariable), series.field(), warnings);
+  const dynamic::Shape& extents = series.field().variable.extents;
+  const auto fill = [&](const dynamic::Array& longer, Index first) {
+    if (first != array.extents.front()) throw Conflict("another program extended it meanwhile");
+    const files::Tiling tiling =
+        files::plan_tiles(extents, longer.block(), series.chunk(), size_of(array.type));
+    Index done = 0;
+    for (dynamic::Region tile : tiling.tiles) {
+      const labels::Values values = files::converted(series.read(tile), array.type);
+      tile.first.front() += first;
+      longer.put(tile, values.bytes);
+      done += dynamic::count_of(tile.extents);
+      if (progress) progress(done, dynamic::count_of(extents));
+    }
+  };
+  array.extents = labels::extend(array.name, extents.front(), more, fill).extents();
+  return {std::move(array), warnings.texts()};
+}
+
+template <class Work>
+Imported all_or_nothing(const std::string& name, const Work& work) {
   try {
-    const files::Series series(files, variable, readings);
-    const labels::Variable main = labels::stacked(series.field().variable);
-    const Attributes attributes = labels::make_array(
-        name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
-          copy_in(series, files::create_as_noted(hidden, main, stored, series.layout()), progress);
-        });
-    return {{name, main.type, main.extents, attributes}, series.warnings()};
+    return work();
   } catch (const OutcomeUnknown&) {
     throw;
   } catch (const Error& error) {
     fail("cannot import \"{}\": {}. Nothing was imported", name, error.what());
   }
+}
+
+}  // namespace
+
+Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
+                      const std::string& name, const Progress& progress, const Readings& readings) {
+  return all_or_nothing(name, [&] {
+    return make({files, variable, readings}, name, /*growing=*/false, progress);
+  });
+}
+
+Imported append_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
+                      const std::string& name, const Progress& progress, const Readings& readings) {
+  Imported imported = all_or_nothing(name, [&] {
+    const files::Series series(files, variable, readings);
+    std::optional<Description> array = labels::find(name);
+    return array ? append(series, std::move(*array), progress)
+                 : make(series, name, /*growing=*/true, progress);
+  });
+  imported.array.attributes = describe(name).attributes;
+  return imported;
 }
 
 }  // namespace tarn

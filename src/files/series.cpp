@@ -139,20 +139,8 @@ class Joiner {
 
   // A part's values of a label, in the units that `model` has for it.
   static Values values_in(const Part& part, const std::string& name, const Field& model) {
-    const Label& label = part.field.labels.at(name);
-    const auto own = units_and_calendar(part.field, label.variable);
-    const auto wanted = units_and_calendar(model, model.labels.at(name).variable);
-    if (own == wanted || !has_origin(own.first)) return label.values;
-    return in_context(part.source.path().string(), [&] {
-      const TimeUnits from(own.first, own.second);
-      const TimeUnits to(wanted.first, wanted.second);
-      std::vector<Number> times = label.values.numbers();
-      for (Number& time : times) time = from.convert(time, to);
-      const bool stay_integers = !is_float(label.values.type) &&
-                                 !is_float(model.labels.at(name).values.type) &&
-                                 std::ranges::all_of(times, can_hold<std::int64_t>);
-      return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
-    });
+    return in_context(part.source.path().string(),
+                      [&] { return in_units_of(model, part.field, name); });
   }
 
   void sort() {

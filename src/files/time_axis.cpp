@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "files/calendar.hpp"
+#include "files/encoding.hpp"
 #include "files/labels/references.hpp"
 
 namespace tarn::files {
@@ -35,6 +36,21 @@ std::optional<TimeAxis> time_axis_of(const Field& field) {
     }
   }
   return best;
+}
+
+Values in_units_of(const Field& model, const Field& field, const std::string& name) {
+  const Label& label = field.labels.at(name);
+  const auto own = units_and_calendar(field, label.variable);
+  const auto wanted = units_and_calendar(model, model.labels.at(name).variable);
+  if (own == wanted || !has_origin(own.first)) return label.values;
+  const TimeUnits from(own.first, own.second);
+  const TimeUnits to(wanted.first, wanted.second);
+  std::vector<Number> times = label.values.numbers();
+  for (Number& time : times) time = from.convert(time, to);
+  const bool stay_integers = !is_float(label.values.type) &&
+                             !is_float(model.labels.at(name).values.type) &&
+                             std::ranges::all_of(times, can_hold<std::int64_t>);
+  return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
 }
 
 void rename_dimension(Field& field, const std::string& from, const std::string& to) {

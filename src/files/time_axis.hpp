@@ -13,6 +13,9 @@ struct TimeAxis {
 
 std::optional<TimeAxis> time_axis_of(const Field& field);
 
+// The values of one of `field`'s labels. Times are converted to the units that `model` has for it.
+Values in_units_of(const Field& model, const Field& field, const std::string& name);
+
 // Renames a dimension and its own coordinate, unless the new name is in use.
 void rename_dimension(Field& field, const std::string& from, const std::string& to);
 

@@ -7,7 +7,7 @@ import cftime
 import numpy as np
 import pytest
 import xarray as xr
-from conftest import TARN, imported, refusal, run
+from conftest import TARN, imported, new_name, refusal, run
 from samples import Given, netcdf, refused, through
 
 UNITS = "days since 2000-01-01"
@@ -308,3 +308,31 @@ def test_units_may_be_spelt_differently(
 ) -> None:
     files = day(tmp_path, 0, {"units": first}), day(tmp_path, 1, {"units": second})
     assert through(*files)[0].v.units == first if agree else "units" in refused(*files)
+
+
+def test_appending_equals_joining(tmp_path: Path) -> None:
+    parts = [
+        part([0, 1]),
+        part([48], "hours since 2000-01-01"),
+        part([0, 1], "days since 2000-02-01"),
+    ]
+    parts[1]["edges"] = parts[1].edges.copy(data=[[48, 72]])
+    files, name = save(tmp_path, *(dataset.transpose("time", ...) for dataset in parts)), new_name()
+    for file in files:
+        run(TARN, "import", "--append", file, "--var", "v", "--as", name)
+
+    late = part([90]).transpose("time", ...)
+    for message, dataset in {
+        "32 would follow 32": part([32]).transpose("time", ...),
+        'values of the coordinate "lat"': late.assign_coords(lat=[1.0, 2, 3]),
+        'coordinate "edges"': late.drop_vars("edges"),
+        "would round": part([90.5]).transpose("time", ...),
+        "(lat, time)": part([90]),
+    }.items():
+        dataset.to_netcdf(tmp_path / "bad.nc")
+        said = refusal("import", "--append", tmp_path / "bad.nc", "--var", "v", "--as", name)
+        assert message in said and "Nothing was imported" in said
+    run(TARN, "export", name, tmp_path / "grown.nc")
+    xr.testing.assert_equal(
+        xr.load_dataset(tmp_path / "grown.nc", decode_times=False), joined(files)
+    )

@@ -50,6 +50,7 @@ struct ImportArguments {
   std::string variable;
   std::string array;
   Readings readings;
+  bool append = false;
 };
 
 struct ExportArguments {
@@ -85,6 +86,8 @@ void define_import(CLI::App& command) {
       ->required();
   command.add_option("--var", given->variable, "The variable's name in the files")->required();
   command.add_option("--as", given->array, "The new array's name")->required();
+  command.add_flag("--append", given->append,
+                   "Add to the end of the array along time, or make one that can grow");
   add_choice(command, "--fill", given->readings.fill,
              {{"missing", Readings::Fill::missing}, {"data", Readings::Fill::data}},
              "What the fill of unwritten cells is, where the file doesn't say");
@@ -92,9 +95,9 @@ void define_import(CLI::App& command) {
              {{"stored", Readings::Limits::stored}, {"unpacked", Readings::Limits::unpacked}},
              "The units of a packed variable's valid range, where it could be in either");
   command.callback([given] {
-    const auto [array, warnings] =
-        import_files(given->files, given->variable, given->array,
-                     Meter("Importing " + given->array).progress(), given->readings);
+    const auto [array, warnings] = (given->append ? append_files : import_files)(
+        given->files, given->variable, given->array, Meter("Importing " + given->array).progress(),
+        given->readings);
     for (const std::string& warning : warnings) fmt::print(stderr, "tarn import: {}\n", warning);
     fmt::print("Imported {}: {} {}\n", array.name, fmt::join(array.extents, "x"),
                name_of(array.type));
