@@ -32,7 +32,7 @@ CallNumber Calls::add(const Path& path, CallOptions options, Done<Buffer> done, 
   return last_number_;
 }
 
-void Calls::sent_on(CallNumber number, Link& link, Task reroute) {
+void Calls::sent_on(CallNumber number, Link& link, Reroute reroute) {
   Call& call = calls_.at(number);
   call.link = &link;
   call.reroute = std::move(reroute);
@@ -68,9 +68,18 @@ void Calls::lose_all(const Link& link, const Status& cause) {
       lose(number, cause);
     } else {
       position->second.link = nullptr;
-      std::exchange(position->second.reroute, nullptr)();
+      std::exchange(position->second.reroute, nullptr)(cause);
     }
   }
+}
+
+void Calls::lose_legs(const Path& path) {
+  std::vector<CallNumber> lost;
+  for (const auto& [number, call] : calls_) {
+    if (call.path == path && call.on_lost) lost.push_back(number);
+  }
+  std::ranges::sort(lost);
+  for (const CallNumber number : lost) lose(number, {Code::kUnreachable});
 }
 
 Calls::Call Calls::remove(absl::flat_hash_map<CallNumber, Call>::iterator position) {

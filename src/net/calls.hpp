@@ -47,12 +47,15 @@ class Calls {
 
   // Notes that the call went out on `link`, which alone may answer it.
   // If the link closes first, `reroute` runs, if given, and the call goes on.
-  void sent_on(CallNumber number, Link& link, Task reroute);
+  using Reroute = std::function<void(const Status& cause)>;
+  void sent_on(CallNumber number, Link& link, Reroute reroute);
 
   // These run the callback, and ignore a call that has already ended.
   void answer(CallNumber number, const Link* from, Result<Buffer> result);
   void lose(CallNumber number, Status cause);
   void lose_all(const Link& link, const Status& cause);
+  // Gives up those on `path` that have an `on_lost`.
+  void lose_legs(const Path& path);
 
  private:
   struct Watch {
@@ -63,7 +66,7 @@ class Calls {
   struct Call {
     Done<Buffer> done;
     Task on_lost;
-    Task reroute;
+    Reroute reroute;
     Path path;
     Link* link = nullptr;
     Watch* watch = nullptr;

@@ -116,7 +116,7 @@ CallFunction Endpoint::calling_as(Caller caller) {
       };
 }
 
-void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Task reroute) {
+void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Calls::Reroute reroute) {
   if (link.queued_bytes() > (call == kOneWay ? kMaxQueueForMessages : kMaxQueueForCalls)) {
     return refuse(call, fault(Code::kUnreachable, "{} is over 1 GiB behind with what it was sent",
                               link.peer().name));
@@ -127,7 +127,7 @@ void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Task rer
 }
 
 void Endpoint::transmit_or_reroute(Link& link, CallNumber call, Envelope envelope) {
-  Task reroute = [this, call, envelope] { route(call, envelope); };
+  Calls::Reroute reroute = [this, call, envelope](const Status&) { route(call, envelope); };
   transmit(link, call, std::move(envelope), std::move(reroute));
 }
 

@@ -42,7 +42,7 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   CallFunction calling_as(Caller caller);
   void add_handler(Method method, Handler handler) { handlers_[method] = std::move(handler); }
 
-  void transmit(Link& link, CallNumber call, Envelope envelope, Task reroute = {});
+  void transmit(Link& link, CallNumber call, Envelope envelope, Calls::Reroute reroute = {});
   // Keeps the request until it is answered, and routes it afresh if the link closes first.
   void transmit_or_reroute(Link& link, CallNumber call, Envelope envelope);
   void deliver(CallNumber call, Envelope envelope);

@@ -14,6 +14,7 @@
 namespace tarn::net {
 namespace {
 
+constexpr Duration kPatienceInDoubt = std::chrono::milliseconds(20);
 // After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
 constexpr std::uint8_t kMaxDetours = 6;
 
@@ -52,6 +53,10 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
       respond(Payload{});
+    });
+    net::serve<DoubtRelay>(*this, [this](const Caller&, DoubtRelay doubt, const Done<>& done) {
+      if (grid_.has_relays() && is_neighbour(doubt.node)) check_relay(doubt.node);
+      done(Nothing{});
     });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
       if (is_cut_off()) return respond(fault(Code::kUnreachable, "it is cut off from its peers"));
@@ -198,7 +203,14 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     const auto link = peers_.link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
     reachability_.sent(node, call != kOneWay);
-    transmit(**link, call, std::move(envelope));
+    // A lost call between workers would cost a replay. The store just makes its calls again.
+    Calls::Reroute reroute;
+    if (call != kOneWay && envelope.request.to.program != ProgramId{} && envelope.request.to.node == node) {
+      reroute = [this, node, call, envelope](const Status& cause) {
+        reachability_.detour_to(node) ? route(call, envelope) : calls().lose(call, cause);
+      };
+    }
+    transmit(**link, call, std::move(envelope), std::move(reroute));
   }
 
   // The first step through the grid that is neither silent nor slow; or else the destination
@@ -235,6 +247,15 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     }
     envelope.detours = detours;
     transmit_to(node, leg, std::move(envelope));
+  }
+
+  // Whoever doubts it has done most of the waiting.
+  void check_relay(NodeId node) {
+    ping_through(node, node, kDirectPing, kPatienceInDoubt, [this, node](const Result<Buffer>& reply) {
+      if (reply.ok()) return;
+      reachability_.note_silence(node);
+      calls().lose_legs({{node}, true});
+    });
   }
 
   void ping_through(NodeId first, NodeId to, Method method, Duration patience,

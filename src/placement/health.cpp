@@ -59,8 +59,7 @@ std::vector<NodeId> Health::set_aside() const {
 }
 
 Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
-    : health_(std::move(health)), usual_(usual) {
-  health_.version = {term, 0};
+    : health_(std::move(health)), term_(term), usual_(usual) {
   for (const auto& [node, slowness] : health_.slow)
     cases_[{node, slowness.resource}] = {.speed = slowness.speed, .hold = kLeastHold};
 }
@@ -124,7 +123,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
         std::ranges::max_element(slow, {}, [](const auto& entry) { return entry.second.speed; }));
   if (slow == health_.slow) return;
   health_.slow = std::move(slow);
-  ++health_.version.second;
+  health_.version = {term_, health_.version.second + 1};
 }
 
 // Quick to lower a speed and slow to raise it, and slower each time that raising it was wrong.

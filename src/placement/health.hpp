@@ -68,13 +68,15 @@ struct UsualRates {
 
 class Judge {
  public:
-  // It takes over from the judge that made `health`.
+  // It takes over from the judge that made `health`, whose version stands until there is a change.
+  // A later view of that judge's may yet turn up.
   Judge(Health health, std::uint64_t term, UsualRates usual);
 
   void hear(NodeId node, const Measurements& measurements, Time now);
   // Call it a few times a second. `members` are in order.
   void review(const std::vector<NodeId>& members, Time now);
 
+  std::uint64_t term() const { return term_; }
   const Health& health() const { return health_; }
   UsualRates usual() const { return usual_; }
 
@@ -98,6 +100,7 @@ class Judge {
   std::map<NodeId, double> fresh_rates(Resource resource, Time now) const;
 
   Health health_;
+  std::uint64_t term_;
   UsualRates usual_;
   std::map<NodeId, Report> reports_;
   std::map<std::pair<NodeId, Resource>, Case> cases_;

@@ -43,7 +43,7 @@ class Watched {
 };
 
 TEST(FailureDetector, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
-  for (const auto& [count, within] : {std::pair(3U, 275ms), {16U, 275ms}, {1000U, 425ms}}) {
+  for (const auto& [count, within] : {std::pair(3U, 275ms), {16U, 275ms}, {1000U, 325ms}}) {
     Watched cluster(count);
     const NodeId last{count - 1};
     cluster.world.node(last)->pause();

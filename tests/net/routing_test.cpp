@@ -124,6 +124,17 @@ TEST(Routing, MessagesGoRoundAPausedRelay) {
   });
 }
 
+TEST(Routing, ARelayThatIsDoubtedIsFoundOutBeforeAnyCallWaitsForIt) {
+  TestCluster cluster(kNodes, {}, {8});
+  cluster.pause(*cluster.nodes[8]);
+  const auto client = cluster.client();
+  EXPECT_TRUE(cluster.call(*client, request(node_address(0), DoubtRelay{NodeId{8}})).ok());
+  cluster.run_until([&] { return !cluster.nodes[0]->unreachable().empty(); });
+  EXPECT_EQ(cluster.nodes[0]->unreachable().front().node, NodeId{8});
+  cluster.resume(*cluster.nodes[8]);
+  cluster.run_until([&] { return cluster.nodes[0]->unreachable().empty(); });
+}
+
 TEST(Routing, ACallOutlivesItsRelay) {
   TestCluster cluster(kNodes);
   const Answer answer = cluster.hold(*cluster.nodes[0], node_address(80));

@@ -134,11 +134,12 @@ TEST_F(Judged, ANewJudgeGoesOnFromTheLastAndForgetsNodesThatLeave) {
   const Health before = judge.health();
   judge = Judge(before, 2, judge.usual());
   run_for(20s);
-  EXPECT_GT(judge.health().version, before.version);
+  EXPECT_EQ(judge.health().version, before.version);
   EXPECT_EQ(judge.health().slow, before.slow);
   std::erase(members, kVictim);
   run_for(250ms);
   EXPECT_THAT(aside(), IsEmpty());
+  EXPECT_EQ(judge.health().version.first, 2);
 }
 
 // Measures as a meter does, until the gauge is content. Each source has its rate.

@@ -1,8 +1,9 @@
 #include "caller/loops/monitored_calls.hpp"
 
 #include <map>
+#include <set>
 
-#include "net/frame.hpp"
+#include "net/grid.hpp"
 #include "store/catalog/placement.hpp"
 
 namespace tarn::loops {
@@ -66,8 +67,10 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
         terms.chosen);
   });
   std::optional<NodeId> overdue;
+  std::set<NodeId> warned;
   while (silent) {
     const Silence silence = *silent;
+    if (warned.insert(silence.first).second) warn_of(silence.first, terms.nodes);
     const Duration grace = terms.grace(silence.first, silence.second);
     silent = resume([&] {
       wait->graces[silence.first] = grace;
@@ -82,6 +85,13 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
     limit_ = detector_.limit();
   });
   return overdue;
+}
+
+// In a grid it also relays for some of the others, who would each wait longer to find it out.
+void MonitoredCalls::warn_of(NodeId silent, std::vector<NodeId> nodes) {
+  if (connection_.map()->members.size() <= net::kMaxNodesWithoutGrid) return;
+  std::erase(nodes, silent);
+  connection_.tell_each(requests_for(std::set(nodes.begin(), nodes.end()), {}, net::DoubtRelay{silent}));
 }
 
 void MonitoredCalls::follow_members() {

@@ -45,6 +45,7 @@ class MonitoredCalls {
  private:
   struct Wait;
 
+  void warn_of(NodeId silent, std::vector<NodeId> nodes);
   void follow_members();
 
   Connection& connection_;

@@ -73,8 +73,11 @@ void FailureDetector::tick() {
   for (auto& [node, ticks] : named_) ticks = std::max(0, ticks - 1);
   const std::vector<NodeId> pinged = delegate(nodes);
   pings_.tick(pinged, jury_among(pinged));
-  for (const NodeId node : pinged)
-    if (is_silent(node)) raise_alarm(node, pings_.silence(node));
+  for (const NodeId node : pinged) {
+    // One that was named had been late for half the limit already.
+    const Duration silence = pings_.silence(node) + (named_.contains(node) ? pings_.limit() / 2 : Duration{});
+    if (silence >= pings_.limit()) raise_alarm(node, silence);
+  }
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
   for (const auto& [node, known] : slow_)
     raise_alarm(node, transport_.scheduler().now() - known + kTimeToLearnOfSlowness, known);

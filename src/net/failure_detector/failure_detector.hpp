@@ -77,7 +77,6 @@ class FailureDetector {
   void ask(NodeId deputy, std::span<const NodeId> nodes);
   std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
   void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
-  bool is_silent(NodeId node) const { return pings_.silence(node) >= pings_.limit(); }
 
   net::Transport& transport_;
   Pings pings_;

@@ -17,8 +17,16 @@ struct Report {
     TARN_FIELDS(usual, health)
   };
   placement::Measurements measurements;
-  decltype(placement::Health::version) known;
+  placement::Health known;  // A new judge may not have heard the last word of the old one.
   TARN_FIELDS(measurements, known)
+};
+
+// From the judge to the catalog's other replicas, so that it comes before any handover that it causes.
+struct Announce {
+  static constexpr net::Method kMethod = 572;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  placement::Health health;
+  TARN_FIELDS(health)
 };
 
 // To any node. The reply comes once its view is newer than `known`, or after a few seconds.

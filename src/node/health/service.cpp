@@ -51,6 +51,9 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
     if (caller.role == net::Caller::Role::kNode) return answer(caller.address.node, report, done);
     done(fault(Code::kDenied, "only nodes may report their health"));
   });
+  net::receive<Announce>(transport, [this](const net::Caller& caller, const Announce& news) {
+    if (caller.role == net::Caller::Role::kNode) learn(news.health);
+  });
   net::serve<AwaitHealth>(transport, [this](const net::Caller&, AwaitHealth request, auto done) {
     if (health_.version > request.known) return done(health_);
     if (catalog::on_one_machine(server_.map()) || waiting_.size() == kMostWaiting)
@@ -98,7 +101,7 @@ void Service::follow_map() {
 
 void Service::report() {
   if (std::exchange(reporting_, true)) return;
-  router_.call(Report{measurements(), health_.version}, [this](const Result<Report::Reply>& reply) {
+  router_.call(Report{measurements(), health_}, [this](const Result<Report::Reply>& reply) {
     reporting_ = false;
     if (!reply.ok()) return;
     usual_ = reply->usual;
@@ -109,7 +112,7 @@ void Service::report() {
 void Service::judge() {
   const auto tenure = server_.host().tenure(kCatalogGroup);
   if (!tenure || !tenure->leads) return judge_.reset();
-  if (!judge_ || judge_->health().version.first != tenure->term)
+  if (!judge_ || judge_->term() != tenure->term || judge_->health().version < health_.version)
     judge_.emplace(health_, tenure->term, usual_);
   judge_->review(members_, transport_.scheduler().now());
   for (const auto& [node, slowness] : judge_->health().slow) {
@@ -120,15 +123,19 @@ void Service::judge() {
   for (const auto& [node, slowness] : health_.slow)
     if (!judge_->health().slow.contains(node))
       spdlog::info("node {} is no longer slow", number(node));
+  if (judge_->health().version == health_.version) return;
   learn(judge_->health());
+  for (const NodeId node : server_.map().catalog)
+    if (node != self_) transport_.send(net::request({node}, Announce{health_}));
 }
 
 void Service::answer(NodeId node, const Report& report, const Done<Report::Reply>& done) {
   if (!judge_)
     return done(blocks::not_leader(kCatalogGroup, server_.host().leader_of(kCatalogGroup)));
+  learn(report.known);
   judge_->hear(node, report.measurements, transport_.scheduler().now());
   done(Report::Reply{judge_->usual(),
-                     health_.version > report.known ? std::optional(health_) : std::nullopt});
+                     health_.version > report.known.version ? std::optional(health_) : std::nullopt});
 }
 
 void Service::learn(const placement::Health& health) {

@@ -3,6 +3,7 @@
 #include "fuzz/targets/samples.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/framing.hpp"
+#include "net/grid.hpp"
 #include "net/handover.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/health/protocol.hpp"
@@ -44,8 +45,8 @@ Inputs frame_seeds() {
 using Messages =
     AnyOf<replication::Bundle, blobs::Upload, blobs::GetStatus, blobs::CountMissing, blobs::Copy,
           blobs::Fetch, blobs::ListUnreferenced, node::StartWorker, node::KeepWorker,
-          node::SetAllowance, node::StopWorker, failure_detector::WatchNodes, health::Report,
-          health::AwaitHealth, net::OpenShortcut, net::ShortcutClosed, net::CloseShortcuts,
+          node::SetAllowance, node::StopWorker, failure_detector::WatchNodes, health::Report, health::Announce,
+          health::AwaitHealth, net::DoubtRelay, net::OpenShortcut, net::ShortcutClosed, net::CloseShortcuts,
           net::ShortcutTraffic, server::GetStatus, server::ForceRecovery, catalog::GetMap,
           catalog::ReadMap, catalog::Open, catalog::List, catalog::Change, catalog::Settle,
           catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants, catalog::Reshape,
