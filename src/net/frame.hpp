@@ -23,8 +23,8 @@ inline constexpr Method kShortcutTraffic = 8;
 
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {
-  return method == kDirectPing || method == kDetourPing || method == kLinkProbe || method == kDoubtRelay ||
-         (method >= 100 && method < 300);
+  return method == kDirectPing || method == kDetourPing || method == kLinkProbe ||
+         method == kDoubtRelay || (method >= 100 && method < 300);
 }
 
 // Names a call on one connection. A node that forwards a call gives it a number of its own.

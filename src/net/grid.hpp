@@ -14,8 +14,8 @@ namespace tarn::net {
 
 inline constexpr std::size_t kMaxNodesWithoutGrid = 64;
 
-// To any node, from one that has found `node` silent. If the receiver relays through it, and gets no
-// prompt answer either, it goes round it at once.
+// To any node, from one that has found `node` silent. If the receiver relays through it, and gets
+// no prompt answer either, it goes round it at once.
 struct DoubtRelay {
   static constexpr Method kMethod = kDoubtRelay;
   static constexpr Lane kLane = Lane::kControl;

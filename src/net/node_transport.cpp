@@ -205,7 +205,8 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     Calls::Reroute reroute;
-    if (call != kOneWay && envelope.request.to.program != ProgramId{} && envelope.request.to.node == node) {
+    if (call != kOneWay && envelope.request.to.program != ProgramId{} &&
+        envelope.request.to.node == node) {
       reroute = [this, node, call, envelope](const Status& cause) {
         reachability_.detour_to(node) ? route(call, envelope) : calls().lose(call, cause);
       };
@@ -251,11 +252,12 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
 
   // Whoever doubts it has done most of the waiting.
   void check_relay(NodeId node) {
-    ping_through(node, node, kDirectPing, kPatienceInDoubt, [this, node](const Result<Buffer>& reply) {
-      if (reply.ok()) return;
-      reachability_.note_silence(node);
-      calls().lose_legs({{node}, true});
-    });
+    ping_through(node, node, kDirectPing, kPatienceInDoubt,
+                 [this, node](const Result<Buffer>& reply) {
+                   if (reply.ok()) return;
+                   reachability_.note_silence(node);
+                   calls().lose_legs({{node}, true});
+                 });
   }
 
   void ping_through(NodeId first, NodeId to, Method method, Duration patience,

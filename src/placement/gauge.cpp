@@ -27,13 +27,14 @@ bool Gauge::add(std::size_t source, double rate, Duration taken, double usual) {
 }
 
 std::optional<double> Gauge::rate(std::size_t sources, double usual) const {
-  if (rates_.empty() || (rates_.size() < sources && is_low(usual))) return std::nullopt;
+  if (best() == 0 || (rates_.size() < sources && is_low(usual))) return std::nullopt;
   return best();
 }
 
-bool Gauge::is_low(double usual) const { return !rates_.empty() && is_behind(best(), usual); }
+bool Gauge::is_low(double usual) const { return best() > 0 && is_behind(best(), usual); }
 
 double Gauge::best() const {
+  if (rates_.empty()) return 0;
   return std::ranges::max_element(rates_, {}, &decltype(rates_)::value_type::second)->second;
 }
 

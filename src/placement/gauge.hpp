@@ -24,6 +24,8 @@ class Gauge {
   // `rate` is the transfer's, or that of all traffic meanwhile if that is more. `usual` is other
   // machines', or 0. Gives whether it wants another transfer at once.
   bool add(std::size_t source, double rate, Duration taken, double usual);
+  // The source is down, which says nothing of this end.
+  void fail(std::size_t source) { rates_[source] = 0; }
   void forget(std::size_t source) { rates_.erase(source); }
 
   // Whether it is well below the usual.

@@ -172,6 +172,14 @@ TEST(Gauge, FindsItsOwnSlownessAndRecoveryInOneGo) {
   EXPECT_NEAR(gauge.rate(4, kRate).value_or(0), kRate, 1);
 }
 
+TEST(Gauge, NeedsNoWordFromAPeerThatIsDown) {
+  Gauge gauge;
+  for (const std::size_t source : {0, 1}) gauge.fail(source);
+  EXPECT_EQ(gauge.rate(2, kRate), std::nullopt);
+  gauge.add(0, kRate / 10, 1s, kRate);
+  EXPECT_EQ(gauge.rate(2, kRate), kRate / 10);
+}
+
 // Each node of a ring leads two groups, which its two neighbours hold too.
 class Homes : public ::testing::Test {
  protected:

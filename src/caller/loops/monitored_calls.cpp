@@ -91,7 +91,8 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
 void MonitoredCalls::warn_of(NodeId silent, std::vector<NodeId> nodes) {
   if (connection_.map()->members.size() <= net::kMaxNodesWithoutGrid) return;
   std::erase(nodes, silent);
-  connection_.tell_each(requests_for(std::set(nodes.begin(), nodes.end()), {}, net::DoubtRelay{silent}));
+  connection_.tell_each(
+      requests_for(std::set(nodes.begin(), nodes.end()), {}, net::DoubtRelay{silent}));
 }
 
 void MonitoredCalls::follow_members() {

@@ -26,6 +26,7 @@ constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are t
 constexpr Duration kLongestPutOff = std::chrono::milliseconds(100);
 constexpr Duration kShortestPutOff = std::chrono::milliseconds(20);
 constexpr Duration kLongestGrace = std::chrono::seconds(10);
+constexpr Duration kLongWork = std::chrono::seconds(60);
 
 std::atomic<std::uint64_t> workspaces = 0;
 
@@ -147,7 +148,10 @@ Duration WorkerGroup::patience() const {
 
 // Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
 // costs little more than the replay if the node is gone, and saves it if not.
-Duration WorkerGroup::grace(Time began) const {
+// A node that is set aside stays so for seconds, and slows all that follows, so only long work is
+// worth the hope that it recovers.
+Duration WorkerGroup::grace(NodeId node, Time began) const {
+  if (program_.health.view()->is_set_aside(node) && stake_.load() < kLongWork) return {};
   return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
 }
 
@@ -300,7 +304,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(node, silence / 2, message);
       if (heard && !program_.health.view()->is_set_aside(node)) return silence + silence / 2;
-      return can_spare ? Duration{} : grace(began);
+      return can_spare ? Duration{} : grace(node, began);
     };
     const double asked_ns = now_ns(program_);
     Outcome outcome =
@@ -482,8 +486,8 @@ Outcome WorkerGroup::call_each(std::vector<net::Request> requests,
   Outcome outcome;
   if (terms.nodes.empty()) terms.nodes = nodes;
   if (!terms.grace)
-    terms.grace = [this, began = program_.connection->loop().now()](NodeId, Duration) {
-      return grace(began);
+    terms.grace = [this, began = program_.connection->loop().now()](NodeId node, Duration) {
+      return grace(node, began);
     };
   terms.patience = patience();
   terms.chosen = chosen_;

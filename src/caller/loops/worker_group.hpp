@@ -70,7 +70,7 @@ class WorkerGroup {
   worker::Outcome call_each(std::vector<net::Request> requests,
                             std::function<void(std::size_t, Reply, worker::Outcome&)> take,
                             MonitoredCalls::Terms terms = {});
-  Duration grace(Time began) const;
+  Duration grace(NodeId node, Time began) const;
   Incarnations incarnations() const;
 
   Program& program_;

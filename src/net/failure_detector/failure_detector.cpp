@@ -75,7 +75,8 @@ void FailureDetector::tick() {
   pings_.tick(pinged, jury_among(pinged));
   for (const NodeId node : pinged) {
     // One that was named had been late for half the limit already.
-    const Duration silence = pings_.silence(node) + (named_.contains(node) ? pings_.limit() / 2 : Duration{});
+    const Duration silence =
+        pings_.silence(node) + (named_.contains(node) ? pings_.limit() / 2 : Duration{});
     if (silence >= pings_.limit()) raise_alarm(node, silence);
   }
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);

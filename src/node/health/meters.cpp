@@ -65,7 +65,6 @@ LinkMeter::LinkMeter(net::NodeTransport& transport) : transport_(transport) {
 }
 
 void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
-  for (const net::Unreachable& lost : transport_.unreachable()) std::erase(peers, lost.node);
   for (const NodeId peer : std::exchange(peers_, std::move(peers)))
     if (std::ranges::count(peers_, peer) == 0) gauge_.forget(number(peer));
   usual_ = usual;
@@ -103,7 +102,7 @@ void LinkMeter::send_piece() {
 
 void LinkMeter::end(bool arrived) {
   const Probe probe = *std::exchange(probe_, std::nullopt);
-  if (!arrived) return gauge_.forget(number(probe.peer));
+  if (!arrived) return gauge_.fail(number(probe.peer));
   const Duration taken = transport_.scheduler().now() - probe.began;
   std::uint64_t moved = 2 * probe.sent;  // At most, if a piece is still on its way.
   const std::vector<std::uint64_t> traffic = network_bytes();

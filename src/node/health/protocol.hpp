@@ -21,7 +21,8 @@ struct Report {
   TARN_FIELDS(measurements, known)
 };
 
-// From the judge to the catalog's other replicas, so that it comes before any handover that it causes.
+// From the judge to the catalog's other replicas, so that it comes before any handover that it
+// causes.
 struct Announce {
   static constexpr net::Method kMethod = 572;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -134,8 +134,9 @@ void Service::answer(NodeId node, const Report& report, const Done<Report::Reply
     return done(blocks::not_leader(kCatalogGroup, server_.host().leader_of(kCatalogGroup)));
   learn(report.known);
   judge_->hear(node, report.measurements, transport_.scheduler().now());
-  done(Report::Reply{judge_->usual(),
-                     health_.version > report.known.version ? std::optional(health_) : std::nullopt});
+  done(Report::Reply{judge_->usual(), health_.version > report.known.version
+                                          ? std::optional(health_)
+                                          : std::nullopt});
 }
 
 void Service::learn(const placement::Health& health) {

@@ -1,0 +1,85 @@
+# Slow and half-connected machines
+
+## The problem
+
+A dead machine cost the nightly run on 32 machines almost nothing. One whose link ran at 200 Mbit/s made it ten times
+as long, since it stayed a home, a leader and a place to save. And some faults that leave every block a majority gave
+errors. These are the longest waits in `fault-test lasting`, in seconds, on a 32-core machine at a load of 50 to 140.
+
+| fault | before, held for 40 s | before, four of 6 s | after, four of 5 s |
+|---|---|---|---|
+| a node is cut from its peers | **an error** after 31.9, which blamed two sound nodes | each as long as the fault | 1.3 to 2.5 |
+| a link is cut | 25.7, for `remove` | 5.0 to 6.1 | 1.1 to 1.9 |
+| the same, one way | 22.8 | 5.3 to 6.0 | 1.2 to 2.3 |
+| a node's workers are paused | 3.2 | 3.1 to 3.2 | 0.9 to 1.3 |
+
+## Cuts
+
+| option | | |
+|---|---|---|
+| teach each caller to cope: the catalog asks another node to drop an array, a program keeps the two nodes' workers apart | reasoned | one fix for each pair that talks, and a reduction needs every pair |
+| treat one end as dead | reasoned | it gives up a sound node, and the two ends can't agree on which |
+| send their traffic through a third node (chosen) | the table above | nothing above the transport knows of the cut |
+
+A detour must not be taken to a node that was only paused, so it has to beat a direct ping by a margin. One was still
+taken once, from a node whose link was full, and the calls that it broke cost a replay. Calls between workers are
+therefore sent again on the detour. The first version timed its pings by the clock. On 200 nodes under load one node ended with
+107 to 167 connections, probably because starved nodes took their relays for silent. They count their own ticks now.
+
+A node with no peers left, and one whose worker has stopped, know that themselves. So they say it in the reply to a
+keep-alive, and the program takes it for silence. Killing a stalled worker would have been simpler, but throws away unsaved
+writes that a short wait might keep, and defeats a debugger. A worker that is waiting for a core is never stalled.
+
+## A lost machine of 8 nodes
+
+Once in 11 losses an `on` had waited 24 s and a loop 40 s. **We did not reproduce that**: in 13 losses on the old code the worst
+wait was 5.1 s. But 24 s is 8 times a call's patience, and the code explains it. The limit for silence was four times the
+median silence, so if most of the watched nodes were on the lost machine, the limit ran away and each node had to be found by patience.
+Each machine now has one voice in that median, which a simulated test checks, and a silent node's neighbours are pinged at once.
+
+On one busy machine, ten losses on 8 cores gave worst waits of 2.0 to 5.1 s before and 1.9 to 4.8 s after, against 2.0 and
+2.5 s with no fault, so that says little. On five machines of two cores, each cut off once, an element waited at most
+1.8 s, an `on` 1.9 s, a loop 3.3 s and a step of many loops 5.1 s, with no violation in 102,637 operations.
+
+## Measuring
+
+| option | | |
+|---|---|---|
+| time the real traffic | reasoned | it shows demand and not capacity. One slow link slows everybody's traffic, and a node that is set aside has none to show that it has recovered |
+| round trips of pings | reasoned | a hot node's queue looks the same as a slow link's |
+| TCP's own estimates | reasoned | the busy connections belong to workers, and are idle between runs |
+| a small probe, or the real traffic if that is quicker (chosen) | below | it is a lower bound on capacity, whether idle or busy |
+
+Processors are read from the kernel's accounts. A timed loop would also see a throttled clock, but an idle machine's
+clock is low by design, so one that was set aside would never come back.
+
+The first thresholds were wrong, as the first run on 8 machines showed. Sound disks measured 333 to 4,800 MB/s, and one
+was set aside in a calm run. Idle links were set aside at a quarter of the usual 280 MB/s. The likely cause is that the larger probes
+were single messages of 8 MiB, and the half second of confirmation took no new sample. A false verdict is dear: two of them, beside
+a true one, took a run from 13.6 to 30.8 s. Probes now go in pieces, a doubt is sampled four times a second for 0.9 s, and the
+thresholds are lower. After that, three calm runs on 32 machines and two on 8 set nobody aside. Nodes were still set aside for
+6 to 8 s just after a power cut, and just after a cut had healed.
+
+On one machine that other work kept at a load of 60 to 90, six of eight pinned nodes were named for their processors at once. That
+was true of each at some moment, and useless. Hence the rules that a busy median judges no processors, and that most nodes are never slow.
+
+## Who judges
+
+Each node could judge its own peers, but then a group's replicas and a program's homes would disagree, and a median of
+four is poor. The catalog's leader sees all. The view is not logged, since it changes only time. That had a cost: a
+slow leader set itself aside and handed over before its successor had the verdict, and was handed the lead back. The verdict now
+travels ahead of the handover, and in every report.
+
+Every role takes the view as an order of preference, and none as a ban. So nothing has to undo a verdict when another machine fails.
+
+## Results
+
+RESULTS
+
+## A pause among 200 nodes
+
+A running loop waited 0.77 s: by the timers, about 0.35 s to find the node, and 0.4 s more at each node that relayed through it. Halving the
+relays' patience was not tried, as [load already sets it off](routing.md). A program now tells its nodes of one that it finds
+silent, and counts the time for which a deputy had already watched it. On 25 machines of 8 nodes, five pauses held a stream of
+10 ms loops for 0.30, 0.37, 0.37, 0.41 and 0.42 s. **The aim of 0.3 s is missed.** The least limit of 175 ms and the wait for
+the next ping are most of what is left.
