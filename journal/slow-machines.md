@@ -74,7 +74,35 @@ Every role takes the view as an order of preference, and none as a ban. So nothi
 
 ## Results
 
-RESULTS
+The nightly run of four cycles on 32 virtual machines of 4 cores, with 400 MiB of field each, in seconds. Traffic is tunnelled, and
+links measured about 280 MB/s. Each figure is one run, and every line that was printed was right. The two columns had different
+machines, and the second has the later default layout.
+
+| | first cluster | second cluster |
+|---|---|---|
+| calm | 14.6, 16.6, 16.8 | 18.3, 18.3, 20.0, 21.3 |
+| a link at 400 or 250 Mbit/s, from 3 or 5 s before | 20.4 | 24.5 |
+| a disk at 20 MiB/s | 20.8 | |
+| 36 busy processes on one machine | 18.2 | |
+| a link that flaps every 3 s | | 20.5, and one verdict |
+| three links at 25 to 250 Mbit/s; those three cut off | 23.0; 22.6 | |
+| a rack of 8 behind 500 Mbit/s; that rack cut off | | 25.6; 24.9 |
+| the catalog's leader falls to 200 Mbit/s in mid-run | **28.7** | **37.2, 35.4** |
+| another machine falls to 25 Mbit/s in mid-run | | **30.3** |
+| all lose power for 2 s in mid-run | 23.6 | **no line in 45 s** |
+
+On 8 machines, calm took 13.6 s and a link at 200 Mbit/s 14.9. On another 8, where calm took 20.2, that link cost 17.2, or 20.5 from
+the first second. The p99 of an element operation beside those runs went from 25 to 36 ms, and of an `on` from 21 to 18.
+
+**A link that slows in mid-run** took 4 to 14 s to be judged, against an aim of 2. The speeds that were published were also far too
+high, such as 0.22 for 0.01. A peer was not sampled again until its last echo came back, which behind a full link takes many
+seconds, so one early sample stood. An outstanding echo now serves as the next sample. That change has not been timed on separate machines.
+
+**The power cut.** After the restart, the first use of each old connection failed, so nearly every node was a suspect for 2 s, and all
+64 groups were given to one home. That probably explains the 67 s that was seen before. When over a third of the nodes are suspects,
+they are now pinged before homes are chosen. This too has not been timed on separate machines.
+
+On one machine the benchmark gave no usable figures, as other work kept its load above 60.
 
 ## A pause among 200 nodes
 

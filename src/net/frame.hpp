@@ -18,8 +18,8 @@ inline constexpr Method kShortcutClosed = 4;
 inline constexpr Method kDetourPing = 5;  // From a node that can't reach its destination directly.
 inline constexpr Method kCloseShortcuts = 6;
 inline constexpr Method kLinkProbe = 7;  // A node sends its bytes back.
-inline constexpr Method kDoubtRelay = 8;
 inline constexpr Method kShortcutTraffic = 8;
+inline constexpr Method kDoubtRelay = 9;
 
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {

@@ -113,14 +113,18 @@ std::vector<NodeId> MonitoredCalls::silent_mates_of(NodeId node) {
   std::vector<NodeId> mates;
   for (const catalog::Member& member : map->members)
     if (member.machine == silent->machine && member.id != node) mates.push_back(member.id);
-  if (mates.empty()) return {};
+  return silent_among(mates);
+}
+
+std::vector<NodeId> MonitoredCalls::silent_among(const std::vector<NodeId>& nodes) {
+  if (nodes.empty()) return {};
   return *connection_.ask<std::vector<NodeId>>([&](store::Client&, auto done) {
     const auto replies = std::make_shared<std::pair<std::size_t, std::vector<NodeId>>>();
-    for (const NodeId mate : mates) {
-      connection_.transport().call({{mate}, net::kDirectPing}, {.timeout = detector_.limit()},
-                                   [=, asked = mates.size()](const Result<Buffer>& reply) {
+    for (const NodeId node : nodes) {
+      connection_.transport().call({{node}, net::kDirectPing}, {.timeout = detector_.limit()},
+                                   [=, asked = nodes.size()](const Result<Buffer>& reply) {
                                      auto& [count, lost] = *replies;
-                                     if (!reply.ok()) lost.push_back(mate);
+                                     if (!reply.ok()) lost.push_back(node);
                                      if (++count == asked) done(std::move(lost));
                                    });
     }

@@ -35,6 +35,8 @@ class MonitoredCalls {
   // Only on the loop. See FailureDetector::set_useless.
   void set_useless(NodeId node, bool useless) { detector_.set_useless(node, useless); }
   void set_slow(const std::vector<NodeId>& set_aside) { detector_.set_slow(set_aside); }
+  // Those that leave a ping unanswered for longer than load explains.
+  std::vector<NodeId> silent_among(const std::vector<NodeId>& nodes);
   // The other nodes of a silent node's machine that don't answer either.
   std::vector<NodeId> silent_mates_of(NodeId node);
 

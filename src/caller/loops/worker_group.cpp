@@ -37,7 +37,8 @@ placement::SpeedOf speeds_in(const Program& program) {
 }
 
 std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
-                              const Program& program) {
+                              Program& program) {
+  program.workers.recheck_suspects();
   std::vector<NodeId> members(map.members.size());
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
   return placement::choose_homes(leaders, map.groups, members, speeds_in(program));

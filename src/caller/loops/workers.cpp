@@ -159,6 +159,21 @@ void Workers::forgive_disks() {
   bad_disks_.clear();
 }
 
+// When so many have failed and the store still serves, the cause was an outage that is now over.
+// Passing over them all would put the whole step on the few that are left.
+void Workers::recheck_suspects() {
+  std::unique_lock lock(mutex_);
+  if (3 * suspected_.size() <= connection_.map()->members.size()) return;
+  std::vector<NodeId> nodes;
+  nodes.reserve(suspected_.size());
+  for (const auto& [node, from] : suspected_) nodes.push_back(node);
+  lock.unlock();
+  const std::vector<NodeId> silent = calls_.silent_among(nodes);
+  lock.lock();
+  for (const NodeId node : nodes)
+    if (std::ranges::count(silent, node) == 0) suspected_.erase(node);
+}
+
 bool Workers::is_suspect(NodeId node) const {
   const std::lock_guard lock(mutex_);
   const auto bad = bad_disks_.find(node);

@@ -77,13 +77,11 @@ void LinkMeter::begin() {
   Scheduler& loop = transport_.scheduler();
   // Nodes that start together must not probe together.
   due_ = loop.now() + kProbeEvery / 2 + Duration(loop.random() % (kProbeEvery / 2).count());
-  for (std::size_t tried = 0; tried < peers_.size() && !probe_; ++tried) {
-    const NodeId peer = peers_[turn_++ % peers_.size()];
-    if (unanswered_.insert(peer).second) probe_ = {peer, gauge_.bytes(), {}, network_bytes()};
-  }
-  if (!probe_) return;
+  if (peers_.empty()) return;
+  probe_ = {peers_[turn_++ % peers_.size()], gauge_.bytes(), {}, network_bytes()};
   probe_->began = loop.now();
-  send_piece();
+  // A piece that is still on its way serves again, so that a full link is sampled but not loaded.
+  if (unanswered_.insert(probe_->peer).second) send_piece();
 }
 
 // One large message would also time the faults of fresh memory, and the loss of a burst.
@@ -104,7 +102,7 @@ void LinkMeter::end(bool arrived) {
   const Probe probe = *std::exchange(probe_, std::nullopt);
   if (!arrived) return gauge_.fail(number(probe.peer));
   const Duration taken = transport_.scheduler().now() - probe.began;
-  std::uint64_t moved = 2 * probe.sent;  // At most, if a piece is still on its way.
+  std::uint64_t moved = 2 * std::max(probe.sent, filler().size());  // Or less, if it is overdue.
   const std::vector<std::uint64_t> traffic = network_bytes();
   for (std::size_t k = 0; traffic.size() == probe.traffic.size() && k < traffic.size(); ++k)
     moved = std::max(moved, traffic[k] - std::min(traffic[k], probe.traffic[k]));
