@@ -67,7 +67,7 @@ Six of `bench/programs` do many small things, and their cost followed blocks, no
 
 | what a profile or a reading of the code showed | change |
 |---|---|
-| A loop that changed three elements of a block made the next copy all of it, on another thread | Change the copy in place, on the loop's thread (382486d), and a block that the step has made likewise (732ca8b) |
+| A loop that changed three elements of a block made the next copy all of it, on another thread | Change the copy in place, on the loop's thread (382486d) |
 | A `get` launched an idle loop on every home, and then fetched whole blocks | One request for just the boxes, with no launch (d8243c3) |
 | The caller's loop woke every waiting thread itself, and polled three nodes for each | Other threads do the waking, and polls are shared (2cbf9fd, 793b4b4) |
 | A lone loop polled and launched on every node of every open array | Take only the groups that it touched the last time (d8243c3) |
@@ -121,7 +121,11 @@ suspends all 2,500 iterations twice, while the cores are idle for 73% of the tim
 | One message and one log entry for many operations on a block | The likely next step for `turnstiles`. It needs a new kind of log record |
 | Collect in row-major chunks, as a user's operator does | Chunks ignore blocks, and their iterations can't go to their data. Each item carries its position instead, and the caller sorts |
 
-## Wrong guess
+## Wrong guesses
+
+**`work_list` was slow to apply its writes because each went into two hash tables.** Commit 732ca8b wrote them straight into a block
+that the step had made. Applying them took 10.5 and 11.4% of the nodes' time, against 12.2 and 11.4% without, so it was removed. Most of
+the cost seems to be the cache miss on the element itself.
 
 **A launch's blocks were free once the next began.** Each thread let go of them only when the whole launch was destroyed, which came
 after the next one's first reads. So blocks were still copied, until threads let go at once.

@@ -238,15 +238,6 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
   Result<Edit> edit = writes.resolve(old_element, old_block);
   if (!edit.ok()) return edit.status();
   Edit& unsaved = block.unsaved[step];
-  // A block that this step has made is no one else's until it is saved.
-  if (edit->whole.empty() && block.overlay.empty() && !unsaved.whole.empty() &&
-      unsaved.whole == block.contents) {
-    loaded = {};
-    if (const std::optional<BlockMemory> memory = block.contents.hold_alone()) {
-      store_overlay(open, edit->overlay, *memory);
-      return status;
-    }
-  }
   for (const auto& [offset, value] : edit->overlay)
     block.overlay[offset] = unsaved.overlay[offset] = value;
   if (!is_few && edit->whole.empty() && !unsaved.overlay.empty() &&
