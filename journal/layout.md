@@ -43,6 +43,20 @@ On one machine, small runs cost the sweeps 10 to 20% and repay little, since cop
 under 32 nodes a run is at least 1,024². With more it is 512², on the strength of the first table alone: that was not
 timed on separate machines.
 
+## Ordinary programs
+
+The small sizes of `bench/programs`, on 8 nodes, with the old grid and the deal in turn. The machine was busy.
+
+| seconds | the old grid | the deal |
+|---|---|---|
+| `rotate_axes` | 0.44, 0.33, 0.43 | 0.10, 0.11, 0.18 |
+| `pulse_fold` | 0.41, 0.54, 0.74 | 0.18, 0.21, 0.09 |
+| `climatology` | 1.82, 2.18, 1.45 | 1.31, 0.95, 0.94 |
+| `row_digests` | 1.54, 1.40, 0.91 | 1.34, 1.18, 1.24 |
+| `band_gain` | 0.41, 0.45, 0.44 | 0.49, 0.45, 0.35 |
+
+I expected the last two to gain as well. They did not, and I have not found why.
+
 ## Other options
 
 The first two were ruled out by arithmetic, and not built.
