@@ -102,7 +102,9 @@ seconds, so one early sample stood. An outstanding echo now serves as the next s
 64 groups were given to one home. That probably explains the 67 s that was seen before. When over a third of the nodes are suspects,
 they are now pinged before homes are chosen. This too has not been timed on separate machines.
 
-On one machine the benchmark gave no usable figures, as other work kept its load above 60.
+On one machine at a load of about 50, `./run bench slow-machine calm link/10` ran 8 nodes in namespaces, after those two changes. In
+turn, calm runs took 5.9, 4.8 and 4.6 s, and runs with one link ten times slower 8.0, 4.6 and 3.8 s. The node was taken back after 7, 13 and
+25 s, since each new fault counted as a relapse.
 
 ## A pause among 200 nodes
 
