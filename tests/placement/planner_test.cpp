@@ -90,6 +90,31 @@ TEST_F(Planning, HotBlocksAreSpreadOverAThousandNodes) {
   EXPECT_LT(planner->decisions().copies, 2000);
 }
 
+// Fifty blocks on each node. The first twentieth of all blocks have most of the demand, unevenly.
+TEST_F(Planning, UnevenDemandIsLevelledOnFewNodesOrMany) {
+  for (const std::uint32_t nodes : {3, 16, 400}) {
+    start_afresh(nodes);
+    double mean = 0;
+    for (std::uint32_t block = 0; block < 50 * nodes; ++block) {
+      const auto demand =
+          static_cast<float>(20'000 * (block < nodes * 5 / 2 ? 300 + 3000.0 / (block + 1) : 17));
+      census.forecast[{1, block}] = {NodeId{block / 50}, kBlockBytes, demand};
+      mean += demand / nodes;
+    }
+    EXPECT_GT(std::ranges::max(shares({})), 2 * mean);
+    EXPECT_LT(std::ranges::max(shares(plan())), 1.1 * mean) << nodes << " nodes";
+  }
+}
+
+TEST_F(Planning, TheLastIterationsAreSharedOutAmongAllWhoAreIdle) {
+  start(15);
+  census.workers[0].iterations_left = 16'000;
+  census.workers[0].iteration_ns = census.workers[0].iteration_cpu_ns = 100'000;
+  const std::vector<Transfer> loans = plan().loans;
+  EXPECT_GE(loans.size(), 13);
+  for (const Transfer& loan : loans) EXPECT_LT(loan.amount, 1.1 * 16'000 / 15);
+}
+
 TEST_F(Planning, EvenDemandStaysAtHome) {
   start(20);
   for (std::uint32_t block = 0; block < 400; ++block)
