@@ -170,6 +170,30 @@ TEST_F(CatalogState, AnExtensionNeedsTheOwnerTheLatestReservationAndQuota) {
   EXPECT_EQ(state.directory().open("a", "ann")->layout.length(), 20);
 }
 
+TEST_F(CatalogState, ALeasedArrayIsRemovedTenMinutesAfterItsLastRenewal) {
+  const ArrayId leased = apply(1, create(".pending/leased/x")).array;
+  state.apply(
+      entry::Apply{{call(2), 0, SetAttributes{".pending/leased/x"}}, {"ann", kStart + 500}});
+  state.apply(entry::Sweep{kStart + 1000});
+  EXPECT_THAT(state.directory().dropping(), IsEmpty());
+  EXPECT_TRUE(state.needs_sweep(kStart + 1200));
+  state.apply(entry::Sweep{kStart + 1200});
+  EXPECT_THAT(state.directory().dropping(), ElementsAre(leased));
+}
+
+TEST_F(CatalogState, CoordinatesAreRemovedADayAfterTheLastArrayThatHadThem) {
+  apply(1, create(".coordinates/x"));
+  apply(2, Create{{.name = "a", .attributes = {{"tarn:field", ".coordinates/x"}}}});
+  state.apply(entry::Sweep{kStart + 30 * kHour});
+  EXPECT_THAT(names(), ElementsAre(".coordinates/x", "a"));
+  const CallId later{8, 1, kStart + 30 * kHour, kCatalogGroup};
+  state.apply(entry::Apply{{later, 0, Remove{"a"}}, {"ann", kStart + 30 * kHour}});
+  state.apply(entry::Sweep{kStart + 53 * kHour});
+  EXPECT_THAT(names(), ElementsAre(".coordinates/x"));
+  state.apply(entry::Sweep{kStart + 55 * kHour});
+  EXPECT_THAT(names(), IsEmpty());
+}
+
 TEST_F(CatalogState, ASnapshotHoldsEverything) {
   const ArrayId first = apply(1, create("a")).array;
   state = *State::load(flatten(state.save()));

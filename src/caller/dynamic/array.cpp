@@ -1,6 +1,9 @@
 #include "caller/dynamic/array.hpp"
 
+#include <mutex>
 #include <random>
+#include <set>
+#include <thread>
 
 #include "tarn/error.hpp"
 #include "tarn/step.hpp"
@@ -81,9 +84,58 @@ std::string unique_token() {
   return token;
 }
 
-PendingName::PendingName() : text_(".pending/" + unique_token()) {}
+namespace {
+
+// Renews the leases of this program's pending arrays. It is never destroyed.
+class Leases {
+ public:
+  static Leases& all() {
+    static auto& leases = *new Leases;
+    return leases;
+  }
+  void add(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    names_.insert(name);
+  }
+  void drop(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    names_.erase(name);
+  }
+
+ private:
+  Leases() {
+    std::thread([this] {
+      while (true) {
+        std::this_thread::sleep_for(std::chrono::minutes(1));
+        renew();
+      }
+    }).detach();
+  }
+
+  void renew() {
+    std::unique_lock lock(mutex_);
+    const std::set<std::string> names = names_;
+    lock.unlock();
+    for (const std::string& name : names) {
+      try {
+        set_attributes(name, {});
+      } catch (const Error&) {  // No array has the name just now, or the next try will do.
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  std::set<std::string> names_;
+};
+
+}  // namespace
+
+PendingName::PendingName() : text_(".pending/leased/" + unique_token()) {
+  Leases::all().add(text_);
+}
 
 PendingName::~PendingName() {
+  Leases::all().drop(text_);
   try {
     remove(text_);
   } catch (const Error&) {  // The cluster removes it later.

@@ -70,7 +70,7 @@ void in_one_snapshot(const std::vector<Array>& read, const std::function<void()>
 std::string unique_token();
 
 // Owns a name that listings hide. An array that still has this name is removed on destruction, or
-// else by the cluster, a day later.
+// else by the cluster, once it has heard nothing from this program for ten minutes.
 class PendingName {
  public:
   PendingName();

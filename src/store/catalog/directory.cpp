@@ -6,6 +6,7 @@ namespace tarn::catalog {
 namespace {
 
 constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
+constexpr std::uint64_t kLeaseSeconds = std::uint64_t{10} * 60;
 // How labels/stored.hpp names the array that holds another's large coordinates.
 constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
 
@@ -56,6 +57,7 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
 
 Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (Status status = check_owned(name, origin); !status.ok()) return {status};
+  note_use(entries_.at(name).array, origin);
   const ArrayId id = extract(name).id;
   dropping_.insert(id);
   return {.array = id};
@@ -90,6 +92,7 @@ Status Directory::set_attributes(const SetAttributes& change, const Origin& orig
   const std::size_t bytes = bytes_ - weight_of(held) + weight_of(changed);
   if (bytes > kMaxCatalogBytes) return full(held.name);
   bytes_ = bytes;
+  note_use(held, origin);
   held = std::move(changed);
   if (const ArrayInfo* coordinates = coordinates_of(held)) {
     for (const auto& [user, right] : Shares(grants_.at(held.id).shares))
@@ -112,6 +115,15 @@ Result<Right> Directory::share(const Share& share, const Origin& origin) {
     grants_.at(coordinates->id).share_with(share.user, needed ? Right::read : Right::none);
   }
   return before;
+}
+
+// A program may have read its attributes, and be about to create another array with them.
+void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
+  for (const ArrayInfo* used : {&array, coordinates_of(array)}) {
+    if (used == nullptr) continue;
+    std::uint32_t& named_s = entries_.at(used->name).named_s;
+    named_s = std::max(named_s, origin.now_s);
+  }
 }
 
 const ArrayInfo* Directory::coordinates_of(const ArrayInfo& array) const {
@@ -179,7 +191,24 @@ std::vector<std::string> Directory::abandoned(std::uint32_t now_s) const {
   std::vector<std::string> names;
   for (auto at = entries_.lower_bound(std::string(kPendingPrefix));
        at != entries_.end() && at->first.starts_with(kPendingPrefix); ++at) {
-    if (at->second.named_s + kPendingSeconds < now_s) names.push_back(at->first);
+    const bool is_leased = at->first.starts_with(kLeasedPrefix);
+    if (at->second.named_s + (is_leased ? kLeaseSeconds : kPendingSeconds) < now_s)
+      names.push_back(at->first);
+  }
+  return names;
+}
+
+std::vector<std::string> Directory::unused_coordinates(std::uint32_t now_s) const {
+  std::set<std::string_view> used;
+  for (const auto& [name, entry] : entries_) {
+    const auto reference = entry.array.attributes.find(kCoordinatesKey);
+    if (reference != entry.array.attributes.end()) used.insert(reference->second);
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) {
+    if (name.starts_with(kCoordinatesPrefix) && !used.contains(name) &&
+        entry.named_s + kPendingSeconds < now_s)
+      names.push_back(name);
   }
   return names;
 }

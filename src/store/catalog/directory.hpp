@@ -42,8 +42,10 @@ class Directory {
     grants_.erase(array);
   }
 
-  // The unfinished imports that are over a day old.
+  // The pending arrays whose time is up: see limits.hpp.
   std::vector<std::string> abandoned(std::uint32_t now_s) const;
+  // The arrays of coordinates that no array has had for a day. It looks at every array.
+  std::vector<std::string> unused_coordinates(std::uint32_t now_s) const;
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_)
 
@@ -57,6 +59,7 @@ class Directory {
   Status check_owned(const std::string& name, const Origin& origin) const;
   // Null unless its owner keeps them in an array of their own.
   const ArrayInfo* coordinates_of(const ArrayInfo& array) const;
+  void note_use(const ArrayInfo& array, const Origin& origin);
   ArrayInfo with_shares(ArrayInfo array) const;
   void insert(ArrayInfo array, const Origin& origin);
   ArrayInfo extract(const std::string& name);

@@ -70,6 +70,8 @@ Outcome State::on(const entry::Dropped& dropped) {
 Outcome State::on(const entry::Sweep& sweep) {
   outcomes_.expire(sweep.now_s);
   for (const std::string& name : directory_.abandoned(sweep.now_s)) directory_.remove(name, {});
+  for (const std::string& name : directory_.unused_coordinates(sweep.now_s))
+    directory_.remove(name, {});
   return {};
 }
 

@@ -1,0 +1,17 @@
+# The manual's last caveats
+
+Each of these was a line in the manual that excused a wrong number or a leak.
+
+| caveat | rejected | chosen |
+|---|---|---|
+| a stencil's static took any iteration's value | ordering the tiles: a rehearsal on one node can't hold other nodes' output, and the initialiser may first be reached in a late sweep | the sweep as an ordinary loop over elements. Only the sweep that reaches the initialiser is rehearsed. It also lets a stencil run serially |
+| parallel loops dropped exception flags | joining the workers' flags: lanes, halos and the runtime raise some that no iteration does | a flag that `main` has cleared makes the loop serial only if it is raised. Testing one that it never cleared is an error |
+| a step's name lasted a week | keeping all for ever | it lasts as long as an array that it wrote |
+| a name followed a renamed array, so a rerun left the new one empty | letting it lapse on a rename, which applies the step twice to a job that opens the new name | the record holds the arrays' names, and a skip fails if another array has one |
+| a killed import held its quota for a day | a shorter time for all pending arrays: replaying an old log would then remove a slow import that had succeeded | a new prefix, with a lease of ten minutes |
+| `tarn::remove` left coordinates | removing them at once, which loses them in describe, remove, create | the catalog removes them a day later |
+
+The flags were first tested after a fiber had stopped, and none was ever seen: the switch of stacks of the time restored MXCSR.
+
+A system library's state is still the worker's. Its caches, locks and thread pools change with any call, so sending it or
+refusing on a change would break each program that calls BLAS both in `main` and in a body.
