@@ -3,10 +3,8 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -110,39 +108,36 @@ Arguments command_for(const Arguments& given) {
   return command;
 }
 
-struct Compiled {
-  bool succeeded = false;
-  std::string messages;
-};
-
-Result<Compiled> run(Arguments command) {
+Result<os::Finished> run(Arguments command) {
   if (isatty(STDERR_FILENO) != 0 && find(command, "-f*diagnostics-color*") == nullptr)
     command.emplace_back("-fdiagnostics-color=always");
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return os::system_fault(errno, "make a pipe");
-  const os::Descriptor messages(ends[0]);
-  const Result<pid_t> compiler =
-      os::spawn({.arguments = std::move(command),
-                 .descriptors = {STDIN_FILENO, STDOUT_FILENO, os::Descriptor(ends[1]).get()}});
-  if (!compiler.ok()) return compiler.status();
-  Compiled compiled;
-  std::array<char, 4096> part{};
-  for (ssize_t size = 0; (size = read(messages.get(), part.data(), part.size())) > 0;)
-    compiled.messages.append(part.data(), size);
-  int status = -1;
-  waitpid(*compiler, &status, 0);
-  compiled.succeeded = status == 0;
-  return compiled;
+  return os::run(std::move(command), STDERR_FILENO);
+}
+
+// With files of both languages, each compiler remarks on the other's options.
+void print_messages(const std::string& messages) {
+  const auto is_about_option = [](std::string_view line, std::string_view option) {
+    return line.find(option) != std::string_view::npos &&
+           (line.ends_with(" for Fortran") || line.ends_with(" for Fortran but not for C++"));
+  };
+  const Arguments own = words(TARN_COMPILE_OPTIONS " -std=c++20 -frecursive");
+  for (std::string_view rest = messages; !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    if (std::ranges::none_of(own,
+                             [&](const auto& option) { return is_about_option(line, option); }))
+      fmt::print(stderr, "{}\n", line);
+  }
 }
 
 // g++ has one warning both for an element that is passed through `...`, where it arrives as an
 // address, and for harmless things such as the cast that dlsym() needs.
 Status build(Arguments command) {
-  const Result<Compiled> compiled = run(command);
+  const Result<os::Finished> compiled = run(command);
   if (!compiled.ok()) return compiled.status();
   bool warned = false;
   bool of_element = false;
-  for (const auto line : absl::StrSplit(compiled->messages, '\n')) {
+  for (const auto line : absl::StrSplit(compiled->output, '\n')) {
     if (!absl::StrContains(line, "-Werror=conditionally-supported") ||
         absl::StrContains(line, "-Wunknown-warning-option"))
       continue;
@@ -154,7 +149,7 @@ Status build(Arguments command) {
     command.emplace_back("-Wno-conditionally-supported");
     return os::become(command);
   }
-  fmt::print(stderr, "{}", compiled->messages);
+  print_messages(compiled->output);
   if (of_element)
     return fault(Code::kInvalid,
                  "a variadic function would get an element's address, not its value. Nothing was "

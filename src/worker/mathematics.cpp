@@ -72,11 +72,22 @@ std::uint64_t probe(const std::string& name, int count, std::uint64_t hash) {
                              : probe<long double>(name, has(kOfTwo, stem), count, hash);
 }
 
+// libgfortran has a version for each kind of processor, and only some of them fuse.
+constexpr std::string_view kMatrixProduct = "_gfortran_matmul_";
+std::uint64_t matrix_product_version() {
+#ifdef __x86_64__
+  return (__builtin_cpu_supports("fma") ? 1 : 0) + (__builtin_cpu_supports("avx2") ? 2 : 0) +
+         (__builtin_cpu_supports("avx512f") ? 4 : 0);
+#else
+  return 0;
+#endif
+}
+
 std::uint64_t take_fingerprint() {
   std::set<std::string> used;
   for (const globals::Object& object : globals::program_objects()) {
     for (const std::string_view name : object.imports()) {
-      if (is_inexact(name)) used.emplace(name);
+      if (is_inexact(name) || name.starts_with(kMatrixProduct)) used.emplace(name);
     }
   }
   if (used.empty()) return 0;
@@ -89,7 +100,9 @@ std::uint64_t take_fingerprint() {
   const std::string_view version = gnu_get_libc_version();
   std::uint64_t hash = XXH3_64bits(version.data(), version.size());
   for (const char* name : kWitnesses) hash = probe(name, kProbesOfWitness, hash);
-  for (const std::string& name : used) hash = probe(name, kProbes, hash);
+  for (const std::string& name : used)
+    hash = name.starts_with(kMatrixProduct) ? hash + 1 + matrix_product_version()
+                                            : probe(name, kProbes, hash);
   std::fesetenv(&environment);
   errno = error;
   return hash << 1 | 1;

@@ -12,6 +12,7 @@
 #include "placement/planner.hpp"
 #include "worker/ambient/settings.hpp"
 #include "worker/code_address.hpp"
+#include "worker/diagnostics/output.hpp"
 #include "worker/exchange/router.hpp"
 #include "worker/stencil/plan.hpp"
 #include "worker/workspace/workspace.hpp"
@@ -144,10 +145,11 @@ struct Outcome {
   Traffic traffic;
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
+  diagnostics::Output output;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread, census)
+              arrays_written, sites, traffic, statics, thread, output, census)
 
   void add(Outcome other);
 };

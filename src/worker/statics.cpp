@@ -125,6 +125,7 @@ bool statics::are_set_up(const StartLaunch& message) {
 
 Status statics::set_up(const StartLaunch& message) {
   rehearsal.reset();
+  diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
 }
 

@@ -9,6 +9,8 @@
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/ambient/redirects.hpp"
+#include "worker/diagnostics/output.hpp"
+#include "worker/diagnostics/stops.hpp"
 #include "worker/service.hpp"
 #include "worker/statics.hpp"
 
@@ -26,6 +28,8 @@ namespace {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   statics::hook_own_modules();
   ambient::redirect_own_modules();
+  diagnostics::redirect_stops();
+  diagnostics::capture_output();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3, setup.threads);

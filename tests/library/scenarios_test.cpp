@@ -15,12 +15,12 @@ struct Setting {
   int threads = 2;
   const char* memory = "4G";
   const char* disk = "0";
-  bool serial = false;
+  const char* variable = nullptr;  // Set to 1.
 };
 
 std::string name_of(const Setting& setting) {
   return fmt::format("{}_{}x{}_{}", setting.suite, setting.nodes, setting.threads,
-                     setting.serial ? "serial" : setting.policy);
+                     setting.variable != nullptr ? setting.variable : setting.policy);
 }
 
 void PrintTo(const Setting& setting, std::ostream* stream) { *stream << name_of(setting); }
@@ -34,7 +34,7 @@ TEST_P(Scenarios, Pass) {
   Command command =
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
-  command.environment["TARN_SERIAL"] = setting.serial ? "1" : "0";
+  if (setting.variable != nullptr) command.environment[setting.variable] = "1";
   command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
@@ -50,6 +50,7 @@ std::vector<Setting> settings() {
       {"Arrays"},
       {"Elements"},
       {"Growing"},
+      {"Output"},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.
@@ -90,8 +91,10 @@ std::vector<Setting> settings() {
   for (const char* policy : {"adaptive", "ship", "fetch", "random"})
     all.push_back({"BeyondMemory", 3, policy, 2, "16M"});
   for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
-    all.push_back({.suite = suite, .nodes = 4, .policy = "random", .serial = true});
-  all.push_back({.suite = "Serial", .memory = "16M", .serial = true});
+    all.push_back({.suite = suite, .nodes = 4, .policy = "random", .variable = "TARN_SERIAL"});
+  all.push_back({.suite = "Serial", .memory = "16M", .variable = "TARN_SERIAL"});
+  for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
+    all.push_back({.suite = suite, .variable = "TARN_DEBUG"});
   return all;
 }
 

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
+#include <array>
 
 #include <algorithm>
 #include <cerrno>
@@ -177,6 +178,26 @@ void allow_many_files() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<Finished> run(std::vector<std::string> arguments, int stream) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return system_fault(errno, "make a pipe");
+  const Descriptor output(ends[0]);
+  Launch launch{.arguments = std::move(arguments),
+                .descriptors = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}};
+  launch.descriptors.at(stream) = ends[1];
+  const Result<pid_t> child = spawn(launch);
+  ::close(ends[1]);
+  if (!child.ok()) return child.status();
+  Finished finished;
+  std::array<char, 4096> part{};
+  for (ssize_t size = 0; (size = ::read(output.get(), part.data(), part.size())) > 0;)
+    finished.output.append(part.data(), size);
+  int status = -1;
+  ::waitpid(*child, &status, 0);
+  finished.succeeded = status == 0;
+  return finished;
 }
 
 }  // namespace tarn::os

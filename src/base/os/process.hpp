@@ -28,6 +28,13 @@ struct Launch {
 // it is as quick from a large process as from a small one.
 Result<pid_t> spawn(const Launch& launch);
 
+struct Finished {
+  bool succeeded = false;
+  std::string output;
+};
+// Runs a program to its end, and gathers what it writes to `stream`. It shares the other two.
+Result<Finished> run(std::vector<std::string> arguments, int stream = 1);
+
 // Replaces this process with a program, looked up in PATH. Returns only if that fails.
 Status become(const std::vector<std::string>& arguments);
 

@@ -1,4 +1,5 @@
 // Element operations that were not finished inline: in a body, in a step, or straight to the store.
+#include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "tarn/error.hpp"
@@ -53,11 +54,15 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
 
 Bits read(Slot slot, Index i, Index j, Index k, Index l) {
   const worker::InRuntime in_runtime;
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->read(slot, {i, j, k, l});
   return context.in_body ? worker::ThreadScheduler::current().reads().read(slot, {i, j, k, l})
                          : read_in_caller(slot, i, j, k, l);
 }
 
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->read_absent(slot, block, place);
   worker::ThreadScheduler& thread = worker::ThreadScheduler::current();
   thread.records().ship_if_scouted(slot, block, place, __builtin_return_address(0));
   const worker::View* view = thread.launch().view(slot);
@@ -73,6 +78,8 @@ Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
 
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
   const worker::InRuntime in_runtime;
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->assign(slot, {i, j, k, l}, value);
   if (context.in_body)
     return worker::ThreadScheduler::current().writes().assign(slot, {i, j, k, l}, value);
   in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
@@ -80,6 +87,8 @@ void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
   const worker::InRuntime in_runtime;
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->add(slot, {i, j, k, l}, increment);
   if (context.in_body)
     return worker::ThreadScheduler::current().writes().add(slot, {i, j, k, l}, increment);
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
@@ -96,6 +105,10 @@ Bits compare_exchange(Slot slot, const Point4& index, Bits expected, Bits desire
                    true);
 }
 
-void end_iteration() { worker::ThreadScheduler::current().fibers().end_iteration(); }
+void end_iteration() {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->end_iteration();
+  worker::ThreadScheduler::current().fibers().end_iteration();
+}
 
 }  // namespace tarn::detail

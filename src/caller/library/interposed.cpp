@@ -18,6 +18,7 @@
 
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/exception_flags.hpp"
+#include "worker/diagnostics/stops.hpp"
 #include "worker/globals/start.hpp"
 
 // The linker gives the bounds of this library's code.
@@ -48,9 +49,12 @@ bool is_bodys(const void* code) {
          !is_for_tarn(code);
 }
 
-void hold_thread(const void* code) {
-  Ambient* ambient = ambient_of(code);
-  if (ambient != nullptr && !is_for_tarn(code)) ambient->hold({.thread = true});
+int start_thread(const void* code, ThreadMain main, void* argument,
+                 absl::FunctionRef<int(ThreadMain, void*)> create) {
+  if (is_tarns(code) || !(detail::context.in_body || starter()) || is_for_tarn(code))
+    return create(main, argument);
+  if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
+  return start_bodys_thread(main, argument, create);
 }
 
 template <class... Arguments>
@@ -277,7 +281,14 @@ TARN_INTERPOSE(int, fegetexceptflag, (std::fexcept_t * saved, int flags),
 TARN_INTERPOSE(int, pthread_create,
                (pthread_t * thread, const pthread_attr_t* options, void* (*start)(void*),
                 void* argument),
-               hold_thread(caller);
-               return real(thread, options, start, argument))
+               return start_thread(caller, start, argument, [&](ThreadMain main, void* given) {
+                 return real(thread, options, main, given);
+               }))
+
+// As libgfortran does after an error in reading or writing.
+TARN_INTERPOSE(void, exit, (int code),
+               if (is_bodys(caller))
+                   diagnostics::stop(fmt::format("the body called exit({})", code));
+               real(code))
 
 }  // namespace tarn::ambient

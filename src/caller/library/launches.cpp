@@ -1,10 +1,12 @@
 #include "caller/library/launches.hpp"
 
+#include "caller/library/local_loop.hpp"
 #include "caller/library/progress_line.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "worker/ambient/exception_flags.hpp"
+#include "worker/diagnostics/backtrace.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
@@ -31,6 +33,10 @@ Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation
       if (only_rehearses) return Status{Code::kInitialises};
       job.globals = capture_globals();
       job.rehearsal = false;
+    } else if (result.ok() && result->failure) {
+      std::optional<Buffer> more = globals::capture_more_after(result->failure->cause, job.globals);
+      if (!more) return result;
+      job.globals = std::move(*more);
     } else {
       return result;
     }
@@ -55,11 +61,13 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
       nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
   const ProgressLine progress(program, what);
   worker::Outcome outcome;
-  in_step(what, reach, [&](loops::OpenStep& step) {
-    Result<worker::Outcome> result = run_with_statics(step, operation);
+  in_step(what, runs_bodies_itself() ? loops::Reach{} : reach, [&](loops::OpenStep& step) {
+    Result<worker::Outcome> result = runs_bodies_itself() ? LocalLoop::run(program, step, operation)
+                                                          : run_with_statics(step, operation);
     if (result.code() == Code::kInitialises) throw NeedsRehearsal{};
     if (!result.ok()) return result.status();
     outcome = std::move(*result);
+    diagnostics::print(outcome.output, what);
     if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
     const std::string where =
         iterations == nullptr
@@ -68,7 +76,9 @@ std::vector<worker::Partial> run(const std::string& what, loops::Program& progra
                   "at index {}, ",
                   iterations->text_of(detail::Lattice{.count = iterations->spec().extents}.at(
                       outcome.failure->iteration)));
-    return fault(Code::kBodyFailed, "{}{}. It has written nothing", where, outcome.failure->cause);
+    const std::string backtrace = diagnostics::take_backtrace(outcome.failure->cause);
+    return fault(Code::kBodyFailed, "{}{}. It has written nothing{}", where, outcome.failure->cause,
+                 backtrace);
   });
   if (!outcome.statics.empty()) {
     if (Status status = globals::take_back(outcome.statics); !status.ok()) raise(what, status);

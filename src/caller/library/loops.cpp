@@ -1,5 +1,6 @@
 // The entry points of forall, reduce and on.
 #include "caller/library/launches.hpp"
+#include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "worker/execute/thread_scheduler.hpp"
@@ -58,6 +59,10 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]] {
+    local->place_call(anchor);
+    return nullptr;
+  }
   return ThreadScheduler::current().calls().place_call(kernel, anchor, packed_size,
                                                        __builtin_return_address(0));
 }
@@ -70,11 +75,19 @@ void examine_window() {
 }
 void leave_window() { ThreadScheduler::current().windows().leave_window(); }
 void end_call() {
+  if (library::LocalLoop::current != nullptr) [[unlikely]]
+    return;
   const ambient::Kept kept;
   ThreadScheduler::current().meter().end_call();
 }
-void fail_call() { ThreadScheduler::current().fibers().fail_with_current_exception(); }
+void fail_call() {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->fail_with_current_exception();
+  ThreadScheduler::current().fibers().fail_with_current_exception();
+}
 std::byte* result_space(std::size_t size) {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->result_space(size);
   return ThreadScheduler::current().calls().result_space(size);
 }
 

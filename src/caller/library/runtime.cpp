@@ -9,10 +9,13 @@
 
 #include "base/os/process.hpp"
 #include "base/version/version.hpp"
+#include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
 #include "tarn/error.hpp"
+#include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
+#include "worker/globals/heap.hpp"
 #include "worker/worker.hpp"
 
 namespace tarn::library {
@@ -71,9 +74,10 @@ loops::Program* connect() {
   if (file.empty()) file = checked(kWhat, start_own_cluster());
   auto* connected =
       new loops::Program(checked(kWhat, loops::Connection::open(file)), policy, has_own_executable);
+  if (runs_bodies_itself()) connected->serial_kernels.add_all();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
-    if (is_forked) return;
+    if (is_forked || LocalLoop::current != nullptr) return;
     if (report_level() > 0) print_report();
     loops::Program& ending = program("exit");
     ending.workers.stop();
@@ -100,21 +104,26 @@ void before_main(const char* built_with) {
   globals::mark_start();
   if (!variable(node::kWorkerVariable).empty()) start_netcdf_if_linked();
   worker::serve_if_worker();
-  has_own_executable = true;
+  if (runs_bodies_itself()) globals::heap::enter(globals::heap::Phase::kOff);
+  has_own_executable = !runs_bodies_itself();
 }
 
 loops::Program& program(std::string_view what) {
-  if (detail::context.in_body)
-    worker::ThreadScheduler::current().fibers().refuse(
-        fmt::format("{} can't be used inside a body. A body may read, assign and += elements, and "
-                    "call tarn::on",
-                    what));
-  if (!has_own_executable && ambient::is_bodys_thread()) {
+  if (detail::context.in_body) {
+    std::string cause = fmt::format(
+        "{} can't be used inside a body. A body may read, assign and += elements, and call "
+        "tarn::on",
+        what);
+    if (LocalLoop* local = LocalLoop::current) local->refuse(std::move(cause));
+    worker::ThreadScheduler::current().fibers().refuse(std::move(cause));
+  }
+  if (ambient::starter()) {
     const std::string cause = fmt::format(
         "{} can't be made by a thread that a body has started. Only the body's own thread can use "
         "arrays, so read and write them there",
         what);
     ambient::refuse_from_bodys_thread(cause);
+    diagnostics::foretell_crash(cause);  // Unless the thread catches this.
     throw Error(cause);
   }
   if (is_forked)
@@ -161,12 +170,7 @@ loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot) {
 
 // The linker's --wrap=exit sends the program's calls here. In a body, one fails only its loop.
 extern "C" [[noreturn]] void __wrap_exit(int code) {
-  if (!tarn::detail::context.in_body) std::exit(code);
-  tarn::worker::ThreadScheduler& thread = tarn::worker::ThreadScheduler::current();
-  try {
-    thread.fibers().refuse(fmt::format("the body called exit({})", code), true);
-  } catch (const tarn::Error&) {
-    // The body's frames can't be unwound, as exit() is declared not to throw.
-  }
-  thread.fibers().quit();
+  if (tarn::ambient::Ambient::current() != nullptr || tarn::ambient::is_bodys_thread())
+    tarn::diagnostics::stop(fmt::format("the body called exit({})", code));
+  std::exit(code);
 }

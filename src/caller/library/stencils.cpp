@@ -1,6 +1,7 @@
 // The entry points of the stencil form and of tarn::lanes.
 #include "caller/library/element_sweep.hpp"
 #include "caller/library/launches.hpp"
+#include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "tarn/step.hpp"
@@ -121,8 +122,14 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
 }
 
 std::byte* lane_space(const LaneKernel& kernel) {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->lane_space(kernel);
   return worker::ThreadScheduler::current().lanes().space(kernel);
 }
-const std::byte* run_in_lane() { return worker::ThreadScheduler::current().lanes().join(); }
+const std::byte* run_in_lane() {
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->run_in_lane();
+  return worker::ThreadScheduler::current().lanes().join();
+}
 
 }  // namespace tarn::detail

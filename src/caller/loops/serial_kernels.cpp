@@ -6,14 +6,11 @@
 #include <string_view>
 
 namespace tarn::loops {
-namespace {
 
 bool is_set(const char* variable) {
   const char* value = std::getenv(variable);
   return value != nullptr && *value != '\0' && std::string_view(value) != "0";
 }
-
-}  // namespace
 
 SerialKernels::SerialKernels() : has_all_(is_set("TARN_SERIAL")) {}
 
@@ -25,6 +22,11 @@ bool SerialKernels::has(const worker::CodeAddress& kernel) const {
 void SerialKernels::add(const worker::CodeAddress& kernel, std::string why) {
   const std::lock_guard lock(mutex_);
   reasons_.try_emplace(kernel, std::move(why));
+}
+
+void SerialKernels::add_all() {
+  const std::lock_guard lock(mutex_);
+  has_all_ = true;
 }
 
 void SerialKernels::announce(const Operation& operation) {

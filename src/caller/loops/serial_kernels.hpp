@@ -10,6 +10,9 @@
 
 namespace tarn::loops {
 
+// Whether an environment variable is set, and not to 0.
+bool is_set(const char* variable);
+
 // Any thread may call it.
 class SerialKernels {
  public:
@@ -18,11 +21,12 @@ class SerialKernels {
 
   bool has(const worker::CodeAddress& kernel) const;
   void add(const worker::CodeAddress& kernel, std::string why);
+  void add_all();
   // Prints why its kernel was added, once for each loop in the source.
   void announce(const Operation& operation);
 
  private:
-  const bool has_all_;
+  bool has_all_;
   mutable std::mutex mutex_;
   std::map<worker::CodeAddress, std::string> reasons_;
   std::set<std::string> announced_;

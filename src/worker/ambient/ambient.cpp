@@ -24,6 +24,7 @@ namespace {
 // The one whose values the thread_local variables have.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Ambient* loaded = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::optional<pthread_t> started_by;
 
 std::atomic<std::string*> refusal_by_a_thread = nullptr;
 
@@ -218,6 +219,27 @@ bool is_bodys_thread() {
   return !runs_bodies && prctl(PR_GET_NAME, name.data()) == 0 &&
          std::string_view(name.data()) == kThreadName;
 }
+
+int start_bodys_thread(ThreadMain main, void* argument,
+                       absl::FunctionRef<int(ThreadMain, void*)> create) {
+  struct Start {
+    ThreadMain main;
+    void* argument;
+    pthread_t starter;
+  };
+  auto* const start = new Start{main, argument, started_by.value_or(pthread_self())};
+  const int error = create(
+      [](void* given) {
+        const Start own = *std::unique_ptr<Start>(static_cast<Start*>(given));
+        started_by = own.starter;
+        return own.main(own.argument);
+      },
+      start);
+  if (error != 0) delete start;
+  return error;
+}
+
+std::optional<pthread_t> starter() { return started_by; }
 
 void refuse_from_bodys_thread(std::string cause) {
   delete refusal_by_a_thread.exchange(new std::string(std::move(cause)));

@@ -6,6 +6,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+#include <pthread.h>
 
 #include <cerrno>
 #include <cfenv>
@@ -168,6 +170,12 @@ std::optional<Left> take_left();
 
 // Whether a body started the calling thread.
 bool is_bodys_thread();
+// Starts such a thread with `create`, which is pthread_create.
+using ThreadMain = void* (*)(void*);
+int start_bodys_thread(ThreadMain main, void* argument,
+                       absl::FunctionRef<int(ThreadMain, void*)> create);
+// For one that was started so, the thread that runs its body. Async-signal-safe.
+std::optional<pthread_t> starter();
 // From such a thread: fails the loop of the next iteration that ends.
 void refuse_from_bodys_thread(std::string cause);
 

@@ -18,8 +18,6 @@ namespace {
 using detail::context;
 using Kind = FiberState::Kind;
 
-constexpr unsigned kRecoverySeconds = 2;
-
 // The Itanium C++ ABI's __cxa_eh_globals.
 struct ExceptionState {
   void* caught = nullptr;
@@ -27,6 +25,7 @@ struct ExceptionState {
 };
 
 std::string cause_of(const Fibers::Crash& crash) {
+  if (crash.cause != nullptr) return crash.cause;
   if (crash.stack_overflow)
     return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
                        kBodyStackBytes >> 20);
@@ -42,6 +41,16 @@ std::string cause_of(const Fibers::Crash& crash) {
 }
 
 }  // namespace
+
+std::string describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return fmt::format("the body threw: {}", error.what());
+  } catch (...) {
+    return "the body threw something that is not a std::exception";
+  }
+}
 
 BodyFibers::BodyFibers(ThreadScheduler& thread)
     : thread_(thread),
@@ -189,7 +198,7 @@ void BodyFibers::stopped(Fibers::Ending ending) {
     alarm(kRecoverySeconds);
     mallinfo2();  // It takes every such lock.
     *static_cast<ExceptionState*>(exceptions_) = {};
-    fail(cause_of(fibers_.last_crash()), true);
+    fail(cause_of(fibers_.last_crash()) + fibers_.last_crash().backtrace.text(), true);
     alarm(0);
   }
   thread_.writes().close_log();
@@ -242,15 +251,7 @@ void BodyFibers::refuse(std::string cause, bool crashed) {
   refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
 }
 
-void BodyFibers::fail_with_current_exception() {
-  try {
-    throw;
-  } catch (const std::exception& error) {
-    fail(fmt::format("the body threw: {}", error.what()), false);
-  } catch (...) {
-    fail("the body threw something that is not a std::exception", false);
-  }
-}
+void BodyFibers::fail_with_current_exception() { fail(describe_current_exception(), false); }
 
 void BodyFibers::check_size(const char* what, std::size_t size) {
   if (size > kMaxPackedBytes) [[unlikely]]

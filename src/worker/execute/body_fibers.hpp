@@ -26,6 +26,9 @@ class InRuntime {
   const std::uint64_t allocations_ = globals::heap::allocations;
 };
 
+// From a handler: the cause of a failure.
+std::string describe_current_exception();
+
 // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
 struct FiberState {
   enum class Kind : std::uint8_t {

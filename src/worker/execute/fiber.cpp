@@ -16,6 +16,8 @@
 
 #include "base/check.hpp"
 #include "worker/ambient/ambient.hpp"
+#include "worker/diagnostics/output.hpp"
+#include "worker/diagnostics/stops.hpp"
 #include "worker/execute/guard_page.hpp"
 #include "worker/execute/stack_switch.hpp"
 #include "worker/globals/globals.hpp"
@@ -121,18 +123,41 @@ struct Fibers::Switch {
     if (signal == SIGSEGV && absorb_guard_fault(info->si_addr, context)) return;
     if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
     if (signal == SIGSEGV && globals::resume_after_fault(info->si_addr, is_on_fiber())) return;
-    Fibers* fibers = current;
-    if (!is_on_fiber()) {
-      std::signal(signal, SIG_DFL);
-      std::array<void*, 12> frames{};
-      backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
-      std::raise(signal);
-      return;
+    const bool is_passed_on = signal == SIGABRT && info->si_code == SI_QUEUE;
+    if (is_on_fiber() && is_passed_on) {
+      current->crash_ = *static_cast<const Crash*>(info->si_value.sival_ptr);
+      current->leave(Ending::kCrashed);
     }
-    const auto* address = static_cast<const std::byte*>(info->si_addr);
-    fibers->crash_ = {signal, address,
-                      signal == SIGSEGV && address >= fibers->mapping_ && address < fibers->top_};
-    fibers->leave(Ending::kCrashed);
+    if (is_on_fiber()) end_fiber(*current, signal, info->si_addr);
+    if (is_passed_on && current != nullptr && current->crash_.signal != 0) return;
+    if (const std::optional<pthread_t> starter = ambient::starter())
+      pass_on(*starter, signal, info->si_addr);
+    std::signal(signal, SIG_DFL);
+    diagnostics::release_stderr();
+    std::array<void*, 12> frames{};
+    backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+    std::raise(signal);
+  }
+
+  [[noreturn]] static void end_fiber(Fibers& fibers, int signal, const void* address) {
+    // Tracing a damaged stack crashes again, and the frames up to there must do.
+    if (!std::exchange(fibers.is_tracing_, true)) {
+      alarm(kRecoverySeconds);
+      fibers.crash_ = {signal, address,
+                       signal == SIGSEGV && address >= fibers.mapping_ && address < fibers.top_,
+                       diagnostics::take_foretold_cause()};
+      fibers.crash_.backtrace.record();
+    }
+    fibers.is_tracing_ = false;
+    fibers.leave(Ending::kCrashed);
+  }
+
+  // A thread that a body has started can't go on, and the body may be waiting for it.
+  [[noreturn]] static void pass_on(pthread_t starter, int signal, const void* address) {
+    Crash crash{signal, address, false, diagnostics::take_foretold_cause()};
+    crash.backtrace.record();
+    pthread_sigqueue(starter, SIGABRT, {.sival_ptr = &crash});
+    while (true) pause();
   }
 
   static void catch_crashes() {

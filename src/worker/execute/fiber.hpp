@@ -9,9 +9,13 @@
 #include <memory>
 #include <utility>
 
+#include "worker/diagnostics/backtrace.hpp"
+
 namespace tarn::worker {
 
 inline constexpr std::size_t kBodyStackBytes = std::size_t{8} << 20;
+// A body may crash while it holds the allocator's lock. An alarm then ends the worker.
+inline constexpr unsigned kRecoverySeconds = 2;
 
 // Suspended fibers, oldest first.
 class Parked {
@@ -40,6 +44,8 @@ class Fibers {
     int signal = 0;
     const void* address = nullptr;
     bool stack_overflow = false;
+    const char* cause = nullptr;  // If it was foretold.
+    diagnostics::Backtrace backtrace;
   };
 
   Fibers();
@@ -73,6 +79,7 @@ class Fibers {
   Parked* parking_ = nullptr;
   Ending ending_ = Ending::kFinished;
   Crash crash_;
+  bool is_tracing_ = false;
 };
 
 }  // namespace tarn::worker

@@ -6,6 +6,7 @@
 
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
+#include "worker/globals/protection.hpp"
 #include "worker/globals/start.hpp"
 
 namespace tarn::globals {
@@ -13,9 +14,15 @@ namespace {
 
 // Past this, the longest stretches of changed pages are withheld.
 constexpr std::size_t kMaxChangedBytes = std::size_t{16} << 20;
-// Heap blocks from main that don't fit in these, each and in all, stay behind.
-constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxCopiedBytes = std::size_t{2} << 20;
+
+// Heap blocks from main that don't fit in these stay behind.
+struct Room {
+  std::size_t each;
+  std::size_t all;
+};
+constexpr Room kUsualRoom{std::size_t{1} << 20, std::size_t{2} << 20};
+constexpr Room kLargeRoom{std::size_t{64} << 20, std::size_t{64} << 20};
+std::atomic<bool> has_large_room = false;  // Once a body has missed a block.
 
 std::atomic<Tables> shared_tables = Tables::kLarge;
 
@@ -104,8 +111,8 @@ class Capture {
 
   // Whole pages travel, so that whatever a worker can read of main's blocks is right.
   void copy_mains(const Range& block) {
-    if (block.size() > std::min(kMaxBlockBytes, room_for_mains_)) return;
-    room_for_mains_ -= block.size();
+    if (block.size() > std::min(room_for_mains_.each, room_for_mains_.all)) return;
+    room_for_mains_.all -= block.size();
     const Range pages = pages_around(block);
     pages_.add(pages.begin, pages.end);
     unscanned_.push_back(block);
@@ -127,7 +134,7 @@ class Capture {
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
   std::size_t room_for_tables_ = kMaxCopiedTableBytes;
-  std::size_t room_for_mains_ = kMaxCopiedBytes;
+  Room room_for_mains_ = has_large_room ? kLargeRoom : kUsualRoom;
   std::vector<Word> unknown_;
 };
 
@@ -143,6 +150,14 @@ std::optional<Buffer> capture_more_than(const Buffer& refused) {
   shared_tables.compare_exchange_strong(tried,
                                         tried == Tables::kLarge ? Tables::kHuge : Tables::kNone);
   return capture();
+}
+
+std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent) {
+  if (!cause.starts_with(kUsedCallersMemory)) return std::nullopt;
+  has_large_room = true;
+  Buffer more = capture();
+  if (more.size() <= sent.size()) return std::nullopt;
+  return more;
 }
 
 Status take_back(const Buffer& written) {

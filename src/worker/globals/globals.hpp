@@ -25,12 +25,16 @@ void mark_start();
 std::string describe_addresses();
 
 // At each launch: what main changed, and what the static initialisers wrote, but for large tables.
-// It is at most about 36 MiB unless the changes are scattered.
+// It is at most about 100 MiB unless the changes are scattered.
 Buffer capture();
 
 // After a worker has answered `refused` with kOtherTables: makes this capture and all later ones
 // carry more of the tables. Empty if `refused` carried them all.
 std::optional<Buffer> capture_more_than(const Buffer& refused);
+
+// After a body has failed for this cause with `sent`: makes this capture and all later ones carry
+// main's large blocks too. Empty unless that might help.
+std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent);
 
 // Makes the changes that written() found in a worker.
 Status take_back(const Buffer& written);

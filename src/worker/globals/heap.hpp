@@ -1,7 +1,7 @@
 // Decides which heap blocks a global may own, and takes those from the arena.
 //
 // They are what the main thread allocates before main, but for Tarn's own blocks; what the
-// program's own modules ask of operator new on that thread afterwards; and what they allocate in a
+// program's own modules allocate on that thread afterwards; and what they allocate in a
 // body whose changes go back to the caller.
 #pragma once
 

@@ -12,10 +12,20 @@ namespace {
 
 namespace heap = tarn::globals::heap;
 
-// Main's blocks are left to malloc, which is quicker for the many that no global owns.
+// False if a sanitizer or another allocator comes before this library.
+bool has_free() {
+  Dl_info own{};
+  Dl_info found{};
+  return dladdr(reinterpret_cast<void*>(&has_free), &own) != 0 &&
+         dladdr(dlsym(RTLD_DEFAULT, "free"), &found) != 0 && own.dli_fbase == found.dli_fbase;
+}
+
+// Main may hand its blocks to any library to free.
 bool is_tracking() {
   const heap::Phase phase = heap::phase();
-  return phase == heap::Phase::kBeforeMain || phase == heap::Phase::kInBodies;
+  if (phase != heap::Phase::kInMain) return phase != heap::Phase::kOff;
+  static const bool kHasFree = has_free();
+  return kHasFree;
 }
 
 bool is_tracked(const void* block) { return heap::is_tracked(tarn::globals::address_of(block)); }

@@ -166,9 +166,7 @@ std::optional<std::string> explain_fault(const void* place) {
   if (find_byte(state.withheld, address) == nullptr && !heap::is_tracked(address) &&
       (!is_callers({address, address + 1}) || find_range(modules(), address) != nullptr))
     return std::nullopt;
-  return "the body used a global that main made to point into its own memory, or into a library "
-         "that it opened with dlopen, or one that is too large to send. Pass that data as an "
-         "argument, and link the library into the program";
+  return kUsedCallersMemory;
 }
 
 }  // namespace tarn::globals

@@ -367,7 +367,12 @@ Outcome Launch::outcome() {
   Outcome concluded = outcome_;
   lock.unlock();
   statics::conclude(message_, concluded);
-  report({.status = concluded.status, .statics = concluded.statics, .thread = concluded.thread});
+  diagnostics::Output printed = diagnostics::take_output();
+  concluded.output.add(printed);
+  report({.status = concluded.status,
+          .statics = concluded.statics,
+          .thread = concluded.thread,
+          .output = std::move(printed)});
   return concluded;
 }
 

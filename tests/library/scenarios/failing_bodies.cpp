@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -114,6 +115,12 @@ TEST(FailingBodies, CannotJumpOverTheEndOfTheirStack) {
     expect_failure([=](Line) { use_start_of_local_array(bytes << 6); }, "overflowed its stack");
     expect_failure([=](Line) { use_start_unprobed(bytes); }, "overflowed its stack");
   }
+}
+
+TEST(FailingBodies, FailOnAThreadThatTheyStarted) {
+  expect_failure([](Line a) { std::thread([=] { a(0) = 1; }).join(); },
+                 "a thread that a body has started");
+  expect_failure([](Line) { std::thread(write_to_nowhere).join(); }, "signal 11");
 }
 
 TEST(FailingBodies, CallExit) {

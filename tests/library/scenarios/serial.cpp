@@ -1,4 +1,5 @@
-// With TARN_SERIAL set. A counter outside the arrays shows how often, and when, each body ran.
+// With TARN_SERIAL or TARN_DEBUG set. A counter outside the arrays shows how often, and when, each
+// body ran.
 #include <numeric>
 #include <stdexcept>
 #include <tarn/lanes.hpp>

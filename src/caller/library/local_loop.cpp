@@ -1,0 +1,201 @@
+#include "caller/library/local_loop.hpp"
+
+#include "tarn/error.hpp"
+#include "worker/ambient/ambient.hpp"
+#include "worker/ambient/exception_flags.hpp"
+#include "worker/execute/body_fibers.hpp"
+#include "worker/partials.hpp"
+
+// Each is null unless its sanitizer has been loaded.
+extern "C" {
+[[gnu::weak]] void __asan_init();
+[[gnu::weak]] void __tsan_init();
+}
+
+namespace tarn::library {
+namespace {
+
+using detail::Bits;
+using detail::context;
+using detail::Point4;
+using detail::Slot;
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+bool is_sanitized_alone() { return false; }
+#else
+bool is_sanitized_alone() { return __asan_init != nullptr || __tsan_init != nullptr; }
+#endif
+
+std::size_t aligned_units(std::size_t bytes) { return bytes / sizeof(std::max_align_t) + 1; }
+
+}  // namespace
+
+bool runs_bodies_itself() {
+  static const bool kDoes = loops::is_set("TARN_DEBUG") || is_sanitized_alone();
+  return kDoes;
+}
+
+LocalLoop::LocalLoop(const loops::Program& program, loops::OpenStep& step,
+                     const detail::Kernel& kernel)
+    : arrays_(program.arrays.census()), step_(step), kernel_(kernel) {}
+
+Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::OpenStep& step,
+                                       const loops::Operation& operation) {
+  if (Status status = step.flush(); !status.ok()) return status;
+  LocalLoop loop(program, step, **worker::kernel_at(operation.job.kernel));
+  loop.run_body(operation);
+  worker::Outcome& outcome = loop.outcome_;
+  if (!outcome.status.ok()) return outcome.status;
+  if (operation.conclude && !outcome.failure) operation.conclude(outcome);
+  loops::Operation::Writes writes{loop.writes_.take()};
+  if (!outcome.failure && !writes.blocks.empty()) {
+    if (Status status = step.run({std::move(writes)}).status(); !status.ok()) return status;
+  }
+  return std::move(outcome);
+}
+
+void LocalLoop::run_body(const loops::Operation& operation) {
+  // With no block at hand and no place for its own elements, every access comes here.
+  const workspace::BlockTable<std::uintptr_t> no_blocks(arrays_.most_blocks + 1);
+  const std::vector<const std::uintptr_t*> tables(arrays_.slots, no_blocks.data());
+  const std::vector<detail::Target> targets(arrays_.slots);
+  context = {.written = 0, .tables = tables.data(), .targets = targets.data(), .in_body = true};
+  ambient::held.environment = ambient::flag_knowledge.cleared != 0;
+  current = this;
+  try {
+    if (const auto* loop = std::get_if<loops::Operation::Loop>(&operation.kind)) {
+      iterations_.emplace(loop->layout);
+      run_chunks(operation.job.packed);
+    } else {
+      kernel_.call(operation.job.packed.data());
+      end_iteration();
+    }
+  } catch (...) {
+    fail_with_current_exception();
+  }
+  current = nullptr;
+  ambient::held = {};
+  context = {};
+}
+
+void LocalLoop::run_chunks(const Buffer& packed) {
+  constexpr int kLast = kMaxRank - 1;
+  const std::shared_ptr<const void> state(kernel_.load(packed.data()), kernel_.unload);
+  const detail::Lattice all{.count = iterations_->spec().extents};
+  std::vector<std::max_align_t> values(aligned_units(worker::kOrderedChunk * kernel_.value_size));
+  worker::Partials partials(kernel_, state.get());
+  for (Index begin = 0; begin < all.size(); begin += worker::kOrderedChunk) {
+    const Index count = std::min(worker::kOrderedChunk, all.size() - begin);
+    for (Index done = 0; done < count;) {
+      context.index = all.at(begin + done);
+      const detail::Row row{
+          context.index[kLast], std::min(count - done, all.count[kLast] - context.index[kLast]), 1,
+          reinterpret_cast<std::byte*>(values.data()) + done * kernel_.value_size};
+      kernel_.run_row(state.get(), row);
+      done += row.count;
+    }
+    if (kernel_.fold == nullptr) continue;
+    context.index = all.at(begin);
+    worker::Partial partial{.first_chunk =
+                                static_cast<std::uint64_t>(begin / worker::kOrderedChunk)};
+    is_in_operator_ = true;
+    kernel_.fold(state.get(), values.data(), {all, begin, count}, partial.bytes);
+    partials.add(std::move(partial));
+    is_in_operator_ = false;
+  }
+  outcome_.partials = partials.take();
+}
+
+Index LocalLoop::iteration() const {
+  return iterations_ ? iterations_->position_of(context.index) : 0;
+}
+
+void LocalLoop::end_iteration() {
+  const ambient::Kept kept;
+  if (outcome_.failure) throw Error(outcome_.failure->cause);
+  context.attention = false;
+  for (const auto& entry : own_writes_.entries())
+    writes_.add(array_in(entry.slot), entry, iteration());
+  own_writes_.clear();
+}
+
+const loops::KnownArray& LocalLoop::array_in(Slot slot) {
+  if (is_in_operator_) refuse("a reduction's operator may do only arithmetic: it can't use arrays");
+  const auto found = arrays_.live.find(slot);
+  if (found == arrays_.live.end()) refuse(workspace::kDeadHandle);
+  return *found->second;
+}
+
+layout::Place LocalLoop::locate(Slot slot, const Point4& index) {
+  const loops::KnownArray& array = array_in(slot);
+  if (!array.layout.contains(index)) refuse(array.out_of_bounds(index));
+  return array.layout.place_of(index);
+}
+
+Bits LocalLoop::read(Slot slot, const Point4& index) {
+  return read(array_in(slot), locate(slot, index));
+}
+
+Bits LocalLoop::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted) {
+  const ambient::Kept kept;
+  const loops::KnownArray& array = array_in(slot);
+  return read(array,
+              {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
+}
+
+Bits LocalLoop::read(const loops::KnownArray& array, layout::Place place) {
+  return own_writes_.read(array, place, [&] {
+    const Result<Bits> value = step_.read(array, place);
+    if (value.ok()) return *value;
+    outcome_.status = value.status();
+    refuse(outcome_.status.message);
+  });
+}
+
+void LocalLoop::note_write(Slot slot) {
+  context.written |= std::uint64_t{1} << slot % 64;
+  context.attention = true;
+}
+
+void LocalLoop::assign(Slot slot, const Point4& index, Bits value) {
+  own_writes_.assign(slot, locate(slot, index), value);
+  note_write(slot);
+}
+
+void LocalLoop::add(Slot slot, const Point4& index, Bits increment) {
+  const loops::KnownArray& array = array_in(slot);
+  own_writes_.add(array, locate(slot, index), workspace::term_of(array.spec.type, increment));
+  note_write(slot);
+}
+
+std::byte* LocalLoop::result_space(std::size_t size) {
+  outcome_.partials = {{.bytes = std::vector<std::byte>(size)}};
+  return outcome_.partials.front().bytes.data();
+}
+
+std::byte* LocalLoop::lane_space(const detail::LaneKernel& kernel) {
+  lane_kernel_ = &kernel;
+  lane_.resize(aligned_units(kernel.argument_size) + aligned_units(kernel.result_size));
+  return reinterpret_cast<std::byte*>(lane_.data());
+}
+
+const std::byte* LocalLoop::run_in_lane() {
+  auto* result = reinterpret_cast<std::byte*>(&lane_[aligned_units(lane_kernel_->argument_size)]);
+  lane_kernel_->run[detail::vector_level()](
+      {reinterpret_cast<const std::byte*>(lane_.data()), result, 1});
+  return result;
+}
+
+void LocalLoop::fail(std::string cause) {
+  if (!outcome_.failure) outcome_.failure = {iteration(), std::move(cause)};
+  context.attention = true;
+}
+
+void LocalLoop::refuse(std::string cause) {
+  fail(cause);
+  throw Error(cause);
+}
+
+void LocalLoop::fail_with_current_exception() { fail(worker::describe_current_exception()); }
+
+}  // namespace tarn::library

@@ -1,0 +1,63 @@
+// Runs a loop in the caller itself: on the calling thread and its stack, in row-major order. So
+// debuggers and sanitizers see its body as they do any other code.
+#pragma once
+
+#include "caller/loops/open_step.hpp"
+#include "tarn/lanes.hpp"
+#include "worker/workspace/outbox.hpp"
+
+namespace tarn::library {
+
+// Whether every loop runs so: with TARN_DEBUG, or if a sanitizer watches the program but not Tarn.
+bool runs_bodies_itself();
+
+class LocalLoop {
+ public:
+  // Null unless one of its bodies is running on this thread.
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local LocalLoop* current =
+      nullptr;
+
+  // As OpenStep::run(), for a loop that can be serial, or a single call.
+  static Result<worker::Outcome> run(const loops::Program& program, loops::OpenStep& step,
+                                     const loops::Operation& operation);
+
+  // For its body, as their namesakes in tarn::detail.
+  detail::Bits read(detail::Slot slot, const detail::Point4& index);
+  detail::Bits read_absent(detail::Slot slot, BlockNumber block, std::uint64_t shifted);
+  void assign(detail::Slot slot, const detail::Point4& index, detail::Bits value);
+  void add(detail::Slot slot, const detail::Point4& index, detail::Bits increment);
+  void end_iteration();
+  void place_call(const detail::Anchor& anchor) { locate(anchor.slot, anchor.index); }
+  std::byte* result_space(std::size_t size);
+  std::byte* lane_space(const detail::LaneKernel& kernel);
+  const std::byte* run_in_lane();
+
+  // These fail the loop, even if the body goes on.
+  [[noreturn]] void refuse(std::string cause);
+  void fail_with_current_exception();
+
+ private:
+  LocalLoop(const loops::Program& program, loops::OpenStep& step, const detail::Kernel& kernel);
+
+  void run_body(const loops::Operation& operation);
+  void run_chunks(const Buffer& packed);
+  void fail(std::string cause);
+  const loops::KnownArray& array_in(detail::Slot slot);
+  layout::Place locate(detail::Slot slot, const detail::Point4& index);
+  detail::Bits read(const loops::KnownArray& array, layout::Place place);
+  void note_write(detail::Slot slot);
+  Index iteration() const;
+
+  const loops::Arrays::Census arrays_;
+  loops::OpenStep& step_;
+  const detail::Kernel& kernel_;
+  std::optional<layout::Layout> iterations_;  // Unless it is a single call.
+  workspace::OwnWrites own_writes_;           // The running iteration's.
+  workspace::Outbox writes_;
+  worker::Outcome outcome_;
+  bool is_in_operator_ = false;
+  const detail::LaneKernel* lane_kernel_ = nullptr;
+  std::vector<std::max_align_t> lane_;  // Its arguments, and then its result.
+};
+
+}  // namespace tarn::library

@@ -1,0 +1,1 @@
+tarn_part(diagnostics tarn_globals)

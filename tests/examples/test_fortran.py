@@ -1,0 +1,53 @@
+"""Builds the Fortran example as a user would, and checks it against NumPy."""
+
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from conftest import BUILD, TARN, run
+
+EXAMPLE = Path(__file__).parents[2] / "examples/fortran"
+PROJECT = f"""
+cmake_minimum_required(VERSION 3.25)
+project(vapour CXX Fortran)
+find_package(tarn REQUIRED)
+add_executable(vapour {EXAMPLE}/main.cpp {EXAMPLE}/physics.f90)
+target_link_libraries(vapour PRIVATE tarn::tarn)
+"""
+
+
+def expected(entries: int) -> str:
+    kelvin = np.linspace(200, 330, entries + 1)
+    table = 611.2 * np.exp(17.67 * (kelvin - 273.15) / (kelvin - 273.15 + 243.5))
+    north = 2 * np.arange(180) / 180 - 1
+    return f"mean {np.interp(303 - 50 * north**2, kelvin, table).mean():.3f} Pa\n"
+
+
+@pytest.fixture(scope="module")
+def vapour(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("fortran")
+    sources = [EXAMPLE / "physics.f90", EXAMPLE / "main.cpp"]
+    command = [TARN, "c++", *sources, "-o", "vapour"]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (0, "")
+    return folder / "vapour"
+
+
+@pytest.mark.parametrize("entries", [13, 1_000_000])
+def test_a_table_that_main_allocated(vapour: Path, entries: int) -> None:
+    assert run(vapour, 180, entries) == expected(entries)
+
+
+def test_stop_gives_its_text_and_iteration(vapour: Path) -> None:
+    done = subprocess.run([vapour, "180", "13", "340"], capture_output=True, text=True)
+    assert done.returncode == 1
+    assert "at index (50, 0), the body reached STOP 'temperature outside the table'" in done.stderr
+
+
+def test_the_cmake_package(tmp_path: Path) -> None:
+    (tmp_path / "CMakeLists.txt").write_text(PROJECT)
+    run("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={BUILD}")
+    printed = run("cmake", "--build", tmp_path, "--verbose")
+    assert "-frecursive" in printed and "arning" not in printed
+    assert run(tmp_path / "vapour") == expected(1300)
