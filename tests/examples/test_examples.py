@@ -5,7 +5,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import tarn
 import xarray as xr
 from conftest import BUILD, TARN, imported, run
 
@@ -61,6 +60,7 @@ def test_climatology(tmp_path: Path) -> None:
     xr.testing.assert_allclose(exported(f"{name}-anomaly", tmp_path), anomaly)
     assert f"{float(anomaly.max()):+.3f}" in printed
 
+    pytest.importorskip("tarn")  # Builds with sanitizers have no Python package.
     script = Path(__file__).parents[2] / "examples/climatology/anomalies.py"
     printed = run(sys.executable, script, name)
     smoothed = (by_month - by_month.mean()).rolling(time=3, center=True).mean()
@@ -98,6 +98,7 @@ def test_backup(tmp_path: Path) -> None:
 def test_daily(tmp_path: Path) -> None:
     printed = [example("daily", "days") for _ in range(3)]
     assert printed[-1] == "3 days; the last is at 280.50 K\n"
+    tarn = pytest.importorskip("tarn")
     days = tarn.open("days")
     new = np.full((2, 181, 360), 300, "f4")
     with pytest.raises(tarn.Error, match="needs new values"):
