@@ -18,6 +18,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -gz")  # Line tables only, compressed.
 set(TARN_TEST_TIMEOUT 900)
 add_compile_options(-fsanitize=${TARN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
 add_link_options(-fsanitize=${TARN_SANITIZE})
+# This check keeps a cache among the program's globals, which a worker protects from writes.
+add_compile_options(-fno-sanitize=vptr)
 if(TARN_SANITIZE STREQUAL thread)
   add_compile_options(-Wno-tsan)  # About fences in Asio, which locks besides.
 endif()

@@ -55,6 +55,9 @@ TEST(BufferPool, KeepsLittleOfABurst) {
 }
 
 TEST(BufferPool, AFewKeptBuffersHoldLittleMemory) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer keeps its shadow of released pages";
+#endif
   const std::uint64_t before = os::private_memory(getpid());
   std::vector<std::shared_ptr<std::byte>> buffers(2048);
   for (auto& buffer : buffers) {
