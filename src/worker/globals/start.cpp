@@ -1,6 +1,7 @@
 #include "worker/globals/start.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <sys/single_threaded.h>
 #include <sys/stat.h>
 
 #include "worker/globals/addresses.hpp"
@@ -84,6 +85,9 @@ Origin origin_with(std::span<const Table> tables) {
 
 void mark_load() {
   take_callers_addresses();
+  // This byte may share a word with the program's variables, and be restored with them. While it
+  // was set, a worker's threads would count references without atomic instructions.
+  __libc_single_threaded = 0;
   state = new Start{.loaded = Snapshot(global_areas()), .own_modules = own_modules()};
   for (const Range& module : state->own_modules) state->build += module.id;
   std::ranges::sort(state->own_modules);
