@@ -60,6 +60,27 @@ What is left is the body. It is one chain of nine multiplications and up to five
 about half the time, and it runs twice. A local copy of the closure, so that its invariants are hoisted, took 9% off in one profile. A
 scouted iteration gains nothing from that, as each one enters the kernel afresh.
 
+## Separate machines
+
+Virtual machines of 4 cores, with 400 MiB of field each. [Scaling](../docs/scaling.md#separate-machines) has the whole
+runs. These are the lookups' seconds a cycle, with the save that overlaps them.
+
+| machines | the release | the exchange | the exchange with no relays |
+|---|---|---|---|
+| 8 | 2.35, 2.30, 2.09 | 1.94, 1.71, 1.56 | |
+| 32 | 2.74, 2.79 | 1.64, 1.69, 1.87 | |
+| 128 | 5.81, 5.56 | 4.80, 4.96 | 6.58, 7.54 |
+| 8, at four times memory | about 35 | 5.1 to 6.0 | |
+
+On 128 machines each worker sent about 280 MB for one loop of lookups, and all within 15% of each other. We guessed that
+the relays, which nearly double the bytes, were the cost, and tried `next_hop` always returning the destination (a change of two
+lines, not committed). Alone, the lookups gained little: 2.5 and 2.9 s against 2.7 to 3.1. Beside a save they were slower by half. We did not find out
+why; a worker then has 127 connections with parcels of 64 KiB, which compete with the save's few. The relays stay.
+
+Alone, lookups take 0.9 to 1.0 s on 8 machines, and 1.6 to 2.1 if their positions come from arrays. So the save costs them
+0.7 s a cycle on 8 machines and 2 s on 128. Not tried: holding a save back while the exchange has bytes on the way. It
+would only move the save's bytes into the columns and patches, whose links are idle.
+
 ## Faults that the change brought to light
 
 | fault | now |
