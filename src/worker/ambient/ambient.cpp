@@ -26,7 +26,13 @@ namespace {
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::optional<pthread_t> started_by;
 
-std::atomic<std::string*> refusal_by_a_thread = nullptr;
+// A thread that a body has started leaves its refusal with the body's thread, so that the right
+// iteration fails. One whose starter is not known leaves it for any.
+using Refusal = std::atomic<std::string*>;
+constinit Refusal anyones_refusal = nullptr;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Refusal own_refusal = nullptr;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Refusal* starters_refusal =
+    &anyones_refusal;
 
 // No other launch runs beside a serial one.
 std::mutex left_mutex;
@@ -105,11 +111,11 @@ void Ambient::end_watchfully() {
   std::fegetenv(&left_environment_.emplace());
   has_run_in_turn_ = true;
   set_modes(callers_.modes);
-  has_news |= refusal_by_a_thread != nullptr;
+  look_for_refusals();
 }
 
 void Ambient::end_iteration_watchfully() {
-  has_news |= refusal_by_a_thread != nullptr;
+  look_for_refusals();
   if (is_serial_) return look_for_traps();
   if ((held.environment || program_sets_modes_inline()) && current_modes() != callers_.modes) {
     set_modes(callers_.modes);
@@ -195,9 +201,15 @@ void Ambient::object(Objection objection) {
   has_news = detail::context.attention = true;
 }
 
+void Ambient::look_for_refusals() {
+  has_news |= own_refusal != nullptr || anyones_refusal != nullptr;
+}
+
 std::optional<Objection> Ambient::take_objection() {
-  if (const std::unique_ptr<std::string> cause{refusal_by_a_thread.exchange(nullptr)})
-    refuse(std::move(*cause));
+  for (Refusal* refusal : {&own_refusal, &anyones_refusal}) {
+    if (const std::unique_ptr<std::string> cause{refusal->exchange(nullptr)})
+      refuse(std::move(*cause));
+  }
   has_news = false;
   if (const std::byte* changed = is_serial_ ? nullptr : thread_locals_.find_change()) {
     objection_ = {fmt::format("the body writes {}, which the next iteration could read. Make it a "
@@ -226,12 +238,15 @@ int start_bodys_thread(ThreadMain main, void* argument,
     ThreadMain main;
     void* argument;
     pthread_t starter;
+    Refusal* refusal;
   };
-  auto* const start = new Start{main, argument, started_by.value_or(pthread_self())};
+  auto* const start = new Start{main, argument, started_by.value_or(pthread_self()),
+                                started_by ? starters_refusal : &own_refusal};
   const int error = create(
       [](void* given) {
         const Start own = *std::unique_ptr<Start>(static_cast<Start*>(given));
         started_by = own.starter;
+        starters_refusal = own.refusal;
         return own.main(own.argument);
       },
       start);
@@ -242,7 +257,7 @@ int start_bodys_thread(ThreadMain main, void* argument,
 std::optional<pthread_t> starter() { return started_by; }
 
 void refuse_from_bodys_thread(std::string cause) {
-  delete refusal_by_a_thread.exchange(new std::string(std::move(cause)));
+  delete starters_refusal->exchange(new std::string(std::move(cause)));
 }
 
 }  // namespace tarn::ambient

@@ -114,6 +114,7 @@ class Ambient {
   }
   // Its fiber has been suspended, or has ended in any way.
   void note_stop() {
+    if (held.thread) look_for_refusals();  // The thread may have crashed the iteration too.
     if (!is_serial_) held = {};
   }
 
@@ -143,6 +144,7 @@ class Ambient {
   void object_to_flags();
   void look_for_traps();
   void object(Objection objection);
+  static void look_for_refusals();
   void publish_left() const;
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool has_news = false;
@@ -176,7 +178,7 @@ int start_bodys_thread(ThreadMain main, void* argument,
                        absl::FunctionRef<int(ThreadMain, void*)> create);
 // For one that was started so, the thread that runs its body. Async-signal-safe.
 std::optional<pthread_t> starter();
-// From such a thread: fails the loop of the next iteration that ends.
+// From such a thread: fails the iteration that its starter is running.
 void refuse_from_bodys_thread(std::string cause);
 
 // Threads that run bodies have this name, and those that they start inherit it.
