@@ -90,24 +90,34 @@ std::string reference_in(const Attributes& attributes) {
   return found == attributes.end() ? "" : found->second;
 }
 
+// Empty if there is no such array that this user may read.
+std::optional<std::string> read_packed(const std::string& reference) {
+  try {
+    const std::vector<std::uint8_t> bytes = open<std::uint8_t, 1>(reference).get();
+    return std::string(bytes.begin(), bytes.end());
+  } catch (const Error&) {
+    if (find(reference)) throw;
+    return std::nullopt;
+  }
+}
+
 Field stored_field(const Description& array) {
   const std::string reference = reference_in(array.attributes);
   if (reference.empty()) return {};
-  std::string packed;
-  if (is_stored_field(reference) && !find(reference)) {
-    fmt::print(stderr,
-               "tarn: \"{}\" is used without its coordinates, which are in the array {}. Ask its "
-               "owner to share that too\n",
-               array.name, reference);
-    return {};
+  if (!is_stored_field(reference)) {
+    std::string packed;
+    return unpack(array.name, absl::Base64Unescape(reference, &packed) ? packed : "");
   }
-  if (is_stored_field(reference)) {
-    const std::vector<std::uint8_t> bytes = open<std::uint8_t, 1>(reference).get();
-    packed.assign(bytes.begin(), bytes.end());
-  } else if (!absl::Base64Unescape(reference, &packed)) {
-    packed.clear();
-  }
-  return unpack(array.name, packed);
+  if (const std::optional<std::string> packed = read_packed(reference))
+    return unpack(array.name, *packed);
+  // Another program may have replaced them since the array was described.
+  if (const auto now = find(array.name); now && reference_in(now->attributes) != reference)
+    return stored_field(*now);
+  fmt::print(stderr,
+             "tarn: \"{}\" is used without its coordinates, which are in the array {}. Ask its "
+             "owner to share that too\n",
+             array.name, reference);
+  return {};
 }
 
 // A label may have axes of its own, as bounds do, but none that only the imported array had.
