@@ -25,6 +25,9 @@ A detour must not be taken to a node that was only paused, so it has to beat a d
 taken once, from a node whose link was full, and the calls that it broke cost a replay. Calls between workers are
 therefore sent again on the detour. The first version timed its pings by the clock. On 200 nodes under load one node ended with
 107 to 167 connections, probably because starved nodes took their relays for silent. They count their own ticks now.
+That guess was at most part of it. Counted straight after `tarn up`, the catalog's leader had 142 to 156 connections, all its own
+and most used for one ping. Its first calls had found no relay up, gone direct, and been refused, so it watched every node. Now
+only neighbours and direct methods are watched, and only neighbours and known peers are asked for a detour: 31 to 35.
 
 A node with no peers left, and one whose worker has stopped, know that themselves. So they say it in the reply to a
 keep-alive, and the program takes it for silence. Killing a stalled worker would have been simpler, but throws away unsaved

@@ -202,7 +202,9 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
   void transmit_to(NodeId node, CallNumber call, Envelope envelope) {
     const auto link = peers_.link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
-    reachability_.sent(node, call != kOneWay);
+    // Watching a node keeps a connection to it, which a last resort is not worth.
+    if (is_neighbour(node) || goes_direct(envelope.request.method))
+      reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     Calls::Reroute reroute;
     if (call != kOneWay && envelope.request.to.program != ProgramId{} &&
@@ -291,7 +293,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     }
   }
 
-  bool is_neighbour(NodeId node) const {
+  bool is_neighbour(NodeId node) const override {
     const auto from = peers_.rank_of(id_);
     const auto to = peers_.rank_of(node);
     return from && to && std::ranges::count(grid_.steps(*from, *to), *to) > 0;

@@ -170,12 +170,15 @@ void Reachability::check_detour(NodeId node, NodeId through) {
 }
 
 // Those that this node has just heard are best, and those on a machine of either end are worst.
+// None needs a connection outside the grid.
 std::vector<NodeId> Reachability::third_nodes(NodeId node) {
   std::vector<std::pair<std::tuple<bool, bool, std::uint64_t>, NodeId>> ranked;
   for (const config::Node& member : owner_.members()) {
     const auto known = peers_.find(member.id);
     if (member.id == self_ || member.id == node) continue;
-    if (known != peers_.end() && known->second.silent_since) continue;
+    if (known == peers_.end() ? !owner_.is_neighbour(member.id)
+                              : known->second.silent_since.has_value())
+      continue;
     ranked.push_back({{share_machine(member.id, self_) || share_machine(member.id, node),
                        known == peers_.end(), loop_.random()},
                       member.id});

@@ -26,6 +26,7 @@ class Reachability {
     virtual void abandon_links(NodeId node) = 0;
     virtual const std::vector<config::Node>& members() const = 0;  // In order of id.
     virtual bool has_several_machines() const = 0;
+    virtual bool is_neighbour(NodeId node) const = 0;  // In a small cluster, all are.
 
    protected:
     ~Owner() = default;
