@@ -180,6 +180,10 @@ struct Prepare {
   TARN_FIELDS(group, part)
 };
 
+inline constexpr const char* kNameRuledOut =
+    "settle() has answered that a call of this name will never be applied. Nothing was written; "
+    "give it a new name";
+
 // To transaction.group. Gives whether the decision that stands is to commit, and resolves that
 // group's own part in the same entry. Ask to commit only once every group has prepared.
 // `others` are the other groups that prepared: if no Forget comes within seconds, the recording

@@ -1,4 +1,6 @@
 // Arrays that are extended along their first axis.
+#include <unistd.h>
+
 #include <stdexcept>
 
 #include "scenario.hpp"
@@ -96,6 +98,27 @@ TEST(Growing, OneThatIsOvertakenSavesNothing) {
   EXPECT_THAT(describe("cube").extents, ElementsAre(2, kRows, kColumns));
   EXPECT_EQ(+cube(0, 0, 0), 0);
   EXPECT_EQ(+cube(1, 0, 0), 0);
+}
+
+// A rival rules out the other's step just before it takes its place, so either may hear first.
+TEST(Growing, RivalsGetNoErrorButConflict) {
+  fresh<int>("line", Domain{0}.growing());
+  in_programs(4, [](int rival) {
+    const auto mark = [=](const Array<int, 1>& line, Index first) { line(first) += rival + 1; };
+    int added = 0;
+    for (int attempt = 0; attempt < 200; ++attempt) {
+      try {
+        extend<int, 1>("line", 1, mark);
+        ++added;
+      } catch (const Conflict&) {
+        usleep(mix(attempt, rival) % 20'000);
+      }
+    }
+    EXPECT_EQ(std::ranges::count(open<int, 1>("line").get(), rival + 1), added);
+  });
+  const std::vector<int> values = open<int, 1>("line").get();
+  EXPECT_FALSE(values.empty());
+  EXPECT_EQ(std::ranges::count(values, 0), 0);
 }
 
 // A changed attribute stops the extension between its save and its last edit, as a crash might.
