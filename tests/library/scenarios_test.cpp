@@ -84,6 +84,8 @@ std::vector<Setting> settings() {
   };
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
   all.push_back({"CorruptHeaps"});
+  // It writes 1.7 GiB, which takes too long under a sanitizer.
+  all.push_back({"FullSpillFiles", 3, "adaptive", 2, "64M", "160M"});
 #endif
   for (const char* suite : {"Loops", "Calls", "Ambient", "FailingBodies"})
     for (const char* policy : {"adaptive", "ship", "fetch", "random"})

@@ -100,6 +100,34 @@ TEST(SmallMemory, TakesMoreThanItsDisksCouldSpillInOverlappedSteps) {
   EXPECT_EQ(reduce(Domain{12}, sum, [=](Index slab) { return a(slab * kSlab); }), 12);
 }
 
+// As SmallMemory, with values that don't compress. Another program clears each saved slab, so the
+// store has room, but the steps' workspace keeps them until it is full.
+TEST(FullSpillFiles, SendOverlappedStepsToANewWorkspace) {
+  constexpr Index kSlab = 3 * kMebi;
+  constexpr int kSlabs = 36;
+  const Line a = fresh<std::uint64_t>("a", spread(kSlabs * kSlab, kMebi / 8));
+  const Role check_and_clear = [](int slab) {
+    const Line mine = open<std::uint64_t, 1>("a");
+    const Index first = slab * kSlab;
+    const auto is_wrong = [=](Index i) { return Index{mine(first + i) != mix(first + i, 1)}; };
+    EXPECT_EQ(reduce(Domain{kSlab}, sum, is_wrong), 0);
+    forall(Domain{kSlab}, [=](Index i) { mine(first + i) = 0; });
+  };
+  const auto clear_when_saved = [&](const Saving& saving, int slab) {
+    saving.wait();
+    const testing::Outcome outcome = start_program(check_and_clear, slab)->wait();
+    EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  };
+  Saving last;
+  for (int slab = 0; slab < kSlabs; ++slab) {
+    last = step_async([&] {
+      if (slab > 0) clear_when_saved(last, slab - 1);
+      fill(a, slab * kSlab, kSlab, 1);
+    });
+  }
+  clear_when_saved(last, kSlabs - 1);
+}
+
 TEST(SmallMemory, RefusesArgumentsThatAreTooLarge) {
   const Line a = fresh<std::uint64_t>("a", Domain{1});
   const std::string huge(513 * kMebi, 'x');
