@@ -107,3 +107,13 @@ another's data. Protection catches the first write. It also made an unchanged la
   executable's copies of the templates, so they took the addresses that the caller's blocks needed.
 - UBSan keeps a cache inside the executable, and any thread writes it. So a write to a protected page that is not to a
   variable opens the page until the next look, and nothing that might fault runs under the handler's lock.
+
+## A flag that travelled by mistake
+
+ThreadSanitizer showed a worker's thread releasing a `shared_ptr` without an atomic instruction. libstdc++ does that while glibc's
+`__libc_single_threaded` is set. The linker copies that byte into the executable, and we leave such copies out of the globals
+only in whole words, since the rest of a word may be the program's. So restoring the globals set the flag, until the caller's
+changes cleared it a moment later, while threads were still leaving the last launch. No test had failed.
+
+Copying part words would have needed masks in every snapshot. The other small copies, such as `optind` and `signgam`, do no harm
+when they travel. So the flag is cleared before the first snapshot, which is always safe.
