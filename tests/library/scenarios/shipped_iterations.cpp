@@ -16,9 +16,7 @@ struct Spot {
   Index y, x;
 };
 
-[[gnu::always_inline]] inline double entry(Index y, Index x) {
-  return static_cast<double>((y * 31 + x * 17) % 1001);
-}
+double entry(Index y, Index x) { return static_cast<double>((y * 31 + x * 17) % 1001); }
 
 // Half of all spots lie in one corner, so that its blocks are spread.
 [[gnu::always_inline]] inline Spot spot(Index k) {
