@@ -56,6 +56,6 @@ function(tarn_python_test name)
     add_test(NAME ${name}.${stem}
              COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
     set_tests_properties(${name}.${stem} PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT} ENVIRONMENT
-      "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python")
+      "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python;TARN_SANITIZE=${TARN_SANITIZE}")
   endforeach()
 endfunction()

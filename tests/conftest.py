@@ -12,6 +12,7 @@ import pytest
 
 BUILD = Path(os.environ.get("TARN_BUILD", Path(__file__).parents[1] / "build"))
 TARN = BUILD / "bin/tarn"
+IS_SANITIZED = bool(os.environ.get("TARN_SANITIZE"))
 
 
 def run(*command: object) -> str:

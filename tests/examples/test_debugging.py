@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import TARN, run
+from conftest import IS_SANITIZED, TARN, run
 
 SOURCE = Path(__file__).parents[2] / "examples/debugging/main.cpp"
 OVERRUN = """
@@ -51,6 +51,7 @@ def test_a_breakpoint_fires(rain: Path) -> None:
     assert "millimetres (inches=-999)" in done.stdout and "$1 = 417" in done.stdout
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="bodies stay on workers if Tarn is sanitized too")
 def test_a_sanitizer_sees_bodies_unasked(tmp_path: Path) -> None:
     (tmp_path / "overrun.cpp").write_text(OVERRUN)
     program = tmp_path / "overrun"
