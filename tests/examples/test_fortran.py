@@ -30,7 +30,7 @@ def expected(entries: int) -> str:
 def vapour(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("fortran")
     sources = [EXAMPLE / "physics.f90", EXAMPLE / "main.cpp"]
-    command = [TARN, "c++", *sources, "-o", "vapour"]
+    command = [str(word) for word in (TARN, "c++", *sources, "-o", "vapour")]
     done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
     return folder / "vapour"
