@@ -81,6 +81,13 @@ Alone, lookups take 0.9 to 1.0 s on 8 machines, and 1.6 to 2.1 if their position
 0.7 s a cycle on 8 machines and 2 s on 128. Not tried: holding a save back while the exchange has bytes on the way. It
 would only move the save's bytes into the columns and patches, whose links are idle.
 
+## Long chains
+
+We shipped every link of a chain, up to 40, and measured that last. Chains of 32 reads had become three times slower: 0.43 million
+reads a second a node, against the release's 1.33. A move carries all earlier values and runs all earlier links again, so the cost is
+quadratic. Now an iteration in memory that has read more than three values stays, and waits for the rest. On 8 nodes of a
+busy machine, one run each, the small case went from 0.60 to 1.26 and the large from 0.37 to 1.38. No other bound was tried.
+
 ## Faults that the change brought to light
 
 | fault | now |

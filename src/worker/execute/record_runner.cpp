@@ -16,6 +16,9 @@ constexpr double kTurnNs = 300e3;
 constexpr std::size_t kTurnUntimed = 64;
 constexpr double kMostRecordGrowth = 2;
 constexpr std::size_t kFewestJudged = 64;
+// Each move carries and repeats all earlier reads. Past this many, it is cheaper to wait for
+// values, unless their blocks must be read from a disk in order.
+constexpr std::uint32_t kMostCarriedInMemory = 3;
 
 // It tells a carried value from that of another element, which a body that is not a function of its
 // index and the snapshot might ask for the second time.
@@ -295,6 +298,9 @@ void RecordRunner::leave_for(RecordType::Kind kind, Slot slot, BlockNumber block
   if (logs_) [[likely]] {
     const std::size_t words = list_.words;
     if (listing_.purpose == Purpose::kQueued && type.words() == words) return stay();
+    if (kind == RecordType::Kind::kRead && type.carried > kMostCarriedInMemory &&
+        listing_.purpose == Purpose::kQueued && !launch_.is_on_disk(slot))
+      return stay();
     Word* out = outbox_.add(type, static_cast<std::uint32_t>(block));
     put_header(out, place);
     if (type.carried > 0) {
