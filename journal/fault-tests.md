@@ -190,7 +190,7 @@ with other work, mostly at a load of 30 to 190. Most kept their data in memory. 
 
 The first release was also run on five machines: each was cut off for 5 to 35 s and powered down, all lost power four
 times, and one's disk was filled, with no violation in 208,000 operations. Under a loop that rewrote 1 GiB a second, the longest
-wait of a write there was 0.77 to 0.92 s. The third check's run on five machines is in [the manual](../docs/guarantees.md#results).
+wait of a write there was 0.77 to 0.92 s.
 
 ## A fourth check, on the finished runtime
 
@@ -301,3 +301,35 @@ on a runtime that is. It must use dense rows.
 **The 2 s wait for a full workspace** is gone. A worker answers `CloseWorkspace` once the workspace is freed, and the caller waits for that before
 any try that follows a lack of room. `TakesMoreThanItsDisksCouldSpillInOverlappedSteps` passed 30 runs of 30, and 3 of 15 with the wait
 taken out. A test that kept a worker busy for 4 s passed on the old code too, so it was not kept.
+
+## A fifth check, after the exchange
+
+A model that wrote none of the product ran the fault test with seeds 52711 to 52714, and programs of its own on the same rig.
+[The manual](../docs/guarantees.md#results) has the totals.
+
+**A needless error.** Two programs that extended one array got "settle() has answered that a call of this name will never be applied",
+twice in about 850 lost races on one machine, and six times in 2,500 on five. A rival settles the other's step and then changes the reservation.
+If the loser reached the catalog in between, it didn't see that it had been overtaken. `Growing.RivalsGetNoErrorButConflict` failed 3 runs of 3 before the fix.
+
+**A run that was set up wrongly.** The first run on five machines, at 245afe8, reported 14 violations in 366,529 operations. A shell
+variable had given five callers the same number, so a `mix` and a `model` shared 48 names of steps, and one's steps were skipped for the other's. Each of the 12
+violations that `fault-check` shows comes at one of those names or within 12 operations of it. Two callers of one number give
+20 violations in 40 s with no fault at all. The run was repeated at dbfe10f, shorter, with the same seed and distinct numbers. The first run's extra programs, and its 26 nightly runs,
+which met three power cuts of all machines and three of one, were right but for the needless error.
+
+**The check's own mistake.** At first the extra program required that an extension begin at the length that it had just read. A rival may come between.
+
+**Limits that were met, and left.**
+
+- With memory for a quarter of the data and a fault every 3 s, a loop of 20 to 40 s lost workers or nodes seven times, and failed with "its workers keep
+  ending", having written nothing. The counted run had a fault every 8 s, another seed, and half the lookups.
+- The saved blocks that overlapped steps keep can fill a worker's spill file. The steps then move to a new workspace, but a small loop of *another thread*
+  is refused for want of disk. Another program is not.
+- A message calls the catalog "group 4294967295".
+
+| changed test | as strict? |
+|---|---|
+| `SmallMemory.TakesMoreThanItsDisksCouldSpillInOverlappedSteps` | No: a trace showed that it no longer needs a new workspace. `FullSpillFiles` now does, twice in each of three traced runs. With 28 slabs, or a quarter of the sizes, it sometimes didn't |
+| `SmallMemory.RefusesALoopThatWritesTooMuch`, `LetsAStepGoOnAfterARefusal` | Yes. They require the same refusals, of values that don't compress. One write in 32 may now rightly fit |
+| `Launch.ARepeatedDeliveryIsAnsweredWithTheFirstAndCountsOnce` | Yes. It writes more in order to leave the loop's thread, and still requires that the repeat waits |
+| `tests/faults`, `tests/scale` | Yes. Polls now pass in an outage, lasting faults are new, and no limit, seed or workload changed |
