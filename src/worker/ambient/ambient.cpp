@@ -24,15 +24,30 @@ namespace {
 // The one whose values the thread_local variables have.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Ambient* loaded = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
-[[gnu::tls_model("initial-exec")]] constinit thread_local std::optional<pthread_t> started_by;
 
 // A thread that a body has started leaves its refusal with the body's thread, so that the right
 // iteration fails. One whose starter is not known leaves it for any.
 using Refusal = std::atomic<std::string*>;
 constinit Refusal anyones_refusal = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Refusal own_refusal = nullptr;
-[[gnu::tls_model("initial-exec")]] constinit thread_local Refusal* starters_refusal =
-    &anyones_refusal;
+
+struct Start {
+  ThreadMain main;
+  void* argument;
+  pthread_t starter;
+  Refusal* refusal;
+};
+// Of this thread, if a body started it.
+[[gnu::tls_model("initial-exec")]] constinit thread_local const Start* own_start = nullptr;
+
+// ThreadSanitizer sets a thread up inside `main`, so nothing that it checks may run before that.
+[[gnu::no_sanitize_thread]] void* run_started(void* start) {
+  struct Owner {
+    ~Owner() { delete std::exchange(own_start, nullptr); }
+  } const owner;
+  own_start = static_cast<const Start*>(start);
+  return own_start->main(own_start->argument);
+}
 
 // No other launch runs beside a serial one.
 std::mutex left_mutex;
@@ -234,30 +249,20 @@ bool is_bodys_thread() {
 
 int start_bodys_thread(ThreadMain main, void* argument,
                        absl::FunctionRef<int(ThreadMain, void*)> create) {
-  struct Start {
-    ThreadMain main;
-    void* argument;
-    pthread_t starter;
-    Refusal* refusal;
-  };
-  auto* const start = new Start{main, argument, started_by.value_or(pthread_self()),
-                                started_by ? starters_refusal : &own_refusal};
-  const int error = create(
-      [](void* given) {
-        const Start own = *std::unique_ptr<Start>(static_cast<Start*>(given));
-        started_by = own.starter;
-        starters_refusal = own.refusal;
-        return own.main(own.argument);
-      },
-      start);
+  auto* const start = new Start{main, argument, starter().value_or(pthread_self()),
+                                own_start != nullptr ? own_start->refusal : &own_refusal};
+  const int error = create(run_started, start);
   if (error != 0) delete start;
   return error;
 }
 
-std::optional<pthread_t> starter() { return started_by; }
+std::optional<pthread_t> starter() {
+  return own_start != nullptr ? std::optional(own_start->starter) : std::nullopt;
+}
 
 void refuse_from_bodys_thread(std::string cause) {
-  delete starters_refusal->exchange(new std::string(std::move(cause)));
+  Refusal& refusal = own_start != nullptr ? *own_start->refusal : anyones_refusal;
+  delete refusal.exchange(new std::string(std::move(cause)));
 }
 
 }  // namespace tarn::ambient
