@@ -4,6 +4,7 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -157,7 +158,8 @@ struct Fibers::Switch {
     Crash crash{signal, address, false, diagnostics::take_foretold_cause()};
     crash.backtrace.record();
     pthread_sigqueue(starter, SIGABRT, {.sival_ptr = &crash});
-    while (true) pause();
+    // It ends unknown to the C library, so its stack stays, and with it the crash.
+    while (true) syscall(SYS_exit, 0);
   }
 
   static void catch_crashes() {
