@@ -141,13 +141,17 @@ TEST_F(SupervisorTest, KeepsUsersFromEachOthersWorkers) {
 TEST(SupervisorLimitTest, KillsAWorkerThatTakesTooMuch) {
   const LocalCluster cluster(3, {"--memory", "16M", "--disk", "16M", "--threads", "1"});
   const std::string threads = std::to_string(300 + std::thread::hardware_concurrency());
-  for (const auto& [user, action, argument, message] : std::vector<std::array<std::string, 4>>{
-           {"alice", "hold", "300", "more than 16 MiB of memory"},
-           {"alice", "share", "300", "more than 16 MiB of memory"},
-           {"alice", "large-file", "table", "more than 16 MiB of temporary files"},
-           {"", "large-file", "", "more than 16 MiB of temporary files"},
-           {"", "share", "1100", "more than 16 MiB of memory"},
-           {"", "hold-threads", threads, " threads"}}) {
+  for (const auto& [user, action, argument, message] : std::vector<std::array<std::string, 4>> {
+         {"alice", "hold", "300", "more than 16 MiB of memory"},
+             {"alice", "share", "300", "more than 16 MiB of memory"},
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // Memory runs out first.
+             {"alice", "large-file", "table", "more than 16 MiB of temporary files"},
+#endif
+             {"", "large-file", "", "more than 16 MiB of temporary files"},
+             {"", "share", "1100", "more than 16 MiB of memory"}, {
+           "", "hold-threads", threads, " threads"
+         }
+       }) {
     Program program(cluster, user);
     ASSERT_EQ(program.start().message, "");
     program.probe(action, argument);
