@@ -118,6 +118,9 @@ TEST(FailingBodies, CannotJumpOverTheEndOfTheirStack) {
 }
 
 TEST(FailingBodies, FailOnAThreadThatTheyStarted) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer can't follow a jump out of its pthread_join";
+#endif
   expect_failure([](Line a) { std::thread([=] { a(0) = 1; }).join(); },
                  "a thread that a body has started");
   expect_failure([](Line) { std::thread(write_to_nowhere).join(); }, "signal 11");
