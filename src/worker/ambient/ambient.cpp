@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <thread>
 
 #include "worker/ambient/exception_flags.hpp"
 
@@ -31,11 +32,23 @@ using Refusal = std::atomic<std::string*>;
 constinit Refusal anyones_refusal = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Refusal own_refusal = nullptr;
 
+// How many of the threads that this one's bodies have started are still running.
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<int> own_running = 0;
+
+// They may write to the body's stack, which is about to be used again. One that outlasts this is
+// most likely waiting for the body, or for more work.
+void await_started_threads() {
+  using namespace std::chrono_literals;
+  for (auto waited = 0ms; own_running > 0 && waited < 500ms; ++waited)
+    std::this_thread::sleep_for(1ms);
+}
+
 struct Start {
   ThreadMain main;
   void* argument;
   pthread_t starter;
   Refusal* refusal;
+  std::atomic<int>* running;
 };
 // Of this thread, if a body started it.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Start* own_start = nullptr;
@@ -43,7 +56,10 @@ struct Start {
 // ThreadSanitizer sets a thread up inside `main`, so nothing that it checks may run before that.
 [[gnu::no_sanitize_thread]] void* run_started(void* start) {
   struct Owner {
-    ~Owner() { delete std::exchange(own_start, nullptr); }
+    ~Owner() {
+      --*own_start->running;
+      delete std::exchange(own_start, nullptr);
+    }
   } const owner;
   own_start = static_cast<const Start*>(start);
   return own_start->main(own_start->argument);
@@ -157,6 +173,7 @@ void Ambient::note_move() {
 
 void Ambient::check_stack_is_private() {
   has_news |= thread_locals_.find_change() != nullptr;
+  if (held.thread && !is_serial_) await_started_threads();
   if (held.thread || (omp_get_level != nullptr && omp_get_level() > 0))
     ask_for_serial(
         "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
@@ -249,10 +266,17 @@ bool is_bodys_thread() {
 
 int start_bodys_thread(ThreadMain main, void* argument,
                        absl::FunctionRef<int(ThreadMain, void*)> create) {
-  auto* const start = new Start{main, argument, starter().value_or(pthread_self()),
-                                own_start != nullptr ? own_start->refusal : &own_refusal};
+  auto* const start =
+      new Start(own_start != nullptr ? *own_start
+                                     : Start{{}, {}, pthread_self(), &own_refusal, &own_running});
+  start->main = main;
+  start->argument = argument;
+  ++*start->running;
   const int error = create(run_started, start);
-  if (error != 0) delete start;
+  if (error != 0) {
+    --*start->running;
+    delete start;
+  }
   return error;
 }
 
