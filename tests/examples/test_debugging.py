@@ -44,6 +44,7 @@ def test_both_ways_give_one_answer(rain: Path) -> None:
     assert attempt(rain, 1000, -1, TARN_DEBUG="1").stdout == run(rain, 1000, -1) == "25374.6 mm\n"
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer hides the arguments from gdb")
 def test_a_breakpoint_fires(rain: Path) -> None:
     commands = ["break millimetres if inches < 0", "run", "up", "print i"]
     options = [word for command in commands for word in ("-ex", command)]

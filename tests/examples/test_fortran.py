@@ -16,7 +16,7 @@ add_executable(vapour {EXAMPLE}/main.cpp {EXAMPLE}/physics.f90)
 target_link_libraries(vapour PRIVATE tarn::tarn)
 """
 
-needs_tarns_malloc = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer replaces malloc")
+pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer replaces malloc")
 
 
 def expected(entries: int) -> str:
@@ -36,7 +36,6 @@ def vapour(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return folder / "vapour"
 
 
-@needs_tarns_malloc
 @pytest.mark.parametrize("entries", [13, 1_000_000])
 def test_a_table_that_main_allocated(vapour: Path, entries: int) -> None:
     assert run(vapour, 180, entries) == expected(entries)
@@ -48,7 +47,6 @@ def test_stop_gives_its_text_and_iteration(vapour: Path) -> None:
     assert "at index (50, 0), the body reached STOP 'temperature outside the table'" in done.stderr
 
 
-@needs_tarns_malloc
 def test_the_cmake_package(tmp_path: Path) -> None:
     (tmp_path / "CMakeLists.txt").write_text(PROJECT)
     run("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={BUILD}")
