@@ -59,3 +59,14 @@ The stack is now walked to the nearest frame that is Tarn's or the program's.
 
 A `static` whose initialiser called `getenv` was refused, but its wrong value had already gone back to the caller, which
 then agreed with the loop.
+
+## Threads, under load and under ThreadSanitizer
+
+| what showed | cause | now |
+|---|---|---|
+| A loop failed at index 220, whose body starts no thread | A started thread left its refusal in one variable for the whole worker, and any body's thread could take it | It is left with the thread that started it |
+| "killed for having more than 328 threads" | A thread that crashed paused for ever, and hundreds may crash before the lowest failure is known | It exits, behind the C library's back, so that its stack stays |
+| A race between a thread's write to a local and the copy of a suspended stack | The launch is given up for a serial one, but the thread goes on, and the stack is used again | The body waits up to 0.5 s for its threads first |
+
+The last is not a full cure. Moving to a fresh stack would be, but other launches' suspended iterations hold addresses in
+the old one. Waiting in place for the value, as a serial loop does, is the likely answer, and has not been built.
