@@ -14,6 +14,9 @@ constexpr double kRecordBytes = 12;
 
 constexpr double kLeastLentIterationNs = 150;  // A lighter one costs as much to move as to run.
 constexpr double kLoanPenalty = 1.2;           // A borrower must fetch what the lender had.
+// A loan is a list of pieces, which must stay small however long the loop. So it leaves the
+// borrower at most this many iterations, which last until the next census.
+constexpr double kMostLeftAfterLoan = 1 << 25;
 constexpr double kLeastRouteGainNs = 1e6;
 constexpr double kLeastMoveGainNs = 2e6;
 constexpr double kLeastLoanGainNs = 10e6;
@@ -250,10 +253,16 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
          .ns_per_byte = kCpuNsPerByte});
   }
   std::vector<Transfer> loans;
-  for (const Shift& shift : choose(nodes, work, kLeastLoanGainNs + 10 * overhead_ns_))
+  std::vector<double> borrowed(loads.size());
+  for (const Shift& shift : choose(nodes, work, kLeastLoanGainNs + 10 * overhead_ns_)) {
+    const double left = static_cast<double>(loads[shift.to].iterations_left) + borrowed[shift.to];
+    const double amount = std::min(shift.units, kMostLeftAfterLoan - left);
+    if (amount < 1) continue;
+    borrowed[shift.to] += amount;
     loans.push_back({.from = loop_.nodes[work[shift.work].node],
                      .to = loop_.nodes[shift.to],
-                     .amount = static_cast<float>(shift.units)});
+                     .amount = static_cast<float>(amount)});
+  }
   return loans;
 }
 

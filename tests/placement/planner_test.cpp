@@ -232,5 +232,17 @@ TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
             Movement::kShipIterations);
 }
 
+TEST_F(Planning, LendsALittleAtATimeOfAVastLoop) {
+  start(3);
+  census.workers[0].iterations_left = 10'000'000'000'000;
+  census.workers[1].iterations_left = 1'000'000'000;
+  set(&WorkerLoad::iteration_ns, 1000);
+  set(&WorkerLoad::iteration_cpu_ns, 1000);
+  const std::vector<Transfer> loans = plan().loans;
+  ASSERT_EQ(loans.size(), 1);
+  EXPECT_EQ(loans[0].to, NodeId{2});
+  EXPECT_THAT(loans[0].amount, testing::AllOf(testing::Gt(1e6), testing::Lt(1e8)));
+}
+
 }  // namespace
 }  // namespace tarn::placement

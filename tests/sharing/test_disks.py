@@ -82,9 +82,10 @@ def test_a_body_that_fills_the_disk_is_stopped(tmp_path: Path) -> None:
         assert disk.run(TENANT, "sum", "a") == "262144\n"
 
 
-def test_a_loop_that_is_far_too_large_is_refused_early(tmp_path: Path) -> None:
+@pytest.mark.parametrize("policy", ["adaptive", "random"])
+def test_a_loop_that_is_far_too_large_is_refused_early(tmp_path: Path, policy: str) -> None:
     with cluster_on_tmpfs(tmp_path, "size=3g") as disk:
-        message = disk.refusal(TENANT, "vast", "a")
+        message = disk.refusal(f"TARN_POLICY={policy}", TENANT, "vast", "a")
         assert re.search(
             r"hold 7\S+ TiB.* needs about \S+ .iB of disk.* has \S+ GiB free", message
         ), message
