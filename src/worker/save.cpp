@@ -62,7 +62,8 @@ class Save : public std::enable_shared_from_this<Save> {
 
  private:
   std::uint32_t most_tasks() const {
-    return host_.threads + (host_.cache.pager().is_paging() ? kTasksOnDisk : 0);
+    const workspace::Pager& pager = host_.cache.pager();
+    return pager.is_paging() ? pager.affordable_threads() + kTasksOnDisk : host_.threads;
   }
 
   std::size_t choose_bytes_per_task() const {

@@ -217,7 +217,7 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
   };
   auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),
                                           from_any_thread<RunCalls::Reply>(host_.loop, reply));
-  executors_[next_executor_++ % executors_.size()]->post(
+  executors_[next_executor_++ % std::max(launch->threads(), 1U)]->post(
       launch,
       [batch = std::move(batch)](ThreadScheduler& thread) { thread.served_calls().add(batch); });
 }

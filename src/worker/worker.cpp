@@ -17,14 +17,20 @@
 namespace tarn::worker {
 namespace {
 
+// Lists come and go by the megabyte, and keeping their pages saves faulting them in again. But each
+// arena keeps its own, which malloc_trim() can't take back, so a small memory gets few arenas.
+void tune_heap(const node::WorkerSetup& setup) {
+  constexpr std::uint64_t kMiB = 1 << 20;
+  const std::uint64_t memory = setup.memory_bytes != 0 ? setup.memory_bytes : ~std::uint64_t{0};
+  const auto arenas = std::clamp<std::uint64_t>(memory / (128 * kMiB), 1, 2 * setup.threads + 8);
+  mallopt(M_ARENA_MAX, static_cast<int>(arenas));
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::clamp(memory / 64, kMiB, 32 * kMiB)));
+  mallopt(M_TRIM_THRESHOLD,
+          static_cast<int>(std::clamp(memory / 16 / arenas, 2 * kMiB, 128 * kMiB)));
+}
+
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
-  // Message buffers come and go by the megabyte. Keeping their pages saves faulting them in again.
-  const auto part_of_memory = [&](std::uint64_t share, std::uint64_t most) {
-    return static_cast<int>(setup.memory_bytes == 0 ? most
-                                                    : std::min(setup.memory_bytes / share, most));
-  };
-  mallopt(M_MMAP_THRESHOLD, std::max(part_of_memory(64, 32 << 20), 1 << 20));
-  mallopt(M_TRIM_THRESHOLD, std::max(part_of_memory(16, 128 << 20), 2 << 20));
+  tune_heap(setup);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   statics::hook_own_modules();
   ambient::redirect_own_modules();

@@ -115,7 +115,7 @@ void Scout::judge() {
                                   .iterations_left = launch_.pieces()->left(),
                                   .blocks = open.layout.block_count(),
                                   .block_bytes = open.shape.bytes(),
-                                  .spare_bytes = launch_.working_bytes() * launch_.threads(),
+                                  .spare_bytes = launch_.all_working_bytes(),
                                   .is_on_disk = launch_.is_on_disk(slot)},
                                  thread_.model().links());
   if (movement == placement::Movement::kCopyArray) thread_.reads().copy_eagerly(slot);

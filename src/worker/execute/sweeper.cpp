@@ -51,9 +51,8 @@ Sweeper::Sweeper(ThreadScheduler& thread) : thread_(thread), launch_(thread.laun
 std::size_t Sweeper::slice_size() const {
   const placement::Average& record_ns = thread_.records().record_ns();
   if (!record_ns.measured()) return kUntimedSlice;
-  return std::min(
-      {static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
-       launch_.working_bytes() * launch_.threads() / launch_.exchange().sweepers() / 64 + 1});
+  return std::min({static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
+                   launch_.working_bytes() / 64 + 1});
 }
 
 bool Sweeper::advance() {
@@ -65,9 +64,7 @@ bool Sweeper::advance() {
       thread_.record_outbox().send_iterations();
       launch_.unpin();
     }
-    if (queues.empty() || PinnedBlocks::seat() > launch_.exchange().sweepers() ||
-        !(slice_ = queues.take(slice_size())))
-      return false;
+    if (queues.empty() || !(slice_ = queues.take(slice_size()))) return false;
     if (block() != last_block_) read_ahead();
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
@@ -84,10 +81,10 @@ bool Sweeper::advance() {
 }
 
 void Sweeper::read_ahead() {
-  const std::size_t fitting = launch_.working_bytes() * launch_.threads() / 2 /
-                              launch_.view(block().first)->array->shape.bytes();
+  const std::size_t fitting =
+      launch_.all_working_bytes() / 2 / launch_.view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
-           std::min(kMostBlocksAhead + launch_.exchange().sweepers(), fitting))) {
+           std::min(kMostBlocksAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
     if (next.access == Access::kAtHome) {
       launch_.ask_ahead({next.slot, next.block});

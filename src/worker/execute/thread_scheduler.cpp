@@ -15,7 +15,7 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
     : executor_(executor),
       launch_(std::move(launch)),
       model_({launch_->message().policy, launch_->host().self.node, launch_->message().nodes,
-              launch_->host().threads},
+              launch_->threads()},
              executor.links(), executor.random()) {
   if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
     launch_->give_up(std::move(status));

@@ -21,9 +21,7 @@ constexpr std::size_t kMostCreditBytes = std::size_t{16} << 20;  // For each thr
 constexpr std::size_t kPostedPerNode = std::size_t{192} << 10;
 constexpr std::size_t kMostPostedBytes = std::size_t{8} << 20;
 
-// In blocks. A thread holds its block's neighbours too, and others are being read for it.
-constexpr std::size_t kWindowPerSweeper = 2;
-constexpr std::size_t kBlocksPerSweeper = 12;
+constexpr std::size_t kWindowPerThread = 2;  // In blocks.
 
 // Of all workers together, and of each.
 constexpr std::size_t kSampled = 1 << 16;
@@ -36,8 +34,7 @@ Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
       credit_bytes_(std::min(launch.pager().allowance() / kCreditShare,
-                             kMostCreditBytes * launch.host().threads)),
-      sweepers_(launch.host().threads) {}
+                             kMostCreditBytes * launch.host().threads)) {}
 
 std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.pager().allowance() / kLooseShare, kMostLooseBytes);
@@ -134,12 +131,8 @@ void Exchange::flush() {
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own)) {
-    const std::size_t block_bytes = launch_.workspace().array(batch.type.slot)->shape.bytes();
-    sweepers_ = std::clamp<std::size_t>(
-        launch_.pager().allowance() / kBlocksPerSweeper / block_bytes, 1, launch_.threads());
-    queues_.pace(kWindowPerSweeper * (sweepers_ + 1));
-  }
+  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own))
+    queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   queues_.add(std::move(batch), is_own);
   launch_.add_work();
   return queues_.loose_bytes() > most_loose_bytes();

@@ -22,9 +22,6 @@ class Exchange {
   explicit Exchange(Launch& launch);
 
   exchange::BlockQueues& queues() { return queues_; }
-  // How many threads, from the first, may take from them. Blocks from the disk need memory for
-  // each.
-  std::size_t sweepers() const { return sweepers_; }
   // Whether so many records wait that running some should come before making more.
   bool has_long_queues() const;
 
@@ -74,7 +71,6 @@ class Exchange {
   Launch& launch_;
   exchange::BlockQueues queues_;
   const std::size_t credit_bytes_;
-  std::atomic<std::size_t> sweepers_;
   std::atomic<std::size_t> unarrived_bytes_ = 0;
   std::atomic<std::uint64_t> delivered_ = 0;
   std::atomic<std::uint32_t> deals_ = 0;

@@ -38,11 +38,20 @@ Launch::~Launch() {
   if (state_ != nullptr) kernel_->unload(state_);
 }
 
+std::uint32_t Launch::choose_threads() const {
+  if (is_serial()) return 1;
+  const bool uses_disk = pager_.is_paging() ||
+                         std::ranges::any_of(workspace_->spec().arrays, [this](const auto& open) {
+                           return is_on_disk(open.slot);
+                         });
+  return uses_disk ? pager_.affordable_threads() : host_.threads;
+}
+
 std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
   using enum Pieces::Cut;
   return std::make_unique<Pieces>(std::get<Loop>(message_.kind),
                                   is_serial() || kernel_->ordered ? kChunks : kBlocks, runner,
-                                  host_.threads);
+                                  threads_);
 }
 
 // The copies that the previous launch used come first.
@@ -104,7 +113,7 @@ bool Launch::is_home_of(const BlockKey& key) const {
 }
 
 std::size_t Launch::working_bytes() const {
-  return std::min(pager_.allowance() / 4 / host_.threads, kMostWorkingBytes);
+  return std::min(pager_.allowance() / 4 / threads_, kMostWorkingBytes);
 }
 
 bool Launch::is_on_disk(Slot slot) const {
@@ -195,8 +204,8 @@ void Launch::read_ahead_of(const BlockKey& key) {
   const workspace::OpenArray& open = array(key.first);
   if (open.layout.is_cyclic()) return;
   const auto depth =
-      std::min<Index>(kMostBlocksAhead + host_.threads,
-                      static_cast<Index>(working_bytes() * host_.threads / 4 / open.shape.bytes()));
+      std::min<Index>(kMostBlocksAhead + threads_,
+                      static_cast<Index>(all_working_bytes() / 4 / open.shape.bytes()));
   const std::vector<BlockNumber> around = open.layout.blocks_around(key.second, 1, depth);
   std::unique_lock lock(mutex_);
   loaded_.insert(key);

@@ -52,7 +52,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   bool is_serial() const { return message_.serial; }
   // How many of the worker's threads take part, from the first.
-  std::uint32_t threads() const { return kernel_ == nullptr ? 0 : is_serial() ? 1 : host_.threads; }
+  std::uint32_t threads() const { return kernel_ == nullptr ? 0 : threads_; }
   // Gives the launch up, unless it is serial already. The caller then replaces the workers, prints
   // "LOOP runs serially, on one thread: WHY", and runs it again as StartLaunch::serial says. A
   // stencil fails instead. Not for a signal handler.
@@ -82,7 +82,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   bool bring(const workspace::BlockKey& key);
   // Starts to read a block of this home into memory, as it will soon be held or loaded.
   void ask_ahead(const workspace::BlockKey& key);
-  // How much one thread may hold at once, in blocks and in buffers of its own.
+  // How much its threads may hold at once, in blocks and in buffers of their own; and one of them.
+  std::size_t all_working_bytes() const { return working_bytes() * threads_; }
   std::size_t working_bytes() const;
   // Whether a home's share of the array is too large to stay in its memory.
   bool is_on_disk(Slot slot) const;
@@ -169,6 +170,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   }
 
  private:
+  std::uint32_t choose_threads() const;
   void send(Peers::Call call);
   void forecast_writes();
   std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
@@ -191,6 +193,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
   workspace::Pager& pager_ = host_.cache.pager();
+  const std::uint32_t threads_ = choose_threads();
   ReadLog read_log_{host_.self.node};
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<PinnedBlocks> pinned_;  // By seat.

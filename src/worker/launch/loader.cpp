@@ -27,7 +27,7 @@ void Loader::read_ahead(const Key& key) {
 }
 
 void Loader::start_reads() {
-  while (reads_ < launch_.host().threads + kReadsBeyondThreads && !launch_.is_over()) {
+  while (reads_ < launch_.threads() + kReadsBeyondThreads && !launch_.is_over()) {
     if (!to_read_.empty()) {
       const auto next = to_read_.upper_bound(last_read_);
       last_read_ = next == to_read_.end() ? *to_read_.begin() : *next;
@@ -70,8 +70,7 @@ void Loader::copy(const Key& key, NodeId source, bool may_queue, Done<Buffer> do
 }
 
 void Loader::start_copies() {
-  while (!to_copy_.empty() &&
-         bytes_copying_ < launch_.working_bytes() / 2 * launch_.host().threads) {
+  while (!to_copy_.empty() && bytes_copying_ < launch_.all_working_bytes() / 2) {
     const auto next = to_copy_.extract(to_copy_.begin());
     start_copy(next.key(), next.mapped());
   }

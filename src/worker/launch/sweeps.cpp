@@ -50,7 +50,7 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
     if (runner == launch.host().self.node) groups.push_back(group);
   const workspace::OpenArray& swept = *launch.view(pass_.arrays.front())->array;
   const std::vector<layout::Region> regions = stencil_form::regions_of(swept.layout, groups);
-  stencil_form::Means means{launch.host().threads, launch.working_bytes()};
+  stencil_form::Means means{std::max(launch.threads(), 1U), launch.working_bytes()};
   for (const layout::Region& region : regions)
     means.elements += detail::Lattice{.count = region.extents}.size();
   for (const layout::Region& region : regions) {
@@ -105,7 +105,7 @@ Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
 
 void Sweeps::fetch_halos() {
   if (launch_.is_over()) return;
-  const std::size_t room = launch_.working_bytes() * launch_.host().threads / 2;
+  const std::size_t room = launch_.all_working_bytes() / 2;
   for (; asked_ < tiles_.size() && bytes_asked_.back() - bytes_asked_[started_] <= room; ++asked_) {
     std::size_t bytes = bytes_asked_.back();
     for (const auto& [key, halo] : halos_[asked_])

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 constexpr unsigned kSpareThreads = 3;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
 constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
+// A thread holds a few blocks, while others are being read and decoded, or encoded and written.
+constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
 constexpr Duration kShortageInterval = 2ms;
@@ -60,6 +62,10 @@ void Pager::set_allowance(std::size_t bytes) {
   allowance_ = bytes == 0 ? kNoLimit : bytes;
   work_out_room();
   stir();
+}
+
+unsigned Pager::affordable_threads() const {
+  return std::clamp<std::size_t>(allowance_ / kBytesPerThread, 1, cores_);
 }
 
 void Pager::watch_shortages(const std::shared_ptr<Task>& task) {
@@ -177,7 +183,8 @@ void Pager::stir() {
   const bool above_mark = is_above_mark();
   if (threads_.empty() &&
       (above_mark || block_bytes_in_use() + spare_buffer_bytes() > allowance_ / 4)) {
-    for (unsigned k = 0; k < kSpareThreads + readers(); ++k)
+    readers_ = affordable_threads() + 1;
+    for (unsigned k = 0; k < kSpareThreads + readers_; ++k)
       threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
   }
   if (!above_mark) return;
@@ -187,7 +194,7 @@ void Pager::stir() {
 
 void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   pthread_setname_np(pthread_self(), "tarn-pager");
-  SpillEncoder encoder(cores_);
+  SpillEncoder encoder(affordable_threads());
   Lock lock(mutex_);
   for (Time next_upkeep; !stop.stop_requested();) {
     if (does_upkeep && now() >= next_upkeep) {
@@ -231,7 +238,7 @@ bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
 }
 
 bool Pager::read_one_ahead(Lock& lock) {
-  if (asked_ahead_.empty() || reading_ahead_ == readers()) return false;
+  if (asked_ahead_.empty() || reading_ahead_ == readers_) return false;
   Frame& frame = *asked_ahead_.front();
   asked_ahead_.pop_front();
   ++reading_ahead_;

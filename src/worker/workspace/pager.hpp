@@ -51,6 +51,9 @@ class Pager {
   // Whether anything has had to leave memory, or soon will.
   bool is_paging() const { return paging_; }
 
+  // How many of the worker's threads its memory lets work at once on data that is on disk.
+  unsigned affordable_threads() const;
+
   // Counts the times that too much was held. Those who hold blocks in case they are wanted again
   // should let some go when it changes.
   std::uint64_t shortages() const { return shortages_.load(std::memory_order_relaxed); }
@@ -96,8 +99,6 @@ class Pager {
   // Puts a frame where its state says, which may end it.
   void settle(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
-  // One reads while the others decode.
-  unsigned readers() const { return cores_ + 1; }
   bool is_above_mark() const;
   std::size_t least_idle_bytes() const;
   bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
@@ -129,6 +130,7 @@ class Pager {
   std::uint64_t uses_ = 0;
   Status fault_;  // Of the last write. No more are tried until somebody needs room.
   std::deque<Frame*> asked_ahead_;
+  unsigned readers_ = 0;  // One reads while the others decode.
   unsigned reading_ahead_ = 0;
   std::vector<std::weak_ptr<Task>> watching_;
   Time last_shortage_;
