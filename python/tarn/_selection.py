@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from tarn._alignment import BY_POSITION, lined_up, names_of
 
+BY_ARRAYS = -1  # Stands for an axis of the shape to which an index's arrays broadcast.
+
 
 def _parts_of(key: object) -> list[Any]:
     parts: list[Any] = []
@@ -63,6 +65,7 @@ class Selection:
                 self._add(part)
         self.axes += [range(extent) for extent in shape[len(self.axes) :]]
         self.local = tuple(self._local)
+        self._arrays = [part for part in self.local if isinstance(part, np.ndarray)]
         self.extents = [len(axis) for axis in self.axes]
 
     def _add(self, part: Any) -> None:
@@ -124,8 +127,7 @@ class Selection:
     @property
     def is_sparse(self) -> bool:
         """Whether the index names far fewer elements than every combination of `axes`."""
-        arrays = [part for part in self.local if isinstance(part, np.ndarray)]
-        points = math.prod(np.broadcast_shapes(*(array.shape for array in arrays)))
+        points = math.prod(np.broadcast_shapes(*(array.shape for array in self._arrays)))
         combinations = math.prod(len(axis) for axis in self.axes if isinstance(axis, np.ndarray))
         return combinations > 8 * points
 
@@ -144,18 +146,13 @@ class Selection:
 
     def result_dims(self) -> list[str | None]:
         """The array's name for each axis of the result, or None for a new one."""
-        arrays = [part for part in self.local if isinstance(part, np.ndarray)]
-        if len(arrays) > 1 or any(array.ndim > 1 for array in arrays):
+        if len(self._arrays) > 1 or any(array.ndim > 1 for array in self._arrays):
             raise ValueError(f"this index makes axes that have no names. {BY_POSITION}")
-        # NumPy's own rules place the axes: each is given a length that tells which it is.
-        marks = [axis + 2 for axis in range(len(self.axes))]
-        axes = iter(marks)
-        local: list[Any] = []
-        for part in self.local:
-            taken = [next(axes) for _ in range(self._spare if part is ... else part is not None)]
-            local.append(np.arange(taken[0]) if isinstance(part, np.ndarray) else part)
-        lengths = np.shape(np.broadcast_to(False, marks)[tuple(local)])
-        return [self._dims[length - 2] if length > 1 else None for length in lengths]
+        names: dict[int | None, str] = dict(enumerate(self._dims))
+        for name, axis in zip(self._dims, self.axes):
+            if isinstance(axis, np.ndarray):
+                names[BY_ARRAYS] = name
+        return [names.get(axis) for axis in self.result_axes()]
 
     def local_by_axis(self) -> list[Any]:
         """The part of `local` that applies to each of `axes`."""
@@ -169,5 +166,21 @@ class Selection:
         axis = self._dims.index(dim)
         return np.asarray(self.indices()[axis][self.local_by_axis()[axis]])
 
+    def result_axes(self) -> list[int | None]:
+        """The array's axis for each of the result's, None for a new one, or BY_ARRAYS."""
+        # NumPy's own rules place them: each is given a length that tells which it is.
+        depth = max((array.ndim for array in self._arrays), default=0)
+        empty = np.zeros((0,) * depth, int)
+        probe = tuple(empty if isinstance(part, np.ndarray) else part for part in self.local)
+        lengths = np.shape(np.broadcast_to(False, range(2, len(self.axes) + 2))[probe])
+        return [{0: BY_ARRAYS, 1: None}.get(length, length - 2) for length in lengths]
+
     def result_shape(self) -> tuple[int, ...]:
-        return np.shape(np.broadcast_to(False, self.extents)[self.local])
+        try:
+            points = iter(np.broadcast_shapes(*(array.shape for array in self._arrays)))
+        except ValueError as error:
+            raise IndexError(f"the index's arrays do not fit together: {error}") from None
+        return tuple(
+            1 if axis is None else next(points) if axis == BY_ARRAYS else self.extents[axis]
+            for axis in self.result_axes()
+        )

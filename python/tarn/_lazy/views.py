@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
-from tarn._selection import Selection
+from tarn._selection import BY_ARRAYS, Selection
 
 Shape: TypeAlias = tuple[int, ...]
 View: TypeAlias = tuple[Shape, list["_native.AxisMap"]]
@@ -50,24 +50,17 @@ def indexed(shape: Shape, key: object) -> View:
     rank = len(result)
     if math.prod(result) == 0:
         return result, [along(rank)] * len(shape)
-    local = selection.local_by_axis()
-    arrays = [part for part in local if isinstance(part, np.ndarray)]
-    # NumPy's own rules place the result's axes. Those of a slice are told apart by their lengths.
-    marks = [axis + 2 for axis in range(len(shape))]
-    depth = max((array.ndim for array in arrays), default=0)
-    ones = np.zeros((1,) * (depth - 1) + (0,), int)
-    probe = tuple(ones if isinstance(part, np.ndarray) else part for part in selection.local)
-    lengths = np.shape(np.broadcast_to(False, marks)[probe])
+    sources = selection.result_axes()
     maps = []
-    for mark, indices, part in zip(marks, selection.axes, local):
+    for axis, (indices, part) in enumerate(zip(selection.axes, selection.local_by_axis())):
         if isinstance(part, np.ndarray):
-            end = lengths.index(0) + 1
+            end = rank - sources[::-1].index(BY_ARRAYS)
             placed = (1,) * (end - part.ndim) + part.shape + (1,) * (rank - end)
             maps.append(listed(np.asarray(indices)[part].reshape(placed)))
         elif isinstance(part, slice):
             assert isinstance(indices, range)
             chosen = indices[part]
-            maps.append(along(rank, lengths.index(mark), step=chosen.step, first=chosen.start))
+            maps.append(along(rank, sources.index(axis), step=chosen.step, first=chosen.start))
         else:
             maps.append(along(rank, first=indices[0]))
     return result, maps
