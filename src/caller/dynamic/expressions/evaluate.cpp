@@ -15,26 +15,38 @@ template <class T>
   const auto array = node.array.as<T>();
   std::array<Lanes::Axis, kMaxRank> axes{};
   std::copy_n(lanes.axes.begin(), node.rank(), axes.end() - node.rank());
-  const auto [i, j, k, l] = axes;
+  auto& [i, j, k, l] = axes;
   const int count = lanes.count;
   const bool is_row = !i.varies() && !j.varies() && !k.varies() && l.step == 1;
-  const Index block = array.domain().erased().block.back();
-  for (int n = 0; n < count;) {
-    auto element = array(i.at(n), j.at(n), k.at(n), l.at(n));
-    const T* row = is_row ? element.address() : nullptr;
-    if (row == nullptr) {
-      out[n++] = static_cast<double>(+std::move(element));
-      continue;
+  const bool is_plane = is_row && i.down == 0 && j.down == 0 && k.down == 1 && l.down == 0;
+  const detail::Point4 block = array.domain().erased().block;
+  for (int row = 0, rows = 1; row < lanes.rows; row += rows) {
+    rows = 1;
+    for (int n = 0; n < count;) {
+      auto element = array(i.at(n), j.at(n), k.at(n), l.at(n));
+      const T* from = is_row ? element.address() : nullptr;
+      if (from == nullptr) {
+        out[row * count + n++] = static_cast<double>(+std::move(element));
+        continue;
+      }
+      const auto length =
+          static_cast<int>(std::min<Index>(count - n, block[3] - l.at(n) % block[3]));
+      if (is_plane && length == count)
+        rows = static_cast<int>(std::min<Index>(lanes.rows - row, block[2] - k.first % block[2]));
+      for (int r = row; r < row + rows; ++r, from += block[3])
+        std::transform(from, from + length, out + r * count + n,
+                       [](T value) { return static_cast<double>(value); });
+      n += length;
     }
-    const auto length = static_cast<int>(std::min<Index>(count - n, block - l.at(n) % block));
-    std::transform(row, row + length, out + n, [](T value) { return static_cast<double>(value); });
-    n += length;
+    for (Lanes::Axis& axis : axes) axis.first += axis.down * rows;
   }
-  if constexpr (std::is_integral_v<T> && sizeof(T) == 8) convert(node.type, {out, out + count});
+  if constexpr (std::is_integral_v<T> && sizeof(T) == 8)
+    convert(node.type, {out, out + lanes.size()});
 }
 
 void read_values(const Node& node, const Lanes& lanes, double* out) {
-  if (node.values.size() == 1) return void(std::fill_n(out, lanes.count, node.values.front()));
+  if (node.values.size() == 1) return void(std::fill_n(out, lanes.size(), node.values.front()));
+  if (lanes.rows > 1) return evaluate_by_rows(node, lanes, out);
   for (int n = 0; n < lanes.count; ++n) {
     Index place = 0;
     for (int a = 0; a < node.rank(); ++a) place = place * node.extents[a] + lanes.axes[a].at(n);
@@ -62,14 +74,17 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
   for (std::size_t axis = from; axis < node.maps.size(); ++axis) {
     const AxisMap& map = node.maps[axis];
     Lanes::Axis sum{.first = map.offset};
+    bool is_listed = false;
     for (int a = 0; a < node.rank(); ++a) {
       if (map.strides[a] == 0) continue;
-      if (lanes.axes[a].listed != nullptr) return list_axis(node, lanes, mapped, axis, out);
+      is_listed |= lanes.axes[a].listed != nullptr;
       sum.first += map.strides[a] * lanes.axes[a].first;
       sum.step += map.strides[a] * lanes.axes[a].step;
+      sum.down += map.strides[a] * lanes.axes[a].down;
     }
-    if (!map.table.empty()) {
-      if (sum.varies()) return list_axis(node, lanes, mapped, axis, out);
+    if (is_listed || !map.table.empty()) {
+      if (sum.down != 0) return evaluate_by_rows(node, lanes, out);
+      if (is_listed || sum.varies()) return list_axis(node, lanes, mapped, axis, out);
       sum.first = map.table[sum.first];
     }
     mapped.axes[axis] = sum;
@@ -78,28 +93,39 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
 }
 
 [[gnu::noinline]] void evaluate_view(const Node& node, const Lanes& lanes, double* out) {
-  Lanes mapped{lanes.count};
+  Lanes mapped{lanes.count, lanes.rows};
   map_axes(node, lanes, mapped, 0, out);
 }
 
 [[gnu::noinline]] void evaluate_operation(const Node& node, const Lanes& lanes, double* out) {
-  std::array<std::array<double, kMostLanes>, 2> others;
-  evaluate(*node.inputs.front(), lanes, out);
-  for (std::size_t k = 1; k < node.inputs.size(); ++k)
-    evaluate(*node.inputs[k], lanes, others[k - 1].data());
-  operate(node.operation, node.type, {out, out + lanes.count}, others[0].data(), others[1].data());
+  const auto finish = [&](const double* second, const double* third) {
+    operate(node.operation, node.type, {out, out + lanes.size()}, second, third);
+  };
+  evaluate(*node.inputs[0], lanes, out);
+  if (node.inputs.size() == 1) return finish(nullptr, nullptr);
+  with_space(lanes, [&](double* second) {
+    evaluate(*node.inputs[1], lanes, second);
+    if (node.inputs.size() == 2) return finish(second, nullptr);
+    with_space(lanes, [&](double* third) {
+      evaluate(*node.inputs[2], lanes, third);
+      finish(second, third);
+    });
+  });
 }
 
 [[gnu::noinline]] void evaluate_sharing(const Node& node, const Lanes& lanes, double* out) {
-  std::array<double, kMostLanes> values;
-  evaluate(*node.inputs.front(), lanes, values.data());
-  const Lanes::Known known{node.inputs.front().get(), values.data(), lanes.known};
-  evaluate(*node.inputs.back(), {lanes.count, lanes.axes, &known}, out);
+  with_space(lanes, [&](double* values) {
+    evaluate(*node.inputs.front(), lanes, values);
+    const Lanes::Known known{node.inputs.front().get(), values, lanes.known};
+    evaluate(*node.inputs.back(), {lanes.count, lanes.rows, lanes.axes, &known}, out);
+  });
 }
 
 // Neighbouring lanes that lie in the same input go on together.
 [[gnu::noinline]] void evaluate_join(const Node& node, const Lanes& lanes, double* out) {
   const Lanes::Axis& along = lanes.axes[node.axis];
+  if (along.down != 0 || (along.varies() && lanes.rows > 1))
+    return evaluate_by_rows(node, lanes, out);
   for (int first = 0; first < lanes.count;) {
     const auto end = std::ranges::upper_bound(node.ends, along.at(first));
     const Node& input = *node.inputs[end - node.ends.begin()];
@@ -109,6 +135,7 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
            along.at(last) < *end)
       ++last;
     Lanes part = lanes.some(first, last - first);
+    part.rows = lanes.rows;
     part.axes[node.axis] = {along.at(first) - begin, along.step};
     evaluate(input, part, out + first);
     first = last;
@@ -117,9 +144,14 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
 
 }  // namespace
 
+void evaluate_by_rows(const Node& node, const Lanes& lanes, double* out) {
+  for (int row = 0; row < lanes.rows; ++row, out += lanes.count)
+    evaluate(node, lanes.row(row), out);
+}
+
 void evaluate(const Node& node, const Lanes& lanes, double* out) {
   for (const Lanes::Known* known = lanes.known; known != nullptr; known = known->next)
-    if (known->node == &node) return void(std::copy_n(known->values, lanes.count, out));
+    if (known->node == &node) return void(std::copy_n(known->values, lanes.size(), out));
   switch (node.kind) {
     case Node::Kind::kSharing:
       return evaluate_sharing(node, lanes, out);

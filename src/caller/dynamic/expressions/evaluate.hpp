@@ -2,20 +2,25 @@
 // out what a node is costs little beside the arithmetic.
 #pragma once
 
+#include <utility>
+
 #include "caller/dynamic/expressions/expression.hpp"
 
 namespace tarn::dynamic {
 
-// Few, because a suspended iteration's stack is copied.
+// In a row and in a tile. They are few, because a suspended iteration's stack is copied.
 inline constexpr int kMostLanes = 64;
+inline constexpr int kMostInTile = 2048;
 
-// The indices that are computed together.
+// The indices that are computed together: some rows of `count` lanes each.
 struct Lanes {
   struct Axis {
     Index first = 0;
     Index step = 0;
-    const Index* listed = nullptr;  // If not null, it takes the place of the others.
+    Index down = 0;                 // From one row to the next.
+    const Index* listed = nullptr;  // If not null, it gives every row, in place of the others.
 
+    // In the first row.
     Index at(Index lane) const { return listed != nullptr ? listed[lane] : first + step * lane; }
     bool varies() const { return listed != nullptr || step != 0; }
   };
@@ -28,21 +33,43 @@ struct Lanes {
   };
 
   int count = 1;
+  int rows = 1;
   std::array<Axis, kMaxAxes> axes{};
   const Known* known = nullptr;
 
+  int size() const { return count * rows; }
+  // Part of the first row.
   Lanes some(int first, int how_many) const {
-    Lanes part{how_many, axes};
+    Lanes part{how_many, 1, axes};
     for (Axis& axis : part.axes) {
       axis.first += axis.step * first;
       if (axis.listed != nullptr) axis.listed += first;
     }
     return part;
   }
+  Lanes row(int number) const {
+    Lanes part{count, 1, axes};
+    for (Axis& axis : part.axes) axis.first += std::exchange(axis.down, 0) * number;
+    return part;
+  }
 };
 
-// Gives one value for each lane.
+// Gives one value for each lane, row after row.
 void evaluate(const Node& node, const Lanes& lanes, double* out);
 void evaluate_reduction(const Node& node, const Lanes& lanes, double* out);
+// The same, for a node that can do only one row at a time.
+void evaluate_by_rows(const Node& node, const Lanes& lanes, double* out);
+
+template <int kSize, class Use>
+[[gnu::noinline]] void with_space_for(const Use& use) {
+  std::array<double, kSize> space;
+  use(space.data());
+}
+
+// Calls `use` with space on the stack for a value in each lane.
+template <class Use>
+void with_space(const Lanes& lanes, const Use& use) {
+  lanes.size() <= kMostLanes ? with_space_for<kMostLanes>(use) : with_space_for<kMostInTile>(use);
+}
 
 }  // namespace tarn::dynamic

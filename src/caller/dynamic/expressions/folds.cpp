@@ -16,8 +16,6 @@ constexpr Index kMostHeldTerms = Index{1} << 17;
 // With fewer results than this, the lanes go along the terms instead.
 constexpr int kFewLanes = 8;
 
-using PerLane = std::array<double, kMostLanes>;
-
 // Moves the reduced axes on to the next term.
 void advance(const Node& node, Lanes& at, int by) {
   const Shape& extents = node.inputs.front()->extents;
@@ -27,47 +25,49 @@ void advance(const Node& node, Lanes& at, int by) {
   }
 }
 
-// Calls `take(lane, term, value)` for all the terms, with each lane's in order.
+// Calls `take(lane, term, value)` for all the terms, with each lane's in order. It goes through the
+// terms once for the whole tile, so the blocks that they lie in need not all fit in memory.
 template <class Take>
-[[gnu::always_inline]] inline void for_each_term(const Node& node, const Lanes& lanes, Take take) {
+void for_each_term(const Node& node, const Lanes& lanes, Take take) {
   const Node& input = *node.inputs.front();
   const Index terms = node.terms();
   const int last = input.rank() - 1;
-  const int count = lanes.count;
-  PerLane values;
-  Lanes at{count};
-  if (count >= kFewLanes || last < node.rank() || input.extents[last] <= count) {
-    std::copy_n(lanes.axes.begin(), node.rank(), at.axes.begin());
-    for (Index term = 0; term < terms; ++term, advance(node, at, 1)) {
-      evaluate(input, at, values.data());
-      for (int lane = 0; lane < count; ++lane) take(lane, term, values[lane]);
+  const int size = lanes.size();
+  with_space(lanes, [&, take](double* __restrict values) {
+    Lanes at{lanes.count, lanes.rows};
+    if (size >= kFewLanes || lanes.rows > 1 || last < node.rank() || input.extents[last] <= size) {
+      std::copy_n(lanes.axes.begin(), node.rank(), at.axes.begin());
+      for (Index term = 0; term < terms; ++term, advance(node, at, 1)) {
+        evaluate(input, at, values);
+        for (int lane = 0, end = size; lane < end; ++lane) take(lane, term, values[lane]);
+      }
+      return;
     }
-    return;
-  }
-  at.axes[last].step = 1;
-  for (int lane = 0; lane < count; ++lane) {
-    for (int a = 0; a < node.rank(); ++a) at.axes[a].first = lanes.axes[a].at(lane);
-    for (Index term = 0; term < terms; term += at.count, advance(node, at, at.count)) {
-      at.count =
-          static_cast<int>(std::min<Index>(kMostLanes, input.extents[last] - at.axes[last].first));
-      evaluate(input, at, values.data());
-      for (int n = 0; n < at.count; ++n) take(lane, term + n, values[n]);
+    at.axes[last].step = 1;
+    for (int lane = 0; lane < size; ++lane) {
+      for (int a = 0; a < node.rank(); ++a) at.axes[a].first = lanes.axes[a].at(lane);
+      for (Index term = 0; term < terms; term += at.count, advance(node, at, at.count)) {
+        at.count = static_cast<int>(
+            std::min<Index>(kMostLanes, input.extents[last] - at.axes[last].first));
+        evaluate(input, at, values);
+        for (int n = 0; n < at.count; ++n) take(lane, term + n, values[n]);
+      }
     }
-  }
+  });
 }
 
 // Adds up `term(lane, value)`, and counts the terms.
 template <class Term>
 [[gnu::noinline]] void add_up(const Node& node, const Lanes& lanes, double* __restrict sums,
                               double* __restrict counts, Term term) {
-  std::fill_n(sums, lanes.count, 0);
+  std::fill_n(sums, lanes.size(), 0);
   if (!node.folding.skips_nan) {
-    std::fill_n(counts, lanes.count, static_cast<double>(node.terms()));
+    std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
     return for_each_term(node, lanes, [=](int lane, Index /*term*/, double value) {
       sums[lane] += term(lane, value);
     });
   }
-  std::fill_n(counts, lanes.count, 0);
+  std::fill_n(counts, lanes.size(), 0);
   for_each_term(node, lanes, [=](int lane, Index /*term*/, double value) {
     const double added = term(lane, value);
     sums[lane] += std::isnan(value) ? 0.0 : added;
@@ -75,34 +75,34 @@ template <class Term>
   });
 }
 
-[[gnu::noinline]] void moment(const Node& node, const Lanes& lanes, double* out) {
-  PerLane counts;
-  add_up(node, lanes, out, counts.data(), [](int /*lane*/, double value) { return value; });
+[[gnu::noinline]] void moment(const Node& node, const Lanes& lanes, double* out, double* counts) {
+  add_up(node, lanes, out, counts, [](int /*lane*/, double value) { return value; });
   if (node.folding.fold == Fold::kSum) return;
-  for (int lane = 0; lane < lanes.count; ++lane) out[lane] /= counts[lane];
+  for (int lane = 0; lane < lanes.size(); ++lane) out[lane] /= counts[lane];
   if (node.folding.fold == Fold::kMean) return;
-  PerLane squares;
-  add_up(node, lanes, squares.data(), counts.data(),
-         [out](int lane, double value) { return (value - out[lane]) * (value - out[lane]); });
-  for (int lane = 0; lane < lanes.count; ++lane) {
-    const double freedom = std::max(counts[lane] - node.folding.parameter, 0.0);
-    out[lane] = freedom == 0 && node.folding.skips_nan ? kNan : squares[lane] / freedom;
-  }
+  with_space(lanes, [&](double* squares) {
+    add_up(node, lanes, squares, counts,
+           [out](int lane, double value) { return (value - out[lane]) * (value - out[lane]); });
+    for (int lane = 0; lane < lanes.size(); ++lane) {
+      const double freedom = std::max(counts[lane] - node.folding.parameter, 0.0);
+      out[lane] = freedom == 0 && node.folding.skips_nan ? kNan : squares[lane] / freedom;
+    }
+  });
 }
 
 [[gnu::noinline]] void product(const Node& node, const Lanes& lanes, double* out) {
-  std::fill_n(out, lanes.count, 1);
+  std::fill_n(out, lanes.size(), 1);
   for_each_term(node, lanes, [&](int lane, Index /*term*/, double value) {
     if (!node.folding.skips_nan || !std::isnan(value)) out[lane] *= value;
   });
 }
 
-[[gnu::noinline]] void extreme(const Node& node, const Lanes& lanes, double* out) {
+[[gnu::noinline]] void extreme(const Node& node, const Lanes& lanes, double* out, double* places) {
   const Fold fold = node.folding.fold;
   const double sign = fold == Fold::kMin || fold == Fold::kArgMin ? 1 : -1;
   const bool skips_nan = node.folding.skips_nan;
-  PerLane places{};
-  std::fill_n(out, lanes.count, kNan);
+  std::fill_n(places, lanes.size(), 0);
+  std::fill_n(out, lanes.size(), kNan);
   for_each_term(node, lanes, [&](int lane, Index term, double value) {
     const double best = out[lane];
     const bool wins = std::isnan(best)
@@ -113,9 +113,9 @@ template <class Term>
     places[lane] = static_cast<double>(term);
   });
   if (fold == Fold::kMin || fold == Fold::kMax) return;
-  if (skips_nan && std::any_of(out, out + lanes.count, [](double v) { return std::isnan(v); }))
+  if (skips_nan && std::any_of(out, out + lanes.size(), [](double v) { return std::isnan(v); }))
     throw Error("there is no place of the least or greatest value where all are NaN");
-  std::copy_n(places.begin(), lanes.count, out);
+  std::copy_n(places, lanes.size(), out);
 }
 
 double quantile_of(std::span<double> line, const Folding& folding) {
@@ -153,18 +153,19 @@ void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
     case Fold::kSum:
     case Fold::kMean:
     case Fold::kVariance:
-      moment(node, lanes, out);
+      with_space(lanes, [&](double* counts) { moment(node, lanes, out, counts); });
       break;
     case Fold::kProduct:
       product(node, lanes, out);
       break;
     case Fold::kQuantile:
+      if (lanes.rows > 1) return evaluate_by_rows(node, lanes, out);
       quantile(node, lanes, out);
       break;
     default:
-      extreme(node, lanes, out);
+      with_space(lanes, [&](double* places) { extreme(node, lanes, out, places); });
   }
-  convert(node.type, {out, out + lanes.count});
+  convert(node.type, {out, out + lanes.size()});
 }
 
 }  // namespace tarn::dynamic

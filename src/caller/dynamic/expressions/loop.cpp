@@ -1,9 +1,10 @@
-// There are two loops. Both compute up to kMostLanes elements of a row at once.
-//   - Over elements: the first iteration computes the values, and each iteration assigns its own,
+// There are two loops. Both are over the result's elements, so they run beside an input that has the
+// same map.
+//   - By rows: a row's first iteration computes its values, and each iteration assigns its own,
 //     which is much the quickest way to write. But a thread is idle while it waits for another
 //     node's block.
-//   - Over strips: one iteration computes the values and assigns them all. That suits costly values
-//     whose inputs lie elsewhere.
+//   - By tiles: the iteration at a tile's corner computes its values and assigns them all. That
+//     suits costly values, for which many blocks are read.
 #include "caller/dynamic/expressions/loop.hpp"
 
 #include <algorithm>
@@ -19,14 +20,14 @@ namespace {
 using detail::Point4;
 
 constexpr double kMostCostOfElement = 64;
-constexpr Index kMostUnalignedExtent = 512;
+constexpr Index kEnoughTiles = 256;
 
 struct Assignment {
   static constexpr bool kIsPlain = false;
 
   Array target;
-  Index length = 0;  // Of a row.
-  Index width = 0;   // Of a strip.
+  Index height = 1;  // Of a tile.
+  Index width = 1;
   Expression expression;
 
   static Assignment unpacked(const std::byte*& in) {
@@ -34,23 +35,31 @@ struct Assignment {
             unpack_expression(in)};
   }
 
-  void compute(const Point4& first, Index count, double* values) const {
-    Lanes lanes{static_cast<int>(count)};
+  void compute(const Point4& first, Index rows, Index count, double* values) const {
+    Lanes lanes{static_cast<int>(count), static_cast<int>(rows)};
     for (int a = 0; a < kMaxRank; ++a) lanes.axes[a].first = first[a];
-    lanes.axes[kMaxRank - 1].step = 1;
+    lanes.axes[2].down = rows > 1 ? 1 : 0;
+    lanes.axes[3].step = 1;
     evaluate(*expression, lanes, values);
-    if (target.type() < ElementType::float32) convert(target.type(), {values, values + count});
+    if (target.type() < ElementType::float32)
+      convert(target.type(), {values, values + lanes.size()});
   }
 
-  // One strip.
-  void operator()(Point4 index) const {
-    std::array<double, kMostLanes> values;
-    index.back() *= width;
-    const Index count = std::min(width, length - index.back());
-    compute(index, count, values.data());
-    target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
-      for (Index n = 0; n < count; ++n, ++index.back()) typed[index] = static_cast<T>(values[n]);
+  [[gnu::noinline]] void assign_tile(const Point4& corner) const {
+    const Index rows = std::min(height, expression->extents[2] - corner[2]);
+    const Index count = std::min(width, expression->extents[3] - corner[3]);
+    with_space({static_cast<int>(count), static_cast<int>(rows)}, [&](double* values) {
+      compute(corner, rows, count, values);
+      target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
+        for (Index k = corner[2]; k < corner[2] + rows; ++k)
+          for (Index l = corner[3]; l < corner[3] + count; ++l)
+            typed(corner[0], corner[1], k, l) = static_cast<T>(*values++);
+      });
     });
+  }
+
+  void operator()(const Point4& index) const {
+    if (index[2] % height == 0 && index[3] % width == 0) assign_tile(index);
   }
 };
 
@@ -75,7 +84,7 @@ void run_elements(const void* state, const detail::Row& row) {
     const detail::Row part{row.first + done, std::min<Index>(kMostLanes, row.count - done)};
     detail::context.index.back() = part.first;
     detail::context.written = 0;
-    assignment.compute(Point4(detail::context.index), part.count, values.data());
+    assignment.compute(Point4(detail::context.index), 1, part.count, values.data());
     assignment.target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
       const AssignOwn<T> body{typed, values.data(), part.first};
       detail::run_row<kMaxRank, AssignOwn<T>, void>(&body, part);
@@ -92,8 +101,8 @@ constexpr detail::Kernel kernel_with(void (*run_row)(const void*, const detail::
           .works_by_rows = by_rows};
 }
 
-constexpr detail::Kernel kOverElements = kernel_with(run_elements, true);
-constexpr detail::Kernel kOverStrips =
+constexpr detail::Kernel kByRows = kernel_with(run_elements, true);
+constexpr detail::Kernel kByTiles =
     kernel_with(detail::run_row<kMaxRank, Assignment, void>, false);
 
 // Along each axis, how many neighbouring elements read the same blocks, or 0 if that is not known.
@@ -117,20 +126,20 @@ Shape grain_of(const Expression& root) {
   return grains.at(root);
 }
 
-// Strips that read the same blocks share a block of the domain, so they run together on one node.
-Domain<kMaxRank> strips_of(const Expression& expression, Index& width) {
-  Point4 extents = widened(expression->extents, 1);
-  Point4 block = widened(grain_of(expression), 1);
-  const Index row = block.back() < kMostLanes / 4 ? kMostLanes : block.back();
-  block.back() = (row + kMostLanes - 1) / kMostLanes;
-  width = (row + block.back() - 1) / block.back();
-  extents.back() = (extents.back() + width - 1) / width;
-  Index room = Index{1} << 17;
-  for (int a = kMaxRank - 1; a >= 0; --a) {
-    block[a] = std::min({block[a] == 0 ? kMostUnalignedExtent : block[a], extents[a], room});
-    room /= block[a];
-  }
-  return Domain<kMaxRank>(extents).distributed(Distribution::block, block);
+// The longest equal parts of `whole` that are at most `most` long.
+Index part_of(Index whole, Index most) {
+  const Index parts = (whole + most - 1) / most;
+  return (whole + parts - 1) / parts;
+}
+
+// A tile's height and width. It lies across as few blocks as it can.
+std::pair<Index, Index> tile_for(const Expression& expression) {
+  const Shape grain = grain_of(expression);
+  const Index width = std::min(grain[3] < kMostLanes / 4 ? kMostLanes : part_of(grain[3], kMostLanes),
+                               expression->extents[3]);
+  const Index size = std::min<Index>(count_of(expression->extents) / kEnoughTiles, kMostInTile);
+  const Index most = std::max<Index>(size / width, 1);
+  return {grain[2] == 0 ? most : part_of(grain[2], most), width};
 }
 
 }  // namespace
@@ -145,18 +154,17 @@ std::optional<Array> model_for(const Expression& expression, const Shape& extent
 }
 
 void run_loop(const Expression& expression, double cost, const Array& target) {
-  Domain<kMaxRank> domain = target.as<double>().domain();
+  const Domain<kMaxRank> domain = target.as<double>().domain();
   if (domain.size() == 0) return;
   const Point4 extents = domain.extents();
   const Expression wide = reshaped(expression, {extents.begin(), extents.end()});
-  const bool has_strips = cost > kMostCostOfElement && !model_for(expression, target.extents());
-  Index width = 0;
-  if (has_strips) domain = strips_of(wide, width);
+  const bool has_tiles = cost > kMostCostOfElement && !model_for(expression, target.extents());
+  const auto [height, width] = tile_for(wide);
   detail::AnyDomain erased = domain.erased();
   erased.rank = target.rank();
-  std::vector<std::byte> packed = detail::packed(target, extents.back(), width);
+  std::vector<std::byte> packed = detail::packed(target, height, width);
   std::ranges::copy(pack_expression(wide), std::back_inserter(packed));
-  detail::run_loop("computation", {__FILE__, __LINE__}, has_strips ? kOverStrips : kOverElements,
+  detail::run_loop("computation", {__FILE__, __LINE__}, has_tiles ? kByTiles : kByRows,
                    erased, std::move(packed));
 }
 
