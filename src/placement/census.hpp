@@ -42,14 +42,15 @@ struct WorkerLoad {
   std::int64_t iterations_left = 0;  // That have not started.
   float iteration_ns = 0;
   float iteration_cpu_ns = 0;
-  std::int64_t records = 0;  // That wait here.
+  float iteration_bytes = 0;  // Of its own blocks, if iterations read so much that few share one.
+  std::int64_t records = 0;   // That wait here.
   float record_ns = 0;
   float part_bytes = 0;  // What a call reads.
   float ns_per_byte = 0;
   Demands longest_queues;
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
-              iterations_left, iteration_ns, iteration_cpu_ns, records, record_ns, part_bytes,
-              ns_per_byte, longest_queues)
+              iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
+              part_bytes, ns_per_byte, longest_queues)
 };
 
 struct Census {

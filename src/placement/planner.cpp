@@ -13,6 +13,7 @@ constexpr double kCallRecordNs = 2000;
 constexpr double kRecordBytes = 12;
 
 constexpr double kLeastLentIterationNs = 150;  // A lighter one costs as much to move as to run.
+constexpr double kLeastLentNsPerByte = 4;      // To read, decode and send the blocks that it needs.
 constexpr double kLoanPenalty = 1.2;           // A borrower must fetch what the lender had.
 // A loan is a list of pieces, which must stay small however long the loop. So it leaves the
 // borrower at most this many iterations, which last until the next census.
@@ -240,9 +241,10 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
   std::vector<Work> work;
   for (const WorkerLoad& load : loads) {
     const bool is_timed = load.iterations_left > 0 && load.iteration_cpu_ns > 0;
-    if (loop_.policy.kind == Policy::Kind::kRandom
-            ? load.iterations_left > 0
-            : is_timed && load.iteration_cpu_ns >= kLeastLentIterationNs)
+    const double least_ns =
+        kLeastLentIterationNs + load.iteration_bytes * (kLeastLentNsPerByte + load.ns_per_byte);
+    if (loop_.policy.kind == Policy::Kind::kRandom ? load.iterations_left > 0
+                                                   : is_timed && load.iteration_cpu_ns >= least_ns)
       work.push_back({.node = nodes.size(),
                       .units = static_cast<double>(load.iterations_left),
                       .weight = load.iteration_cpu_ns,

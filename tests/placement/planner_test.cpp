@@ -208,6 +208,18 @@ TEST_F(Planning, OnlyIterationsThatAreWorthItAreLent) {
   EXPECT_EQ(lent(90'000, 10'000, 100e6), 0);
 }
 
+TEST_F(Planning, IterationsThatDoLittleWithMuchDataAreNotLent) {
+  const auto loans = [&](float bytes) {
+    start(2);
+    census.workers[0].iterations_left = 90'000;
+    census.workers[0].iteration_ns = census.workers[0].iteration_cpu_ns = 10'000;
+    census.workers[0].iteration_bytes = bytes;
+    return plan().loans.size();
+  };
+  EXPECT_EQ(loans(100), 1);
+  EXPECT_EQ(loans(8000), 0);
+}
+
 TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
   std::vector<std::uint32_t> scattered;
   for (std::uint32_t k = 0; k < kProbedIterations; ++k) scattered.push_back(k * 7 % 64);

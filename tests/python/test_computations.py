@@ -123,6 +123,33 @@ def test_an_operation(fields: tuple[Any, Any], name: str) -> None:
     check(OPERATIONS[name](field), expected)
 
 
+TILED: dict[str, Operation] = {
+    "moments": lambda a: a.mean("t") + a.std("t") * a.count("t"),
+    "extremes": lambda a: a.max("t") + a.fillna(0).argmin("t") + (a / 280).prod("t"),
+    "quantile": lambda a: a.fillna(0).quantile(0.3, "t"),
+    "shifted": lambda a: (a - a.shift(y=1) + a.roll(x=7) + a.shift(t=1)).sum("t"),
+    "listed": lambda a: a[:, np.arange(330) ** 2 % 330].sum("t") + a[..., ::-1].sum("t").values,
+    "listed columns": lambda a: a[..., np.arange(410) ** 2 % 410].mean("t"),
+    "weighted": lambda a: (a * np.cos(np.arange(330.0))[:, None]).transpose().mean("t"),
+    "joined": lambda a: xr.concat([a.sum("t")[:101], a.max("t")[7:]], "y").roll(x=3),
+    "nested": lambda a: a.coarsen(t=8).mean().max("t"),
+}
+
+
+@pytest.fixture(scope="module")
+def wide() -> tuple[xr.DataArray, xr.DataArray]:
+    """Its map is large enough for a reduction's tiles to have several rows."""
+    values = np.random.default_rng(5).normal(280, 9, (72, 330, 410)).astype("f4")
+    values[values > 300] = np.nan
+    dims = ["t", "y", "x"]
+    return on_cluster(values, dims=dims), xr.DataArray(values.astype("f8"), dims=dims)
+
+
+@pytest.mark.parametrize("name", TILED)
+def test_a_reduction_by_tiles(wide: tuple[Any, Any], name: str) -> None:
+    check(TILED[name](wide[0]), TILED[name](wide[1]))
+
+
 def test_indexing_is_numpys() -> None:
     model = np.arange(360).reshape(3, 4, 5, 6)
     array = on_cluster(model).data
@@ -195,6 +222,7 @@ def test_nothing_large_is_read_unasked() -> None:
     result = (vast + 1).rolling(t=2).mean()
     assert "on the cluster" in repr(result) + result._repr_html_()
     assert float(result[6, -1, 7]) == 2.5
+    assert vast[np.arange(10**4) % 12].shape == vast.shape
     with pytest.raises(ValueError, match="tarn.load"):
         result.values
     with pytest.raises(TypeError, match="cumsum does not run on the cluster"):

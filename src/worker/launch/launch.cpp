@@ -14,6 +14,18 @@ constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one lau
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 constexpr Index kMostBlocksAhead = 4;
 
+// The block before this one along the slowest axis, this one, and some after it.
+std::vector<BlockNumber> column_around(const layout::Layout& layout, BlockNumber block,
+                                       Index after) {
+  const catalog::LayoutSpec& spec = layout.spec();
+  const int axis = kMaxRank - spec.rank;
+  layout::Region column{layout.indices_of(block).first, {1, 1, 1, 1}};
+  const Index end = std::min(column.first[axis] + after * spec.block[axis] + 1, spec.extents[axis]);
+  column.first[axis] = std::max<Index>(column.first[axis] - 1, 0);
+  column.extents[axis] = end - column.first[axis];
+  return layout.blocks_in(column);
+}
+
 }  // namespace
 
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
@@ -157,6 +169,7 @@ Buffer Launch::hold_at_once(const BlockKey& key) {
 void Launch::take(const BlockKey& key, Buffer contents) {
   PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
   hand.heed(pager_, PinnedBlocks::seat() == 0 ? 0 : working_bytes() / 2);
+  if (kernel_->has_long_iterations && is_home_of(key)) bytes_scanned_ += contents.size();
   hand.take(key, std::move(contents));
 }
 
@@ -206,7 +219,10 @@ void Launch::read_ahead_of(const BlockKey& key) {
   const auto depth =
       std::min<Index>(kMostBlocksAhead + threads_,
                       static_cast<Index>(all_working_bytes() / 4 / open.shape.bytes()));
-  const std::vector<BlockNumber> around = open.layout.blocks_around(key.second, 1, depth);
+  const std::vector<BlockNumber> around =
+      kernel_->has_long_iterations && !kernel_->works_by_rows
+          ? column_around(open.layout, key.second, std::min(depth, kMostBlocksAhead))
+          : open.layout.blocks_around(key.second, 1, depth);
   std::unique_lock lock(mutex_);
   loaded_.insert(key);
   if (around.front() == key.second || !loaded_.contains({key.first, around.front()})) return;

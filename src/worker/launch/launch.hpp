@@ -48,6 +48,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
   ReadLog& read_log() { return read_log_; }
+  // Of its own blocks, that long iterations have gone through.
+  std::uint64_t bytes_scanned() const { return bytes_scanned_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
   bool is_serial() const { return message_.serial; }
@@ -204,6 +206,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;
   Copies kept_;
   std::atomic<std::size_t> copy_count_ = 0;
+  std::atomic<std::uint64_t> bytes_scanned_ = 0;
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<std::uint64_t> epoch_ = 0;
   std::atomic<bool> over_ = false;

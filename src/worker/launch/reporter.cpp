@@ -59,6 +59,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .iterations_left = launch_.pieces() != nullptr ? launch_.pieces()->left() : 0,
       .iteration_ns = iteration_ns_,
       .iteration_cpu_ns = iteration_cpu_ns_,
+      .iteration_bytes = iteration_bytes_,
       .records = static_cast<std::int64_t>(queues.iterations()),
       .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
@@ -75,11 +76,13 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
 // Iterations may differ widely, so only the latest count.
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
-  const Mark now{launch_.pieces()->started(), launch_.age_ns(), os::process_cpu_ns()};
+  const Mark now{launch_.pieces()->started(), launch_.age_ns(), os::process_cpu_ns(),
+                 static_cast<double>(launch_.bytes_scanned())};
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
     iteration_cpu_ns_ = static_cast<float>((now.cpu_ns - iterations_.cpu_ns) / count);
+    iteration_bytes_ = static_cast<float>((now.bytes - iterations_.bytes) / count);
     iterations_ = now;
   } else if (launch_.pieces()->left() == 0) {
     iterations_ = now;

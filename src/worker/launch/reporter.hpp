@@ -30,6 +30,7 @@ class Reporter {
     Index count = 0;
     double ns = 0;
     double cpu_ns = 0;
+    double bytes = 0;
   };
 
   void answer();
@@ -46,6 +47,7 @@ class Reporter {
   Mark records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;
+  float iteration_bytes_ = 0;
 };
 
 }  // namespace tarn::worker

@@ -1,5 +1,5 @@
-// There are two loops. Both are over the result's elements, so they run beside an input that has the
-// same map.
+// There are two loops. Both are over the result's elements, so they run beside an input that has
+// the same map.
 //   - By rows: a row's first iteration computes its values, and each iteration assigns its own,
 //     which is much the quickest way to write. But a thread is idle while it waits for another
 //     node's block.
@@ -102,8 +102,7 @@ constexpr detail::Kernel kernel_with(void (*run_row)(const void*, const detail::
 }
 
 constexpr detail::Kernel kByRows = kernel_with(run_elements, true);
-constexpr detail::Kernel kByTiles =
-    kernel_with(detail::run_row<kMaxRank, Assignment, void>, false);
+constexpr detail::Kernel kByTiles = kernel_with(detail::run_row<kMaxRank, Assignment, void>, false);
 
 // Along each axis, how many neighbouring elements read the same blocks, or 0 if that is not known.
 Shape grain_of(const Expression& root) {
@@ -135,8 +134,9 @@ Index part_of(Index whole, Index most) {
 // A tile's height and width. It lies across as few blocks as it can.
 std::pair<Index, Index> tile_for(const Expression& expression) {
   const Shape grain = grain_of(expression);
-  const Index width = std::min(grain[3] < kMostLanes / 4 ? kMostLanes : part_of(grain[3], kMostLanes),
-                               expression->extents[3]);
+  const Index width =
+      std::min(grain[3] < kMostLanes / 4 ? kMostLanes : part_of(grain[3], kMostLanes),
+               expression->extents[3]);
   const Index size = std::min<Index>(count_of(expression->extents) / kEnoughTiles, kMostInTile);
   const Index most = std::max<Index>(size / width, 1);
   return {grain[2] == 0 ? most : part_of(grain[2], most), width};
@@ -164,8 +164,8 @@ void run_loop(const Expression& expression, double cost, const Array& target) {
   erased.rank = target.rank();
   std::vector<std::byte> packed = detail::packed(target, height, width);
   std::ranges::copy(pack_expression(wide), std::back_inserter(packed));
-  detail::run_loop("computation", {__FILE__, __LINE__}, has_tiles ? kByTiles : kByRows,
-                   erased, std::move(packed));
+  detail::run_loop("computation", {__FILE__, __LINE__}, has_tiles ? kByTiles : kByRows, erased,
+                   std::move(packed));
 }
 
 }  // namespace tarn::dynamic
