@@ -112,8 +112,7 @@ from that. With AVX-512, on another machine, one thread takes 48 ms.
 How then does MPI make four cycles in 0.46 to 0.66 s? Not by its kernel: one rank by itself takes 73 to 77 ms for such a
 share, scaled from four fifths of it, against our 81. But its ranks poll, and ours sleep. In three runs, the 16 threads'
 median was 115, 101 and 111 ms if they slept at the barrier between rounds, and 89, 86 and 86 if they spun there. The slowest still took 172
-or so. We think that the host wakes an idle virtual processor beside a busy one. Keeping a node's own core awake while a program
-runs would then help every phase. It has not been tried.
+or so. We think that the host wakes an idle virtual processor beside a busy one. So workers now [keep their cores awake](idle-polling.md).
 
 | option | verdict |
 |---|---|

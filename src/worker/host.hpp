@@ -7,6 +7,7 @@
 #include "net/transport.hpp"
 #include "placement/links.hpp"
 #include "store/client/client.hpp"
+#include "worker/idle_poll.hpp"
 #include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {
@@ -18,6 +19,7 @@ struct Host {
   net::Transport& transport;  // Only for the loop's thread, as is the store.
   store::Client& store;
   workspace::BlockCache& cache;
+  IdlePoll idle_poll{threads};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
 

@@ -107,10 +107,25 @@ Path install_prefix() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }
 
-std::uint32_t available_cores() {
+std::vector<int> allowed_cores() {
   cpu_set_t allowed;
   const bool known = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0;
-  std::uint64_t cores = known ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN);
+  const long count = known ? CPU_SETSIZE : ::sysconf(_SC_NPROCESSORS_ONLN);
+  std::vector<int> cores;
+  for (int core = 0; core < count; ++core)
+    if (!known || CPU_ISSET(core, &allowed)) cores.push_back(core);
+  return cores;
+}
+
+void keep_to_cores(std::span<const int> cores) {
+  cpu_set_t allowed;
+  CPU_ZERO(&allowed);
+  for (const int core : cores) CPU_SET(core, &allowed);
+  ::sched_setaffinity(0, sizeof allowed, &allowed);  // If this fails, only time is lost.
+}
+
+std::uint32_t available_cores() {
+  std::uint64_t cores = allowed_cores().size();
   for (const Path& group : own_control_groups()) {
     std::uint64_t quota = 0;
     std::uint64_t period = 0;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,11 @@ std::string describe_end(int wait_status);
 
 // The folder that has this program's bin/, lib/ and include/.
 Path install_prefix();
+
+// The cores on which the calling thread may run. It can give some up, for itself and for the
+// threads and processes that it starts.
+std::vector<int> allowed_cores();
+void keep_to_cores(std::span<const int> cores);
 
 // The cores and the bytes of memory that this process may use.
 std::uint32_t available_cores();

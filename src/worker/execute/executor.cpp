@@ -6,7 +6,7 @@
 
 namespace tarn::worker {
 
-Executor::Executor() {
+Executor::Executor(IdlePoll& idle_poll) : idle_poll_(idle_poll) {
   std::thread([this] { work(); }).detach();
 }
 
@@ -44,6 +44,7 @@ void Executor::work() {
   fibers_ = &fibers;
   bool busy = false;
   while (true) {
+    if (!busy && !launches_.empty()) idle_poll_.begin();
     if (!busy || has_tasks_) run_tasks(!busy);
     std::erase_if(launches_, [](const auto& part) {
       if (!part->launch().is_over()) return false;

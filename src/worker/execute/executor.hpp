@@ -23,7 +23,7 @@ class ThreadScheduler;
 // It lasts as long as the process.
 class Executor {
  public:
-  Executor();
+  explicit Executor(IdlePoll& idle_poll);
 
   // Any thread may call these. `task` is given this thread's part of the launch, unless that is
   // over.
@@ -46,6 +46,7 @@ class Executor {
   [[noreturn]] void work();
   void run_tasks(bool wait);
 
+  IdlePoll& idle_poll_;
   std::mutex mutex_;
   std::condition_variable posted_;
   std::vector<Task> tasks_;

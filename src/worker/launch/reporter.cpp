@@ -10,6 +10,9 @@ constexpr double kShortestTimedNs = 1e6;
 
 }  // namespace
 
+Reporter::Reporter(Launch& launch)
+    : launch_(launch), iterations_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
+
 void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   Scheduler& loop = launch_.host().loop;
   askers_.push_back(std::move(done));
@@ -76,7 +79,8 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
 // Iterations may differ widely, so only the latest count.
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
-  const Mark now{launch_.pieces()->started(), launch_.age_ns(), os::process_cpu_ns(),
+  const Mark now{launch_.pieces()->started(), launch_.age_ns(),
+                 launch_.host().idle_poll.working_cpu_ns(),
                  static_cast<double>(launch_.bytes_scanned())};
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {

@@ -3,7 +3,6 @@
 
 #include <vector>
 
-#include "base/os/cpu_time.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::worker {
@@ -13,7 +12,7 @@ class Launch;
 // It lives on the loop's thread.
 class Reporter {
  public:
-  explicit Reporter(Launch& launch) : launch_(launch) {}
+  explicit Reporter(Launch& launch);
 
   // The answer comes once this worker is idle or has a forecast, or when the budget has passed.
   void ask(std::optional<Duration> budget, Done<Outcome> done);
@@ -43,7 +42,7 @@ class Reporter {
   Time asked_at_;
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
-  Mark iterations_{.cpu_ns = os::process_cpu_ns()};
+  Mark iterations_;
   Mark records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;
