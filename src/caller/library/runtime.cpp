@@ -1,11 +1,11 @@
 #include "caller/library/runtime.hpp"
 
 #include <dlfcn.h>
-#include <openssl/crypto.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
 #include <cstdlib>
+#include <future>
 
 #include "base/os/process.hpp"
 #include "base/version/version.hpp"
@@ -24,6 +24,25 @@ namespace {
 bool has_own_executable = false;
 bool is_forked = false;  // From a connected process, whose threads it lacks.
 std::atomic<bool> lost_a_save = false;
+
+// Halts the event loop as the process ends: after the program's own destructors, which may still
+// use Tarn, and before those of the libraries that were loaded earlier. In Python, those include
+// OpenSSL's, without which a loop that dials a node would crash.
+struct HaltAtExit {
+  std::atomic<Scheduler*> loop = nullptr;
+
+  ~HaltAtExit() {
+    if (loop == nullptr || is_forked) return;
+    const auto halted = std::make_shared<std::promise<void>>();
+    const std::future<void> has_halted = halted->get_future();
+    loop.load()->post([halted] {
+      halted->set_value();
+      while (true) ::pause();
+    });
+    // It can't halt if this thread was running it when a signal's handler called exit().
+    has_halted.wait_for(std::chrono::seconds(1));
+  }
+} halt_at_exit;
 
 std::string_view variable(const char* name) {
   const char* value = std::getenv(name);
@@ -67,14 +86,13 @@ loops::Program* connect() {
     throw Error(
         "Tarn can't be used before main, because workers run a program's static initialisers too");
   if (Status spare = os::check_spare_descriptors(); !spare.ok()) raise(kWhat, spare);
-  // The loop's thread may be opening a connection while the process exits.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
   std::filesystem::path file = variable("TARN_CLUSTER");
   if (file.empty()) file = checked(kWhat, start_own_cluster());
   auto* connected =
       new loops::Program(checked(kWhat, loops::Connection::open(file)), policy, has_own_executable);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
+  halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
     if (is_forked || LocalLoop::current != nullptr) return;
