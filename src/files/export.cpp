@@ -1,12 +1,8 @@
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <cstdio>
-#include <cstring>
 #include <deque>
 #include <future>
 
 #include "files/contents.hpp"
+#include "files/drafts.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
 #include "files/tiles.hpp"
@@ -18,63 +14,8 @@ namespace tarn {
 namespace {
 
 namespace fs = std::filesystem;
+using files::Draft;
 using labels::fail;
-
-// A file or folder beside its destination, which is removed unless it is moved there.
-class Draft {
- public:
-  explicit Draft(const fs::path& destination) : destination_(destination), path_(destination) {
-    path_ += ".partial-" + dynamic::unique_token();
-  }
-  Draft(const Draft&) = delete;
-  Draft& operator=(const Draft&) = delete;
-  ~Draft() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
-
-  const fs::path& path() const { return path_; }
-
-  void publish(bool overwrite) const {
-    if (fs::is_directory(path_))
-      for (const auto& entry : fs::recursive_directory_iterator(path_)) sync(entry);
-    sync(path_);
-    check_destination(destination_, overwrite);
-    const Draft old(destination_);  // One folder can't be renamed over another.
-    const bool replaces_folder = fs::is_directory(destination_);
-    if (replaces_folder) fs::rename(destination_, old.path_);
-    try {
-      fs::rename(path_, destination_);
-    } catch (const fs::filesystem_error&) {
-      if (replaces_folder) fs::rename(old.path_, destination_);
-      throw;
-    }
-    // The new name must last before the old contents go. A folder need not be readable.
-    if (::access(destination_.parent_path().c_str(), R_OK) == 0) sync(destination_.parent_path());
-  }
-
-  static void check_destination(const fs::path& path, bool overwrite) {
-    if (!fs::is_directory(path.parent_path()))
-      fail("there is no folder {}", path.parent_path().string());
-    if (!fs::exists(path)) return;
-    if (!overwrite) fail("it already exists. Choose another name, or ask to overwrite it");
-    if (fs::is_directory(path) != (path.extension() == ".zarr") ||
-        (fs::is_directory(path) && !fs::exists(path / ".zgroup") &&
-         !fs::exists(path / "zarr.json")))
-      fail("what is there already is not of that format, so it is not overwritten");
-  }
-
- private:
-  static void sync(const fs::path& path) {
-    const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    const int error = file < 0 || ::fsync(file) != 0 ? errno : 0;
-    if (file >= 0) ::close(file);
-    if (error != 0) fail("cannot sync {}: {}", path.string(), std::strerror(error));
-  }
-
-  fs::path destination_;
-  fs::path path_;
-};
 
 // This thread reads tiles, in one step so that they are of one snapshot. Others write them.
 void copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& contents,

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import tarn
-from conftest import BUILD, new_name, run
+from conftest import BUILD, TARN, new_name, run
 
 SOURCES = Path(__file__).parents[2]
 
@@ -43,6 +43,17 @@ def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
     assert array.sum() == 1e6
 
 
+def test_sigterm_ends_a_stalled_export(cluster: Path, tmp_path: Path) -> None:
+    array = tarn.create(new_name(), (10**4, 1000, 1000), "f4")  # Far too large to finish.
+    with subprocess.Popen([TARN, "export", array.name, tmp_path / "out.zarr"]) as export:
+        while not any(tmp_path.iterdir()):
+            assert export.poll() is None
+        with paused(cluster):
+            export.terminate()
+            assert export.wait(25) != 0  # It would give up by itself after 30 s.
+    assert not any(tmp_path.iterdir())
+
+
 def test_a_forked_child_is_refused() -> None:
     array = tarn.create(new_name(), 1)
     if (child := os.fork()) == 0:
@@ -53,6 +64,27 @@ def test_a_forked_child_is_refused() -> None:
         finally:
             os._exit(2)
     assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 7
+
+
+def test_exit_while_a_call_is_dialling(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """OpenSSL, which Python loaded first, ends before the process does."""
+    script = f"""
+import ctypes, subprocess, threading
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.sleep, 1, None)  # The last to run.
+import ssl, tarn
+array = tarn.create("a", 1)
+subprocess.run(["{TARN}", "down", "--dir", "nodes"], check=True)
+threading.Thread(target=lambda: array[0], daemon=True).start()
+threading.Event().wait(0.1)
+"""
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("TARN_CLUSTER", "nodes/cluster.toml")
+    try:
+        subprocess.run([TARN, "up", "--dir", "nodes", "--nodes", "3"], check=True)
+        subprocess.run([sys.executable, "-c", script], check=True)
+    finally:
+        subprocess.run([TARN, "down", "--dir", "nodes"])
 
 
 def test_the_wheel(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -7,7 +7,9 @@
 
 #include <atomic>
 #include <csignal>
+#include <thread>
 
+#include "files/drafts.hpp"
 #include "files/programs/commands.hpp"
 #include "tarn/error.hpp"
 #include "tarn/files.hpp"
@@ -15,7 +17,17 @@
 namespace tarn::files {
 namespace {
 
-std::atomic<bool> interrupted = false;
+constexpr auto kTimeToStop = std::chrono::seconds(3);
+
+std::atomic<int> interrupted = 0;  // By this signal.
+
+// A copy that is waiting for the cluster can't notice that it has been interrupted.
+void end_if_stalled() {
+  while (interrupted == 0) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  std::this_thread::sleep_for(kTimeToStop);
+  Draft::remove_all();
+  std::raise(interrupted);
+}
 
 // Shows progress on a terminal. After the first Ctrl-C the copy stops and cleans up, and the second
 // ends the program at once.
@@ -23,9 +35,10 @@ class Meter {
  public:
   explicit Meter(std::string label) : label_(std::move(label)) {
     struct sigaction action {};
-    action.sa_handler = [](int) { interrupted = true; };
+    action.sa_handler = [](int number) { interrupted = number; };
     action.sa_flags = SA_RESETHAND | SA_RESTART;
     for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
+    std::thread(end_if_stalled).detach();
   }
   Meter(const Meter&) = delete;
   Meter& operator=(const Meter&) = delete;
@@ -35,7 +48,7 @@ class Meter {
 
   Progress progress() const {
     return [this](Index done, Index total) {
-      if (interrupted) throw Error("it was interrupted");
+      if (interrupted != 0) throw Error("it was interrupted");
       if (on_terminal_) fmt::print(stderr, "\r{}: {}%", label_, done * 100 / total);
     };
   }
