@@ -68,6 +68,7 @@ def test_nodes_restart_on_a_full_disk(tmp_path: Path) -> None:
         disk.run(TARN, "down", "--dir", disk.nodes)
         assert "No space" in disk.refusal("cp", "/dev/zero", disk.folder / "filler")
         disk.run(TARN, "up", "--dir", disk.nodes)
+        disk.run(TENANT, "rewrite", "a")  # Enough to outgrow the logs' files.
         assert '"mean": 2' in disk.run(TARN, "stats", "a", "--json")
         disk.run(TARN, "rm", "a")
         disk.run("rm", disk.folder / "filler")

@@ -1,1 +1,1 @@
-tarn_part(storage tarn_base)
+tarn_part(storage tarn_base tarn_os)

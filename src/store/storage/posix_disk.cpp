@@ -16,10 +16,14 @@
 #include <system_error>
 #include <utility>
 
+#include "base/os/file.hpp"
+#include "store/storage/reserve.hpp"
 #include "store/storage/right_of_way.hpp"
 
 namespace tarn::storage {
 namespace {
+
+using os::Descriptor;
 
 // Repeats a system call that a signal interrupts.
 template <class Call>
@@ -35,21 +39,6 @@ Status system_fault(std::string_view action, const std::string& path, int error 
   if (error == ENOENT) code = Code::kNotFound;
   return fault(code, "cannot {} {}: {}", action, path, std::generic_category().message(error));
 }
-
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  ~Descriptor() {
-    if (valid()) ::close(number_);
-  }
-
-  bool valid() const { return number_ >= 0; }
-  int get() const { return number_; }
-
- private:
-  int number_;
-};
 
 Descriptor open_folder(const std::string& path) {
   return Descriptor(
@@ -100,6 +89,9 @@ std::vector<iovec> vectors_for(std::span<const Bytes> pieces, std::size_t from, 
 
 // What a folder and its files share.
 struct Device {
+  explicit Device(int folder) : reserve(folder) {}
+
+  Reserve reserve;
   Health health;
   RightOfWay right_of_way;
 };
@@ -143,6 +135,7 @@ class PosixFile final : public File {
     const std::lock_guard lock(syncing_);
     Status status = device_->health.sync(path_, [&] { return ::fdatasync(file_.get()); });
     if (traffic_ == Traffic::kUrgent) device_->right_of_way.end_urgent();
+    if (traffic_ == Traffic::kUrgent) device_->reserve.refill();
     return status;
   }
 
@@ -181,6 +174,9 @@ class PosixFile final : public File {
         return count = ::pwritev(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
                                  static_cast<off_t>(offset + from));
       });
+      if (status.code == Code::kNoSpace && traffic_ != Traffic::kBulk &&
+          device_->reserve.release(to - from))
+        continue;
       if (!status.ok()) return status;
       if (count == 0) return system_fault("write", path_, ENOSPC);
       from += count;
@@ -218,7 +214,8 @@ class PosixDisk final : public Disk {
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
       std::string name = entry->path().filename();
-      if (name.starts_with(prefix) && name != kLockName) names.push_back(std::move(name));
+      if (name.starts_with(prefix) && name != kLockName && name != Reserve::kName)
+        names.push_back(std::move(name));
     }
     if (error) return system_fault("list", path_, error.value());
     std::ranges::sort(names);
@@ -229,7 +226,7 @@ class PosixDisk final : public Disk {
     const int flags = O_RDWR | O_CLOEXEC | (options.create ? O_CREAT : 0);
     Descriptor file(
         uninterrupted([&] { return ::openat(folder_.get(), name.c_str(), flags, 0600); }));
-    if (!file.valid()) return system_fault("open", path_of(name));
+    if (!file) return system_fault("open", path_of(name));
     // EINVAL means that the file system has no direct I/O, and the page cache will have to do.
     if (options.direct && ::fcntl(file.get(), F_SETFL, O_DIRECT) < 0 && errno != EINVAL)
       return system_fault("open", path_of(name));
@@ -272,7 +269,7 @@ class PosixDisk final : public Disk {
   Descriptor folder_;
   Descriptor lock_;
   std::string path_;
-  std::shared_ptr<Device> device_ = std::make_shared<Device>();
+  std::shared_ptr<Device> device_ = std::make_shared<Device>(folder_.get());
 };
 
 // Makes `folder` and its missing parents, durably.
@@ -284,7 +281,7 @@ Status make_folder(const std::filesystem::path& folder) {
   }
   if (::mkdir(folder.c_str(), 0700) < 0 && errno != EEXIST) return system_fault("create", folder);
   const Descriptor above = open_folder(parent);
-  if (!above.valid() || ::fsync(above.get()) < 0) return system_fault("sync", parent);
+  if (!above || ::fsync(above.get()) < 0) return system_fault("sync", parent);
   return {};
 }
 
@@ -293,12 +290,12 @@ Status make_folder(const std::filesystem::path& folder) {
 Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
   if (Status status = make_folder(folder); !status.ok()) return status;
   Descriptor opened = open_folder(folder);
-  if (!opened.valid()) return system_fault("open", folder);
+  if (!opened) return system_fault("open", folder);
   // NFS locks only files that are open for writing, so the folder itself will not do.
   Descriptor lock(uninterrupted([&] {
     return ::openat(opened.get(), PosixDisk::kLockName, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   }));
-  if (!lock.valid()) return system_fault("lock", folder);
+  if (!lock) return system_fault("lock", folder);
   if (uninterrupted([&] { return ::flock(lock.get(), LOCK_EX | LOCK_NB); }) < 0) {
     if (errno != EWOULDBLOCK) return system_fault("lock", folder);
     return fault(Code::kBusy,
@@ -310,7 +307,7 @@ Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
   // may whoever made the folder. Its parent need not be readable.
   const Descriptor parent = open_folder(folder + "/..");
   if (::fsync(opened.get()) < 0) return system_fault("sync", folder);
-  if (parent.valid()) ::fsync(parent.get());
+  if (parent) ::fsync(parent.get());
   return std::unique_ptr<Disk>(
       std::make_unique<PosixDisk>(std::move(opened), std::move(lock), folder));
 }

@@ -56,6 +56,10 @@ void poll(const Numbers& array) {
   }
 }
 
+void rewrite(const Numbers& array) {
+  for (int count = 0; count < 300; ++count) array(0) = 2;
+}
+
 void lock(const Numbers& array) {
   tarn::step(tarn::exclusive(array), [&] { std::printf("%ld\n", Index{array(0)}); });
 }
@@ -98,9 +102,9 @@ void act(const std::string& verb, const std::string& name) {
     return;
   }
   const std::map<std::string, std::function<void(const Numbers&)>> verbs{
-      {"fill", fill}, {"sum", sum},      {"sum-forever", sum_forever},
-      {"hang", hang}, {"hoard", hoard},  {"poll", poll},
-      {"lock", lock}, {"litter", litter}};
+      {"fill", fill}, {"sum", sum},       {"sum-forever", sum_forever},
+      {"hang", hang}, {"hoard", hoard},   {"poll", poll},
+      {"lock", lock}, {"litter", litter}, {"rewrite", rewrite}};
   const Numbers array = tarn::open<Index, 1>(name);
   verbs.at(verb)(array);
 }
