@@ -46,7 +46,21 @@ def unmasked(value: Any) -> NDArray[Any]:
     return np.asarray(given)
 
 
-class Array:
+class Shaped:
+    """What NumPy's arrays derive from their shape."""
+
+    shape: tuple[int, ...]
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+
+class Array(Shaped):
     """A handle on a named array, which `create` and `open` give.
 
     It is indexed as a NumPy array is, but a read returns a copy. Each read sees one snapshot, and
@@ -55,7 +69,6 @@ class Array:
 
     name: str
     dtype: np.dtype[Any]
-    shape: tuple[int, ...]
     block: tuple[int, ...]
     dims: tuple[str, ...]
     _handle: _native.Handle
@@ -72,14 +85,6 @@ class Array:
 
     def __setattr__(self, name: str, value: object) -> None:
         raise AttributeError(f"can't set {name!r}: an array is described when it is created")
-
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
-
-    @property
-    def size(self) -> int:
-        return math.prod(self.shape)
 
     @property
     def attrs(self) -> Mapping[str, Any]:

@@ -1,6 +1,5 @@
 """LazyArray, and the protocols through which NumPy and xarray reach it."""
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar
 
@@ -9,7 +8,7 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
-from tarn._array import Array, unmasked
+from tarn._array import Array, Shaped, unmasked
 from tarn._lazy import views
 from tarn._native import Expression
 
@@ -45,7 +44,7 @@ def _method(function: Any) -> Callable[..., Any]:
     return lambda *arguments, **options: function(*arguments, **options)
 
 
-class LazyArray(NDArrayOperatorsMixin):
+class LazyArray(Shaped, NDArrayOperatorsMixin):
     """Values that the cluster will compute from its arrays, each time that they are read or saved.
 
     It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
@@ -55,14 +54,6 @@ class LazyArray(NDArrayOperatorsMixin):
         self.expression = expression
         self.dtype: np.dtype[Any] = np.dtype(dtype)
         self.shape = tuple(expression.shape)
-
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
-
-    @property
-    def size(self) -> int:
-        return math.prod(self.shape)
 
     @property
     def nbytes(self) -> int:
