@@ -1,10 +1,13 @@
 // A client connects straight to each node that it calls, and to the workers that it calls often.
+#include "base/os/process.hpp"
 #include "net/peers.hpp"
 #include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
 
 namespace tarn::net {
 namespace {
+
+constexpr Duration kLongestWaitForDescriptor = std::chrono::seconds(2);
 
 class ClientEndpoint final : public EndpointAs<ClientTransport> {
  public:
@@ -15,6 +18,10 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
 
   void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
   void set_nodes(std::vector<config::Node> nodes) override { peers_.set_nodes(std::move(nodes)); }
+  bool is_time_to_give_up(Duration spent, Duration deadline) const override {
+    return spent >= deadline ||
+           (spent >= kLongestWaitForDescriptor && !os::check_spare_descriptors().ok());
+  }
 
  private:
   void route(CallNumber call, Envelope envelope) override {

@@ -82,6 +82,11 @@ class Transport {
   // Whether the node is so slow that any other should be used where there is a choice. This is only
   // a hint, which may differ between processes, and it stops no message.
   virtual bool avoids(NodeId /*node*/) const { return false; }
+
+  // Whether to stop repeating a call that has failed for so long. Any thread may ask.
+  virtual bool is_time_to_give_up(Duration spent, Duration deadline) const {
+    return spent >= deadline;
+  }
 };
 
 // A message type gives its kMethod, its kLane and, unless it is one-way, its Reply.

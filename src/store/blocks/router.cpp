@@ -109,7 +109,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const int pauses = std::max(0, ++call->failures - kAttemptsWithoutPause);
   const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
   call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
-  if (call->spent >= deadline_) return call->done(call->no_majority());
+  if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());
   scheduler.after(pause, [this, alive = std::weak_ptr(alive_), call] {
     if (!alive.expired()) attempt(call);
   });

@@ -31,6 +31,9 @@ class Link final : public net::Transport, public Scheduler {
     transport_.serve(method, lifetime_.guard(std::move(handler)));
   }
   bool avoids(NodeId node) const override { return transport_.avoids(node); }
+  bool is_time_to_give_up(Duration spent, Duration deadline) const override {
+    return transport_.is_time_to_give_up(spent, deadline);
+  }
 
   Time now() const override { return scheduler_.now(); }
   std::uint32_t unix_seconds() const override { return scheduler_.unix_seconds(); }

@@ -144,7 +144,8 @@ void Replicas::end_pass(const std::shared_ptr<Call>& call) {
   }
   const Duration pause = pause_after(call->passes);
   call->spent += pause;
-  if (call->spent >= cluster_.options().deadline) return give_up(call);
+  if (cluster_.transport().is_time_to_give_up(call->spent, cluster_.options().deadline))
+    return give_up(call);
   cluster_.scheduler().after(pause, [this, call] { start_pass(call); });
 }
 
