@@ -27,7 +27,8 @@ TEST_F(TwoUsers, AnArrayIsPrivateUntilItIsShared) {
 
 TEST_F(TwoUsers, OnlyAWriterMayLock) {
   ASSERT_THAT(run(tenant(ann, "publish", "a")), succeeds());
-  EXPECT_THAT(run(tenant(bob, "lock", "a")), fails_saying("bob may only read \"a\""));
+  EXPECT_THAT(run(tenant(bob, "lock", "a")),
+              fails_saying("tarn::exclusive needs the right to write each array, and bob may not"));
   EXPECT_EQ(run(tenant(ann, "lock", "a")).out, "2\n");
   ASSERT_THAT(tarn_as(ann, {"share", "a", "bob", "--write"}), succeeds());
   EXPECT_EQ(run(tenant(bob, "lock", "a")).out, "2\n");

@@ -74,6 +74,18 @@ TEST_F(Rights, GivingAndTakingAwayActAtOnce) {
   EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
 }
 
+TEST_F(Rights, AReaderCanLockOnlyBriefly) {
+  EXPECT_EQ(run(bob, &Client::lock_briefly, scope()).code(), Code::kDenied);
+  share(Right::read);
+  EXPECT_EQ(run(bob, &Client::lock, scope()).code(), Code::kDenied);
+  const Result<Locks> brief = run(bob, &Client::lock_briefly, scope());
+  ASSERT_THAT(brief, IsOk());
+  const Duration locked = world.now();
+  EXPECT_THAT(add(ann, array, kGroup, 1), Gives(7));  // Although Bob goes on renewing his lock.
+  EXPECT_GT(world.now() - locked, std::chrono::seconds(4));
+  EXPECT_LT(world.now() - locked, std::chrono::seconds(7));
+}
+
 TEST_F(Rights, AUserCantSpeakForAnothersCall) {
   const Commit commit = patching(ann.client.begin(kGroup), array, {kGroup}, 8);
   const CallId call = commit.transaction.id;

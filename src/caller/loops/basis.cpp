@@ -43,13 +43,19 @@ bool forget_removed(Program& program, const store::Scope& scope, Basis basis) {
   return found;
 }
 
-Result<Basis> try_basis(Program& program, const store::Scope& scope,
-                        const std::set<ArrayId>& locked, Basis basis, bool lasting) {
+Result<Basis> try_basis(Program& program, const store::Scope& scope, const Locked& locked,
+                        Basis basis, bool lasting) {
   store::Scope to_lock = scope;
-  std::erase_if(to_lock, [&](const auto& entry) { return !locked.contains(entry.first); });
+  std::erase_if(to_lock, [&](const auto& entry) { return !locked.arrays.contains(entry.first); });
   if (!basis.locks && !to_lock.empty()) {
     auto locks = program.connection->ask<store::Locks>(
         [&](store::Client& store, auto done) { store.lock(to_lock, std::move(done)); });
+    if (locks.code() == Code::kDenied && !locked.may_be_brief)
+      return fault(Code::kDenied, "tarn::exclusive needs the right to write each array, and {}",
+                   locks.status().message);
+    if (locks.code() == Code::kDenied)
+      locks = program.connection->ask<store::Locks>(
+          [&](store::Client& store, auto done) { store.lock_briefly(to_lock, std::move(done)); });
     if (!locks.ok()) return locks.status();
     basis.locks = std::move(*locks);
   }
@@ -66,7 +72,7 @@ std::vector<NodeId> leaders_in(const store::Client& store) {
   return nodes;
 }
 
-Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
+Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
                          std::optional<store::Locks> locks, bool lasting) {
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};

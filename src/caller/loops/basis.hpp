@@ -32,9 +32,15 @@ struct Basis {
 // Of all the groups, by number.
 std::vector<NodeId> leaders_in(const store::Client& store);
 
+// Arrays whose writers are to be kept out.
+struct Locked {
+  std::set<ArrayId> arrays;
+  bool may_be_brief = false;  // If the user may only read one of them.
+};
+
 // Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
 // gone. A `lasting` snapshot outlasts the program's being suspended or cut off from the start.
-Result<Basis> take_basis(Program& program, const Reach& reach, const std::set<ArrayId>& locked,
+Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
                          std::optional<store::Locks> locks, bool lasting);
 
 }  // namespace tarn::loops

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "caller/loops/lock_rights.hpp"
-
 namespace tarn::loops {
 namespace {
 
@@ -17,6 +15,7 @@ constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbac
 constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
 constexpr std::size_t kMostBadDisks = 3;
+constexpr int kMostBriefLosses = 3;
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
 // Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
 constexpr Duration kLongestUnlockedStruggle = 30s;
@@ -47,6 +46,14 @@ Status lost_locks() {
                "it lost its locks, because the cluster heard nothing from this program for several "
                "seconds, and another program then changed data that it had read. Nothing was "
                "written. Run the step again once this program is no longer paused or cut off");
+}
+
+Status outlasted_brief_locks() {
+  return fault(
+      Code::kDenied,
+      "other programs keep changing an array that it reads. A user who may only read an "
+      "array can hold up its writers for 5 seconds at most, and this takes longer. Nothing "
+      "was written. Run it when they pause, or in shorter parts");
 }
 
 Status lost_snapshot() {
@@ -347,6 +354,8 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
         doom_from(step, lost_locks());
         return step.fate;
       }
+      if (basis_->locks && basis_->locks->is_brief() && ++brief_losses_ == kMostBriefLosses)
+        return outlasted_brief_locks();
       guarded_.clear();
       locks_are_stale_ = true;
       locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
@@ -393,7 +402,9 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
   }
   if (!setbacks.first) setbacks.first = now;
   if (++setbacks.faults > kFewestTries) std::this_thread::sleep_for(100ms);
-  if (setbacks.faults <= kFewestTries || now < *setbacks.first + kLongestStruggle) return {};
+  if (setbacks.faults <= kFewestTries ||
+      !program_.connection->transport().is_time_to_give_up(now - *setbacks.first, kLongestStruggle))
+    return {};
   return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults, status.message);
 }
 
@@ -426,12 +437,9 @@ Outcome Chain::rebuild() {
 }
 
 Status Chain::renew_basis() {
-  if (exclusive_ && !basis_) {
-    if (Status allowed = check_may_lock(program_, listed_); !allowed.ok()) return allowed;
-  }
   if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
-  Result<Basis> fresh =
-      take_basis(program_, reach_, locked_, basis_ ? basis_->locks : std::nullopt, !reruns_);
+  Result<Basis> fresh = take_basis(program_, reach_, {locked_, guarded_.empty()},
+                                   basis_ ? basis_->locks : std::nullopt, !reruns_);
   if (!fresh.ok()) return fresh.status();
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok() || step->effects.read.empty()) continue;

@@ -102,6 +102,7 @@ class Chain {
   bool basis_is_lost_ = false;  // Nodes no longer have all of its snapshot.
   bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.
   bool locks_are_stale_ = false;
+  int brief_losses_ = 0;  // Conflicts under a reader's locks, which may have run out.
   std::shared_ptr<WorkerGroup> worker_group_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
   std::vector<std::shared_ptr<WorkerGroup>>

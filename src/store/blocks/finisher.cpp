@@ -14,6 +14,7 @@ void grow_older(std::map<CallId, Ticks>& ages, const std::map<CallId, Value>& pr
 
 void Finisher::tick() {
   if (!replica_->leading()) {
+    locked_for_.clear();
     prepared_for_.clear();
     unresolved_for_.clear();
     return;
@@ -30,9 +31,17 @@ bool Finisher::has_lapsed(const CallId& id) const {
 
 void Finisher::release_lapsed_locks() {
   std::vector<CallId> ids = replica_->waiters().waiting_locks();
-  for (const auto& [array, id] : replica_->state().locks().holders()) ids.push_back(id);
+  std::map<CallId, ArrayId> brief;
+  for (const auto& [array, id] : replica_->state().locks().holders()) {
+    ids.push_back(id);
+    if (id.group == kBriefLock) brief.emplace(id, array);
+  }
+  grow_older(locked_for_, brief);
   for (const CallId& id : ids) {
-    if (has_lapsed(id) && under_way_.insert(id).second) conclude(id, Unlock{replica_->group(), id});
+    const bool is_over =
+        brief.contains(id) && locked_for_[id] > replica_->node().options.hold_limit;
+    if ((has_lapsed(id) || is_over) && under_way_.insert(id).second)
+      conclude(id, Unlock{replica_->group(), id});
   }
 }
 

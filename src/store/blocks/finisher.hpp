@@ -29,6 +29,7 @@ class Finisher : public std::enable_shared_from_this<Finisher> {
   void conclude(const CallId& id, const Entry& entry);
 
   std::shared_ptr<Replica> replica_;
+  Ages locked_for_;
   Ages prepared_for_;
   Ages unresolved_for_;
   std::set<CallId> under_way_;

@@ -19,7 +19,7 @@ struct ServiceOptions {
   Ticks lease = 6;              // For locks and prepared transactions.
   Ticks snapshot_lease = 1200;  // Or only `lease`, once the disk is full.
   Ticks upload_lease = 30;      // For staged writes and blobs, which are in nobody's way.
-  Ticks hold_limit = 10;        // A transaction prepared for this long is aborted if others wait.
+  Ticks hold_limit = 10;        // For a brief lock, and a prepared transaction if others wait.
   Ticks resolve_after = 4;      // The recording group then resolves a commit itself.
   Ticks ticks_per_hour = 7200;  // Sessions last a day, and unused names a week, of such hours.
 

@@ -257,6 +257,10 @@ struct Lock {
   TARN_FIELDS(group, id, oldest, arrays)
 };
 
+// A lock whose ID has this group is brief: a leader lets it go after ServiceOptions::hold_limit,
+// whether it is renewed or not. A user who may only read an array can take no other kind.
+inline constexpr GroupId kBriefLock = kCatalogGroup;
+
 // Releases all that `id` holds or waits for in this group, for good.
 struct Unlock {
   static constexpr net::Method kMethod = 311;

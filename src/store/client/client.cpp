@@ -123,7 +123,11 @@ void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snap
 void Client::announce_snapshots() { parts_->leases.announce_snapshots(); }
 
 void Client::lock(Scope scope, Done<Locks> done) {
-  parts_->locker.lock(std::move(scope), std::move(done));
+  parts_->locker.lock(std::move(scope), false, std::move(done));
+}
+
+void Client::lock_briefly(Scope scope, Done<Locks> done) {
+  parts_->locker.lock(std::move(scope), true, std::move(done));
 }
 
 void Client::read(GroupId group, LogIndex at, ArrayId array,

@@ -38,6 +38,8 @@ struct Transaction {
 struct Locks {
   CallId id;
   Hold hold;  // Dropping it unlocks.
+
+  bool is_brief() const;
 };
 
 // The claim that blocks have not changed since a snapshot, except by the `own` transactions.
@@ -145,7 +147,10 @@ class Client {
   void announce_snapshots();
 
   // Stops everybody else's writes to the scope. Waits its turn, however long, and can't deadlock.
+  // kDenied: the user may not write it all.
   void lock(Scope scope, Done<Locks> done);
+  // The same, but it needs only the right to read, and lasts for a few seconds at most.
+  void lock_briefly(Scope scope, Done<Locks> done);
 
   // Reads from any replica. kSnapshotLost if none has the versions, or most lack them and the rest
   // are silent. The reply has one entry for each of a prefix of `wanted`, at least one: ask again

@@ -21,6 +21,8 @@ std::map<GroupId, std::vector<ArrayId>> by_group(const Scope& scope) {
   return arrays_in;
 }
 
+bool Locks::is_brief() const { return id.group == blocks::kBriefLock; }
+
 struct Locker::Attempt {
   Scope scope;
   Locks locks;
@@ -35,10 +37,10 @@ GroupId Locker::gate_of(ArrayId array) const {
   return static_cast<GroupId>(number(array) % cluster_.map().groups.size());
 }
 
-void Locker::lock(Scope scope, Done<Locks> done) {
+void Locker::lock(Scope scope, bool is_brief, Done<Locks> done) {
   Scope gated = std::move(scope);
   for (auto& [array, groups] : gated) groups.push_back(gate_of(array));
-  Locks locks = open(gated);
+  Locks locks = open(gated, is_brief);
   pass_gate(
       std::make_shared<Attempt>(Attempt{std::move(gated), std::move(locks), std::move(done)}));
 }
@@ -88,7 +90,8 @@ void Locker::fail(Attempt& attempt, const Status& failure) {
   if (failure.code == Code::kExpired) sessions_.keep_record(attempt.locks.id);
   attempt.locks.hold.reset();
   const bool lease_lapsed = failure.code == Code::kConflict;
-  lease_lapsed ? lock(attempt.scope, attempt.done) : attempt.done(failure);
+  lease_lapsed ? lock(attempt.scope, attempt.locks.is_brief(), attempt.done)
+               : attempt.done(failure);
 }
 
 Hold Locker::queue_for(const Scope& scope, const std::optional<CallId>& held) {
@@ -97,7 +100,8 @@ Hold Locker::queue_for(const Scope& scope, const std::optional<CallId>& held) {
     if (covered == wanted_.end() || !covered->second.contains(group)) return false;
     return std::ranges::binary_search(covered->second.at(group), array);
   };
-  const Locks locks = open(scope);
+  // A user may have no right to any other kind.
+  const Locks locks = open(scope, !cluster_.options().user.empty());
   // One array to a message, since a group takes a message's arrays one after another.
   std::vector<blocks::Lock> requests;
   for (const auto& [group, arrays] : wanted_.at(locks.id)) {
@@ -109,8 +113,8 @@ Hold Locker::queue_for(const Scope& scope, const std::optional<CallId>& held) {
   return locks.hold;
 }
 
-Locks Locker::open(const Scope& scope) {
-  const CallId id = sessions_.open(GroupId{});
+Locks Locker::open(const Scope& scope, bool is_brief) {
+  const CallId id = sessions_.open(is_brief ? blocks::kBriefLock : GroupId{});
   std::set<GroupId> groups;
   for (const auto& [group, arrays] : wanted_[id] = by_group(scope)) groups.insert(group);
   return {id, leases_.hold_locks(id, std::move(groups), [this, id] { unlock(id); })};

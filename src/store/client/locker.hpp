@@ -19,7 +19,7 @@ class Locker {
       : cluster_(cluster), leases_(leases), background_(background), sessions_(cluster) {}
 
   // See Client::lock.
-  void lock(Scope scope, Done<Locks> done);
+  void lock(Scope scope, bool is_brief, Done<Locks> done);
 
   // Joins the queue for every lock of the scope that `held` doesn't cover, all at once. That could
   // deadlock, so the caller must never wait for them. Dropping the result leaves the queues.
@@ -28,7 +28,7 @@ class Locker {
  private:
   struct Attempt;
 
-  Locks open(const Scope& scope);
+  Locks open(const Scope& scope, bool is_brief);
   void unlock(const CallId& id);
   void pass_gate(const std::shared_ptr<Attempt>& attempt);
   void lock_rest(const std::shared_ptr<Attempt>& attempt);

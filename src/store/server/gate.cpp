@@ -47,9 +47,10 @@ struct Demand {
     add(request.writes);
     calls.push_back(request.transaction);
   }
-  // A reader needs locks too, or an array that keeps changing could starve its snapshots.
+  // A reader needs brief locks, or an array that keeps changing could starve its snapshots.
   void add(const blocks::Lock& request) {
-    add(request.arrays);
+    for (const ArrayId array : request.arrays)
+      need(array, request.id.group == blocks::kBriefLock ? Right::read : Right::write);
     calls.push_back(request.id);
   }
   void add(const blocks::Settle& request) {
