@@ -152,8 +152,10 @@ template <class T, int Rank>
 inline constexpr bool kIsElement<Element<T, Rank>> = true;
 
 // Calls a body, and reads the element that it returns, if it returns one.
+// Recent clang flattens one level only, so the body is inlined only if this says so too.
 template <class Body, class... Arguments>
-[[gnu::always_inline]] inline auto value_of(const Body& body, const Arguments&... arguments) {
+[[gnu::always_inline, gnu::flatten]] inline auto value_of(const Body& body,
+                                                          const Arguments&... arguments) {
   static_assert(std::is_invocable_v<const Body&, const Arguments&...>,
                 "a loop's body takes one Index for each axis and then the arguments, and the body "
                 "of tarn::on just the arguments, each by value or const reference. A body must not "
