@@ -325,8 +325,9 @@ struct RunCalls {
     Buffer records;
     std::vector<workspace::BlockKey> read;  // The rest of the log.
     LogMark known;
+    diagnostics::Output output;       // Its worker may have answered the caller already.
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, known, given_up)
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, known, output, given_up)
   };
 };
 

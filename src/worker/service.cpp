@@ -213,6 +213,7 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
   const auto reply = [launch, known = calls.known,
                       done = std::move(done)](Result<RunCalls::Reply> answer) {
     launch->read_log().tell(known, *answer);
+    answer->output = diagnostics::take_output();
     done(std::move(answer));
   };
   auto batch = std::make_shared<Incoming>(launch, **kernel, calls.count, std::move(calls.records),

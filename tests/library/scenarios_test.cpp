@@ -50,7 +50,7 @@ std::vector<Setting> settings() {
       {"Arrays"},
       {"Elements"},
       {"Growing"},
-      {"Output"},
+      {"Output", 3, "ship"},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.

@@ -56,6 +56,13 @@ void drain() {
   }
 }
 
+// A body that has crashed may hold the stream's lock for good.
+void flush_stdout() {
+  if (ftrylockfile(stdout) != 0) return;
+  fflush_unlocked(stdout);
+  funlockfile(stdout);
+}
+
 void print(const Printed& printed, std::FILE* stream, std::string_view loop) {
   std::fwrite(printed.text.data(), 1, printed.text.size(), stream);
   if (printed.dropped == 0) return;
@@ -98,13 +105,17 @@ void capture_output() {
   }).detach();
 }
 
+void add_output(const Output& printed) {
+  if (capture == nullptr || printed.empty()) return;
+  flush_stdout();
+  const std::lock_guard lock(capture->mutex);
+  drain();
+  capture->output.add(printed);
+}
+
 Output take_output() {
   if (capture == nullptr) return {};
-  // A body that has crashed may hold the stream's lock for good.
-  if (ftrylockfile(stdout) == 0) {
-    fflush_unlocked(stdout);
-    funlockfile(stdout);
-  }
+  flush_stdout();
   const std::lock_guard lock(capture->mutex);
   drain();
   return std::exchange(capture->output, {});

@@ -23,6 +23,7 @@ struct Output {
   Printed err;
   TARN_FIELDS(out, err)
 
+  bool empty() const { return out.text.empty() && err.text.empty(); }
   void add(const Output& other);
 };
 
@@ -30,6 +31,8 @@ struct Output {
 void capture_output();
 // What has been printed since the last call. Any thread may ask.
 Output take_output();
+// As if this worker had printed it just now.
+void add_output(const Output& printed);
 // For a worker that is about to die, so that its node has its last words. Async-signal-safe.
 void release_stderr();
 

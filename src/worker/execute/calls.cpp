@@ -229,6 +229,7 @@ void Calls::send(Batch& batch) {
           thread_.launch().report(std::move(*reply.given_up));
           return Answers{};
         }
+        diagnostics::add_output(reply.output);
         if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(

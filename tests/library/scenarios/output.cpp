@@ -27,6 +27,26 @@ TEST(Output, OfEveryWorkerComesBeforeTheLoopReturns) {
   EXPECT_THAT(printed, HasSubstr("last"));
 }
 
+// Only one worker has iterations, so the others have answered before any call reaches them.
+TEST(Output, OfShippedCallsComesToo) {
+  const auto a = fresh<double>("a", spread(320));
+  CaptureStdout();
+  forall(Domain{1}, [=](Index) {
+    for (Index i = 0; i < 320; i += 16) {
+      on(a(i), [=] {
+        std::printf("(%ld", i);
+        on(a(319 - i), [=] { std::printf(" %ld", 319 - i); });
+        std::printf(")");
+      });
+    }
+  });
+  std::string expected;
+  for (Index i = 0; i < 320; i += 16)
+    expected += "(" + std::to_string(i) + " " + std::to_string(319 - i) + ")";
+  const std::string printed = GetCapturedStdout();
+  EXPECT_TRUE(std::ranges::is_permutation(printed, expected)) << printed;
+}
+
 TEST(Output, PastTheLimitIsCounted) {
   CaptureStdout();
   CaptureStderr();
