@@ -38,6 +38,9 @@ enum class Code : std::uint8_t {
   kCannotSpill = 21,  // A worker's disk failed it. Another node's may not.
   kNeedsSerial = 22,  // A body's iterations depend on one another. Run them one by one.
   kInitialises = 23,  // A body has reached the initialiser of a static. Rehearse its loop.
+  // A body has used the system libraries that the message names, with a / between. Send their
+  // state.
+  kNeedsLibraries = 24,
 };
 
 struct [[nodiscard]] Status {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "worker/globals/globals.hpp"
 #include "worker/partials.hpp"
 
 namespace tarn::worker {
@@ -22,9 +23,12 @@ void merge_and_reply(Host& host, const Job& job, Outcome outcome, Done<Outcome> 
   if (!kernel.ok() || (*kernel)->merge == nullptr || outcome.failure)
     return done(std::move(outcome));
   const auto merged = std::make_shared<Outcome>(std::move(outcome));
-  host.loop.offload([kernel = *kernel, packed = job.packed,
-                     merged] { merge_partials(*kernel, packed, Merge::kAsFarAsPossible, *merged); },
-                    [merged, done = std::move(done)] { done(std::move(*merged)); });
+  host.loop.offload(
+      [kernel = *kernel, packed = job.packed, merged] {
+        merge_partials(*kernel, packed, Merge::kAsFarAsPossible, *merged);
+        merged->add({.status = globals::check_libraries()});
+      },
+      [merged, done = std::move(done)] { done(std::move(*merged)); });
 }
 
 }  // namespace

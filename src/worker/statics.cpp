@@ -6,6 +6,8 @@
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/linking.hpp"
+#include "worker/globals/start.hpp"
+#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -15,6 +17,9 @@ globals::Access access_for(const StartLaunch& message) {
 }
 
 Status needs_serial(const void* written) {
+  if (globals::system_library_at(globals::address_of(written)) != nullptr)
+    return fault(Code::kNeedsSerial, "its body writes {}. {}", globals::describe(written),
+                 globals::kCureForLibrary);
   return fault(Code::kNeedsSerial,
                "its body writes {}. To keep it parallel, make scratch space local "
                "(in Fortran, compile with -frecursive), fill tables before the loop, and count "
@@ -22,10 +27,17 @@ Status needs_serial(const void* written) {
                globals::describe(written));
 }
 
+void check_libraries(Launch& launch) {
+  if (Status status = globals::check_libraries(); !status.ok()) [[unlikely]]
+    launch.give_up(std::move(status));
+}
+
 // The launch whose fiber is running on this thread, if `guard` is the program's.
 Launch* launch_reaching(const void* guard) {
-  return Fibers::is_on_fiber() && globals::is_static(guard) ? &ThreadScheduler::current().launch()
-                                                            : nullptr;
+  if (!Fibers::is_on_fiber() || !globals::is_static(guard)) return nullptr;
+  Launch& launch = ThreadScheduler::current().launch();
+  check_libraries(launch);  // The initialiser's value might rest on one.
+  return &launch;
 }
 
 // The initialisers that a rehearsal has reached. They may nest.
@@ -77,12 +89,11 @@ void leave_initialiser(Launch* launch) {
 // A library that was opened with dlopen has the worker's state, and not the caller's.
 void* look_up(void* library, const char* name) {
   void* found = dlsym(library, name);
-  const auto holds_it = [&](const globals::Object& object) {
-    return object.range().holds(globals::address_of(found));
-  };
-  if (!Fibers::is_on_fiber() || std::ranges::any_of(globals::own_objects(), holds_it)) return found;
+  const globals::Address address = globals::address_of(found);
+  if (!Fibers::is_on_fiber() || find_range(globals::start().linked_modules, address) != nullptr)
+    return found;
   for (const globals::Object& object : globals::loaded_objects()) {
-    if (!holds_it(object) || is_system_library(object)) continue;
+    if (!object.range().holds(address)) continue;
     ThreadScheduler::current().launch().give_up(
         fault(Code::kBodyFailed,
               "the body looked for {} in {}, which was opened with dlopen, so a worker can't be "
@@ -120,16 +131,20 @@ void statics::hook_own_modules() {
 }
 
 bool statics::are_set_up(const StartLaunch& message) {
-  return globals::is_applied(message.job.globals, access_for(message));
+  return !ambient::has_stranded_threads() &&
+         globals::is_applied(message.job.globals, access_for(message));
 }
 
 Status statics::set_up(const StartLaunch& message) {
+  // Nothing else can stop them. The caller starts another worker.
+  if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   rehearsal.reset();
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
 }
 
 void statics::check_for_writes(Launch& launch) {
+  check_libraries(launch);
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
     launch.give_up(needs_serial(written));

@@ -25,7 +25,7 @@ target_compile_definitions(library_test PRIVATE
   SCENARIOS="$<TARGET_FILE:library-scenarios>")
 add_dependencies(library_test first-program library-scenarios)
 
-foreach(name tables mathematics library_state statics)
+foreach(name tables mathematics library_state statics system_libraries linear_algebra)
   add_executable(guarded-${name} programs/${name}.cpp)
   target_link_libraries(guarded-${name} PRIVATE tarn::tarn)
   set_target_properties(guarded-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
@@ -34,3 +34,8 @@ endforeach()
 target_link_libraries(guarded-mathematics PRIVATE -Wl,--no-as-needed statistics-library)
 target_link_libraries(guarded-library_state PRIVATE statistics-library)
 target_link_libraries(guarded-statics PRIVATE statistics-library)
+target_link_libraries(guarded-system_libraries PRIVATE blas gsl mpfr udunits2 netcdf)
+
+add_library(openblas-model SHARED programs/openblas_model.cpp)
+set_target_properties(openblas-model PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(guarded-linear_algebra PRIVATE openblas-model)

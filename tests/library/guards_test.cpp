@@ -10,6 +10,7 @@ namespace {
 using ::testing::AllOf;
 using ::testing::HasSubstr;
 using ::testing::Not;
+using ::testing::StartsWith;
 
 // A worker's environment never has `variable`.
 std::string output_of(const LocalCluster& cluster, const std::string& program,
@@ -31,6 +32,59 @@ TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
 
 TEST(Libraries, KeepMainsGlobalsAndEachIterationsThreadLocals) {
   EXPECT_EQ(output_of(LocalCluster(3), "library_state", "TARN_POLICY", "ship"), "0 wrong\n");
+}
+
+Outcome run_with_libraries(const std::string& scenario) {
+  const LocalCluster cluster(3);
+  Outcome outcome = run(cluster.command({PROGRAMS "system_libraries", scenario}));
+  EXPECT_EQ(outcome.exit_code, 0) << outcome;
+  return outcome;
+}
+
+void expect_right_in_parallel(const std::string& scenario) {
+  const Outcome outcome = run_with_libraries(scenario);
+  EXPECT_EQ(outcome.out, "0 wrong\n0 wrong\n");
+  EXPECT_THAT(outcome.err, Not(HasSubstr("serially")));
+}
+
+TEST(SystemLibraries, HaveWhatMainSetInThem) { expect_right_in_parallel("error_handler"); }
+
+TEST(SystemLibraries, HaveTheObjectsThatTheyMadeForMain) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer has free to itself, so blocks from malloc don't travel";
+#endif
+  expect_right_in_parallel("objects");
+}
+
+TEST(SystemLibraries, HaveTheCallingThreadsVariables) {
+  const Outcome outcome = run_with_libraries("precision");
+  EXPECT_EQ(outcome.out, "0 wrong\n");
+  EXPECT_THAT(outcome.err, AllOf(HasSubstr("runs serially"), HasSubstr("libmpfr")));
+}
+
+TEST(SystemLibraries, KeepWhatABodySetsForLaterIterationsAndMain) {
+  EXPECT_EQ(run_with_libraries("set_in_body").out, "53 10 0 wrong\n");
+}
+
+TEST(SystemLibraries, ForArithmeticStayParallelWhileMainHasAFileOpen) {
+  expect_right_in_parallel("runtimes");
+}
+
+TEST(SystemLibraries, CannotShareOpenFilesWithMain) {
+  EXPECT_THAT(run_with_libraries("mains_file").out, HasSubstr("main has a NetCDF file open"));
+  EXPECT_THAT(run_with_libraries("own_file").out,
+              AllOf(StartsWith("0 wrong\n"), HasSubstr("left a NetCDF file open")));
+}
+
+TEST(SystemLibraries, ThatWereOpenedWithDlopenAreRefused) {
+  EXPECT_THAT(run_with_libraries("opened").out, HasSubstr("opened with dlopen"));
+}
+
+TEST(LinearAlgebra, HasTheCallersThreadsAndKernelsOrIsRefusedWhenCalled) {
+  const LocalCluster cluster(3);
+  EXPECT_EQ(output_of(cluster, "linear_algebra", "OPENBLAS_CORETYPE", "Zen"), "4950 0 wrong\n");
+  EXPECT_THAT(output_of(cluster, "linear_algebra", "PROCESSOR", "Unheard-of"),
+              AllOf(StartsWith("4950 "), HasSubstr("rounds otherwise on a node")));
 }
 
 // Gives what it printed. `serial_for` is the variable that should be named, if any.

@@ -14,8 +14,15 @@
 namespace tarn::library {
 namespace {
 
+// Which libraries' thread_local variables travel is settled with the globals, so they come after.
+void set_globals(worker::Job& job, Buffer globals) {
+  job.globals = std::move(globals);
+  if (!job.globals.empty()) job.ambient.thread.thread_locals = ambient::capture_thread_locals();
+}
+
 // Workers are first trusted to have made the program's large constant tables themselves, and bodies
-// to find the statics that they use initialised. A rehearsal that was asked for gives kInitialises.
+// to find the statics that they use initialised and to need no system library's state. A rehearsal
+// that was asked for gives kInitialises.
 Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation& operation) {
   worker::Job& job = operation.job;
   const bool only_rehearses = job.rehearsal;
@@ -24,19 +31,23 @@ Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation
     if (result.code() == Code::kOtherTables) {
       std::optional<Buffer> more = globals::capture_more_than(job.globals);
       if (!more) return result;
-      job.globals = std::move(*more);
+      set_globals(job, std::move(*more));
+    } else if (result.code() == Code::kNeedsLibraries) {
+      Result<Buffer> more = globals::capture_with(result.status().message, job.globals);
+      if (!more.ok()) return more.status();
+      set_globals(job, std::move(*more));
     } else if (result.code() == Code::kInitialises && operation.can_be_serial()) {
       job.rehearsal = true;
     } else if (job.rehearsal && result.ok() && result->failure && !result->statics.empty()) {
       // Another thread's rehearsal may have come first, and then the next try finds its values.
       static_cast<void>(globals::take_back(result->statics));
       if (only_rehearses) return Status{Code::kInitialises};
-      job.globals = capture_globals();
+      set_globals(job, capture_globals());
       job.rehearsal = false;
     } else if (result.ok() && result->failure) {
       std::optional<Buffer> more = globals::capture_more_after(result->failure->cause, job.globals);
       if (!more) return result;
-      job.globals = std::move(*more);
+      set_globals(job, std::move(*more));
     } else {
       return result;
     }
@@ -113,8 +124,13 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
 
 worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {
   ambient::Settings settings = capture_settings();
-  return {worker::address_of(kernel), Buffer::adopt(std::move(packed)), capture_globals(),
-          worker::mathematics_fingerprint(), std::move(settings)};
+  worker::Job job{worker::address_of(kernel),
+                  Buffer::adopt(std::move(packed)),
+                  {},
+                  worker::mathematics_fingerprint(),
+                  std::move(settings)};
+  set_globals(job, capture_globals());
+  return job;
 }
 
 }  // namespace tarn::library

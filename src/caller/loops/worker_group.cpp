@@ -168,6 +168,8 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   // A rehearsal that has got its values ends as a failure does, with nothing written.
   if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
     return {.failure = worker::Failure{}, .statics = std::move(outcome.statics)};
+  // Bodies have gone on with a library in the wrong state, and may have done anything.
+  if (outcome.status.code == Code::kNeedsLibraries) program_.workers.stop();
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
   program_.serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
                               outcome.status.message);

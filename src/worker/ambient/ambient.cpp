@@ -1,11 +1,6 @@
 #include "worker/ambient/ambient.hpp"
 
-#include <sys/prctl.h>
-
-#include <array>
-#include <atomic>
 #include <mutex>
-#include <thread>
 
 #include "worker/ambient/exception_flags.hpp"
 
@@ -24,46 +19,6 @@ namespace {
 [[gnu::tls_model("initial-exec")]] constinit thread_local Ambient* turn_taker = nullptr;
 // The one whose values the thread_local variables have.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Ambient* loaded = nullptr;
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
-
-// A thread that a body has started leaves its refusal with the body's thread, so that the right
-// iteration fails. One whose starter is not known leaves it for any.
-using Refusal = std::atomic<std::string*>;
-constinit Refusal anyones_refusal = nullptr;
-[[gnu::tls_model("initial-exec")]] constinit thread_local Refusal own_refusal = nullptr;
-
-// How many of the threads that this one's bodies have started are still running.
-[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<int> own_running = 0;
-
-// They may write to the body's stack, which is about to be used again. One that outlasts this is
-// most likely waiting for the body, or for more work.
-void await_started_threads() {
-  using namespace std::chrono_literals;
-  for (auto waited = 0ms; own_running > 0 && waited < 500ms; ++waited)
-    std::this_thread::sleep_for(1ms);
-}
-
-struct Start {
-  ThreadMain main;
-  void* argument;
-  pthread_t starter;
-  Refusal* refusal;
-  std::atomic<int>* running;
-};
-// Of this thread, if a body started it.
-[[gnu::tls_model("initial-exec")]] constinit thread_local const Start* own_start = nullptr;
-
-// ThreadSanitizer sets a thread up inside `main`, so nothing that it checks may run before that.
-[[gnu::no_sanitize_thread]] void* run_started(void* start) {
-  struct Owner {
-    ~Owner() {
-      --*own_start->running;
-      delete std::exchange(own_start, nullptr);
-    }
-  } const owner;
-  own_start = static_cast<const Start*>(start);
-  return own_start->main(own_start->argument);
-}
 
 // No other launch runs beside a serial one.
 std::mutex left_mutex;
@@ -74,9 +29,9 @@ std::optional<Left> left;
 Ambient::Ambient(const Settings& settings, bool is_serial)
     : callers_(settings.thread),
       is_serial_(is_serial),
-      is_watchful_(is_serial || thread_locals_.compares() || program_sets_modes_inline() ||
+      is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr) {
-  runs_bodies = true;
+  note_runs_bodies();
   if (is_serial) take_left();
   // Every core has a body to run already, and only this thread can use arrays.
   if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
@@ -148,7 +103,7 @@ void Ambient::end_watchfully() {
 void Ambient::end_iteration_watchfully() {
   look_for_refusals();
   if (is_serial_) return look_for_traps();
-  if ((held.environment || program_sets_modes_inline()) && current_modes() != callers_.modes) {
+  if ((held.environment || sets_modes_inline_) && current_modes() != callers_.modes) {
     set_modes(callers_.modes);
     ask_for_serial(
         "an iteration leaves the rounding mode, flush-to-zero or traps changed for the next. "
@@ -161,7 +116,7 @@ void Ambient::end_iteration_watchfully() {
 
 bool Ambient::is_as_it_began() const {
   return held.is_empty() && !has_news && thread_locals_.find_change() == nullptr &&
-         (!program_sets_modes_inline() || current_modes() == callers_.modes);
+         (!sets_modes_inline_ || current_modes() == callers_.modes);
 }
 
 void Ambient::note_move() {
@@ -173,7 +128,6 @@ void Ambient::note_move() {
 
 void Ambient::check_stack_is_private() {
   has_news |= thread_locals_.find_change() != nullptr;
-  if (held.thread && !is_serial_) await_started_threads();
   if (held.thread || (omp_get_level != nullptr && omp_get_level() > 0))
     ask_for_serial(
         "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
@@ -233,22 +187,18 @@ void Ambient::object(Objection objection) {
   has_news = detail::context.attention = true;
 }
 
-void Ambient::look_for_refusals() {
-  has_news |= own_refusal != nullptr || anyones_refusal != nullptr;
+void Ambient::leave_threads() {
+  look_for_refusals();  // One of them may have crashed the iteration.
+  if (!strand_threads() || is_serial_) return;
+  if (objection_ && !objection_->allows_serial) objection_.reset();
+  ask_for_serial("an iteration has stopped while a thread that it started still runs");
 }
 
 std::optional<Objection> Ambient::take_objection() {
-  for (Refusal* refusal : {&own_refusal, &anyones_refusal}) {
-    if (const std::unique_ptr<std::string> cause{refusal->exchange(nullptr)})
-      refuse(std::move(*cause));
-  }
+  if (std::optional<std::string> cause = take_thread_refusal()) refuse(std::move(*cause));
   has_news = false;
-  if (const std::byte* changed = is_serial_ ? nullptr : thread_locals_.find_change()) {
-    objection_ = {fmt::format("the body writes {}, which the next iteration could read. Make it a "
-                              "local variable of the body, or static if it is a constant",
-                              describe_thread_local(changed)),
-                  true};
-  }
+  if (const std::byte* changed = is_serial_ ? nullptr : thread_locals_.find_change())
+    objection_ = {explain_thread_local_write(changed), true};
   return std::exchange(objection_, std::nullopt);
 }
 
@@ -256,37 +206,6 @@ bool Ambient::absorb_fault(const void* address) {
   if (!ThreadLocalWatch::allow_write(address)) return false;
   has_news = detail::context.attention = true;
   return true;
-}
-
-bool is_bodys_thread() {
-  std::array<char, 16> name{};
-  return !runs_bodies && prctl(PR_GET_NAME, name.data()) == 0 &&
-         std::string_view(name.data()) == kThreadName;
-}
-
-int start_bodys_thread(ThreadMain main, void* argument,
-                       absl::FunctionRef<int(ThreadMain, void*)> create) {
-  auto* const start =
-      new Start(own_start != nullptr ? *own_start
-                                     : Start{{}, {}, pthread_self(), &own_refusal, &own_running});
-  start->main = main;
-  start->argument = argument;
-  ++*start->running;
-  const int error = create(run_started, start);
-  if (error != 0) {
-    --*start->running;
-    delete start;
-  }
-  return error;
-}
-
-std::optional<pthread_t> starter() {
-  return own_start != nullptr ? std::optional(own_start->starter) : std::nullopt;
-}
-
-void refuse_from_bodys_thread(std::string cause) {
-  Refusal& refusal = own_start != nullptr ? *own_start->refusal : anyones_refusal;
-  delete refusal.exchange(new std::string(std::move(cause)));
 }
 
 }  // namespace tarn::ambient

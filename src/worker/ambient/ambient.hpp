@@ -6,8 +6,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
-#include <pthread.h>
 
 #include <cerrno>
 #include <cfenv>
@@ -16,6 +14,7 @@
 
 #include "tarn/detail/context.hpp"
 #include "worker/ambient/settings.hpp"
+#include "worker/ambient/threads.hpp"
 
 namespace tarn::ambient {
 
@@ -114,7 +113,7 @@ class Ambient {
   }
   // Its fiber has been suspended, or has ended in any way.
   void note_stop() {
-    if (held.thread) look_for_refusals();  // The thread may have crashed the iteration too.
+    if (held.thread) leave_threads();
     if (!is_serial_) held = {};
   }
 
@@ -144,7 +143,8 @@ class Ambient {
   void object_to_flags();
   void look_for_traps();
   void object(Objection objection);
-  static void look_for_refusals();
+  static void look_for_refusals() { has_news |= has_thread_refusal(); }
+  void leave_threads();
   void publish_left() const;
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool has_news = false;
@@ -153,6 +153,7 @@ class Ambient {
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
+  const bool sets_modes_inline_ = program_sets_modes_inline();
   const bool is_watchful_;  // Some changes would make no call and no fault.
   std::optional<Objection> objection_;
   // What the latest iteration of a serial launch left.
@@ -169,19 +170,5 @@ struct Left {
 };
 // From any thread, once that launch has ended. Empty on a worker that ran none of it.
 std::optional<Left> take_left();
-
-// Whether a body started the calling thread.
-bool is_bodys_thread();
-// Starts such a thread with `create`, which is pthread_create.
-using ThreadMain = void* (*)(void*);
-int start_bodys_thread(ThreadMain main, void* argument,
-                       absl::FunctionRef<int(ThreadMain, void*)> create);
-// For one that was started so, the thread that runs its body. Async-signal-safe.
-std::optional<pthread_t> starter();
-// From such a thread: fails the iteration that its starter is running.
-void refuse_from_bodys_thread(std::string cause);
-
-// Threads that run bodies have this name, and those that they start inherit it.
-inline constexpr const char* kThreadName = "tarn-bodies";
 
 }  // namespace tarn::ambient

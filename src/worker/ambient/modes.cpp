@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <cfenv>
 #include <cstring>
+#include <map>
+#include <mutex>
 
-#include "worker/globals/objects.hpp"
+#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -60,8 +62,9 @@ bool sets_modes(Code code) {
 }
 #endif
 
+// Fortran's IEEE modules have libgfortran do it.
 bool sets_modes(const globals::Object& object) {
-  return !is_system_library(object) &&
+  return std::ranges::count(object.imports(), "_gfortran_ieee_procedure_entry") > 0 ||
          std::ranges::any_of(object.segments(), [&](const Elf64_Phdr& segment) {
            const auto* first =
                reinterpret_cast<const std::uint8_t*>(object.base() + segment.p_vaddr);
@@ -90,9 +93,17 @@ int enabled_traps() {
 Modes without_traps(Modes modes) { return Modes{static_cast<std::uint32_t>(modes) & ~kTraps}; }
 
 bool program_sets_modes_inline() {
-  static const bool kSets = std::ranges::any_of(
-      globals::program_objects(), [](const auto& object) { return sets_modes(object); });
-  return kSets;
+  static const bool kOwnSets = std::ranges::any_of(
+      globals::own_objects(), [](const auto& object) { return sets_modes(object); });
+  return kOwnSets || std::ranges::any_of(globals::system_libraries(), [](const auto& library) {
+           if (!library.travels) return false;
+           static std::mutex mutex;
+           static auto& known = *new std::map<const void*, bool>;
+           const std::lock_guard lock(mutex);
+           const auto [entry, is_new] = known.try_emplace(&library);
+           if (is_new) entry->second = sets_modes(library.object);
+           return entry->second;
+         });
 }
 
 }  // namespace tarn::ambient

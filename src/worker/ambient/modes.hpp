@@ -18,7 +18,7 @@ int enabled_traps();
 // The same modes, but no operation raises SIGFPE.
 Modes without_traps(Modes modes);
 
-// Whether the executable or its own libraries may hold an instruction that sets them, as
+// Whether the executable or a library that travels may hold an instruction that sets them, as
 // _MM_SET_FLUSH_ZERO_MODE compiles to. Otherwise only a call of <cfenv> can.
 bool program_sets_modes_inline();
 

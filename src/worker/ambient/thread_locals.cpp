@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "base/check.hpp"
 #include "worker/globals/symbols.hpp"
+#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -23,6 +25,8 @@ Word thread_pointer() { return reinterpret_cast<Word>(__builtin_thread_pointer()
 // thread pointer.
 struct Module {
   globals::Object object;
+  std::uint64_t id = 0;
+  const globals::SystemLibrary* library = nullptr;  // Null for one of the program's own.
   Word distance = 0;
   std::size_t size = 0;
   std::span<const std::byte> initial;  // The rest start as zeros.
@@ -32,13 +36,19 @@ struct Module {
   }
 };
 
+using Modules = std::vector<std::reference_wrapper<const Module>>;
+
 std::vector<Module> find_modules() {
   std::vector<Module> found;
-  for (const globals::Object& object : globals::own_objects()) {
+  for (const globals::Object& object : globals::program_objects()) {
+    const globals::SystemLibrary* library = globals::find_system_library(object.file_name());
+    if (library == nullptr && kind_of(object) != globals::Kind::kOwn) continue;
     for (const Elf64_Phdr& segment : object.segments()) {
       if (segment.p_type != PT_TLS) continue;
       const auto* initial = reinterpret_cast<const std::byte*>(object.base() + segment.p_vaddr);
       found.push_back({object,
+                       object.range().id,
+                       library,
                        object.thread_locals() - thread_pointer(),
                        segment.p_memsz,
                        {initial, segment.p_filesz}});
@@ -47,15 +57,14 @@ std::vector<Module> find_modules() {
   return found;
 }
 
-// Never destroyed, since destructors of globals may launch loops.
-const std::vector<Module>& modules() {
+// Those whose state travels. Never destroyed, since destructors of globals may launch loops.
+Modules modules() {
   static const auto* const kModules = new std::vector(find_modules());
-  return *kModules;
-}
-
-bool is_in_a_module(Word distance) {
-  return std::ranges::any_of(
-      modules(), [=](const Module& module) { return distance - module.distance <= module.size; });
+  Modules travelling;
+  for (const Module& module : *kModules) {
+    if (module.library == nullptr || module.library->travels) travelling.emplace_back(module);
+  }
+  return travelling;
 }
 
 bool is_initial(const Module& module, std::size_t begin, std::size_t end) {
@@ -67,12 +76,15 @@ bool is_initial(const Module& module, std::size_t begin, std::size_t end) {
                           std::memcmp(live + zeros, live + zeros + 1, end - zeros - 1) == 0);
 }
 
-void note_own_addresses(ThreadValues& values) {
+void note_own_addresses(ThreadValues& values, const Modules& travelling) {
   for (std::size_t at = 0; at + sizeof(Word) <= values.bytes.size(); at += sizeof(Word)) {
     Word word = 0;
     std::memcpy(&word, &values.bytes[at], sizeof word);
     word -= thread_pointer();
-    if (!is_in_a_module(word)) continue;
+    const auto holds_it = [=](const Module& module) {
+      return word - module.distance <= module.size;
+    };
+    if (std::ranges::none_of(travelling, holds_it)) continue;
     std::memcpy(&values.bytes[at], &word, sizeof word);
     values.own_addresses.push_back(at);
   }
@@ -82,27 +94,32 @@ void note_own_addresses(ThreadValues& values) {
 
 std::vector<ThreadValues> capture_thread_locals() {
   constexpr std::size_t kStretch = 512;
+  const Modules travelling = modules();
   std::vector<ThreadValues> all;
-  for (std::uint32_t number = 0; number < modules().size(); ++number) {
-    const Module& module = modules()[number];
+  for (const Module& module : travelling) {
     for (std::size_t begin = 0; begin < module.size; begin += kStretch) {
       const std::size_t end = std::min(begin + kStretch, module.size);
-      if (is_initial(module, begin, end)) continue;
+      if (module.library == nullptr && is_initial(module, begin, end)) continue;
       const std::byte* live = module.live().data();
-      note_own_addresses(all.emplace_back(ThreadValues{number, begin, {live + begin, live + end}}));
+      note_own_addresses(
+          all.emplace_back(ThreadValues{module.id, begin, {live + begin, live + end}}), travelling);
     }
   }
   return all;
 }
 
 void assign_thread_locals(std::span<const ThreadValues> values) {
-  for (const Module& module : modules()) {
+  const Modules travelling = modules();
+  for (const Module& module : travelling) {
+    if (module.library != nullptr) continue;
     const std::span<std::byte> live = module.live();
     std::fill(std::ranges::copy(module.initial, live.begin()).out, live.end(), std::byte{});
   }
-  for (const auto& [number, offset, bytes, own_addresses] : values) {
-    TARN_CHECK(number < modules().size());
-    const std::span<std::byte> live = modules()[number].live();
+  for (const auto& [id, offset, bytes, own_addresses] : values) {
+    const auto module = std::ranges::find(travelling, id, [](const Module& one) { return one.id; });
+    if (module == travelling.end())
+      continue;  // It began to travel after the globals were captured.
+    const std::span<std::byte> live = module->get().live();
     TARN_CHECK(offset <= live.size() && bytes.size() <= live.size() - offset);
     std::ranges::copy(bytes, live.data() + offset);
     for (const std::uint64_t at : own_addresses) {
@@ -124,22 +141,34 @@ std::vector<globals::Range> thread_local_places() {
   return places;
 }
 
-std::string describe_thread_local(const std::byte* address) {
+std::string explain_thread_local_write(const std::byte* address) {
+  std::string variable = "a thread_local variable";
   for (const Module& module : modules()) {
     const Word offset = reinterpret_cast<Word>(address) - thread_pointer() - module.distance;
     if (offset >= module.size) continue;
     if (const std::optional<std::string> name = globals::name_thread_local(module.object, offset))
-      return fmt::format("the thread_local variable `{}`", *name);
+      variable = fmt::format("the thread_local variable `{}`", *name);
+    if (module.library != nullptr)
+      return fmt::format("the body writes {} of {}. {}", variable, module.object.file_name(),
+                         globals::kCureForLibrary);
   }
-  return "a thread_local variable";
+  return fmt::format(
+      "the body writes {}, which the next iteration could read. Make it a local variable of the "
+      "body, or static if it is a constant",
+      variable);
 }
 
 ThreadLocalWatch& ThreadLocalWatch::of_this_thread() {
   if (watch == nullptr) watch = new ThreadLocalWatch;  // Threads that run bodies never end.
+  if (thread_local_places() != watch->places_) watch->survey();
   return *watch;
 }
 
-ThreadLocalWatch::ThreadLocalWatch() {
+void ThreadLocalWatch::survey() {
+  protect(false);
+  places_ = thread_local_places();
+  pages_.clear();
+  compared_.clear();
   const auto page = static_cast<std::size_t>(getpagesize());
   for (const Module& module : modules()) {
     const std::span<std::byte> live = module.live();

@@ -1,5 +1,5 @@
-// The thread_local variables of the executable and its own libraries. A body finds them as the
-// thread that called its loop left them, and can't change them unnoticed.
+// The thread_local variables of the executable and the libraries that travel with it. A body finds
+// them as the thread that called its loop left them, and can't change them unnoticed.
 #pragma once
 
 #include <cstddef>
@@ -13,9 +13,10 @@
 
 namespace tarn::ambient {
 
-// How one module's variables differ from those of a new thread.
+// How one module's variables differ from those of a new thread. A system library's are given
+// in full, so one that isn't mentioned is left alone.
 struct ThreadValues {
-  std::uint32_t module = 0;
+  std::uint64_t module = 0;
   std::uint64_t offset = 0;
   std::vector<std::byte> bytes;
   // Where a word points at another of the thread's variables, as a short string's does. It is
@@ -30,8 +31,8 @@ struct ThreadValues {
 std::vector<ThreadValues> capture_thread_locals();
 void assign_thread_locals(std::span<const ThreadValues> values);
 std::vector<globals::Range> thread_local_places();
-// Such as "the thread_local variable `scratch`". Slow.
-std::string describe_thread_local(const std::byte* address);
+// Names the variable there, and says how to do without writing it. Slow.
+std::string explain_thread_local_write(const std::byte* address);
 
 // Notices changes to one thread's. Pages that hold nothing else are write-protected, which costs
 // nothing until there is a write. What shares a page with other data has to be compared.
@@ -56,10 +57,11 @@ class ThreadLocalWatch {
     std::vector<std::byte> loaded;
   };
 
-  ThreadLocalWatch();
+  void survey();
   const std::byte* compare() const;
   void protect(bool is_protected);
 
+  std::vector<globals::Range> places_;
   std::vector<std::span<std::byte>> pages_;
   std::vector<Compared> compared_;
   std::vector<ThreadValues> loaded_;

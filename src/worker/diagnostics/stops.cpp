@@ -42,7 +42,8 @@ void fortran_error_at(const char* where, const char* format, ...) {
 
 void fortran_random() {
   stop(
-      "the body used random_number, whose numbers depend on where and how often an iteration runs. "
+      "the body used random_number or rand, whose numbers depend on where and how often an "
+      "iteration runs. "
       "Draw them from tarn::Random(seed, index), and pass them in");
 }
 
@@ -56,6 +57,8 @@ void redirect_stops() {
   globals::redirect("_gfortran_error_stop_numeric", stop_with_number<true>);
   globals::redirect("_gfortran_runtime_error_at", fortran_error_at);
   globals::redirect("_gfortran_os_error_at", fortran_error_at);
+  for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
+    globals::redirect(name, fortran_random);
   for (const char* form : {"random", "arandom"}) {
     for (const int kind : {4, 8, 10, 16})
       globals::redirect(fmt::format("_gfortran_{}_r{}", form, kind), fortran_random);

@@ -130,7 +130,9 @@ struct Fibers::Switch {
       current->leave(Ending::kCrashed);
     }
     if (is_on_fiber()) end_fiber(*current, signal, info->si_addr);
-    if (is_passed_on && current != nullptr && current->crash_.signal != 0) return;
+    if (is_passed_on && current != nullptr &&
+        (current->crash_.signal != 0 || ambient::has_stranded_threads()))
+      return;
     if (const std::optional<pthread_t> starter = ambient::starter())
       pass_on(*starter, signal, info->si_addr);
     std::signal(signal, SIG_DFL);
@@ -157,6 +159,7 @@ struct Fibers::Switch {
   [[noreturn]] static void pass_on(pthread_t starter, int signal, const void* address) {
     Crash crash{signal, address, false, diagnostics::take_foretold_cause()};
     crash.backtrace.record();
+    ambient::note_thread_crash();
     pthread_sigqueue(starter, SIGABRT, {.sival_ptr = &crash});
     // It ends unknown to the C library, so its stack stays, and with it the crash.
     while (true) syscall(SYS_exit, 0);

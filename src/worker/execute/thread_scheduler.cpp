@@ -25,6 +25,10 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
 }
 
 bool ThreadScheduler::advance() {
+  if (ambient::has_stranded_threads() && !launch_->is_serial()) [[unlikely]] {
+    launch_->give_up(fault(Code::kBusy, "a body has left a thread running in its worker"));
+    return true;
+  }
   running = this;
   const ambient::Ambient::Turn turn(ambient_);
   detail::context.tables = launch_->tables();

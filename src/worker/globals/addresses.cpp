@@ -1,6 +1,6 @@
 #include "worker/globals/addresses.hpp"
 
-#include <dlfcn.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
@@ -11,6 +11,7 @@
 #include <cstdio>
 
 #include "worker/globals/globals.hpp"
+#include "worker/globals/linear_algebra.hpp"
 #include "worker/globals/linking.hpp"
 
 // Where the process's first stack has the count of its arguments, those, and its environment.
@@ -37,9 +38,8 @@ struct State {
 State* state = nullptr;
 
 std::vector<Object> shared_objects() {
-  const Address allocator = address_of(dlsym(RTLD_DEFAULT, "malloc"));
   std::vector<Object> objects = program_objects();
-  std::erase_if(objects, [&](const Object& object) { return object.range().holds(allocator); });
+  std::erase_if(objects, is_allocator);
   for (const Object& object : loaded_objects()) {
     const std::string_view name = object.file_name();
     if (name.starts_with("libm.so") || name.starts_with("libstdc++.so")) objects.push_back(object);
@@ -93,6 +93,7 @@ std::string describe_addresses() {
     for (const auto& [begin, end, id] : ranges)
       text += fmt::format("{:x}-{:x}:{:x},", begin, end, id);
   }
+  for (const std::string& setting : linear_algebra_environment()) text += ';' + setting;
   return text;
 }
 
@@ -104,10 +105,15 @@ void take_callers_addresses() {
   }
   std::vector<char*> environment;
   std::vector<Range> callers;
+  std::vector<std::string> settings;  // What follows the addresses is for the environment.
   int starts = 1;
   for (; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
-    if (text.starts_with(kAddressesVariable)) callers = parse(*entry + kAddressesVariable.size());
+    if (text.starts_with(kAddressesVariable)) {
+      callers = parse(*entry + kAddressesVariable.size());
+      settings = absl::StrSplit(*entry, ';');
+      settings.erase(settings.begin());
+    }
     if (text.starts_with(kStartsVariable)) {
       std::from_chars(*entry + kStartsVariable.size(), *entry + text.size(), starts);
     } else {
@@ -115,6 +121,10 @@ void take_callers_addresses() {
     }
   }
   if (callers.empty()) return;
+  if (starts == 1 && !settings.empty()) {
+    for (std::string& setting : settings) environment.push_back(setting.data());
+    start_again(arguments, environment, starts);
+  }
 
   bool has_room = true;
   for (const Range& range : callers) {
@@ -129,7 +139,7 @@ void take_callers_addresses() {
     if (theirs == callers.end()) continue;
     const Range pages = pages_around(*theirs);
     if (*theirs != ours && !is_reserved(pages) && !reserve(pages)) {
-      state->has_own_modules &= is_system_library(object);
+      state->has_own_modules &= kind_of(object) != Kind::kOwn;
       continue;
     }
     state->in_place.push_back(pages);
@@ -146,6 +156,10 @@ std::vector<Range> shared_modules() {
 }
 
 bool has_callers_addresses() { return state->has_own_modules && !state->in_place.empty(); }
+
+bool is_in_place(const Range& module) {
+  return std::ranges::count(state->in_place, pages_around(module)) > 0;
+}
 
 bool is_callers(const Range& range) {
   return is_reserved(range) ||

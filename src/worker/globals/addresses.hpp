@@ -19,6 +19,9 @@ std::vector<Range> shared_modules();
 // Whether this is a worker, and the program's own modules are where the caller has them.
 bool has_callers_addresses();
 
+// Whether this worker has the caller's build of the module, where the caller has it.
+bool is_in_place(const Range& module);
+
 // Whether all that this worker can use of the range is the caller's too. Async-signal-safe.
 bool is_callers(const Range& range);
 

@@ -3,10 +3,11 @@
 #include "worker/globals/addresses.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
-#include "worker/globals/hooks.hpp"
+#include "worker/globals/library_guard.hpp"
 #include "worker/globals/protection.hpp"
 #include "worker/globals/start.hpp"
 #include "worker/globals/symbols.hpp"
+#include "worker/globals/system_libraries.hpp"
 #include "worker/globals/writes.hpp"
 
 extern "C" [[gnu::weak]] std::size_t __sanitizer_get_allocated_size(const volatile void* block);
@@ -61,6 +62,7 @@ class Installation {
 
   Status install(Arena& arena, const Changes& changes, Access access) {
     if (Status status = check_start(changes); !status.ok()) return status;
+    if (Status status = admit_libraries(changes, access); !status.ok()) return status;
     if (!keep_clear_of(changes.foreign)) return addresses_in_use();
     mirror(arena, changes.taken);
     if (Status status = make_room(arena, changes); !status.ok()) return status;
@@ -70,6 +72,11 @@ class Installation {
     for (const auto* more : {&changes.blocks, &changes.pages})
       variables.insert(variables.end(), more->begin(), more->end());
     for (const Area area : start().loaded.areas()) variables.push_back(range_of(area));
+    for (const SystemLibrary& library : system_libraries()) {
+      if (!library.travels) continue;
+      for (const Area area : library.loaded.areas()) variables.push_back(range_of(area));
+      restore(library.loaded.parts());
+    }
     std::ranges::sort(variables);
     restore(origin.parts);
     const auto is_variable = [&](const Range& place) {
@@ -162,17 +169,14 @@ Worker& worker = *new Worker;
 bool is_applied(const Buffer& captured, Access access) {
   const heap::Lock lock;
   if (captured.empty()) return heap::phase() == heap::Phase::kOff;
-  return (access == Access::kRead && worker.read_only == captured && first_write() == nullptr);
+  return (access == Access::kRead && worker.read_only == captured && first_write() == nullptr &&
+          check_libraries().ok());
 }
 
 Status apply(const Buffer& captured, Access access) {
   heap::enter(heap::Phase::kOff);
   if (captured.empty()) return {};
   const heap::Lock lock;
-  if (!worker.installation) {
-    hook_malloc_in_own_libraries();
-    disable_libraries_with_threads();
-  }
   worker.read_only.reset();
   Installation& installation = worker.installation.emplace();
   const auto changes = wire::decode<Changes>(captured);
@@ -188,6 +192,7 @@ Status apply(const Buffer& captured, Access access) {
 }
 
 Result<Buffer> written(std::span<const Range> thread_locals) {
+  if (Status status = check_files_are_closed(); !status.ok()) return status;
   const heap::Lock lock;
   return worker.installation ? collect_writes(lock, worker.installation->installed(), thread_locals)
                              : Buffer();
@@ -201,7 +206,7 @@ const void* first_write_beside(std::span<const void* const> guards) {
 
 bool is_static(const void* address) {
   const heap::Lock lock;
-  return worker.installation && find_range(start().own_modules, address_of(address)) != nullptr;
+  return worker.installation && is_in_travelling_module(address_of(address));
 }
 
 std::string describe(const void* address) { return describe_variable(address_of(address)); }

@@ -1,4 +1,5 @@
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 #include <link.h>
 
 #include <atomic>
@@ -6,8 +7,10 @@
 
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
+#include "worker/globals/netcdf.hpp"
 #include "worker/globals/protection.hpp"
 #include "worker/globals/start.hpp"
+#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::globals {
 namespace {
@@ -43,6 +46,11 @@ class Capture {
  public:
   Buffer run() {
     std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
+    for (const SystemLibrary& library : system_libraries()) {
+      if (!library.travels) continue;
+      changes_.libraries.emplace_back(library.object.file_name());
+      std::ranges::copy(changed_stretches(library.loaded.parts()), std::back_inserter(stretches));
+    }
     withhold_longest(stretches);
     for (const Snapshot::Part& stretch : stretches) changes_.runs.add_differences(stretch);
     unscanned_ = changes_.runs.places;
@@ -88,7 +96,7 @@ class Capture {
       for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
         const Address begin = address_of(object->dlpi_tls_data);
         if (segment.p_type == PT_TLS && begin != 0 &&
-            find_range(start().own_modules, object->dlpi_addr + segment.p_vaddr) != nullptr)
+            is_in_travelling_module(object->dlpi_addr + segment.p_vaddr))
           static_cast<std::vector<Range>*>(ranges)->push_back(
               {round_up(begin), std::max(round_up(begin), begin + segment.p_memsz)});
       }
@@ -129,7 +137,11 @@ class Capture {
   heap::Lock lock_;  // First, so that it outlives the other members.
   const Tables tables_ = shared_tables;
   const Origin& origin_ = start().origin(tables_);
-  Changes changes_{.build = start().build, .tables = tables_, .fingerprint = origin_.fingerprint};
+  Changes changes_{.build = start().build,
+                   .tables = tables_,
+                   .fingerprint = origin_.fingerprint,
+                   .linear_algebra = LinearAlgebra::of_this_process(),
+                   .has_open_files = netcdf::has_mains_state()};
   std::vector<Range> unscanned_;
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
@@ -160,15 +172,33 @@ std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& s
   return more;
 }
 
+Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent) {
+  const std::optional<Changes> changes = wire::decode<Changes>(sent);
+  bool is_more = false;
+  const std::vector<std::string> names = absl::StrSplit(libraries, '/');
+  for (const std::string& name : names) {
+    SystemLibrary* library = find_system_library(name);
+    if (library == nullptr) return other_build_of(name);
+    library->travels = true;
+    is_more |= changes && std::ranges::count(changes->libraries, name) == 0;
+  }
+  if (!is_more) return other_build_of(libraries);
+  return capture();
+}
+
 Status take_back(const Buffer& written) {
   const std::optional<Writes> writes = wire::decode<Writes>(written);
   const heap::Lock lock;
   Arena& arena = lock.arena();
   const auto is_programs = [&](const Range& place) {
     if (arena.holds(place.begin)) return arena.find(place.begin) && arena.find(place.end - 1);
-    return std::ranges::any_of(start().loaded.parts(), [&](const Snapshot::Part& part) {
-      return range_of(part.live).covers(place);
-    });
+    const auto covers_it = [&](const Snapshot& loaded) {
+      return std::ranges::any_of(loaded.parts(), [&](const Snapshot::Part& part) {
+        return range_of(part.live).covers(place);
+      });
+    };
+    return covers_it(start().loaded) ||
+           std::ranges::any_of(system_libraries(), covers_it, &SystemLibrary::loaded);
   };
   if (!writes ||
       !std::ranges::all_of(writes->allocated,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "worker/globals/address_space.hpp"
+#include "worker/globals/linear_algebra.hpp"
 
 namespace tarn::globals {
 
@@ -33,13 +34,18 @@ struct Changes {
   Tables tables = Tables::kLarge;
   std::uint64_t fingerprint = 0;  // Of those tables.
 
+  std::vector<std::string> libraries;  // The file names of the system libraries that travel.
+  LinearAlgebra linear_algebra;
+  bool has_open_files = false;  // In NetCDF or HDF5.
+
   std::vector<Range> blocks;    // Heap blocks that travel, but for main's.
   std::vector<Range> pages;     // Those of main's blocks.
   std::vector<Range> taken;     // All the blocks that bodies have left to the caller.
   std::vector<Range> foreign;   // Mappings that words may point into, and that don't travel.
   std::vector<Range> withheld;  // Pages that changed, but are too many to send.
   Runs runs;
-  TARN_FIELDS(build, tables, fingerprint, blocks, pages, taken, foreign, withheld, runs)
+  TARN_FIELDS(build, tables, fingerprint, libraries, linear_algebra, has_open_files, blocks, pages,
+              taken, foreign, withheld, runs)
 };
 
 // What bodies changed, for the caller.

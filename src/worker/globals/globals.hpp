@@ -36,6 +36,11 @@ std::optional<Buffer> capture_more_than(const Buffer& refused);
 // main's large blocks too. Empty unless that might help.
 std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent);
 
+// After a worker has answered `sent` with kNeedsLibraries and this message: makes this capture and
+// all later ones carry those libraries' state. Their thread_local variables must then be captured
+// again.
+Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent);
+
 // Makes the changes that written() found in a worker.
 Status take_back(const Buffer& written);
 
@@ -58,6 +63,9 @@ Status apply(const Buffer& captured, Access access);
 bool resume_after_fault(const void* address, bool in_body);
 // Why a body faulted there, if it used something that only the caller has.
 std::optional<std::string> explain_fault(const void* address);
+
+// Not ok if a library has been used since apply() in another state than the caller's. Quick.
+Status check_libraries();
 
 // With Access::kRead: a place that something has tried to write since apply(), or null. Quick.
 const void* first_write();

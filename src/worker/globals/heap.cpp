@@ -15,6 +15,7 @@ namespace {
 struct Tracker {
   std::atomic<Phase> phase = Phase::kOff;
   std::span<const Range> own_modules;
+  std::span<const Range> system_modules;
   Range library;  // The module that holds this code.
   std::mutex mutex;
   Arena* arena = nullptr;
@@ -39,13 +40,16 @@ std::optional<Zone> zone_for(Address caller) {
            : now == Phase::kInMain   ? Zone::kMain
                                      : Zone::kBodies;
   }
-  if (now == Phase::kBeforeMain && !tracker.library.holds(caller)) return Zone::kSystemInitialisers;
-  return std::nullopt;
+  if (now == Phase::kBeforeMain)
+    return tracker.library.holds(caller) ? std::nullopt : std::optional(Zone::kSystemInitialisers);
+  if (find_range(tracker.system_modules, caller) == nullptr) return std::nullopt;
+  return now == Phase::kInMain ? Zone::kMain : Zone::kBodies;
 }
 
 }  // namespace
 
-void begin_tracking(std::span<const Range> own_modules) {
+void begin_tracking(std::span<const Range> own_modules, std::span<const Range> system_modules) {
+  tracker.system_modules = system_modules;
   tracker.own_modules = own_modules;
   tracker.library = *find_range(std::vector<Range>(modules()), address_of(&tracker));
   tracker.arena = new Arena(executable().begin);

@@ -1,8 +1,8 @@
 // Decides which heap blocks a global may own, and takes those from the arena.
 //
 // They are what the main thread allocates before main, but for Tarn's own blocks; what the
-// program's own modules allocate on that thread afterwards; and what they allocate in a
-// body whose changes go back to the caller.
+// program's modules and system libraries allocate on that thread afterwards; and what they allocate
+// in a body whose changes go back to the caller.
 #pragma once
 
 #include <optional>
@@ -14,9 +14,9 @@ namespace tarn::globals::heap {
 
 enum class Phase : std::uint8_t { kOff, kBeforeMain, kInMain, kInBodies };
 
-// Enters kBeforeMain. The calling thread is taken to be the main thread. `own_modules` are sorted,
+// Enters kBeforeMain. The calling thread is taken to be the main thread. The modules are sorted,
 // and must last.
-void begin_tracking(std::span<const Range> own_modules);
+void begin_tracking(std::span<const Range> own_modules, std::span<const Range> system_modules);
 void enter(Phase phase);
 Phase phase();
 

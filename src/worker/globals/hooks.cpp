@@ -1,6 +1,7 @@
 #include "worker/globals/hooks.hpp"
 
 #include <dlfcn.h>
+#include <malloc.h>
 
 #include <cerrno>
 #include <cstring>
@@ -105,7 +106,26 @@ void* realloc(void* block, std::size_t size) noexcept {
 }  // extern "C"
 #pragma GCC visibility pop
 
-void tarn::globals::hook_malloc_in_own_libraries() {
+namespace {
+
+char* duplicate(const char* text) {
+  const std::size_t size = std::strlen(text) + 1;
+  void* block = allocate(size, 1, __builtin_return_address(0));
+  return static_cast<char*>(block != nullptr ? std::memcpy(block, text, size) : nullptr);
+}
+
+std::size_t usable_size(void* block) {
+  return is_tracked(block) ? heap::size_of(block) : malloc_usable_size(block);
+}
+
+}  // namespace
+
+void tarn::globals::redirect_malloc() {
+  redirect("aligned_alloc", __wrap_aligned_alloc);
+  redirect("memalign", __wrap_aligned_alloc);
+  redirect("posix_memalign", __wrap_posix_memalign);
+  redirect("strdup", duplicate);
+  redirect("malloc_usable_size", usable_size);
   redirect("malloc", __wrap_malloc);
   redirect("calloc", __wrap_calloc);
   redirect("realloc", __wrap_realloc);

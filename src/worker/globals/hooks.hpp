@@ -3,7 +3,7 @@
 
 namespace tarn::globals {
 
-// The linker's --wrap option does this for the executable.
-void hook_malloc_in_own_libraries();
+// For libraries. The linker's --wrap option does this for the executable.
+void redirect_malloc();
 
 }  // namespace tarn::globals

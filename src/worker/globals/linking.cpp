@@ -4,6 +4,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <map>
+#include <string>
+
 #include "base/check.hpp"
 #include "worker/globals/variables.hpp"
 
@@ -120,6 +123,11 @@ std::vector<Copy> copies_from(const std::vector<Move>& moves, const Object& exec
   return copies;
 }
 
+auto& redirects() {
+  static auto& by_name = *new std::map<std::string, Address, std::less<>>;
+  return by_name;
+}
+
 }  // namespace
 
 void move_objects(const std::vector<Move>& moves) {
@@ -154,19 +162,23 @@ void move_objects(const std::vector<Move>& moves) {
 }
 
 void redirect(std::string_view name, Address function) {
-  for (const Object& object : own_objects()) {
-    const std::span symbols = object.symbols();
-    protect_tables(object, 0, PROT_READ | PROT_WRITE);
-    for (const auto& list : {object.relocations(), object.call_relocations()}) {
-      for (const Elf64_Rela& entry : list) {
-        const unsigned type = ELF64_R_TYPE(entry.r_info);
-        if ((type == kCallRelocation || type == kTableRelocation) &&
-            object.name_of(symbols[ELF64_R_SYM(entry.r_info)]) == name)
-          write_unaligned(object.base() + entry.r_offset, function);
-      }
+  redirects().insert_or_assign(std::string(name), function);
+  for (const Object& object : own_objects()) apply_redirects(object);
+}
+
+void apply_redirects(const Object& object) {
+  const std::span symbols = object.symbols();
+  protect_tables(object, 0, PROT_READ | PROT_WRITE);
+  for (const auto& list : {object.relocations(), object.call_relocations()}) {
+    for (const Elf64_Rela& entry : list) {
+      const unsigned type = ELF64_R_TYPE(entry.r_info);
+      if (type != kCallRelocation && type != kTableRelocation) continue;
+      const auto found = redirects().find(object.name_of(symbols[ELF64_R_SYM(entry.r_info)]));
+      if (found != redirects().end())
+        write_unaligned(object.base() + entry.r_offset, found->second);
     }
-    protect_tables(object, 0, PROT_READ);
   }
+  protect_tables(object, 0, PROT_READ);
 }
 
 }  // namespace tarn::globals

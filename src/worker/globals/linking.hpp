@@ -17,11 +17,13 @@ struct Move {
 // are changed. The old mappings stay, as the dynamic linker still reads its tables there.
 void move_objects(const std::vector<Move>& moves);
 
-// Makes the calls of `name` from the program's own modules go to `function`.
+// Makes the calls of `name` go to `function`, from the program's own modules and from any
+// object that is later given to apply_redirects().
 void redirect(std::string_view name, Address function);
 template <class Function>
 void redirect(std::string_view name, Function* function) {
   redirect(name, reinterpret_cast<Address>(function));
 }
+void apply_redirects(const Object& object);
 
 }  // namespace tarn::globals

@@ -1,5 +1,6 @@
 #include "worker/globals/objects.hpp"
 
+#include <dlfcn.h>
 #include <xxhash.h>
 
 #include <limits>
@@ -110,6 +111,16 @@ Range Object::jump_table() const {
   return {base_ + first.r_offset, base_ + last.r_offset + sizeof(Word)};
 }
 
+std::vector<Range> Object::code_pages() const {
+  std::vector<Range> pages;
+  for (const Elf64_Phdr& segment : segments_) {
+    const Address begin = base_ + segment.p_vaddr;
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+      pages.push_back(pages_around({begin, begin + segment.p_memsz}));
+  }
+  return pages;
+}
+
 // Only the hash tables tell how many there are.
 std::span<const Elf64_Sym> Object::symbols() const {
   const auto* first = table_of<Elf64_Sym>(DT_SYMTAB);
@@ -176,14 +187,31 @@ std::vector<Object> program_objects() {
   return kept;
 }
 
+Kind kind_of(const Object& object) {
+  const auto is_named = [&](std::initializer_list<std::string_view> prefixes) {
+    return std::ranges::any_of(prefixes,
+                               [&](auto prefix) { return object.file_name().starts_with(prefix); });
+  };
+  if (is_named({"libgfortran.", "libquadmath.", "libgomp.", "libomp.", "libiomp5.", "libatomic.",
+                "libmvec."}))
+    return Kind::kRuntime;
+  if (is_named({"libblas.", "libcblas.", "liblapack.", "liblapacke.", "libopenblas"}))
+    return Kind::kLinearAlgebra;
+  if (is_named({"libnetcdf.", "libhdf5"})) return Kind::kNetcdf;
+  if (!object.path().starts_with("/lib") && !object.path().starts_with("/usr/lib"))
+    return Kind::kOwn;
+  return is_allocator(object) ? Kind::kRuntime : Kind::kSystem;
+}
+
 std::vector<Object> own_objects() {
   std::vector<Object> objects = program_objects();
-  std::erase_if(objects, is_system_library);
+  std::erase_if(objects, [](const Object& object) { return kind_of(object) != Kind::kOwn; });
   return objects;
 }
 
-bool is_system_library(const Object& object) {
-  return object.path().starts_with("/lib") || object.path().starts_with("/usr/lib");
+bool is_allocator(const Object& library) {
+  static const Address kMalloc = address_of(dlsym(RTLD_DEFAULT, "malloc"));
+  return library.range().holds(kMalloc);
 }
 
 bool starts_threads(const Object& library) {

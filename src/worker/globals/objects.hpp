@@ -46,6 +46,7 @@ class Object {
   std::span<const Elf64_Rela> call_relocations() const;
   std::vector<Address> packed_relocations() const;  // The words that they name.
   Range jump_table() const;
+  std::vector<Range> code_pages() const;
 
   // Those that it exports or imports.
   std::span<const Elf64_Sym> symbols() const;
@@ -74,11 +75,20 @@ std::vector<Object> loaded_objects();
 // those that they need, such as the C library, are left out.
 std::vector<Object> program_objects();
 
-// Those of them that didn't come with the operating system.
+// What becomes of the state of one of those.
+enum class Kind : std::uint8_t {
+  kOwn,            // It travels with every launch.
+  kSystem,         // It travels once a body has used the library. Nodes may have other builds.
+  kRuntime,        // A compiler's library, or an allocator. Each worker keeps its own.
+  kLinearAlgebra,  // Likewise, if the worker's computes as the caller's does.
+  kNetcdf,         // Likewise, in a serial loop, if main has no file open.
+};
+Kind kind_of(const Object& object);
+
+// Those of kind kOwn.
 std::vector<Object> own_objects();
 
-// Whether it came with the operating system, so that nodes may have other builds of it.
-bool is_system_library(const Object& object);
+bool is_allocator(const Object& library);
 bool starts_threads(const Object& library);
 
 }  // namespace tarn::globals

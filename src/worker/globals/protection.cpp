@@ -9,8 +9,7 @@
 #include "worker/globals/addresses.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
-#include "worker/globals/objects.hpp"
-#include "worker/globals/start.hpp"
+#include "worker/globals/library_guard.hpp"
 
 namespace tarn::globals {
 namespace {
@@ -31,7 +30,7 @@ class SpinLock {
 };
 
 struct Disabled : Range {
-  std::string name;
+  std::string cause;
 };
 
 struct State {
@@ -115,24 +114,19 @@ std::vector<Range> readable_variables() {
   return ranges_in(variables.without(withheld));
 }
 
-void disable_libraries_with_threads() {
-  if (!start().has_threads) return;
-  for (const Object& object : own_objects()) {
-    if (object.path().empty() || !starts_threads(object)) continue;
-    for (const Elf64_Phdr& segment : object.segments()) {
-      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
-      const Address begin = object.base() + segment.p_vaddr;
-      const Range code = pages_around({begin, begin + segment.p_memsz});
-      const std::lock_guard lock(state.lock);
-      state.disabled.push_back({code, std::string(object.file_name())});
-      std::ranges::sort(state.disabled, {}, &Range::begin);
-      protect(code, PROT_READ);
-    }
+void disable(const Object& library, std::string_view why) {
+  const std::string cause = fmt::format("the body called {}, {}", library.file_name(), why);
+  for (const Range& code : library.code_pages()) {
+    const std::lock_guard lock(state.lock);
+    if (find_byte(state.disabled, code.begin) == nullptr) state.disabled.push_back({code, cause});
+    std::ranges::sort(state.disabled, {}, &Range::begin);
+    protect(code, PROT_READ);
   }
 }
 
 bool resume_after_fault(const void* place, bool in_body) {
   const Address address = address_of(place);
+  if (absorb_library_fault(address)) return true;
   std::unique_lock lock(state.lock);
   if (!in_body && find_byte(state.disabled, address) != nullptr) {
     lock.unlock();
@@ -157,12 +151,7 @@ const void* first_write() {
 
 std::optional<std::string> explain_fault(const void* place) {
   const Address address = address_of(place);
-  if (const Disabled* library = find_byte(state.disabled, address)) {
-    return fmt::format(
-        "the body called {}, which starts threads before main, so a worker can't be given its "
-        "state. Link a single-threaded build of it",
-        library->name);
-  }
+  if (const Disabled* library = find_byte(state.disabled, address)) return library->cause;
   if (find_byte(state.withheld, address) == nullptr && !heap::is_tracked(address) &&
       (!is_callers({address, address + 1}) || find_range(modules(), address) != nullptr))
     return std::nullopt;

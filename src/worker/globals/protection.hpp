@@ -2,14 +2,15 @@
 // caller has.
 #pragma once
 
-#include "worker/globals/address_space.hpp"
+#include "worker/globals/objects.hpp"
 
 namespace tarn::globals {
 
 inline constexpr const char* kUsedCallersMemory =
-    "the body used a global that main made to point into its own memory, or into a library that it "
+    "the body used a global, of the program or a library, that main made to point into its own "
+    "memory, or into a library that it "
     "opened with dlopen, or one that is too large to send. Pass that data as an argument, and link "
-    "the library into the program";
+    "the library into the program or call it only in main";
 
 // There is one at a time, made and destroyed while no body runs.
 class Protection {
@@ -30,8 +31,8 @@ class Protection {
 // The present Protection's variables, less what is withheld.
 std::vector<Range> readable_variables();
 
-// A library whose threads are already running can't be given the caller's state under them. This
-// stops those threads, and makes a body that calls the library fault.
-void disable_libraries_with_threads();
+// For good: stops the library's threads, and makes a body that calls it fail. `why` follows its
+// name in the message.
+void disable(const Object& library, std::string_view why);
 
 }  // namespace tarn::globals

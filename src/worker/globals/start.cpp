@@ -7,6 +7,10 @@
 #include "worker/globals/addresses.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
+#include "worker/globals/hooks.hpp"
+#include "worker/globals/linear_algebra.hpp"
+#include "worker/globals/linking.hpp"
+#include "worker/globals/system_libraries.hpp"
 #include "worker/globals/tables.hpp"
 #include "worker/globals/variables.hpp"
 
@@ -19,7 +23,7 @@ constexpr std::size_t kHugeTableBytes = std::size_t{1} << 20;
 
 Start* state = nullptr;  // Never destroyed, since destructors of globals may launch loops.
 
-std::vector<Range> reachable_blocks(const heap::Lock& lock) {
+std::vector<Range> reachable_blocks(const heap::Lock& lock, const Snapshot& loaded) {
   std::vector<Range> blocks;
   absl::flat_hash_set<Address> seen;
   const auto follow = [&](Area area) {
@@ -28,7 +32,7 @@ std::vector<Range> reachable_blocks(const heap::Lock& lock) {
       if (block && seen.insert(block->begin).second) blocks.push_back(*block);
     }
   };
-  for (const Snapshot::Part& part : state->loaded.parts()) {
+  for (const Snapshot::Part& part : loaded.parts()) {
     for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
       follow(part.live.subspan(begin, end - begin));
     });
@@ -88,17 +92,29 @@ void mark_load() {
   // This byte may share a word with the program's variables, and be restored with them. While it
   // was set, a worker's threads would count references without atomic instructions.
   __libc_single_threaded = 0;
-  state = new Start{.loaded = Snapshot(global_areas()), .own_modules = own_modules()};
+  state = new Start{.loaded = Snapshot(global_areas()),
+                    .own_modules = own_modules(),
+                    .linked_modules = modules()};
+  for (const SystemLibrary& library : list_system_libraries())
+    state->system_modules.push_back(library.range);
+  std::ranges::sort(state->system_modules);
   for (const Range& module : state->own_modules) state->build += module.id;
   std::ranges::sort(state->own_modules);
-  heap::begin_tracking(state->own_modules);
+  heap::begin_tracking(state->own_modules, state->system_modules);
 }
 
 void mark_start() {
   const heap::Lock lock;
   struct stat threads {};  // Linux counts them in the folder's links, after the usual two.
-  state->has_threads = stat("/proc/self/task", &threads) == 0 && threads.st_nlink > 3;
-  state->blocks = reachable_blocks(lock);
+  state->has_threads = stat("/proc/self/task", &threads) == 0 &&
+                       threads.st_nlink > 2 + LinearAlgebra::of_this_process().threads;
+  redirect_malloc();
+  for (const SystemLibrary& library : system_libraries()) {
+    // A worker may overwrite these with the caller's.
+    for (const Range& block : reachable_blocks(lock, library.loaded)) lock.arena().pin(block.begin);
+    if (!has_callers_addresses()) apply_redirects(library.object);
+  }
+  state->blocks = reachable_blocks(lock, state->loaded);
   std::vector<Area> areas = state->loaded.areas();
   for (const Range& block : state->blocks) {
     lock.arena().pin(block.begin);

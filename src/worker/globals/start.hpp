@@ -21,10 +21,12 @@ struct Start {
   Snapshot started;  // The globals after them, and then `blocks`.
   // The heap blocks that the globals led to, sorted. They are never freed.
   std::vector<Range> blocks;
-  std::vector<Range> own_modules;  // Sorted.
-  std::uint64_t build = 0;         // Tells builds of those modules apart.
-  bool has_threads = false;        // The initialisers have left some running.
-  std::array<Origin, 3> origins;   // By Tables.
+  std::vector<Range> own_modules;     // Sorted.
+  std::vector<Range> system_modules;  // Those of kind kSystem, sorted.
+  std::vector<Range> linked_modules;  // All that were loaded with the program, sorted.
+  std::uint64_t build = 0;            // Tells builds of those modules apart.
+  bool has_threads = false;       // The initialisers have left some running, besides OpenBLAS's.
+  std::array<Origin, 3> origins;  // By Tables.
 
   const Origin& origin(Tables tables) const { return origins.at(static_cast<std::size_t>(tables)); }
 };

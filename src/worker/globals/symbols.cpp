@@ -9,6 +9,7 @@
 #include "worker/globals/heap.hpp"
 #include "worker/globals/objects.hpp"
 #include "worker/globals/protection.hpp"
+#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::globals {
 namespace {
@@ -50,7 +51,7 @@ std::vector<Symbol> variables_of(const Object& object, unsigned type) {
 
 // Those of the module that holds `address`.
 std::vector<Symbol> variables_beside(Address address) {
-  for (const Object& object : own_objects()) {
+  for (const Object& object : program_objects()) {
     if (object.range().holds(address)) return variables_of(object, STT_OBJECT);
   }
   return {};
@@ -94,7 +95,10 @@ std::string describe_variable(Address address) {
     return name ? fmt::format("memory that `{}` owns", *name) : "memory that a global owns";
   }
   const std::optional<std::string> name = name_at(address);
-  return name ? fmt::format("the static variable `{}`", *name) : "a static variable";
+  std::string text = name ? fmt::format("the static variable `{}`", *name) : "a static variable";
+  if (const SystemLibrary* library = system_library_at(address))
+    text += fmt::format(" of {}", library->object.file_name());
+  return text;
 }
 
 std::optional<std::string> name_thread_local(const Object& object, std::size_t offset) {

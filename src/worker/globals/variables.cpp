@@ -51,6 +51,10 @@ RangeSet runtime_variables(const Object& executable, std::span<const Object> lib
   return ranges;
 }
 
+void add_areas(const RangeSet& ranges, std::vector<Area>& areas) {
+  for (const auto& [begin, end] : ranges.runs()) areas.push_back(area_at(begin, end - begin));
+}
+
 }  // namespace
 
 std::vector<Range> own_modules() {
@@ -63,13 +67,16 @@ std::vector<Area> global_areas() {
   const std::vector<Object> objects = program_objects();
   const std::span libraries = std::span(objects).subspan(1);
   std::vector<Area> areas;
-  const auto add = [&](const RangeSet& ranges) {
-    for (const auto& [begin, end] : ranges.runs()) areas.push_back(area_at(begin, end - begin));
-  };
-  add(data_of(objects[0]).without(runtime_variables(objects[0], libraries)));
+  add_areas(data_of(objects[0]).without(runtime_variables(objects[0], libraries)), areas);
   for (const Object& library : libraries) {
-    if (!is_system_library(library)) add(data_of(library));
+    if (kind_of(library) == Kind::kOwn) add_areas(data_of(library), areas);
   }
+  return areas;
+}
+
+std::vector<Area> areas_of(const Object& library) {
+  std::vector<Area> areas;
+  add_areas(data_of(library), areas);
   return areas;
 }
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "worker/globals/address_space.hpp"
+#include "worker/globals/objects.hpp"
 
 namespace tarn::globals {
 
@@ -13,5 +13,8 @@ std::vector<Range> own_modules();
 // Their .data and .bss, and any other library's variables that the executable names, but for those
 // of the C and C++ runtime.
 std::vector<Area> global_areas();
+
+// The .data and .bss of one library.
+std::vector<Area> areas_of(const Object& library);
 
 }  // namespace tarn::globals

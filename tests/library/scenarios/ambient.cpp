@@ -3,6 +3,7 @@
 #include <fpu_control.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cfenv>
 #include <clocale>
 #include <cmath>
@@ -297,6 +298,41 @@ TEST_F(Ambient, AThreadMayWriteTheBodysLocals) {
     helper.join();
     return local + read;
   });
+}
+
+// It writes until its body tells it to stop, which a body that has been dropped never does.
+class Scribbler {
+ public:
+  ~Scribbler() {
+    goes_on_ = false;
+    thread_.join();
+  }
+
+ private:
+  std::atomic<bool> goes_on_ = true;
+  std::array<std::atomic<Index>, 256> locals_{};
+  std::thread thread_{[this] {
+    for (; goes_on_; std::this_thread::yield())
+      for (std::atomic<Index>& local : locals_) local = -1;
+  }};
+};
+
+TEST_F(Ambient, AThreadNeverWritesAnotherIterationsStack) {
+  const auto read_beside_thread = [](const auto& a, Index i) {
+    if (i % 4096 != 0) return +a(far(i));
+    const Scribbler scribbler;
+    return +a(far(i + 1));
+  };
+  expect_as_plain(read_beside_thread);
+  // The parallel launch and the rehearsal are both dropped at the initialiser.
+  const auto with_constant = [a = a_](Index i) -> double {
+    if (i != 5000) return a(far(i));
+    const Scribbler scribbler;
+    static const double kConstant = over(1, 2);
+    return kConstant;
+  };
+  EXPECT_EQ(reduce(a_.domain(), sum, with_constant),
+            kSize * (kSize + 1) / 2.0 - Plain{}(far(5000)) + 0.5);
 }
 
 TEST_F(Ambient, AThreadThatABodyStartsCannotUseArrays) {
