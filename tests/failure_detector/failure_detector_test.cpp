@@ -22,6 +22,7 @@ class Watched {
       sim::Process& node = world.start_node(nodes.emplace_back(NodeId{k}));
       node.make<Deputy>(node);
       node.serve(net::kDirectPing, [this, &node](const auto&, const auto&, net::Responder respond) {
+        if (broken) return respond(fault(Code::kUnreachable, "the connection was closed"));
         const Duration delay = longest_delay / 100 * (node.random() % 100);
         node.after(delay, [respond = std::move(respond)] { respond(Payload{}); });
       });
@@ -38,6 +39,7 @@ class Watched {
   sim::Process& program = world.start_client();
   FailureDetector* detector = nullptr;
   Duration longest_delay{};
+  bool broken = false;
   std::set<NodeId> silent;
   std::set<NodeId> called;
 };
@@ -91,6 +93,17 @@ TEST(FailureDetector, IsQuickAgainOnceTheLoadHasGone) {
   cluster.world.node(NodeId{5})->pause();
   cluster.world.run_for(275ms);
   EXPECT_THAT(cluster.silent, ElementsAre(NodeId{5}));
+}
+
+TEST(FailureDetector, HearsNodesAgainWhoseConnectionsBroke) {
+  Watched cluster(16);
+  cluster.broken = true;
+  cluster.world.run_for(2s);
+  cluster.broken = false;
+  cluster.world.run_for(3s);
+  cluster.silent.clear();
+  cluster.world.run_for(20s);
+  EXPECT_THAT(cluster.silent, IsEmpty());
 }
 
 TEST(FailureDetector, BlamesNobodyForItsOwnPause) {

@@ -14,6 +14,7 @@ constexpr int kPingsWithinLimit = 4;
 constexpr int kTicksToFade = 200;
 constexpr Duration kLongestLimit = 8s;
 constexpr Duration kForgottenAfter = 1s;
+constexpr Duration kLongestGap = 3 * kTick;
 
 }  // namespace
 
@@ -21,9 +22,12 @@ void Pings::tick(std::span<const NodeId> nodes, std::span<const NodeId> jury) {
   const Time now = transport_.scheduler().now();
   for (const NodeId node : nodes) {
     Ping& state = pings_[node];
-    if (!state.asked && now - state.watched > kForgottenAfter) state = {.rest = kLongestLimit};
+    // A ping that failed says nothing of the time since, unless it was followed by others.
+    if (!state.asked && now - state.watched > (state.unanswered ? kLongestGap : kForgottenAfter))
+      state = {.rest = kLongestLimit};
     state.watched = now;
-    (state.unanswered ? state.silence : state.rest) += kTick;
+    if (state.unanswered) state.silence += kTick;
+    if (!state.asked) state.rest += kTick;
     if (!state.asked && state.rest * kPingsWithinLimit >= limit_) ping(node);
   }
   review_limit(jury);

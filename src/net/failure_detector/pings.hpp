@@ -32,7 +32,7 @@ class Pings {
  private:
   struct Ping {
     Duration silence{};
-    Duration rest{};  // Since its last answer.
+    Duration rest{};  // Since its last ping ended.
     bool asked = false;
     bool unanswered = false;
     Time watched;
