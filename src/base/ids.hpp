@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <string>
 #include <type_traits>
 #include <utility>
 
@@ -24,6 +25,9 @@ template <class Id>
 constexpr auto number(Id id) {
   return static_cast<std::underlying_type_t<Id>>(id);
 }
+
+// For messages: "group 7", or "the catalog".
+std::string name_of(GroupId group);
 
 // Names one element write, or one attempt to commit a transaction.
 struct CallId {

@@ -122,10 +122,6 @@ Result<Survey> survey(Connection& connection) {
   return survey;
 }
 
-std::string name_of(GroupId group) {
-  return group == kCatalogGroup ? "the catalog" : fmt::format("group {}", number(group));
-}
-
 std::string name_of(std::vector<NodeId> nodes) {
   RangeSet set;
   for (const NodeId node : nodes) set.add(number(node));

@@ -40,8 +40,6 @@ struct Survey {
 // Needs no majority. Fails only if no node answers, and then says why.
 Result<Survey> survey(Connection& connection);
 
-// Such as "the catalog" or "group 4".
-std::string name_of(GroupId group);
 // Such as "node 2" or "nodes 0-5, 9".
 std::string name_of(std::vector<NodeId> nodes);
 // As `tarn status` shows it and `tarn cancel` takes it.

@@ -11,7 +11,7 @@ constexpr std::string_view kHint = "; try node ";
 }  // namespace
 
 Status not_leader(GroupId group, std::optional<NodeId> leader) {
-  Status status = fault(Code::kNotLeader, "this node can't answer for group {}", number(group));
+  Status status = fault(Code::kNotLeader, "this node can't answer for {}", name_of(group));
   if (leader) status.message += fmt::format("{}{}", kHint, number(*leader));
   return status;
 }

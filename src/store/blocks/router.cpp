@@ -35,12 +35,12 @@ struct Router::Call {
     if (last_fault.code == Code::kNoMajority) return last_fault;
     if (silent.empty()) {
       return fault(Code::kNoMajority,
-                   "group {} has no leader: fewer than two of its replicas are caught up and in "
+                   "{} has no leader: fewer than two of its replicas are caught up and in "
                    "touch with each other",
-                   number(group));
+                   name_of(group));
     }
     return fault(Code::kNoMajority,
-                 "group {} needs 2 of its replicas, but node {} {} not answering", number(group),
+                 "{} needs 2 of its replicas, but node {} {} not answering", name_of(group),
                  fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
   }
 };

@@ -80,7 +80,7 @@ void Steward::plan() {
   }
   if (moves.empty()) return;
   for (const auto& [group, replicas] : moves) {
-    spdlog::info("moving group {} from nodes {} to {}", number(group),
+    spdlog::info("moving {} from nodes {} to {}", name_of(group),
                  describe(replicas_of(map, group)), describe(replicas));
   }
   replica_.propose(entry::StartMoves{map.version, std::move(moves)},
@@ -106,7 +106,7 @@ void Steward::on_step(GroupId group, const std::vector<NodeId>& replicas,
   const auto again = [self = shared_from_this(), group] { self->advance(group); };
   if (!arrived.ok()) {
     if (++advancing_[group] % kRefusalsPerReport == 0) {
-      spdlog::info("group {} is still moving: {}", number(group), arrived.status().message);
+      spdlog::info("{} is still moving: {}", name_of(group), arrived.status().message);
     }
     return scheduler_.after(kStepPause, again);
   }

@@ -139,8 +139,8 @@ class NodeHost final : public Host {
       auto stored = replay(history);
       if (!stored.ok()) return stored.status();
       if (history.damaged) {
-        spdlog::warn("the log of group {} is damaged, and will be repaired from its other replicas",
-                     number(group));
+        spdlog::warn("the log of {} is damaged, and will be repaired from its other replicas",
+                     name_of(group));
       }
       if (stored->dropped) {
         dropped_[group] = stored->tombstone.value_or(Tombstone{});
@@ -198,8 +198,8 @@ class NodeHost final : public Host {
   template <class T>
   void refuse(GroupId group, Done<T> done) {
     scheduler_.post(lifetime_.guard([this, group, done = std::move(done)] {
-      done(fault(Code::kNotLeader, "node {} holds no replica of group {}", number(self_),
-                 number(group)));
+      done(fault(Code::kNotLeader, "node {} holds no replica of {}", number(self_),
+                 name_of(group)));
     }));
   }
 

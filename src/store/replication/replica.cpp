@@ -25,7 +25,7 @@ void Replica::receive(NodeId from, Message message) {
   note_lost_leadership();
   const Status status = machine_->restore(snapshot->position.index, snapshot->state);
   if (!status.ok()) {
-    return spdlog::error("group {} can't use the snapshot from node {}: {}", number(group_),
+    return spdlog::error("{} can't use the snapshot from node {}: {}", name_of(group_),
                          number(from), status.message);
   }
   applied_ = snapshot->position.index;
@@ -93,7 +93,7 @@ Buffer Replica::save() const {
 void Replica::note_lost_leadership() {
   if (!leading_ || leads_in(*leading_)) return;
   leading_.reset();
-  spdlog::debug("node {} no longer leads group {}", number(self_), number(group_));
+  spdlog::debug("node {} no longer leads {}", number(self_), name_of(group_));
   machine_->on_leadership(false);
 }
 
@@ -112,23 +112,23 @@ void Replica::apply_committed() {
   }
   if (!leading_ && raft_.leader() != nullptr && raft_.leader()->established()) {
     leading_ = raft_.term();
-    spdlog::debug("node {} leads group {} in term {}", number(self_), number(group_), raft_.term());
+    spdlog::debug("node {} leads {} in term {}", number(self_), name_of(group_), raft_.term());
     machine_->on_leadership(true);
     apply_committed();
   }
 }
 
 Status Replica::lost(const char* what) const {
-  return fault(Code::kNotLeader, "node {} {} group {}. Ask another replica", number(self_), what,
-               number(group_));
+  return fault(Code::kNotLeader, "node {} {} {}. Ask another replica", number(self_), what,
+               name_of(group_));
 }
 
 void Replica::fail_proposals(bool all) {
   while (!proposals_.empty() && (all || !leads_in(proposals_.front().term))) {
     answer<Buffer>(std::move(proposals_.front().done),
                    fault(Code::kUnreachable,
-                         "node {} lost its majority in group {}. The write may yet take effect",
-                         number(self_), number(group_)));
+                         "node {} lost its majority in {}. The write may yet take effect",
+                         number(self_), name_of(group_)));
     proposals_.pop_front();
   }
 }
