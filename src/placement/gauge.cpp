@@ -9,33 +9,32 @@ namespace {
 // through.
 constexpr Duration kTelling = std::chrono::milliseconds(30);
 constexpr std::size_t kGrowth = 4;
+constexpr std::size_t kKept = 4;
+constexpr std::size_t kKeptWhileBehind = 2;
 
 bool is_behind(double rate, double usual) { return 3 * rate < usual; }
 
 }  // namespace
 
-bool Gauge::add(std::size_t source, double rate, Duration taken, double usual) {
-  const bool was_low = is_low(usual);
-  if ((is_behind(rate, usual) || was_low) && taken < kTelling && bytes_ < kMostBytes) {
+bool Gauge::add(double rate, Duration taken, double usual) {
+  if ((is_behind(rate, usual) || is_low(usual)) && taken < kTelling && bytes_ < kMostBytes) {
     bytes_ *= kGrowth;
     return true;
   }
-  const bool is_news = !rates_.contains(source);
-  rates_[source] = rate;
+  const bool twice = is_behind(rate, usual) && !rates_.empty() && is_behind(rates_.back(), usual);
+  rates_.push_back(rate);
+  while (rates_.size() > (twice ? kKeptWhileBehind : kKept)) rates_.pop_front();
   if (!is_behind(rate, usual) || taken > kGrowth * kTelling) bytes_ = kLeastBytes;
-  return is_behind(rate, usual) && (is_news || !is_low(usual));
+  return is_behind(rate, usual) && !twice;
 }
 
-std::optional<double> Gauge::rate(std::size_t sources, double usual) const {
-  if (best() == 0 || (rates_.size() < sources && is_low(usual))) return std::nullopt;
-  return best();
+std::optional<double> Gauge::rate(double usual) const {
+  if (rates_.empty() || (rates_.size() < kKeptWhileBehind && is_low(usual))) return std::nullopt;
+  return std::ranges::max(rates_);
 }
 
-bool Gauge::is_low(double usual) const { return best() > 0 && is_behind(best(), usual); }
-
-double Gauge::best() const {
-  if (rates_.empty()) return 0;
-  return std::ranges::max_element(rates_, {}, &decltype(rates_)::value_type::second)->second;
+bool Gauge::is_low(double usual) const {
+  return !rates_.empty() && is_behind(std::ranges::max(rates_), usual);
 }
 
 }  // namespace tarn::placement

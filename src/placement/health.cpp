@@ -9,10 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFreshFor = 3s;
 constexpr std::size_t kFewestToCompare = 3;
-constexpr Duration kConfirmFor = 900ms;
-constexpr Duration kLeastHold = 6s;
-constexpr Duration kLongestHold = 24s;
-constexpr Duration kRelapseWithin = 30s;
+// With the time to measure, a node is back within 10 s. One that fails more often stays aside.
+constexpr Duration kHoldFor = 7500ms;
 // Where other programs take from most nodes, who loses most changes from moment to moment.
 constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
@@ -24,6 +22,9 @@ constexpr double kLeastChange = 1.5;
 double slow_below(Resource resource) {
   return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.15 : 0.55;
 }
+
+// A sound disk may stall for most of a second, and processors may be taken for as long.
+Duration time_to_confirm(Resource resource) { return resource == Resource::kLink ? 700ms : 900ms; }
 
 // Only slow disks are measured while the cluster is idle, and theirs must not become the usual.
 double median_of(const std::map<NodeId, double>& rates, std::size_t members) {
@@ -40,6 +41,11 @@ double median_of(const std::map<NodeId, double>& rates, std::size_t members) {
 
 const char* name_of(Resource resource) {
   return resource == Resource::kLink ? "link" : resource == Resource::kDisk ? "disk" : "processors";
+}
+
+double ProcessorUse::part_left() const {
+  const double left = std::min(idle + own, quota.value_or(cores));
+  return std::min(1.0, left / std::max(1.0, std::min(cores, threads)));
 }
 
 double Health::speed_of(NodeId node) const {
@@ -61,14 +67,14 @@ std::vector<NodeId> Health::set_aside() const {
 Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
     : health_(std::move(health)), term_(term), usual_(usual) {
   for (const auto& [node, slowness] : health_.slow)
-    cases_[{node, slowness.resource}] = {.speed = slowness.speed, .hold = kLeastHold};
+    cases_[{node, slowness.resource}] = {.speed = slowness.speed};
 }
 
 void Judge::hear(NodeId node, const Measurements& measurements, Time now) {
   reports_[node] = {measurements, now};
 }
 
-// Processors count as the part of its threads' cores that other programs leave to Tarn.
+// Nodes that share their cores count as one.
 std::map<NodeId, double> Judge::fresh_rates(Resource resource, Time now) const {
   std::map<NodeId, double> rates;
   std::map<std::uint64_t, ProcessorUse> pools;
@@ -84,9 +90,10 @@ std::map<NodeId, double> Judge::fresh_rates(Resource resource, Time now) const {
   }
   if (resource != Resource::kProcessors) return rates;
   for (auto& [node, rate] : rates) {
-    const ProcessorUse& use = *reports_.at(node).measurements.processors;
-    const ProcessorUse& pool = pools.at(use.pool);
-    rate = std::min(1.0, (use.idle + pool.own) / std::max(1.0, std::min(use.cores, pool.threads)));
+    ProcessorUse use = *reports_.at(node).measurements.processors;
+    use.own = pools.at(use.pool).own;
+    use.threads = pools.at(use.pool).threads;
+    rate = use.part_left();
   }
   return rates;
 }
@@ -126,7 +133,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   health_.version = {term_, health_.version.second + 1};
 }
 
-// Quick to lower a speed and slow to raise it, and slower each time that raising it was wrong.
+// Quick to lower a speed and slow to raise it.
 void Judge::Case::weigh(Resource resource, double measured, Time now) {
   const double threshold = slow_below(resource);
   const bool is_aside = Slowness{resource, speed}.is_set_aside();
@@ -143,14 +150,10 @@ void Judge::Case::weigh(Resource resource, double measured, Time now) {
   }
   least_since_better = std::min(least_since_better, measured);
 
-  if (worse && now - *worse_since >= kConfirmFor) {
-    const bool relapsed = raised && now - *raised < kRelapseWithin;
-    if (relapsed || speed == 1) hold = relapsed ? std::min(2 * hold, kLongestHold) : kLeastHold;
-    *this = {.speed = measured, .hold = hold};
-  } else if (better && now - *better_since >= hold) {
-    const bool recovered = least_since_better >= threshold;
-    *this = {.speed = recovered ? 1 : least_since_better, .hold = hold};
-    if (recovered) raised = now;
+  if (worse && now - *worse_since >= time_to_confirm(resource)) {
+    *this = {.speed = measured};
+  } else if (better && now - *better_since >= kHoldFor) {
+    *this = {.speed = least_since_better >= threshold ? 1 : least_since_better};
   }
 }
 

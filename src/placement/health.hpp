@@ -26,7 +26,11 @@ struct ProcessorUse {
   double idle = 0;
   double own = 0;  // Used by the node and its workers.
   double threads = 0;
-  TARN_FIELDS(pool, cores, idle, own, threads)
+  std::optional<double> quota;  // The most cores that a control group lets the pool use.
+  TARN_FIELDS(pool, cores, idle, own, threads, quota)
+
+  // The part of its threads' cores that other programs and the quota leave to Tarn.
+  double part_left() const;
 };
 
 // What a node has measured of itself. A part is empty if nothing recent shows it.
@@ -87,8 +91,6 @@ class Judge {
     std::optional<Time> worse_since;  // Than that.
     std::optional<Time> better_since;
     double least_since_better = 0;
-    Duration hold{};             // How long it must be better for.
-    std::optional<Time> raised;  // To full speed.
 
     void weigh(Resource resource, double measured, Time now);
   };

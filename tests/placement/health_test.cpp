@@ -43,19 +43,22 @@ class Judged : public ::testing::Test {
   Time now = Time{} + 1h;
 };
 
-TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSeconds) {
-  set_link(kVictim, 0.1);
-  run_for(1250ms);
-  EXPECT_THAT(judge.health().slow, ElementsAre(std::pair(kVictim, Slowness{Resource::kLink, 0.1})));
-  run_for(60s);
-  set_link(kVictim, 1);
-  run_for(7s);
-  EXPECT_THAT(judge.health().slow, IsEmpty());
-  EXPECT_EQ(changes(), 2);
+TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSecondsEachTime) {
+  for (std::uint64_t fault = 1; fault <= 5; ++fault) {
+    set_link(kVictim, 0.1);
+    run_for(1s);
+    EXPECT_THAT(judge.health().slow,
+                ElementsAre(std::pair(kVictim, Slowness{Resource::kLink, 0.1})));
+    run_for(10s);
+    set_link(kVictim, 1);
+    run_for(8s);
+    EXPECT_THAT(judge.health().slow, IsEmpty());
+    EXPECT_EQ(changes(), 2 * fault);
+  }
 }
 
 TEST_F(Judged, ALinkThatFlapsStaysAside) {
-  for (const Duration spell : {2s, 5s, 9s}) {
+  for (const Duration spell : {2s, 5s, 7s}) {
     const std::uint64_t before = changes();
     for (int flap = 0; flap < 20; ++flap) {
       set_link(kVictim, 0.1);
@@ -63,7 +66,7 @@ TEST_F(Judged, ALinkThatFlapsStaysAside) {
       set_link(kVictim, 1);
       run_for(spell);
     }
-    EXPECT_LE(changes() - before, 2);
+    EXPECT_LE(changes() - before, 1);
     EXPECT_THAT(aside(), ElementsAre(kVictim));
   }
 }
@@ -111,6 +114,14 @@ TEST_F(Judged, ProcessorsThatOthersShareCountInProportion) {
   EXPECT_THAT(aside(), ElementsAre(kVictim));
 }
 
+TEST_F(Judged, AQuotaCountsThoughTheCoresAreIdle) {
+  nodes[kVictim].processors->quota = 0.4;
+  nodes[NodeId{5}].processors->quota = 4;
+  run_for(2s);
+  EXPECT_THAT(judge.health().slow,
+              ElementsAre(std::pair(kVictim, Slowness{Resource::kProcessors, 0.1})));
+}
+
 TEST_F(Judged, SlowDisksStaySlowWhileTheOthersAreIdle) {
   for (const std::uint32_t k : {0, 3, 6}) nodes[NodeId{k}].disk_bytes_per_s = kRate / 100;
   run_for(2s);
@@ -142,42 +153,37 @@ TEST_F(Judged, ANewJudgeGoesOnFromTheLastAndForgetsNodesThatLeave) {
   EXPECT_EQ(judge.health().version.first, 2);
 }
 
-// Measures as a meter does, until the gauge is content. Each source has its rate.
-void measure(Gauge& gauge, const std::vector<double>& rates, std::size_t source, Duration latency) {
+// Measures as a meter does, until the gauge is content.
+void measure(Gauge& gauge, double rate, Duration latency = {}) {
   for (bool again = true; again;) {
-    const std::size_t bytes = gauge.bytes();
-    const double seconds = static_cast<double>(bytes) / rates[source % rates.size()] +
-                           std::chrono::duration<double>(latency).count();
-    again = gauge.add(source % rates.size(), static_cast<double>(bytes) / seconds,
-                      Duration(static_cast<std::int64_t>(seconds * 1e9)), kRate);
-    if (gauge.bytes() <= bytes) ++source;
+    const auto bytes = static_cast<double>(gauge.bytes());
+    const double seconds = bytes / rate + std::chrono::duration<double>(latency).count();
+    again = gauge.add(bytes / seconds, Duration(static_cast<std::int64_t>(seconds * 1e9)), kRate);
   }
 }
 
-TEST(Gauge, BlamesNeitherASlowPeerNorADelayOnItsOwnNode) {
-  for (const Duration latency : {0ms, 5ms}) {
-    Gauge gauge;
-    measure(gauge, {kRate / 100, kRate / 100, kRate / 100, kRate}, 0, latency);
-    EXPECT_GT(gauge.rate(4, kRate), kRate / 3);
-  }
+TEST(Gauge, TakesNoDelayForSlowness) {
+  Gauge gauge;
+  measure(gauge, kRate, 5ms);
+  EXPECT_GT(gauge.rate(kRate), kRate / 3);
 }
 
-TEST(Gauge, FindsItsOwnSlownessAndRecoveryInOneGo) {
+TEST(Gauge, DoubtsOneSlowTransfer) {
   Gauge gauge;
-  for (std::size_t source = 0; source < 4; ++source)
-    measure(gauge, std::vector(4, kRate), source, {});
-  measure(gauge, std::vector(4, kRate / 10), 0, {});
-  EXPECT_NEAR(gauge.rate(4, kRate).value_or(0), kRate / 10, 1);
-  measure(gauge, std::vector(4, kRate), 0, {});
-  EXPECT_NEAR(gauge.rate(4, kRate).value_or(0), kRate, 1);
+  EXPECT_TRUE(gauge.add(kRate / 100, 1s, kRate));
+  EXPECT_EQ(gauge.rate(kRate), std::nullopt);
+  measure(gauge, kRate);
+  EXPECT_TRUE(gauge.add(kRate / 100, 1s, kRate));
+  EXPECT_NEAR(gauge.rate(kRate).value_or(0), kRate, 1);
 }
 
-TEST(Gauge, NeedsNoWordFromAPeerThatIsDown) {
+TEST(Gauge, FindsSlownessAndRecoveryInOneGo) {
   Gauge gauge;
-  for (const std::size_t source : {0, 1}) gauge.fail(source);
-  EXPECT_EQ(gauge.rate(2, kRate), std::nullopt);
-  gauge.add(0, kRate / 10, 1s, kRate);
-  EXPECT_EQ(gauge.rate(2, kRate), kRate / 10);
+  for (int k = 0; k < 4; ++k) measure(gauge, kRate);
+  measure(gauge, kRate / 10);
+  EXPECT_NEAR(gauge.rate(kRate).value_or(0), kRate / 10, 1);
+  measure(gauge, kRate);
+  EXPECT_NEAR(gauge.rate(kRate).value_or(0), kRate, 1);
 }
 
 // Each node of a ring leads two groups, which its two neighbours hold too.

@@ -11,10 +11,13 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <ctime>
 #include <fstream>
+
+#include "base/os/control_groups.hpp"
 
 namespace tarn::os {
 namespace {
@@ -38,17 +41,6 @@ Result<std::vector<Descriptor>> copies_above_targets(const std::vector<int>& sou
     if (!copies.back()) return system_fault(errno, "copy a file descriptor");
   }
   return copies;
-}
-
-// A limit on any of them applies, as under Slurm or systemd. Each is of cgroup version 2.
-std::vector<Path> own_control_groups() {
-  std::vector<Path> folders{"/sys/fs/cgroup"};
-  std::ifstream lines("/proc/self/cgroup");
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (const Path& name : Path(line.substr(4))) folders.push_back(folders.back() / name);
-  }
-  return folders;
 }
 
 }  // namespace
@@ -126,22 +118,14 @@ void keep_to_cores(std::span<const int> cores) {
 
 std::uint32_t available_cores() {
   std::uint64_t cores = allowed_cores().size();
-  for (const Path& group : own_control_groups()) {
-    std::uint64_t quota = 0;
-    std::uint64_t period = 0;
-    if (std::ifstream(group / "cpu.max") >> quota >> period && period > 0)
-      cores = std::min(cores, (quota + period - 1) / period);
-  }
+  if (const auto quota = processor_quota())
+    cores = std::min(cores, static_cast<std::uint64_t>(std::ceil(quota->cores)));
   return std::max<std::uint64_t>(cores, 1);
 }
 
 std::uint64_t available_memory() {
-  std::uint64_t bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  for (const Path& group : own_control_groups()) {
-    if (std::uint64_t limit = 0; std::ifstream(group / "memory.max") >> limit)
-      bytes = std::min(bytes, limit);
-  }
-  return bytes;
+  const std::uint64_t bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  return std::min(bytes, memory_limit().value_or(bytes));
 }
 
 std::uint64_t private_memory(pid_t process) {

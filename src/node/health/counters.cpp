@@ -9,6 +9,7 @@
 
 #include <fstream>
 
+#include "base/os/control_groups.hpp"
 #include "store/storage/checksum.hpp"
 
 namespace tarn::health {
@@ -67,6 +68,10 @@ Cores own_cores() {
     ++cores.count;
     for (const std::size_t column : kNiceIdleAndWaiting) ticks += number_in(words[column]);
   });
+  if (const auto quota = os::processor_quota()) {
+    name += quota->group.string();
+    cores.quota = quota->cores;
+  }
   cores.pool = storage::checksum_of(std::as_bytes(std::span(name)));
   cores.idle_seconds = static_cast<double>(ticks) / static_cast<double>(::sysconf(_SC_CLK_TCK));
   return cores;

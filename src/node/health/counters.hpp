@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace tarn::health {
@@ -15,9 +16,10 @@ std::vector<std::uint64_t> network_bytes();
 double disk_bytes(pid_t process);
 
 struct Cores {
-  std::uint64_t pool = 0;  // Names this running kernel and this set of its cores.
+  std::uint64_t pool = 0;  // Names this running kernel, this set of its cores and any quota on them.
   std::uint32_t count = 0;
   double idle_seconds = 0;  // With what went to programs of low priority.
+  std::optional<double> quota;  // In cores.
 };
 // Those on which the calling thread may run.
 Cores own_cores();

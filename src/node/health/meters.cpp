@@ -14,14 +14,23 @@ using namespace std::chrono_literals;
 constexpr Duration kProbeEvery = 1s;
 // A probe that has taken this long has shown enough, and is not waited for.
 constexpr Duration kOverdue = 200ms;
-constexpr std::size_t kDiskSources = 3;
-constexpr double kBytesOfDiskInUse = 1 << 20;
+constexpr Duration kProbeLinkInUseEvery = 400ms;
+constexpr std::size_t kPiecesInProbe = 4;
+constexpr double kBytesInUse = 1 << 20;
 constexpr Duration kDiskRateLasts = 3s;
-constexpr Duration kProcessorWindow = 1s;
-constexpr Duration kProcessorSampleEvery = 450ms;
+constexpr Duration kProcessorWindow = 450ms;
 
 double seconds(Duration time) {
   return std::max(std::chrono::duration<double>(time).count(), 1e-6);
+}
+
+// The most that one device has moved one way since `before`.
+double most_moved(const std::vector<std::uint64_t>& before) {
+  const std::vector<std::uint64_t> now = network_bytes();
+  std::uint64_t moved = 0;
+  for (std::size_t k = 0; now.size() == before.size() && k < now.size(); ++k)
+    moved = std::max(moved, now[k] - std::min(now[k], before[k]));
+  return static_cast<double>(moved);
 }
 
 // Random, so that nothing on the way can compress it.
@@ -65,52 +74,54 @@ LinkMeter::LinkMeter(net::NodeTransport& transport) : transport_(transport) {
 }
 
 void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
-  for (const NodeId peer : std::exchange(peers_, std::move(peers)))
-    if (std::ranges::count(peers_, peer) == 0) gauge_.forget(number(peer));
+  peers_ = std::move(peers);
   usual_ = usual;
+  if (probe_) return;
   const Time now = transport_.scheduler().now();
-  if (probe_ && now - probe_->began >= kOverdue) end(true);
-  if (!probe_ && (now >= due_ || (!is_slow && gauge_.is_low(usual)))) begin();
+  const bool is_urgent =
+      gauge_.is_low(usual) ||
+      (now - began_ >= kProbeLinkInUseEvery && most_moved(traffic_at_rest_) >= kBytesInUse);
+  if (now >= due_ || (is_urgent && !is_slow)) begin();
 }
 
 void LinkMeter::begin() {
   Scheduler& loop = transport_.scheduler();
+  began_ = loop.now();
   // Nodes that start together must not probe together.
-  due_ = loop.now() + kProbeEvery / 2 + Duration(loop.random() % (kProbeEvery / 2).count());
-  if (peers_.empty()) return;
-  probe_ = {peers_[turn_++ % peers_.size()], gauge_.bytes(), {}, network_bytes()};
-  probe_->began = loop.now();
+  due_ = began_ + kProbeEvery / 2 + Duration(loop.random() % (kProbeEvery / 2).count());
+  probe_ = {++probes_, gauge_.bytes(), began_, network_bytes()};
+  loop.after(kOverdue, lifetime_.guard([this, number = probes_] {
+    if (probe_ && probe_->number == number) end();
+  }));
   // A piece that is still on its way serves again, so that a full link is sampled but not loaded.
-  if (unanswered_.insert(probe_->peer).second) send_piece();
+  for (const NodeId peer : peers_)
+    if (!unanswered_.contains(peer)) send_piece(peer);
 }
 
 // One large message would also time the faults of fresh memory, and the loss of a burst.
-void LinkMeter::send_piece() {
-  probe_->sent += filler().size();
-  transport_.call({{probe_->peer}, net::kLinkProbe, net::Lane::kBulk, {filler()}},
-                  {.patience = 10s},
-                  lifetime_.guard([this, peer = probe_->peer](const Result<Buffer>& reply) {
-                    const bool is_current = probe_ && probe_->peer == peer;
-                    if (is_current && reply.ok() && probe_->sent < probe_->bytes)
-                      return send_piece();
-                    unanswered_.erase(peer);
-                    if (is_current) end(reply.ok());
-                  }));
+void LinkMeter::send_piece(NodeId peer) {
+  const std::size_t bytes = std::min(probe_->bytes / kPiecesInProbe, filler().size());
+  unanswered_.insert(peer);
+  transport_.call(
+      {{peer}, net::kLinkProbe, net::Lane::kBulk, {filler().slice(0, bytes)}}, {.patience = 10s},
+      lifetime_.guard([this, peer, bytes, number = probe_->number](const Result<Buffer>& reply) {
+        unanswered_.erase(peer);
+        if (!probe_ || !reply.ok()) return;
+        if (probe_->number == number) probe_->echoed += bytes;
+        probe_->echoed < probe_->bytes ? send_piece(peer) : end();
+      }));
 }
 
-void LinkMeter::end(bool arrived) {
+void LinkMeter::end() {
   const Probe probe = *std::exchange(probe_, std::nullopt);
-  if (!arrived) return gauge_.fail(number(probe.peer));
+  traffic_at_rest_ = network_bytes();
+  // Peers that are all down say nothing of this end.
+  if (probe.echoed == 0 && unanswered_.empty()) return gauge_.clear();
   const Duration taken = transport_.scheduler().now() - probe.began;
-  std::uint64_t moved = 2 * std::max(probe.sent, filler().size());  // Or less, if it is overdue.
-  const std::vector<std::uint64_t> traffic = network_bytes();
-  for (std::size_t k = 0; traffic.size() == probe.traffic.size() && k < traffic.size(); ++k)
-    moved = std::max(moved, traffic[k] - std::min(traffic[k], probe.traffic[k]));
-  const std::size_t bytes = gauge_.bytes();
-  if (!gauge_.add(number(probe.peer), static_cast<double>(moved) / seconds(taken), taken, usual_))
-    return;
-  if (gauge_.bytes() > bytes) --turn_;  // The same peer has yet to be measured.
-  begin();
+  // If nothing has come back, less than a piece has.
+  const std::size_t echoed = std::max(probe.echoed, filler().size() / kPiecesInProbe);
+  const double moved = std::max(2 * static_cast<double>(echoed), most_moved(probe.traffic));
+  if (gauge_.add(moved / seconds(taken), taken, usual_)) begin();
 }
 
 void DiskMeter::tick(std::size_t sharers, bool is_slow, double usual) {
@@ -122,14 +133,13 @@ void DiskMeter::tick(std::size_t sharers, bool is_slow, double usual) {
   if (!is_slow && rate() && gauge_.is_low(usual)) return begin();
   if (now < due_) return;
   const double traffic = traffic_.so_far();
-  if (is_slow || traffic - traffic_at_rest_ >= kBytesOfDiskInUse) return begin();
+  if (is_slow || traffic - traffic_at_rest_ >= kBytesInUse) return begin();
   traffic_at_rest_ = traffic;
   due_ = now + kProbeEvery / 2;
 }
 
 std::optional<double> DiskMeter::rate() const {
-  return loop_.now() - measured_ < kDiskRateLasts ? gauge_.rate(kDiskSources, usual_)
-                                                  : std::nullopt;
+  return loop_.now() - measured_ < kDiskRateLasts ? gauge_.rate(usual_) : std::nullopt;
 }
 
 void DiskMeter::begin() {
@@ -152,15 +162,13 @@ bool DiskMeter::note_progress() {
   const double others = std::max(0.0, traffic_.so_far() - probe_->traffic - own);
   const Duration taken = loop_.now() - probe_->began;
   measured_ = loop_.now();
-  return gauge_.add(turn_++ % kDiskSources,
-                    (own + others) * static_cast<double>(sharers_) / seconds(taken), taken, usual_);
+  return gauge_.add((own + others) * static_cast<double>(sharers_) / seconds(taken), taken, usual_);
 }
 
 ProcessorMeter::ProcessorMeter(std::uint32_t threads, Rise::Processes processes)
     : threads_(threads), own_(std::move(processes), os::processor_seconds) {}
 
 void ProcessorMeter::tick(Time now) {
-  if (!samples_.empty() && now - samples_.back().taken < kProcessorSampleEvery) return;
   samples_.push_back({now, own_cores(), own_.so_far()});
   while (samples_.size() > 2 && now - samples_[1].taken >= kProcessorWindow) samples_.pop_front();
 }
@@ -174,7 +182,7 @@ std::optional<placement::ProcessorUse> ProcessorMeter::use() const {
   return placement::ProcessorUse{last.cores.pool, static_cast<double>(last.cores.count),
                                  (last.cores.idle_seconds - first.cores.idle_seconds) / span,
                                  (last.own_seconds - first.own_seconds) / span,
-                                 static_cast<double>(threads_)};
+                                 static_cast<double>(threads_), last.cores.quota};
 }
 
 }  // namespace tarn::health

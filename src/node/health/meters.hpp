@@ -33,34 +33,36 @@ class Rise {
   double rise_ = 0;
 };
 
-// Times an echo to one of a few peers about once a second, and more often when it is in doubt.
+// Times echoes to a few peers at once. Any of them may be the slow end, so the quick ones get more.
 class LinkMeter {
  public:
   explicit LinkMeter(net::NodeTransport& transport);
 
   void tick(std::vector<NodeId> peers, bool is_slow, double usual);
-  std::optional<double> rate() const { return gauge_.rate(peers_.size(), usual_); }
+  std::optional<double> rate() const { return gauge_.rate(usual_); }
 
  private:
   struct Probe {
-    NodeId peer{};
+    std::uint64_t number = 0;
     std::size_t bytes = 0;
     Time began;
     std::vector<std::uint64_t> traffic;
-    std::size_t sent = 0;
+    std::size_t echoed = 0;
   };
 
   void begin();
-  void send_piece();
-  void end(bool arrived);
+  void send_piece(NodeId peer);
+  void end();
 
   net::NodeTransport& transport_;
   placement::Gauge gauge_;
   std::vector<NodeId> peers_;
   std::set<NodeId> unanswered_;
   std::optional<Probe> probe_;
+  std::uint64_t probes_ = 0;
+  std::vector<std::uint64_t> traffic_at_rest_;  // When the last probe ended.
   double usual_ = 0;
-  std::size_t turn_ = 0;
+  Time began_;
   Time due_;
   net::Lifetime lifetime_;
 };
@@ -92,7 +94,6 @@ class DiskMeter {
   std::optional<Probe> probe_;
   std::size_t sharers_ = 1;
   double usual_ = 0;
-  std::size_t turn_ = 0;
   double traffic_at_rest_ = 0;  // When the last probe ended or was found needless.
   Time due_;
   Time measured_;
@@ -105,7 +106,7 @@ class ProcessorMeter {
   ProcessorMeter(std::uint32_t threads, Rise::Processes processes);
 
   void tick(Time now);
-  // Over the last second or so.
+  // Over the last half second.
   std::optional<placement::ProcessorUse> use() const;
 
  private:

@@ -16,6 +16,7 @@ constexpr Duration kReportDeadline = 1s;
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kPeers = 4;
+constexpr double kFewProcessors = 0.6;
 
 // Replication's peers are connected already, and in other racks if there are any.
 std::vector<NodeId> peers_of(const catalog::Member& self, const catalog::ClusterMap& map) {
@@ -78,14 +79,17 @@ void Service::tick() {
   link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
   disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
   processors_.tick(loop.now());
-  // Bad news goes at once.
-  if (++ticks_ % 2 == 0 || link_.rate().value_or(usual_.link) < usual_.link / 3 ||
-      disk_.rate().value_or(usual_.disk) < usual_.disk / 3) {
-    report();
-  }
+  if (++ticks_ % 2 == 0 || has_bad_news()) report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
     waiting_.front().second(health_);
+}
+
+bool Service::has_bad_news() const {
+  const auto [link, disk, processors] = measurements();
+  return link.value_or(usual_.link) < usual_.link / 3 ||
+         disk.value_or(usual_.disk) < usual_.disk / 3 ||
+         (processors && processors->part_left() < kFewProcessors);
 }
 
 void Service::follow_map() {

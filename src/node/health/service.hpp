@@ -24,6 +24,7 @@ class Service {
 
  private:
   void tick();
+  bool has_bad_news() const;  // Which is reported at once.
   void follow_map();
   void report();
   void judge();
