@@ -30,7 +30,8 @@ class Watched {
     world.on_request = [this](sim::Process& sender, const net::Request& request) {
       if (&sender == &program) called.insert(request.to.node);
     };
-    detector = &program.make<FailureDetector>(program);
+    detector = &program.make<FailureDetector>(
+        program, [this](NodeId node, const auto&) { doubts.push_back(node); });
     detector->watch(1, nodes, [this](NodeId node, Duration) { silent.insert(node); });
     world.run_for(1s);
   }
@@ -41,16 +42,18 @@ class Watched {
   Duration longest_delay{};
   bool broken = false;
   std::set<NodeId> silent;
+  std::vector<NodeId> doubts;
   std::set<NodeId> called;
 };
 
 TEST(FailureDetector, FindsAPausedNodeAsSoonAmongManyAsAmongFew) {
-  for (const auto& [count, within] : {std::pair(3U, 275ms), {16U, 275ms}, {1000U, 325ms}}) {
+  for (const auto& [count, within] : {std::pair(3U, 225ms), {16U, 225ms}, {1000U, 225ms}}) {
     Watched cluster(count);
     const NodeId last{count - 1};
     cluster.world.node(last)->pause();
     cluster.world.run_for(within);
     EXPECT_THAT(cluster.silent, ElementsAre(last)) << count;
+    EXPECT_THAT(cluster.doubts, ElementsAre(last)) << count;
     EXPECT_LE(cluster.called.size(), 33);
   }
 }

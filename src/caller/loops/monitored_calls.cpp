@@ -1,7 +1,6 @@
 #include "caller/loops/monitored_calls.hpp"
 
 #include <map>
-#include <set>
 
 #include "net/grid.hpp"
 #include "store/catalog/placement.hpp"
@@ -37,6 +36,10 @@ struct MonitoredCalls::Wait {
   }
 };
 
+MonitoredCalls::MonitoredCalls(Connection& connection)
+    : connection_(connection),
+      detector_(connection.transport(), std::bind_front(&MonitoredCalls::warn_of, this)) {}
+
 std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> requests,
                                                 const Terms& terms, const Take& take) {
   if (requests.empty()) return std::nullopt;
@@ -67,10 +70,8 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
         terms.chosen);
   });
   std::optional<NodeId> overdue;
-  std::set<NodeId> warned;
   while (silent) {
     const Silence silence = *silent;
-    if (warned.insert(silence.first).second) warn_of(silence.first, terms.nodes);
     const Duration grace = terms.grace(silence.first, silence.second);
     silent = resume([&] {
       wait->graces[silence.first] = grace;
@@ -88,11 +89,11 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
 }
 
 // In a grid it also relays for some of the others, who would each wait longer to find it out.
+// They are told early, so that the ways round it are ready when the program comes to need them.
 void MonitoredCalls::warn_of(NodeId silent, std::vector<NodeId> nodes) {
   if (connection_.map()->members.size() <= net::kMaxNodesWithoutGrid) return;
   std::erase(nodes, silent);
-  connection_.tell_each(
-      requests_for(std::set(nodes.begin(), nodes.end()), {}, net::DoubtRelay{silent}));
+  connection_.tell_each(requests_for(nodes, {}, net::DoubtRelay{silent}));
 }
 
 void MonitoredCalls::follow_members() {

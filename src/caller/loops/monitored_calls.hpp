@@ -24,8 +24,7 @@ class MonitoredCalls {
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;
 
-  explicit MonitoredCalls(Connection& connection)
-      : connection_(connection), detector_(connection.transport()) {}
+  explicit MonitoredCalls(Connection& connection);
 
   // Gives each reply to `take` on the loop, until that returns false, all are in, or a node has
   // been silent beyond its grace. Returns that node.

@@ -73,10 +73,14 @@ void FailureDetector::tick() {
   for (auto& [node, ticks] : named_) ticks = std::max(0, ticks - 1);
   const std::vector<NodeId> pinged = delegate(nodes);
   pings_.tick(pinged, jury_among(pinged));
+  const std::set<NodeId> doubted = std::exchange(doubted_, {});
   for (const NodeId node : pinged) {
     // One that was named had been late for half the limit already.
     const Duration silence =
         pings_.silence(node) + (named_.contains(node) ? pings_.limit() / 2 : Duration{});
+    if (2 * silence < pings_.limit()) continue;
+    doubted_.insert(node);
+    if (!doubted.contains(node)) doubt_(node, nodes);
     if (silence >= pings_.limit()) raise_alarm(node, silence);
   }
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
@@ -135,7 +139,8 @@ void FailureDetector::ask(NodeId deputy, std::span<const NodeId> nodes) {
               asked_.erase(deputy);
               if (!late.ok()) return;
               for (const NodeId node : *late)
-                if (named_.size() < kMostNamed) named_[node] = kTicksNamed;
+                if (named_.size() < kMostNamed && named_.insert_or_assign(node, kTicksNamed).second)
+                  pings_.hurry(node);
             }));
 }
 

@@ -49,7 +49,11 @@ class FailureDetector {
   // Called at each tick for each node that has been silent beyond the limit. It may not call back.
   using Alarm = std::function<void(NodeId, Duration silence)>;
 
-  explicit FailureDetector(net::Transport& transport) : transport_(transport), pings_(transport) {}
+  // Called once when a node has been silent for half the limit, with all that are being watched.
+  using Doubt = std::function<void(NodeId, const std::vector<NodeId>& watched)>;
+
+  FailureDetector(net::Transport& transport, Doubt doubt)
+      : transport_(transport), doubt_(std::move(doubt)), pings_(transport) {}
 
   // `name` is any number that no other watch has. A watch that ends within a tick costs nothing.
   // A node that was set aside after `since` counts as silent too.
@@ -79,9 +83,11 @@ class FailureDetector {
   void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
 
   net::Transport& transport_;
+  Doubt doubt_;
   Pings pings_;
   std::map<std::uint64_t, Watch> watches_;
   std::set<NodeId> asked_;
+  std::set<NodeId> doubted_;
   std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
   std::map<NodeId, Duration> useless_;  // With how long they have been so.
   std::map<NodeId, Time> slow_;         // With when they were set aside.

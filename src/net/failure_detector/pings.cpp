@@ -33,6 +33,12 @@ void Pings::tick(std::span<const NodeId> nodes, std::span<const NodeId> jury) {
   review_limit(jury);
 }
 
+void Pings::hurry(NodeId node) {
+  if (pings_[node].asked) return;
+  pings_[node] = {.watched = transport_.scheduler().now()};
+  ping(node);
+}
+
 Duration Pings::silence(NodeId node) const {
   const auto found = pings_.find(node);
   return found == pings_.end() ? Duration{} : found->second.silence;

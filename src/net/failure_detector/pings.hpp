@@ -24,6 +24,9 @@ class Pings {
   // The silences of `jury`, which are among `nodes`, show what load explains.
   void tick(std::span<const NodeId> nodes, std::span<const NodeId> jury);
 
+  // Pings it now, and not at the next tick.
+  void hurry(NodeId node);
+
   // How long the node has left a ping unanswered.
   Duration silence(NodeId node) const;
   // The silence that load doesn't explain.
@@ -41,7 +44,7 @@ class Pings {
   void ping(NodeId node);
   void review_limit(std::span<const NodeId> nodes);
 
-  static constexpr Duration kLeastLimit = 7 * kTick;
+  static constexpr Duration kLeastLimit = 6 * kTick;
 
   net::Transport& transport_;
   std::map<NodeId, Ping> pings_;
