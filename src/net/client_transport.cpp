@@ -42,6 +42,17 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
     });
   }
 
+  // If the node's machine has restarted, its other connections are dead too, and each would
+  // otherwise fail a call long after the node is back.
+  Status link_closed(Link& link, const Status& cause) override {
+    const Caller& peer = link.peer().caller;
+    if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kControl) {
+      for (const auto& [other, owned] : links())
+        if (other->peer().caller.address.node == peer.address.node && other->peer().lane == Lane::kBulk) other->close(cause);
+    }
+    return Endpoint::link_closed(link, cause);
+  }
+
   void tidy() override {
     Endpoint::tidy();
     shortcuts_.tidy();

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "caller/loops/outage.hpp"
 #include "net/config/keys.hpp"
 
 #include "worker/globals/globals.hpp"
@@ -159,19 +160,17 @@ void Workers::forgive_disks() {
   bad_disks_.clear();
 }
 
-// When so many have failed and the store still serves, the cause was an outage that is now over.
-// Passing over them all would put the whole step on the few that are left.
 void Workers::recheck_suspects() {
   std::unique_lock lock(mutex_);
-  if (3 * suspected_.size() <= connection_.map()->members.size()) return;
   std::vector<NodeId> nodes;
   nodes.reserve(suspected_.size());
   for (const auto& [node, from] : suspected_) nodes.push_back(node);
   lock.unlock();
-  const std::vector<NodeId> silent = calls_.silent_among(nodes);
+  const std::vector<NodeId> back =
+      back_after_outage(std::move(nodes), connection_.map()->members.size(),
+                        std::bind_front(&MonitoredCalls::silent_among, &calls_));
   lock.lock();
-  for (const NodeId node : nodes)
-    if (std::ranges::count(silent, node) == 0) suspected_.erase(node);
+  for (const NodeId node : back) suspected_.erase(node);
 }
 
 bool Workers::is_suspect(NodeId node) const {

@@ -40,7 +40,7 @@ class Workers {
   // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
   void note_bad_disk(NodeId node);
   void forgive_disks();
-  // Call it before choosing homes, once the store has answered.
+  // Call it before choosing homes.
   void recheck_suspects();
   bool is_suspect(NodeId node) const;
   // Ends all the workers, so that the next launch starts afresh.

@@ -48,8 +48,12 @@ struct Router::Call {
 Router::Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline)
     : transport_(transport), replicas_of_(std::move(replicas_of)), deadline_(deadline) {}
 
-NodeId Router::leader_of(GroupId group) const {
-  if (const auto known = leaders_.find(group); known != leaders_.end()) return known->second;
+NodeId Router::leader_of(GroupId group) const { return known_or_first(leaders_, group); }
+
+NodeId Router::last_leader_of(GroupId group) const { return known_or_first(last_leaders_, group); }
+
+NodeId Router::known_or_first(const std::map<GroupId, NodeId>& known, GroupId group) const {
+  if (const auto found = known.find(group); found != known.end()) return found->second;
   const std::vector<NodeId> replicas = replicas_of_(group);
   return replicas.empty() ? NodeId{} : replicas.front();
 }
@@ -100,6 +104,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
     call->silent.erase(number(asked));
   } else {
+    last_leaders_[call->group] = asked;
     return call->done(std::move(reply));
   }
   call->last_fault = reply.status();

@@ -26,13 +26,15 @@ class Router {
   Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline);
 
   bool knows(GroupId group) const { return !replicas_of_(group).empty(); }
-  // The leader when last heard of. The group must be known.
+  // The replica to ask next. The group must be known.
   NodeId leader_of(GroupId group) const;
+  // The last that answered as leader. Unlike the one to ask, it stays put while none does.
+  NodeId last_leader_of(GroupId group) const;
   // Whether a call has found it silent in the last few seconds.
   bool was_silent_lately(NodeId node) const;
 
   // For what is learned by calls that don't go through the router.
-  void note_leader(GroupId group, NodeId leader) { leaders_[group] = leader; }
+  void note_leader(GroupId group, NodeId leader) { leaders_[group] = last_leaders_[group] = leader; }
   void note_silence(NodeId node) { silent_at_[node] = transport_.scheduler().now(); }
 
   // `request.to` is ignored.
@@ -51,6 +53,7 @@ class Router {
  private:
   struct Call;
 
+  NodeId known_or_first(const std::map<GroupId, NodeId>& known, GroupId group) const;
   void aim(Call& call) const;
   void attempt(const std::shared_ptr<Call>& call);
   void on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply);
@@ -62,6 +65,7 @@ class Router {
   ReplicasOf replicas_of_;
   Duration deadline_;
   std::map<GroupId, NodeId> leaders_;
+  std::map<GroupId, NodeId> last_leaders_;
   std::map<NodeId, Time> silent_at_;
   std::shared_ptr<void> alive_ = std::make_shared<Nothing>();
 };

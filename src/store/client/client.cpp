@@ -35,7 +35,9 @@ void Client::connect(Done<> done) { parts_->cluster.connect(std::move(done)); }
 
 const catalog::ClusterMap& Client::map() const { return parts_->cluster.map(); }
 
-NodeId Client::leader_of(GroupId group) const { return parts_->cluster.leader_of(group); }
+NodeId Client::leader_of(GroupId group) const {
+  return parts_->cluster.router().last_leader_of(group);
+}
 
 void Client::drain(Done<> done) {
   parts_->background.drain([this, done = std::move(done)](const Result<Nothing>&) {
