@@ -199,18 +199,20 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     refuse(call, fault(Code::kUnreachable, "the link to {} is cut", name_of({next})));
   }
 
-  void transmit_to(NodeId node, CallNumber call, Envelope envelope) {
+  void transmit_to(NodeId node, CallNumber call, Envelope envelope, bool is_repeat = false) {
     const auto link = peers_.link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
     // Watching a node keeps a connection to it, which a last resort is not worth.
     if (is_neighbour(node) || goes_direct(envelope.request.method))
       reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
+    // The other end may have closed the connection for a detour that this end has no need of.
     Calls::Reroute reroute;
     if (call != kOneWay && envelope.request.to.program != ProgramId{} &&
         envelope.request.to.node == node) {
-      reroute = [this, node, call, envelope](const Status& cause) {
-        reachability_.detour_to(node) ? route(call, envelope) : calls().lose(call, cause);
+      reroute = [this, node, call, envelope, is_repeat](const Status& cause) {
+        if (reachability_.detour_to(node)) return route(call, envelope);
+        is_repeat ? calls().lose(call, cause) : transmit_to(node, call, envelope, true);
       };
     }
     transmit(**link, call, std::move(envelope), std::move(reroute));
