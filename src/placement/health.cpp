@@ -23,18 +23,24 @@ double slow_below(Resource resource) {
   return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.15 : 0.55;
 }
 
-// A sound disk may stall for most of a second, and processors may be taken for as long.
-Duration time_to_confirm(Resource resource) { return resource == Resource::kLink ? 700ms : 900ms; }
+// A sound disk may stall for about a second.
+Duration time_to_confirm(Resource resource) {
+  return resource == Resource::kLink ? 700ms : resource == Resource::kDisk ? 1200ms : 900ms;
+}
+
+double median_of(std::vector<double> values) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
 
 // Only slow disks are measured while the cluster is idle, and theirs must not become the usual.
-double median_of(const std::map<NodeId, double>& rates, std::size_t members) {
+double usual_of(const std::map<NodeId, double>& rates, std::size_t members) {
   if (rates.size() < kFewestToCompare || 2 * rates.size() <= members) return 0;
   std::vector<double> values;
   values.reserve(rates.size());
   for (const auto& [node, rate] : rates) values.push_back(rate);
-  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
+  return median_of(std::move(values));
 }
 
 }  // namespace
@@ -74,26 +80,48 @@ void Judge::hear(NodeId node, const Measurements& measurements, Time now) {
   reports_[node] = {measurements, now};
 }
 
-// Nodes that share their cores count as one.
+// Nodes that share a link or a disk have one rate, even those whose reports can't get through. One
+// of them may be starved of a core while it measures, so it is their median.
 std::map<NodeId, double> Judge::fresh_rates(Resource resource, Time now) const {
+  if (resource == Resource::kProcessors) return fresh_processors(now);
+  const bool is_link = resource == Resource::kLink;
+  struct Shared {
+    std::vector<NodeId> nodes;
+    std::vector<double> rates;
+  };
+  std::map<std::pair<std::string_view, std::uint64_t>, Shared> devices;
+  for (const auto& [node, report] : reports_) {
+    const Measurements& measured = report.measurements;
+    Shared& shared = devices[{measured.machine, is_link ? 0 : measured.device}];
+    shared.nodes.push_back(node);
+    const auto rate = is_link ? measured.link_bytes_per_s : measured.disk_bytes_per_s;
+    if (rate && now - report.heard <= kFreshFor) shared.rates.push_back(*rate);
+  }
   std::map<NodeId, double> rates;
+  for (const auto& [name, shared] : devices) {
+    if (shared.rates.empty()) continue;
+    const double rate = median_of(shared.rates);
+    for (const NodeId node : shared.nodes) rates[node] = rate;
+  }
+  return rates;
+}
+
+// Nodes that share their cores count as one.
+std::map<NodeId, double> Judge::fresh_processors(Time now) const {
+  std::map<NodeId, ProcessorUse> uses;
   std::map<std::uint64_t, ProcessorUse> pools;
   for (const auto& [node, report] : reports_) {
-    if (now - report.heard > kFreshFor) continue;
-    const auto& [link, disk, processors] = report.measurements;
-    if (resource == Resource::kLink && link) rates[node] = *link;
-    if (resource == Resource::kDisk && disk) rates[node] = *disk;
-    if (resource != Resource::kProcessors || !processors) continue;
-    rates[node] = 0;
-    pools[processors->pool].own += processors->own;
-    pools[processors->pool].threads += processors->threads;
+    const std::optional<ProcessorUse>& use = report.measurements.processors;
+    if (!use || now - report.heard > kFreshFor) continue;
+    uses[node] = *use;
+    pools[use->pool].own += use->own;
+    pools[use->pool].threads += use->threads;
   }
-  if (resource != Resource::kProcessors) return rates;
-  for (auto& [node, rate] : rates) {
-    ProcessorUse use = *reports_.at(node).measurements.processors;
+  std::map<NodeId, double> rates;
+  for (auto& [node, use] : uses) {
     use.own = pools.at(use.pool).own;
     use.threads = pools.at(use.pool).threads;
-    rate = use.part_left();
+    rates[node] = use.part_left();
   }
   return rates;
 }
@@ -104,7 +132,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   std::erase_if(cases_, [&](const auto& entry) { return has_left(entry.first.first); });
   for (const Resource resource : kResources) {
     const std::map<NodeId, double> rates = fresh_rates(resource, now);
-    const double median = median_of(rates, members.size());
+    const double median = usual_of(rates, members.size());
     double any_processors = 0;
     double& usual = resource == Resource::kLink   ? usual_.link
                     : resource == Resource::kDisk ? usual_.disk

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -38,7 +39,9 @@ struct Measurements {
   std::optional<double> link_bytes_per_s;
   std::optional<double> disk_bytes_per_s;
   std::optional<ProcessorUse> processors;
-  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors)
+  std::string machine;       // Whose nodes share one link.
+  std::uint64_t device = 0;  // The same for those of its nodes that share a disk.
+  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device)
 };
 
 struct Slowness {
@@ -100,6 +103,7 @@ class Judge {
   };
 
   std::map<NodeId, double> fresh_rates(Resource resource, Time now) const;
+  std::map<NodeId, double> fresh_processors(Time now) const;
 
   Health health_;
   std::uint64_t term_;

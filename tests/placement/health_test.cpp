@@ -23,7 +23,7 @@ class Judged : public ::testing::Test {
   Judged() {
     for (std::uint32_t k = 0; k < 8; ++k) {
       members.push_back(NodeId{k});
-      nodes[NodeId{k}] = {kRate, kRate, ProcessorUse{k, 4, 4, 0, 4}};
+      nodes[NodeId{k}] = {kRate, kRate, ProcessorUse{k, 4, 4, 0, 4}, std::to_string(k)};
     }
   }
 
@@ -120,6 +120,22 @@ TEST_F(Judged, AQuotaCountsThoughTheCoresAreIdle) {
   run_for(2s);
   EXPECT_THAT(judge.health().slow,
               ElementsAre(std::pair(kVictim, Slowness{Resource::kProcessors, 0.1})));
+}
+
+TEST_F(Judged, NodesThatShareALinkOrADiskShareItsVerdict) {
+  for (const std::uint32_t k : {3, 4, 5}) nodes[NodeId{k}].machine = "shared";
+  nodes[kVictim].disk_bytes_per_s = kRate / 100;
+  run_for(10s);
+  EXPECT_EQ(changes(), 0);
+
+  nodes[kVictim].device = 1;
+  run_for(2s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+
+  nodes.erase(NodeId{4});
+  for (const std::uint32_t k : {3, 5}) set_link(NodeId{k}, 0.1);
+  run_for(1s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim, NodeId{4}, NodeId{5}));
 }
 
 TEST_F(Judged, SlowDisksStaySlowWhileTheOthersAreIdle) {

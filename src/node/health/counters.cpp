@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -49,6 +50,11 @@ double disk_bytes(pid_t process) {
       total += number_in(words[1]);
   });
   return static_cast<double>(total);
+}
+
+std::uint64_t device_of(const std::filesystem::path& folder) {
+  struct stat facts {};
+  return ::stat(folder.c_str(), &facts) == 0 ? facts.st_dev : 0;
 }
 
 Cores own_cores() {

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,9 @@ std::vector<std::uint64_t> network_bytes();
 
 // What a process has read from disks and written to them.
 double disk_bytes(pid_t process);
+
+// The number of the device that holds a folder.
+std::uint64_t device_of(const std::filesystem::path& folder);
 
 struct Cores {
   std::uint64_t pool = 0;  // Names this running kernel, this set of its cores and any quota on them.

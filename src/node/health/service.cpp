@@ -38,8 +38,9 @@ std::vector<NodeId> peers_of(const catalog::Member& self, const catalog::Cluster
 }  // namespace
 
 Service::Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
-                 storage::Disk& disk, std::uint32_t threads, const Rise::Processes& processes)
+                 storage::Disk& disk, std::uint64_t device, std::uint32_t threads, const Rise::Processes& processes)
     : self_(self),
+      device_(device),
       transport_(transport),
       server_(server),
       router_(
@@ -66,7 +67,7 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
 }
 
 placement::Measurements Service::measurements() const {
-  return {link_.rate(), disk_.rate(), processors_.use()};
+  return {link_.rate(), disk_.rate(), processors_.use(), machine_, device_};
 }
 
 void Service::tick() {
@@ -86,9 +87,9 @@ void Service::tick() {
 }
 
 bool Service::has_bad_news() const {
-  const auto [link, disk, processors] = measurements();
-  return link.value_or(usual_.link) < usual_.link / 3 ||
-         disk.value_or(usual_.disk) < usual_.disk / 3 ||
+  const auto processors = processors_.use();
+  return link_.rate().value_or(usual_.link) < usual_.link / 3 ||
+         disk_.rate().value_or(usual_.disk) < usual_.disk / 3 ||
          (processors && processors->part_left() < kFewProcessors);
 }
 
@@ -100,6 +101,7 @@ void Service::follow_map() {
   for (const catalog::Member& member : map.members) members_.push_back(member.id);
   if (self == nullptr) return peers_.clear();
   peers_ = peers_of(*self, map);
+  machine_ = self->machine;
   nodes_here_ = std::ranges::count(map.members, self->machine, &catalog::Member::machine);
 }
 

@@ -15,9 +15,9 @@ namespace tarn::health {
 // nothing.
 class Service {
  public:
-  // `processes` are the node and its workers.
+  // `device` holds `disk`. `processes` are the node and its workers.
   Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
-          storage::Disk& disk, std::uint32_t threads, const Rise::Processes& processes);
+          storage::Disk& disk, std::uint64_t device, std::uint32_t threads, const Rise::Processes& processes);
 
   const placement::Health& health() const { return health_; }
   placement::Measurements measurements() const;
@@ -32,6 +32,7 @@ class Service {
   void learn(const placement::Health& health);
 
   const NodeId self_;
+  const std::uint64_t device_;
   net::NodeTransport& transport_;
   const server::Server& server_;
   blocks::Router router_;
@@ -42,6 +43,7 @@ class Service {
   std::uint64_t map_version_ = 0;
   std::vector<NodeId> members_;
   std::vector<NodeId> peers_;  // With which it times its link.
+  std::string machine_;
   std::size_t nodes_here_ = 1;
 
   placement::Health health_;
