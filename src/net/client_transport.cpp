@@ -48,7 +48,9 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
     const Caller& peer = link.peer().caller;
     if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kControl) {
       for (const auto& [other, owned] : links())
-        if (other->peer().caller.address.node == peer.address.node && other->peer().lane == Lane::kBulk) other->close(cause);
+        if (other->peer().caller.address.node == peer.address.node &&
+            other->peer().lane == Lane::kBulk)
+          other->close(cause);
     }
     return Endpoint::link_closed(link, cause);
   }

@@ -203,11 +203,12 @@ class Node {
   }
 
   Status watch_health() {
-    health_.emplace(options_.id, *transport_, *server_, *disk_, health::device_of(options_.folder), cluster_.threads, [this] {
-      std::vector<pid_t> processes = supervisor_->processes();
-      processes.push_back(::getpid());
-      return processes;
-    });
+    health_.emplace(options_.id, *transport_, *server_, *disk_, health::device_of(options_.folder),
+                    cluster_.threads, [this] {
+                      std::vector<pid_t> processes = supervisor_->processes();
+                      processes.push_back(::getpid());
+                      return processes;
+                    });
     return {};
   }
 

@@ -20,9 +20,10 @@ double disk_bytes(pid_t process);
 std::uint64_t device_of(const std::filesystem::path& folder);
 
 struct Cores {
-  std::uint64_t pool = 0;  // Names this running kernel, this set of its cores and any quota on them.
+  std::uint64_t pool =
+      0;  // Names this running kernel, this set of its cores and any quota on them.
   std::uint32_t count = 0;
-  double idle_seconds = 0;  // With what went to programs of low priority.
+  double idle_seconds = 0;      // With what went to programs of low priority.
   std::optional<double> quota;  // In cores.
 };
 // Those on which the calling thread may run.

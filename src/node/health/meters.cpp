@@ -78,9 +78,8 @@ void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
   usual_ = usual;
   if (probe_) return;
   const Time now = transport_.scheduler().now();
-  const bool is_urgent =
-      gauge_.is_low(usual) ||
-      (now - began_ >= kProbeLinkInUseEvery && most_moved(traffic_at_rest_) >= kBytesInUse);
+  const bool is_urgent = gauge_.is_low(usual) || (now - began_ >= kProbeLinkInUseEvery &&
+                                                  most_moved(traffic_at_rest_) >= kBytesInUse);
   if (now >= due_ || (is_urgent && !is_slow)) begin();
 }
 
@@ -179,10 +178,12 @@ std::optional<placement::ProcessorUse> ProcessorMeter::use() const {
   const Sample& last = samples_.back();
   if (last.cores.count == 0 || first.cores.pool != last.cores.pool) return std::nullopt;
   const double span = seconds(last.taken - first.taken);
-  return placement::ProcessorUse{last.cores.pool, static_cast<double>(last.cores.count),
+  return placement::ProcessorUse{last.cores.pool,
+                                 static_cast<double>(last.cores.count),
                                  (last.cores.idle_seconds - first.cores.idle_seconds) / span,
                                  (last.own_seconds - first.own_seconds) / span,
-                                 static_cast<double>(threads_), last.cores.quota};
+                                 static_cast<double>(threads_),
+                                 last.cores.quota};
 }
 
 }  // namespace tarn::health

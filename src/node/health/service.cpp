@@ -38,7 +38,8 @@ std::vector<NodeId> peers_of(const catalog::Member& self, const catalog::Cluster
 }  // namespace
 
 Service::Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
-                 storage::Disk& disk, std::uint64_t device, std::uint32_t threads, const Rise::Processes& processes)
+                 storage::Disk& disk, std::uint64_t device, std::uint32_t threads,
+                 const Rise::Processes& processes)
     : self_(self),
       device_(device),
       transport_(transport),

@@ -17,7 +17,8 @@ class Service {
  public:
   // `device` holds `disk`. `processes` are the node and its workers.
   Service(NodeId self, net::NodeTransport& transport, const server::Server& server,
-          storage::Disk& disk, std::uint64_t device, std::uint32_t threads, const Rise::Processes& processes);
+          storage::Disk& disk, std::uint64_t device, std::uint32_t threads,
+          const Rise::Processes& processes);
 
   const placement::Health& health() const { return health_; }
   placement::Measurements measurements() const;

@@ -39,9 +39,8 @@ struct Router::Call {
                    "touch with each other",
                    name_of(group));
     }
-    return fault(Code::kNoMajority,
-                 "{} needs 2 of its replicas, but node {} {} not answering", name_of(group),
-                 fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
+    return fault(Code::kNoMajority, "{} needs 2 of its replicas, but node {} {} not answering",
+                 name_of(group), fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
   }
 };
 

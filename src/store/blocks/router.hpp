@@ -34,7 +34,9 @@ class Router {
   bool was_silent_lately(NodeId node) const;
 
   // For what is learned by calls that don't go through the router.
-  void note_leader(GroupId group, NodeId leader) { leaders_[group] = last_leaders_[group] = leader; }
+  void note_leader(GroupId group, NodeId leader) {
+    leaders_[group] = last_leaders_[group] = leader;
+  }
   void note_silence(NodeId node) { silent_at_[node] = transport_.scheduler().now(); }
 
   // `request.to` is ignored.

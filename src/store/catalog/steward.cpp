@@ -80,8 +80,8 @@ void Steward::plan() {
   }
   if (moves.empty()) return;
   for (const auto& [group, replicas] : moves) {
-    spdlog::info("moving {} from nodes {} to {}", name_of(group),
-                 describe(replicas_of(map, group)), describe(replicas));
+    spdlog::info("moving {} from nodes {} to {}", name_of(group), describe(replicas_of(map, group)),
+                 describe(replicas));
   }
   replica_.propose(entry::StartMoves{map.version, std::move(moves)},
                    [self = shared_from_this()](const Result<Outcome>& started) {

@@ -198,8 +198,8 @@ class NodeHost final : public Host {
   template <class T>
   void refuse(GroupId group, Done<T> done) {
     scheduler_.post(lifetime_.guard([this, group, done = std::move(done)] {
-      done(fault(Code::kNotLeader, "node {} holds no replica of {}", number(self_),
-                 name_of(group)));
+      done(
+          fault(Code::kNotLeader, "node {} holds no replica of {}", number(self_), name_of(group)));
     }));
   }
 

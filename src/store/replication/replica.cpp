@@ -125,10 +125,10 @@ Status Replica::lost(const char* what) const {
 
 void Replica::fail_proposals(bool all) {
   while (!proposals_.empty() && (all || !leads_in(proposals_.front().term))) {
-    answer<Buffer>(std::move(proposals_.front().done),
-                   fault(Code::kUnreachable,
-                         "node {} lost its majority in {}. The write may yet take effect",
-                         number(self_), name_of(group_)));
+    answer<Buffer>(
+        std::move(proposals_.front().done),
+        fault(Code::kUnreachable, "node {} lost its majority in {}. The write may yet take effect",
+              number(self_), name_of(group_)));
     proposals_.pop_front();
   }
 }
