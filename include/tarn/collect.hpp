@@ -53,7 +53,7 @@ struct Collection {
   static Collection unpacked(const std::byte*& in) {
     return {unpack<Point4>(in), BoundBody::unpacked(in)};
   }
-  [[gnu::always_inline]] Value operator()(const Point<Rank>& index) const { return body(index); }
+  [[TARN_FLATTENED]] Value operator()(const Point<Rank>& index) const { return body(index); }
 
   static void fold(const void* state, const void* values, const Stretch& stretch,
                    std::vector<std::byte>& out) {

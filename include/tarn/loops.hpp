@@ -38,7 +38,7 @@ template <class Body, class... Arguments>
 
 // Unpacks a call, makes it with `call(body, arguments...)`, and packs its result.
 template <class Body, class... Arguments, class Call>
-[[gnu::always_inline]] inline void answer_call(const std::byte* in, Call call) {
+[[TARN_FLATTENED]] inline void answer_call(const std::byte* in, Call call) {
   const auto body = unpack<Body>(in);
   const auto bound = [&](const Arguments&... arguments) { return call(body, arguments...); };
   const auto arguments = unpack<std::tuple<Arguments...>>(in);
@@ -58,10 +58,10 @@ void call_packed(const std::byte* in) {
 
 template <class Body, class... Arguments>
 struct InWindow {
-  [[gnu::always_inline]] static void answer(const std::byte* in) {
+  [[TARN_FLATTENED]] static void answer(const std::byte* in) {
     answer_call<Body, Arguments...>(in, [](const auto&... call) { return value_of(call...); });
   }
-  [[gnu::always_inline]] static void call_and_ignore(const std::byte* in) {
+  [[TARN_FLATTENED]] static void call_and_ignore(const std::byte* in) {
     const auto body = unpack<Body>(in);
     std::apply([&](const Arguments&... arguments) { value_of(body, arguments...); },
                unpack<std::tuple<Arguments...>>(in));

@@ -148,7 +148,7 @@ template <class Result>
 }
 
 template <int Rank, bool kIsFirst, class Result, class State>
-[[gnu::always_inline]] inline void iterate(const State& bound, const Span& row, Index done,
+[[TARN_FLATTENED]] inline void iterate(const State& bound, const Span& row, Index done,
                                            Result* results) {
   iteration.is_first = Iteration::First{kIsFirst};
   const Index at = value(row.first) + done;

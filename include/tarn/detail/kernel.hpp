@@ -152,10 +152,8 @@ template <class T, int Rank>
 inline constexpr bool kIsElement<Element<T, Rank>> = true;
 
 // Calls a body, and reads the element that it returns, if it returns one.
-// Recent clang flattens one level only, so the body is inlined only if this says so too.
 template <class Body, class... Arguments>
-[[gnu::always_inline, gnu::flatten]] inline auto value_of(const Body& body,
-                                                          const Arguments&... arguments) {
+[[TARN_FLATTENED]] inline auto value_of(const Body& body, const Arguments&... arguments) {
   static_assert(std::is_invocable_v<const Body&, const Arguments&...>,
                 "a loop's body takes one Index for each axis and then the arguments, and the body "
                 "of tarn::on just the arguments, each by value or const reference. A body must not "
@@ -180,12 +178,12 @@ struct Bound {
     return {unpack<Body>(in), unpack<std::tuple<Arguments...>>(in)};
   }
 
-  [[gnu::always_inline]] auto operator()(const Point<Rank>& index) const {
+  [[TARN_FLATTENED]] auto operator()(const Point<Rank>& index) const {
     return call(index, std::make_index_sequence<Rank>{}, std::index_sequence_for<Arguments...>{});
   }
 
   template <std::size_t... Axis, std::size_t... Argument>
-  [[gnu::always_inline]] auto call(const Point<Rank>& index, std::index_sequence<Axis...> /*axes*/,
+  [[TARN_FLATTENED]] auto call(const Point<Rank>& index, std::index_sequence<Axis...> /*axes*/,
                                    std::index_sequence<Argument...> /*arguments*/) const {
     return value_of(body, index[Axis]..., std::get<Argument>(arguments)...);
   }

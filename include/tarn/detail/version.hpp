@@ -7,6 +7,15 @@
 
 #include <cstdint>
 
+// For the functions between a version and the body. clang's `flatten` goes only one call deep. That
+// of g++ goes all the way if it has seen the callees first, which it doesn't bother to do for those
+// of an always_inline function. It would then leave some of a body's helpers out of line.
+#ifdef __clang__
+#define TARN_FLATTENED gnu::always_inline, gnu::flatten
+#else
+#define TARN_FLATTENED
+#endif
+
 namespace tarn::detail {
 
 enum class Version : std::uint8_t {
