@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -21,7 +23,7 @@ class OwnWrites {
   };
 
   const Entry* find(Slot slot, Place place) const {
-    const std::size_t position = position_of(slot, place);
+    const std::size_t position = position_of({slot, place});
     return position < entries_.size() ? &entries_[position] : nullptr;
   }
 
@@ -46,40 +48,57 @@ class OwnWrites {
   const std::vector<Entry>& entries() const { return entries_; }
   void clear() {
     entries_.clear();
+    greatest_ = {};
     if (!positions_.empty()) positions_.clear();
   }
 
  private:
   static constexpr std::size_t kScanned = 8;  // Beyond this many entries, they are indexed.
-  using Key = std::tuple<Slot, BlockNumber, std::uint32_t>;
 
-  std::size_t position_of(Slot slot, Place place) const {
-    if (entries_.size() > kScanned) {
-      const auto found = positions_.find(Key{slot, place.block, place.offset});
-      return found == positions_.end() ? entries_.size() : found->second;
+  struct Key {
+    Key() = default;
+    Key(Slot slot, Place place)
+        : block(std::uint64_t{slot} << 32 | place.block), offset(place.offset) {}
+    auto operator<=>(const Key&) const = default;
+
+    std::uint64_t block = 0;  // With its slot.
+    std::uint32_t offset = 0;
+  };
+  struct Hash {
+    std::size_t operator()(const Key& key) const {
+      const __uint128_t product =
+          __uint128_t{std::rotl(key.block, 21) ^ key.offset} * 0x9e3779b97f4a7c15;
+      return static_cast<std::size_t>(product ^ (product >> 64));
     }
-    std::size_t position = 0;
-    for (const Entry& held : entries_) {
-      if (held.place.offset == place.offset && held.place.block == place.block && held.slot == slot)
-        break;
-      ++position;
-    }
-    return position;
+  };
+
+  // Writes to a run of elements, in order, need neither a search nor the index.
+  std::size_t position_of(const Key& key) const {
+    if (key > greatest_) return entries_.size();
+    if (entries_.size() <= kScanned)
+      return std::ranges::find(entries_, key, key_of) - entries_.begin();
+    if (key == key_of(entries_.back())) return entries_.size() - 1;
+    while (positions_.size() < entries_.size())
+      positions_.emplace(key_of(entries_[positions_.size()]), positions_.size());
+    const auto found = positions_.find(key);
+    return found == positions_.end() ? entries_.size() : found->second;
   }
+  static Key key_of(const Entry& entry) { return {entry.slot, entry.place}; }
 
   Entry& entry(Slot slot, Place place) {
-    const std::size_t position = position_of(slot, place);
+    const Key key{slot, place};
+    const std::size_t position = position_of(key);
     if (position < entries_.size()) return entries_[position];
-    entries_.push_back({slot, place});
-    while (entries_.size() > kScanned && positions_.size() < entries_.size()) {
-      const Entry& next = entries_[positions_.size()];
-      positions_.emplace(Key{next.slot, next.place.block, next.place.offset}, positions_.size());
-    }
-    return entries_.back();
+    greatest_ = std::max(greatest_, key);
+    Entry& added = entries_.emplace_back();
+    added.slot = slot;
+    added.place = place;
+    return added;
   }
 
   std::vector<Entry> entries_;
-  absl::flat_hash_map<Key, std::size_t> positions_;
+  Key greatest_;
+  mutable absl::flat_hash_map<Key, std::size_t, Hash> positions_;  // Of the first entries.
 };
 
 }  // namespace tarn::workspace
