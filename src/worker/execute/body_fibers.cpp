@@ -162,7 +162,7 @@ void BodyFibers::detach_iteration() {
 
 const void* BodyFibers::suspend(Parked& into) {
   detach_iteration();
-  thread_.writes().take_back_logged();
+  thread_.writes().set_logged_aside();
   if (state_.sample != nullptr) [[unlikely]]
     thread_.meter().pause();
   auto& exceptions = *static_cast<ExceptionState*>(exceptions_);

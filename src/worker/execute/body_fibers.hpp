@@ -29,6 +29,11 @@ class InRuntime {
 // From a handler: the cause of a failure.
 std::string describe_current_exception();
 
+// An iteration's writes that are neither in place nor in the shared log.
+struct HeldWrites : workspace::OwnWrites {
+  std::vector<detail::Write> set_aside;  // From the log, and not looked at. They are the latest.
+};
+
 // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
 struct FiberState {
   enum class Kind : std::uint8_t {
@@ -49,7 +54,7 @@ struct FiberState {
     Incoming* batch;
     const stencil_form::Tile* tile;
   };
-  workspace::OwnWrites* writes = nullptr;
+  HeldWrites* writes = nullptr;
   CallSample* sample = nullptr;
   void** window_exit = nullptr;
 };

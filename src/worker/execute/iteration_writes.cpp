@@ -11,6 +11,7 @@ using layout::Place;
 using Kind = FiberState::Kind;
 
 constexpr std::size_t kLoggedWrites = 512;
+constexpr std::size_t kMostSetAside = 4096;  // More are merged by element, to bound their memory.
 
 }  // namespace
 
@@ -50,11 +51,12 @@ void IterationWrites::add(Slot slot, const Point4& index, Bits increment) {
     own_writes(slot).add(array, place, workspace::term_of(array.spec.type, increment));
 }
 
-// False if the iteration may not use the log, or has had its share of it.
+// False if the iteration may not use the log.
 bool IterationWrites::log(const workspace::OpenArray& array, Place place, Write::Kind kind,
                           Bits bits) {
   detail::WriteLog& log = context.log;
-  if (fiber_.kind >= Kind::kFold || log.own >= kLoggedWrites / 2) return false;
+  if (fiber_.kind >= Kind::kFold) return false;
+  if (log.own >= kLoggedWrites / 2) set_aside();
   if (log_.empty()) {
     log_.resize(kLoggedWrites);
     open_log();
@@ -105,19 +107,33 @@ void IterationWrites::close_log() {
 void IterationWrites::drain_log() {
   detail::WriteLog& log = context.log;
   Write* own = log.next - log.own;
+  pass_on(std::span(log_.data(), own));
+  log.next = std::copy(own, log.next, log_.data());
+}
+
+void IterationWrites::pass_on(std::span<const Write> logged) {
   RecordOutbox& records = thread_.record_outbox();
-  for (const Write& write : std::span(log_.data(), own)) {
+  for (const Write& write : logged) {
     write.kind == Write::Kind::kIncrement ? outbox_.add(write, launch_.workspace())
                                           : records.add_write(write);
   }
-  log.next = std::copy(own, log.next, log_.data());
+}
+
+void IterationWrites::set_aside() {
+  detail::WriteLog& log = context.log;
+  std::vector<Write>& aside = held_writes().set_aside;
+  if (aside.size() + log.own > kMostSetAside) return take_back();
+  aside.insert(aside.end(), log.next - log.own, log.next);
+  log.next -= std::exchange(log.own, 0);
 }
 
 void IterationWrites::take_back() {
   detail::WriteLog& log = context.log;
   const std::uint64_t count = std::exchange(log.own, 0);
   log.next -= count;
-  for (const Write& write : std::span(log.next, count)) {
+  std::vector<Write> logged = std::exchange(held_writes().set_aside, {});
+  logged.insert(logged.end(), log.next, log.next + count);
+  for (const Write& write : logged) {
     const workspace::OpenArray& array = *launch_.view(write.slot)->array;
     const Place place{write.block, write.place - workspace::low_shift(array, write.block)};
     workspace::OwnWrites& writes = own_writes(write.slot);
@@ -125,15 +141,21 @@ void IterationWrites::take_back() {
         ? writes.add(array, place, workspace::term_of(array.spec.type, write.bits))
         : writes.assign(write.slot, place, write.bits);
   }
+  logged.clear();
+  fiber_.writes->set_aside = std::move(logged);
+}
+
+HeldWrites& IterationWrites::held_writes() {
+  context.attention = true;
+  if (fiber_.writes == nullptr) fiber_.writes = own_writes_.take();
+  return *fiber_.writes;
 }
 
 workspace::OwnWrites& IterationWrites::own_writes(Slot slot) {
   thread_.fibers().check_may_wait();
   take_back_logged();
   context.written |= bit_of(slot);
-  context.attention = true;
-  if (fiber_.writes == nullptr) fiber_.writes = own_writes_.take();
-  if (fiber_.writes->entries().size() > most_own_writes_) [[unlikely]]
+  if (held_writes().entries().size() > most_own_writes_) [[unlikely]]
     thread_.fibers().refuse(
         fmt::format("one iteration may write at most {} elements here. Spread them over a forall",
                     most_own_writes_));
@@ -183,11 +205,13 @@ void IterationWrites::pass_on(Index iteration) {
   if (fiber_.writes == nullptr) return;
   for (const auto& entry : fiber_.writes->entries())
     outbox_.add(*launch_.view(entry.slot)->array, entry, iteration);
+  pass_on(fiber_.writes->set_aside);
   release_own_writes();
 }
 
 void IterationWrites::release_own_writes() {
   fiber_.writes->clear();
+  fiber_.writes->set_aside.clear();
   own_writes_.give(std::exchange(fiber_.writes, nullptr));
 }
 

@@ -2,8 +2,8 @@
 //
 // An iteration assigns its own element of an array that is laid out like the loop in place, if this
 // is the block's home. If not, that assignment goes to a log that all iterations share, as their
-// increments do. It takes these back if it looks at them or is suspended. All its other writes wait
-// in its OwnWrites until it ends.
+// increments do. It sets these aside if it is suspended or fills the log, and takes them back if it
+// looks at them. All its other writes wait in its OwnWrites until it ends.
 #pragma once
 
 #include "worker/execute/body_fibers.hpp"
@@ -32,7 +32,13 @@ class IterationWrites {
   bool has_written();
   // Moves the iteration's from the log to its OwnWrites.
   void take_back_logged() {
-    if (detail::context.log.own > 0) take_back();
+    if (detail::context.log.own > 0 ||
+        (fiber_.writes != nullptr && !fiber_.writes->set_aside.empty()))
+      take_back();
+  }
+  // Only moves them out of the log.
+  void set_logged_aside() {
+    if (detail::context.log.own > 0) set_aside();
   }
   // They go with a shipped call, and come back with its result.
   void export_to(CallRecords& records);
@@ -73,7 +79,10 @@ class IterationWrites {
   bool log(const workspace::OpenArray& array, layout::Place place, detail::Write::Kind kind,
            Bits bits);
   void drain_log();
+  void pass_on(std::span<const detail::Write> logged);
+  void set_aside();
   void take_back();
+  HeldWrites& held_writes();
   workspace::OwnWrites& own_writes(Slot slot);
   void release_own_writes();
   OwnElement own_element(const View& view, layout::Place place, bool create);
@@ -84,7 +93,7 @@ class IterationWrites {
   const std::size_t most_own_writes_;
   std::vector<detail::Write> log_;  // Context::log points into it.
   std::vector<detail::Mark> may_increment_;
-  Pool<workspace::OwnWrites> own_writes_;
+  Pool<HeldWrites> own_writes_;
   workspace::Outbox outbox_;
 };
 
