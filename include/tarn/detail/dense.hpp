@@ -149,7 +149,7 @@ template <class Result>
 
 template <int Rank, bool kIsFirst, class Result, class State>
 [[TARN_FLATTENED]] inline void iterate(const State& bound, const Span& row, Index done,
-                                           Result* results) {
+                                       Result* results) {
   iteration.is_first = Iteration::First{kIsFirst};
   const Index at = value(row.first) + done;
   iteration.at = Word{at};

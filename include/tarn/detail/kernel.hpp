@@ -184,7 +184,7 @@ struct Bound {
 
   template <std::size_t... Axis, std::size_t... Argument>
   [[TARN_FLATTENED]] auto call(const Point<Rank>& index, std::index_sequence<Axis...> /*axes*/,
-                                   std::index_sequence<Argument...> /*arguments*/) const {
+                               std::index_sequence<Argument...> /*arguments*/) const {
     return value_of(body, index[Axis]..., std::get<Argument>(arguments)...);
   }
 };
