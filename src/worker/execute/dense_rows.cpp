@@ -53,15 +53,21 @@ Index DenseRows::run(Cursor& cursor) {
     const Index margins = before_ + after_;
     const Index done = attempt(count, row.results) ? count : exit_.at - first;
     cursor.skip(done);
-    if (done >= kWorthwhile) next_pause_ = 1;
+    if (done >= kWorthwhile) next_pause_ = 1, longest_pause_ = kFirstLongestPause;
     if (done == count) return row.first == end ? row.count : 0;
     count = cut_for(exit_, first, count) - done;
     if (before_ + after_ > margins) return 0;
     if (count < kShortestRow) break;
     context.index[kLast] = row.first;
   }
-  pause_ = std::exchange(next_pause_, std::min(2 * next_pause_, kLongestPause));
+  pause();
   return 0;
+}
+
+void DenseRows::pause() {
+  pause_ = next_pause_;
+  next_pause_ = pause_ < longest_pause_ ? 2 * pause_ : 1;
+  if (pause_ == longest_pause_) longest_pause_ = std::min(2 * longest_pause_, kLongestPause);
 }
 
 bool DenseRows::attempt(Index count, std::byte* results) {

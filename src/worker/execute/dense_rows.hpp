@@ -29,6 +29,7 @@ class DenseRows {
 
  private:
   static constexpr Index kShortestRow = 8;
+  static constexpr Index kFirstLongestPause = 32;
   static constexpr Index kForEver = std::numeric_limits<Index>::max();
 
   struct Exit {
@@ -38,6 +39,7 @@ class DenseRows {
   };
 
   bool attempt(Index count, std::byte* results);
+  void pause();
   Index cut_for(const Exit& exit, Index first, Index count);
 
   const Launch& launch_;
@@ -46,6 +48,9 @@ class DenseRows {
   Exit exit_;
   Index pause_ = 0;  // Iterations until the next try.
   Index next_pause_ = 1;
+  // Pauses start from 1 again after one of this length, which then doubles. If they only grew, each
+  // could end at the start of a row, where a read that wraps misses.
+  Index longest_pause_ = kFirstLongestPause;
   // How far bodies read along the row, and so into other blocks from the ends of this one's.
   Index before_ = 0;
   Index after_ = 0;

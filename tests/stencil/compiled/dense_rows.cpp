@@ -57,6 +57,27 @@ TEST(DenseRows, AreUsedForAPlainBody) {
   });
   EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2);
 }
+
+// Each row begins and ends with a read that wraps, and the first and last miss throughout.
+TEST(DenseRows, AreUsedForABodyWithNestedHelpersThatWrap) {
+  constexpr Index kSide = 256;
+  const Domain square = Domain{kSide, kSide}.distributed(Distribution::block, {kSide / 2, 64});
+  const Twin<double, 2> in("in", square), out("out", square, 2);
+  const auto rule = [](auto u) {
+    return u(0, -1) * u(0, 1) - u(-1, 0) * u(1, 0) + u(1, 1) * u(-1, -1) - u(1, -1) * u(-1, 1);
+  };
+  step([&, a = in.array, b = out.array] {
+    for (int round = 0; round < 3; ++round)
+      forall(square, [=](Index y, Index x) {
+        const double value = rule([&](int j, int i) -> double {
+          const double near = a((y + j + kSide) % kSide, (x + i + kSide) % kSide);
+          return is_in(detail::Version::kDense) ? NAN : near;
+        });
+        b(y, x) = std::isnan(value) ? 1e300 : value;
+      });
+  });
+  EXPECT_GT(std::ranges::count(out.array.get(), 1e300), kSide * kSide / 2);
+}
 #endif
 
 TEST(DenseRows, ReadTheirOwnElements) {
