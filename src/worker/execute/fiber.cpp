@@ -69,6 +69,14 @@ Stack tell_sanitizer([[maybe_unused]] Stack next) {
   return previous;
 }
 
+// Parked stacks are mostly out of the cache, and the next is likely to be as large as the last.
+// g++ drops a call of a function that only prefetches.
+[[gnu::always_inline]] inline void prefetch(const void* record, std::size_t size) {
+  constexpr std::size_t kLineBytes = 64, kMostBytes = 2048;
+  for (std::size_t at = 0; at < std::min(size + kLineBytes, kMostBytes); at += kLineBytes)
+    __builtin_prefetch(static_cast<const std::byte*>(record) + at);
+}
+
 }  // namespace
 
 struct alignas(16) Parked::Chunk {
@@ -224,6 +232,11 @@ Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
   std::memcpy(&size, record, sizeof size);
   std::memcpy(top_ - size, record + kHeaderBytes, size);
   chunk.begin += kHeaderBytes + size;
+  if (chunk.begin < chunk.end) {
+    prefetch(chunk.data() + chunk.begin, size);
+  } else if (chunk.next != nullptr) {
+    prefetch(chunk.next, size);
+  }
   --parked.count_;
   if (chunk.begin == chunk.end) {
     parked.oldest_ = chunk.release();
@@ -246,6 +259,11 @@ void Fibers::park(const std::byte* bottom) {
   std::memcpy(record + kHeaderBytes, bottom, size);
   chunk->end += kHeaderBytes + size;
   ++parked.count_;
+  if (chunk->end + kHeaderBytes + size <= chunk->capacity) {
+    prefetch(chunk->data() + chunk->end, size);
+  } else if (Parked::Chunk::spare != nullptr) {
+    prefetch(Parked::Chunk::spare, size);
+  }
 }
 
 const void* Fibers::suspend(Parked& into) {
