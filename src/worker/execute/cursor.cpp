@@ -18,10 +18,22 @@ Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   return {};
 }
 
+// A small loop is cut finely, in case its iterations are long. If they prove short, each piece
+// would cost more than they do.
+Index Cursor::next_scale() {
+  constexpr auto kQuick = std::chrono::microseconds(25);
+  constexpr Index kGrowth = 4, kLargestScale = 16;
+  const Time now = launch_.host().loop.now();
+  const Duration taken = now - std::exchange(last_taken_, now);
+  if (taken < kQuick) scale_ = std::min(scale_ * kGrowth, kLargestScale);
+  if (taken > 2 * kGrowth * kQuick) scale_ = 1;
+  return scale_;
+}
+
 std::optional<Piece> Cursor::next_piece() {
   std::optional<Piece> piece = std::exchange(rest_, std::nullopt);
   if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr)
-    piece = launch_.pieces()->next();
+    piece = launch_.pieces()->next(next_scale());
   exhausted_ = !piece;
   return piece;
 }

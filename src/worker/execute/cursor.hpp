@@ -74,6 +74,7 @@ class Cursor {
 
  private:
   std::optional<Piece> next_piece();
+  Index next_scale();
   Index done_in_row() const {
     const Index distance = detail::context.index[kMaxRank - 1] - row_.first;
     return row_.step == 1 ? distance : distance / row_.step;
@@ -86,6 +87,8 @@ class Cursor {
   std::vector<OpenPiece*> spare_;
   std::shared_ptr<BlockTargets> targets_;
   std::optional<Piece> rest_;  // Of a piece that was cut short.
+  Time last_taken_{};          // When the last piece was,
+  Index scale_ = 1;            // and its size, in the launch's usual pieces.
   Index started_ = 0;
   bool exhausted_ = false;
 

@@ -36,10 +36,10 @@ Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
   total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;
 }
 
-std::optional<Piece> Pieces::next() {
+std::optional<Piece> Pieces::next(Index scale) {
   const std::lock_guard lock(mutex_);
-  std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks();
-  for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next();
+  std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks(scale);
+  for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next(scale);
   if (!piece && !borrowed_.empty()) {
     piece = borrowed_.front();
     borrowed_.pop_front();
@@ -105,7 +105,7 @@ std::optional<Piece> Pieces::next_chunk() {
   return chunk(next_chunk_++);
 }
 
-std::optional<Piece> Pieces::next_in_blocks() {
+std::optional<Piece> Pieces::next_in_blocks(Index scale) {
   while (rest_.iterations.count == 0) {
     if (blocks_.empty()) return std::nullopt;
     detail::Stretch& group = blocks_.back();
@@ -115,7 +115,8 @@ std::optional<Piece> Pieces::next_in_blocks() {
     rest_.iterations = {indices, 0, indices.size()};
   }
   Piece piece = rest_;
-  piece.iterations.count = std::min(piece_iterations_, rest_.iterations.count);
+  piece.iterations.count =
+      std::min({piece_iterations_ * scale, kPieceIterations, rest_.iterations.count});
   rest_.iterations.begin += piece.iterations.count;
   rest_.iterations.count -= piece.iterations.count;
   return piece;

@@ -34,7 +34,8 @@ class Pieces {
 
   const layout::Layout& layout() const { return layout_; }
   // Any thread may call these.
-  std::optional<Piece> next();
+  // A piece that follows its block is `scale` times the usual size, if that is not too many.
+  std::optional<Piece> next(Index scale = 1);
   // Hands out another worker's pieces after its own.
   void adopt(std::unique_ptr<Pieces> other);
   // Gives up pieces of about this many iterations, for another worker to borrow.
@@ -53,7 +54,7 @@ class Pieces {
   std::optional<Piece> find(const PieceRef& ref) const;
   Piece chunk(Index number) const;
   std::optional<Piece> next_chunk();
-  std::optional<Piece> next_in_blocks();
+  std::optional<Piece> next_in_blocks(Index scale);
 
   const layout::Layout layout_;
   const bool ordered_;
