@@ -42,7 +42,7 @@ struct WorkerLoad {
   std::int64_t iterations_left = 0;  // That have not started.
   float iteration_ns = 0;
   float iteration_cpu_ns = 0;
-  float iteration_bytes = 0;  // Of its own blocks, if iterations read so much that few share one.
+  float iteration_bytes = 0;  // Of the blocks that they read.
   std::int64_t records = 0;   // That wait here.
   float record_ns = 0;
   float part_bytes = 0;  // What a call reads.

@@ -169,7 +169,9 @@ Buffer Launch::hold_at_once(const BlockKey& key) {
 void Launch::take(const BlockKey& key, Buffer contents) {
   PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
   hand.heed(pager_, PinnedBlocks::seat() == 0 ? 0 : working_bytes() / 2);
-  if (kernel_->has_long_iterations && is_home_of(key)) bytes_scanned_ += contents.size();
+  // Unless iterations are long, all threads have pieces that read the same blocks.
+  if (PinnedBlocks::seat() != 0 && !workspace::is_zero_block(contents))
+    bytes_scanned_ += contents.size() / (kernel_->has_long_iterations ? 1 : threads());
   hand.take(key, std::move(contents));
 }
 

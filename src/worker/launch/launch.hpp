@@ -48,7 +48,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
   ReadLog& read_log() { return read_log_; }
-  // Of its own blocks, that long iterations have gone through.
+  // Of the blocks that iterations have gone through.
   std::uint64_t bytes_scanned() const { return bytes_scanned_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 

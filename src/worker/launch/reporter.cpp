@@ -6,6 +6,7 @@ namespace tarn::worker {
 namespace {
 
 constexpr std::size_t kQueuesReported = 64;
+constexpr int kGrainsInBudget = 4;
 constexpr double kShortestTimedNs = 1e6;
 
 }  // namespace
@@ -19,7 +20,10 @@ void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   asked_at_ = loop.now();
   review();
   if (askers_.empty() || !budget) return;
-  loop.after(*budget, [this, launch = launch_.weak_from_this(), answers = answers_] {
+  // Most launches end sooner. Their timers then go off together, and wake the loop once.
+  const Duration grain = *budget / kGrainsInBudget + Duration(1);
+  const Duration late = grain - (asked_at_ + *budget).time_since_epoch() % grain;
+  loop.after(*budget + late, [this, launch = launch_.weak_from_this(), answers = answers_] {
     if (const auto held = launch.lock(); held && answers == answers_) answer();
   });
 }
@@ -86,7 +90,8 @@ void Reporter::time_iterations() {
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
     iteration_cpu_ns_ = static_cast<float>((now.cpu_ns - iterations_.cpu_ns) / count);
-    iteration_bytes_ = static_cast<float>((now.bytes - iterations_.bytes) / count);
+    iteration_bytes_ = static_cast<float>(std::max((now.bytes - iterations_.bytes) / count,
+                                                   now.bytes / static_cast<double>(now.count)));
     iterations_ = now;
   } else if (launch_.pieces()->left() == 0) {
     iterations_ = now;
