@@ -8,6 +8,7 @@
 #include "placement/links.hpp"
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
+#include "worker/launch/prefetch.hpp"
 #include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {
@@ -22,6 +23,7 @@ struct Host {
   IdlePoll idle_poll{threads};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
+  Prefetches prefetches;
 
   // What the loop's thread has measured in earlier launches.
   placement::Links links;

@@ -10,16 +10,21 @@ namespace {
 constexpr std::size_t kBatchReads = 1024;
 // A block's reads so far are projected over the rest of the loop, but by no more than this factor.
 constexpr double kMostProjection = 8;
+// Once this share of the blocks that an array has missed have earned a copy, the rest probably
+// will.
+constexpr double kTellingCopies = 0.25;
+constexpr double kProjectionOfLikeBlocks = 64;
+constexpr std::uint32_t kNearElements = 64;
 // A copy that has left memory once will probably do so again.
 constexpr double kCopyOverFetches = 8;
 constexpr auto kLookForFaults = std::chrono::milliseconds(20);
 
 }  // namespace
 
-Reads::Reads(ThreadScheduler& thread)
-    : thread_(thread), routes_(thread.launch().message().slots), copy_after_ns_(routes_.size()) {}
+Reads::Reads(ThreadScheduler& thread) : thread_(thread), arrays_(thread.launch().message().slots) {}
 
 void Reads::begin_slice() {
+  attend_prefetches();
   const Launch& launch = thread_.launch();
   most_copying_ = launch.working_bytes() / 2;
   miss_ns_ = static_cast<float>(thread_.model().miss_ns(thread_.concurrency()));
@@ -28,11 +33,40 @@ void Reads::begin_slice() {
   const double share =
       launch.kernel().has_long_iterations || thread_.calls().read_much() ? kScatteredShare : 1;
   for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
-    if (copy_after_ns_[spec.slot] == kAtOnce) continue;
+    ArrayReads& array = arrays_[spec.slot];
+    if (array.copy_after_ns == kAtOnce) continue;
     const double copy_ns = thread_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
-    copy_after_ns_[spec.slot] =
-        static_cast<float>(share * copy_ns * std::max(progress, 1 / kMostProjection));
+    const bool are_alike =
+        array.blocks_copied > 1 + kTellingCopies * array.blocks_missed && !launch.is_paging();
+    array.copy_after_ns = static_cast<float>(
+        share * copy_ns *
+        (are_alike ? 1 / kProjectionOfLikeBlocks : std::max(progress, 1 / kMostProjection)));
   }
+}
+
+void Reads::attend_prefetches() {
+  bool are_ready = true;
+  for (const Slot slot : prefetched_slots_) {
+    ArrayReads& array = arrays_[slot];
+    are_ready &= array.prefetch->is_ready();
+    if (array.hits > 0) array.prefetch->note_hits(std::exchange(array.hits, 0));
+    if (!array.misses.empty()) array.prefetch->note_misses(array.misses);
+    array.misses.clear();
+  }
+  if (are_ready && prefetching_.count() > 0) thread_.replies().wake(std::move(prefetching_), {});
+}
+
+std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place, Route& known) {
+  ArrayReads& array = arrays_[view.array->spec.slot];
+  if (!array.prefetch) [[unlikely]] {
+    Launch& launch = thread_.launch();
+    array.prefetch = launch.host().prefetches.of(launch, *view.array, thread_.moved(view));
+    prefetched_slots_.push_back(view.array->spec.slot);
+  }
+  if (!array.prefetch->is_ready()) thread_.fibers().suspend(prefetching_);
+  const std::optional<Bits> value = array.prefetch->find(address_of(place), known.hint);
+  if (value) ++array.hits;
+  return value;
 }
 
 Bits Reads::read(Slot slot, const Point4& index) {
@@ -57,18 +91,30 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
   Route& known = route(view, block);
   const layout::Place place{block, static_cast<std::uint32_t>(shifted) - known.shift};
   const FiberState& fiber = thread_.fibers().state();
-  if (fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
+  const bool may_recur = known.batch != nullptr && !known.kept && !thread_.launch().is_paging() &&
+                         fiber.depth == 0 && fiber.kind <= FiberState::Kind::kIteration &&
+                         fiber.piece != nullptr;
+  const std::optional<Bits> prefetched =
+      may_recur ? find_prefetched(view, place, known) : std::nullopt;
+  if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
       (known.batch != nullptr || thread_.launch().is_on_disk(view.array->spec.slot)))
     thread_.scout().note_miss(view, block, false);
-  Batch* batch = batch_for(view, block, known);
-  if (batch != nullptr) return await(*batch, place);
+  const bool is_near =
+      place.offset - std::exchange(known.last_offset, place.offset) - 1 < kNearElements;
+  Batch* batch = batch_for(view, block, known, is_near);
+  if (batch != nullptr && prefetched) return *prefetched;
+  if (batch != nullptr) {
+    ArrayReads& array = arrays_[view.array->spec.slot];
+    if (may_recur && array.prefetch->wants_misses()) array.misses.push_back(address_of(place));
+    return await(*batch, place);
+  }
   const Bits value = read_whole(view, place);
   if (fiber.kind == FiberState::Kind::kRecords)
     thread_.records().note_read(view.array->spec.slot, block, shifted, value);
   return value;
 }
 
-Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known) {
+Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known, bool is_near) {
   if (view.find(block) != nullptr) return nullptr;
   const Slot slot = view.array->spec.slot;
   if (!known.noted || (is_serving_ && !known.logged)) [[unlikely]]
@@ -76,11 +122,11 @@ Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known
   if (known.batch == nullptr) return batch_for_disk({slot, block}, known);
   // Scattered reads of a copy would miss the cache one by one, which costs about what gathering
   // them does.
-  known.spent_ns +=
-      std::exchange(last_route_, &known) == &known ? miss_ns_ : kScatteredShare * miss_ns_;
+  is_near |= std::exchange(last_route_, &known) == &known;
+  known.spent_ns += is_near ? miss_ns_ : kScatteredShare * miss_ns_;
   if (++known.misses == kHotMisses) [[unlikely]]
     spread(known, view, block);
-  return known.spent_ns > copy_after_ns_[slot] ? nullptr : known.batch;
+  return known.spent_ns > arrays_[slot].copy_after_ns ? nullptr : known.batch;
 }
 
 Bits Reads::await(Batch& batch, layout::Place place) {
@@ -160,6 +206,7 @@ void Reads::copy(const View& view, BlockNumber block) {
     const NodeId source = thread_.model().copy_source(known.home, key_of(*view.array, block));
     const std::size_t bytes = view.array->shape.bytes();
     bytes_copying_ += bytes;
+    ++arrays_[key.first].blocks_copied;
     const auto copy = std::make_shared<Buffer>();
     const auto wake =
         thread_.later([this, key, copy, bytes, exchange = thread_.model().sent(source, 0, bytes),
@@ -187,17 +234,18 @@ std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,
   note(known, {slot, block}, false);
   known.spent_ns +=
       static_cast<float>(static_cast<double>(bytes) * thread_.model().links().ns_per_byte());
-  if (known.spent_ns > copy_after_ns_[slot]) copy(view, block);
+  if (known.spent_ns > arrays_[slot].copy_after_ns) copy(view, block);
   return view.find(block) == nullptr ? std::optional(known.home) : std::nullopt;
 }
 
 Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   const Slot slot = view.array->spec.slot;
-  if (routes_[slot].data() == nullptr)
-    routes_[slot] = workspace::BlockTable<Route>(view.array->layout.block_count());
+  ArrayReads& array = arrays_[slot];
+  if (array.routes.data() == nullptr)
+    array.routes = workspace::BlockTable<Route>(view.array->layout.block_count());
   const workspace::Home* home = thread_.launch().home_of({slot, block});
   if (home == nullptr) thread_.fibers().quit();
-  Route& known = routes_[slot][block];
+  Route& known = array.routes[block];
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = home->node;
@@ -205,6 +253,7 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   known.kept = thread_.launch().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
   known.batch = &batch_to(home->node, slot);
+  ++array.blocks_missed;
   return known;
 }
 

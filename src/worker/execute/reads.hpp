@@ -30,7 +30,9 @@ class Reads {
     float spent_ns;  // On reading single elements of it.
     placement::BlockUse use;
     std::uint32_t misses;
-    std::uint32_t shift;  // The low bits of Layout::shift_of().
+    std::uint32_t shift;        // The low bits of Layout::shift_of().
+    std::uint32_t last_offset;  // That was missed,
+    std::uint32_t hint;         // and where it was in the array's Prefetch.
     NodeId home;
     bool located;
     bool kept;    // An earlier launch left a copy.
@@ -58,21 +60,23 @@ class Reads {
   // have cost enough.
   std::optional<NodeId> source_of_part(const View& view, BlockNumber block, std::size_t bytes);
   Route& route(const View& view, BlockNumber block) {
-    workspace::BlockTable<Route>& table = routes_[view.array->spec.slot];
+    workspace::BlockTable<Route>& table = arrays_[view.array->spec.slot].routes;
     return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);
   }
 
   // From the scheduler.
   void begin_slice();
   // From now on, each block of the array is copied at its first miss.
-  void copy_eagerly(Slot slot) { copy_after_ns_[slot] = kAtOnce; }
+  void copy_eagerly(Slot slot) { arrays_[slot].copy_after_ns = kAtOnce; }
   void send_full() {
     if (full_ != nullptr) send(*std::exchange(full_, nullptr));
   }
   bool send_all();
   std::size_t awaited() const { return awaited_; }
   // Whether so many reads are on their way that no more iterations should start.
-  bool is_crowded() const { return awaited_ >= kMostAwaited || bytes_copying_ > most_copying_; }
+  bool is_crowded() const {
+    return awaited_ >= kMostAwaited || bytes_copying_ > most_copying_ || prefetching_.count() > 0;
+  }
   static constexpr std::size_t kMostAwaited = 1 << 14;
 
   // A block is logged if a shipped call has read it, or could do so unseen as it is at hand.
@@ -87,8 +91,21 @@ class Reads {
   static constexpr float kScatteredShare = 0.02F;
   static constexpr std::uint32_t kHotMisses = 1500;
 
-  // Null if the block is at hand, or should be brought there.
-  Batch* batch_for(const View& view, BlockNumber block, Route& known);
+  // What this thread knows of an array in this launch.
+  struct ArrayReads {
+    workspace::BlockTable<Route> routes;
+    float copy_after_ns = 0;
+    std::uint32_t blocks_missed = 0;  // Of other homes,
+    std::uint32_t blocks_copied = 0;  // and how many of those have earned a copy.
+    std::shared_ptr<Prefetch> prefetch;
+    std::size_t hits = 0;  // These two are not yet passed on to it.
+    std::vector<std::uint64_t> misses;
+  };
+
+  // Null if the block is at hand, or should be brought there. `is_near` the block's last miss.
+  Batch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
+  std::optional<Bits> find_prefetched(const View& view, layout::Place place, Route& known);
+  void attend_prefetches();
   Bits read_whole(const View& view, layout::Place place);
   bool is_cheaper_alone(const View& view, BlockNumber block);
   Bits fetch_alone(const View& view, layout::Place place);
@@ -102,7 +119,9 @@ class Reads {
   Batch* batch_for_disk(const workspace::BlockKey& key, Route& known);
 
   ThreadScheduler& thread_;
-  std::vector<workspace::BlockTable<Route>> routes_;  // By slot.
+  std::vector<ArrayReads> arrays_;      // By slot.
+  std::vector<Slot> prefetched_slots_;  // Those that have a Prefetch.
+  Parked prefetching_;
   absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
   Batch* full_ = nullptr;
   Route* last_route_ = nullptr;
@@ -114,7 +133,6 @@ class Reads {
   std::size_t sent_ = 0;  // The part of those that are on their way.
   bool is_serving_ = false;
   float miss_ns_ = 0;
-  std::vector<float> copy_after_ns_;  // By slot.
 };
 
 }  // namespace tarn::worker

@@ -41,6 +41,53 @@ TEST(SmallOperations, SparseEditsSeeEachOtherAndEachStepIsSavedAsItWas) {
   EXPECT_EQ(a.get(), saved);
 }
 
+// What a loop read of other nodes is fetched ahead when it next runs. The values must be that
+// run's, whether it reads the same places, more, fewer, others, or another array.
+TEST(SmallOperations, ARepeatedLoopReadsFreshValuesWhereverItReads) {
+  constexpr Index kSize = 24'000;
+  const Domain line = spread(kSize, 2'000);
+  std::array arrays{fresh<Index>("a", line), fresh<Index>("b", line)};
+  std::vector<Index> wanted(kSize);
+  const auto next = [](const auto& read, Index i, Index reach, Index round) {
+    const Index far = read((i + reach) % kSize) + read((i + kSize - reach / 2) % kSize);
+    return Index(mix(far + read(i), round + i) % 1'000'003);
+  };
+  Index round = 0;
+  const auto run = [&](std::initializer_list<Index> reaches, bool swaps) {
+    for (const Index reach : reaches) {
+      forall(line, [=, from = arrays[0], to = arrays[swaps]](Index i) {
+        to(i) = next([&](Index k) -> Index { return from(k); }, i, reach, round);
+      });
+      if (swaps) std::swap(arrays[0], arrays[1]);
+      const std::vector<Index> before = wanted;
+      for (Index i = 0; i < kSize; ++i)
+        wanted[i] = next([&](Index k) { return before[k]; }, i, reach, round);
+      ++round;
+    }
+  };
+  step([&] { run({20, 20, 20, 30, 30, 24, 2, 2, 9'001, 20, 20, 20}, false); });
+  run({20, 20, 20}, false);
+  step([&] { run({20, 20, 20, 20, 40, 40}, true); });
+  EXPECT_EQ(arrays[0].get(), wanted);
+}
+
+// Its increments leave the shared log when they are many or it waits, and it may look at any time.
+TEST(SmallOperations, ALongIterationSeesAllItsIncrements) {
+  constexpr Index kSize = 997;
+  const Line counts = fresh<Index>("counts", spread(kSize));
+  const Line hops = fresh<Index>("hops", counts.domain());
+  const Line seen = fresh<Index>("seen", spread(12, 1));
+  forall(hops.domain(), [=](Index i) { hops(i) = (i + 331) % kSize; });
+  const auto laps = [](Index k) { return k * k / 12; };  // Each visits every element once.
+  forall(seen.domain(), [=](Index k) {
+    for (Index hop = 0, at = k; hop < laps(k) * kSize; ++hop, at = hops(at)) counts(at) += 1;
+    seen(k) = k % 2 == 0 ? Index(counts(k)) : laps(k);
+  });
+  Index total = 0;
+  for (Index k = 0; k < 12; total += laps(k++)) EXPECT_EQ(Index(seen(k)), laps(k));
+  EXPECT_THAT(counts.get(), Each(total));
+}
+
 TEST(SmallOperations, BoxesFromManyThreadsAreEachOfOneInstant) {
   const Domain plane = Domain{40, 50}.distributed(Distribution::block_cyclic, {7, 9});
   const auto a = fresh<Index>("a", plane);
