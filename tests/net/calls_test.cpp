@@ -205,6 +205,19 @@ TEST_P(CallsTest, AStoppedNodeIsNamedAndIsReachedOnceItReturns) {
   EXPECT_EQ(text_of(cluster.call(*worker, text_request(node_address(1), kEcho))), "hello");
 }
 
+TEST_P(CallsTest, ACallBetweenWorkersOutlastsTheirNodesConnection) {
+  const auto from = cluster.worker(0);
+  const auto to = cluster.worker(1);
+  const Answer pending = cluster.hold(*from, worker_address(1));
+  // A node closes its connections to one that it takes to have moved.
+  std::vector<config::Node> moved = cluster.config.nodes;
+  ++moved[0].port;
+  cluster.nodes[1]->set_nodes(moved);
+  cluster.run_until([&] { return pending->has_value() || cluster.held.size() == 2; });
+  cluster.held.back()(Payload{});
+  EXPECT_TRUE(cluster.await(pending).ok());
+}
+
 TEST_P(CallsTest, TheNodeListCanChange) {
   const Answer pending = cluster.hold(*client, node_address(1));
   client->set_nodes({cluster.config.nodes[0]});
