@@ -5,6 +5,7 @@
 #include <concepts>
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -81,14 +82,17 @@ struct SweptRows {
 struct SweepBox {
   const void* state = nullptr;
   const SweptRows* inputs = nullptr;
-  SweptRows out;
-  Index first = 0;  // The place along the last axis, in `out` and in each input.
+  const SweptRows* outputs = nullptr;  // They differ only in their values.
+  Index first = 0;                     // The place along the last axis, in each of those.
   Point4 count{};
+  // For each axis, the arrays' indices from the box's corner on. They wrap where it overhangs.
+  std::array<const Index*, kMaxRank> indices{};
   Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
 };
 
 struct AnyStencil {
-  std::vector<Slot> arrays;  // The first is swept.
+  std::vector<Slot> arrays;
+  std::size_t swept = 1;  // How many of them, from the first. The rest are only read.
   Point4 radius{};
   std::array<Edge, kMaxRank> edges{};
   Index sweeps = 1;
@@ -109,13 +113,17 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
 template <class T, int Rank>
 class Neighbourhood {
  public:
-  Neighbourhood(const detail::SweptRows& input, const detail::Point4& at, detail::Point4& reach)
-      : input_(input), at_(at), reach_(reach) {}
+  Neighbourhood(const detail::SweepBox& box, const detail::SweptRows& input,
+                const detail::Point4& at, detail::Point4& reach)
+      : box_(box), input_(input), at_(at), reach_(reach) {}
 
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
     return at(std::make_integer_sequence<int, Rank>{}, static_cast<Index>(offsets)...);
   }
+
+  // Of the element being computed: `const auto [y, x] = u.index()`.
+  Point<Rank> index() const { return index(std::make_integer_sequence<int, Rank>{}); }
 
  private:
   static constexpr int kLast = kMaxRank - 1;
@@ -126,6 +134,12 @@ class Neighbourhood {
     const T* const row = reinterpret_cast<const T*>(input_.values) +
                          (row_place<kMaxRank - Rank + Axis>(offsets) + ...);
     return row[at_[kLast] + noted<kLast>(((Axis == Rank - 1 ? offsets : 0) + ...))];
+  }
+
+  template <int... Axis>
+  Point<Rank> index(std::integer_sequence<int, Axis...> /*axes*/) const {
+    constexpr int kFirst = kMaxRank - Rank;
+    return {box_.indices[kFirst + Axis][at_[kFirst + Axis] - (Axis == Rank - 1 ? box_.first : 0)]...};
   }
 
   template <int kAxis>
@@ -145,6 +159,7 @@ class Neighbourhood {
     return distance > kLargestRadius ? 0 : offset;
   }
 
+  const detail::SweepBox& box_;
   const detail::SweptRows& input_;
   const detail::Point4& at_;
   detail::Point4& reach_;
@@ -152,19 +167,22 @@ class Neighbourhood {
 
 namespace detail {
 
-template <int Rank, class Body, class T, class... Inputs>
+// `Read` are the types of all the arrays, the swept ones first.
+template <int Rank, class Body, class... Read>
 class Sweeper {
  public:
-  Sweeper(const Body& body, const SweepBox& box) : body_(body), box_(box) {
+  Sweeper(const Body& body, const SweepBox& box)
+      : body_(body), box_(box), places_(box.outputs->places) {
     std::copy_n(box.inputs, inputs_.size(), inputs_.begin());
   }
 
   // Returns how far the body reached.
-  template <Index kWidth>
-  Point4 run(T* out) {
+  template <Index kWidth, class... T>
+  Point4 run(T*... out) {
     for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
       for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
-        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k) sweep_row<kWidth>(out, i, j, k);
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
+          sweep_row<kWidth>(i, j, k, out + places_[0][i] + places_[1][j] + places_[2][k]...);
     note_constants(std::make_integer_sequence<Index, kLargestRadius + 1>{});
     return reach_;
   }
@@ -172,17 +190,18 @@ class Sweeper {
  private:
   // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
   // is partial.
-  template <Index kWidth>
-  void sweep_row(T* values, Index i, Index j, Index k) {
-    const auto& places = box_.out.places;
-    T* const out = values + places[0][i] + places[1][j] + places[2][k];
+  template <Index kWidth, class... T>
+  void sweep_row(Index i, Index j, Index k, T*... out) {
+    const auto update = [&](Index x) {
+      store(result_at({i, j, k, x}, kRead), std::index_sequence_for<T...>{}, out[x]...);
+    };
     const auto sweep = [&](Index first, Index count) {
 #pragma GCC unroll 1
-      for (Index x = 0; x < count; ++x) out[first + x] = value_at({i, j, k, first + x}, kInputs);
+      for (Index x = 0; x < count; ++x) update(first + x);
     };
     const Index end = box_.first + box_.count[3];
     if (box_.count[3] < kWidth) [[unlikely]] {
-      for (Index x = box_.first; x < end; ++x) out[x] = value_at({i, j, k, x}, kInputs);
+      for (Index x = box_.first; x < end; ++x) update(x);
       return;
     }
     const Index aligned = (box_.first + kWidth - 1) & -kWidth;
@@ -192,16 +211,28 @@ class Sweeper {
   }
 
   template <std::size_t... I>
-  T value_at(const Point4& at, std::index_sequence<I...> /*inputs*/) {
+  auto result_at(const Point4& at, std::index_sequence<I...> /*inputs*/) {
     Point4 used{};
-    const auto value =
-        static_cast<T>(body_(Neighbourhood<T, Rank>(inputs_[0], at, used),
-                             Neighbourhood<Inputs, Rank>(inputs_[I + 1], at, used)...));
+    const auto result = body_(Neighbourhood<Read, Rank>(box_, inputs_[I], at, used)...);
     note<0>(used[0]);
     note<1>(used[1]);
     note<2>(used[2]);
     note<3>(used[3]);
-    return value;
+    return result;
+  }
+
+  template <class Result, std::size_t... I, class... T>
+  static void store(const Result& result, std::index_sequence<I...> /*outputs*/, T&... out) {
+    constexpr bool kIsTuple = requires { std::tuple_size<Result>::value; };
+    using Results = std::conditional_t<kIsTuple, Result, std::tuple<Result>>;
+    static_assert(std::tuple_size_v<Results> == sizeof...(T),
+                  "a stencil's body returns a value for each swept array, in a std::tuple if there "
+                  "are several");
+    if constexpr (kIsTuple) {
+      ((out = static_cast<T>(std::get<I>(result))), ...);
+    } else {
+      ((out = static_cast<T>(result)), ...);
+    }
   }
 
   // The compiler would take the maximum even of a constant within the loop. It may also copy this
@@ -227,30 +258,39 @@ class Sweeper {
               largest.template operator()<2>(), largest.template operator()<3>()};
   }
 
-  static constexpr std::index_sequence_for<Inputs...> kInputs{};
+  static constexpr std::index_sequence_for<Read...> kRead{};
   const Body body_;
   const SweepBox box_;
-  std::array<SweptRows, 1 + sizeof...(Inputs)> inputs_;
+  const std::array<const Index*, kMaxRank - 1> places_;
+  std::array<SweptRows, sizeof...(Read)> inputs_;
   Point4 reach_{};
   bool reached_[kLargestRadius + 1][kMaxRank]{};
 };
 
-template <int Rank, class Body, class T, class... Inputs>
-struct Sweep {
+template <int Rank, class Body, class Swept, class... Inputs>
+struct Sweep;
+
+template <int Rank, class Body, class... T, class... Inputs>
+struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
   Body body;
 
   static Sweep unpacked(const std::byte*& in) { return {unpack<Body>(in)}; }
 
   template <int Bytes>
   static void run(SweepBox& box) {
-    sweep<Bytes>(box, reinterpret_cast<T*>(box.out.values));
+    run<Bytes>(box, std::index_sequence_for<T...>{});
+  }
+  template <int Bytes, std::size_t... I>
+  static void run(SweepBox& box, std::index_sequence<I...> /*outputs*/) {
+    sweep<Bytes>(box, reinterpret_cast<T*>(box.outputs[I].values)...);
   }
 
   // A sweep reads no element that it writes.
   template <int Bytes>
-  [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict out) {
-    box.reach = Sweeper<Rank, Body, T, Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
-                    .template run<Bytes / static_cast<Index>(sizeof(T))>(out);
+  [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict... out) {
+    constexpr auto kWidth = static_cast<Index>(Bytes / std::min({sizeof(T)...}));
+    box.reach = Sweeper<Rank, Body, T..., Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
+                    .template run<kWidth>(out...);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,
@@ -274,16 +314,21 @@ struct StencilAt {
 
 }  // namespace detail
 
-// Replaces every element of `array` with `body(u, inputs...)`, `sweeps` times, as one loop. `u` is
-// the array's Neighbourhood after the sweep before, and each of `inputs` likewise gives another
-// array of the same extents. The body is arithmetic on those and on what it captures: it can't use
-// arrays directly. No array may have the cyclic distribution.
-template <class T, int Rank, class Body, class... Inputs>
-void stencil(const Array<T, Rank>& array,
+// Replaces every element of all of `arrays` with the tuple `body(u..., inputs...)`, `sweeps` times,
+// as one loop. Each `u` is an array's Neighbourhood after the sweep before, and each of `inputs`
+// likewise gives another array of the same extents. The body is arithmetic on those and on what it
+// captures: it can't use arrays directly. No array may have the cyclic distribution, and the swept
+// ones must have one layout.
+template <class... T, int Rank, class Body, class... Inputs>
+void stencil(const std::tuple<Array<T, Rank>...>& arrays,
              const std::type_identity_t<detail::StencilAt<Rank>>& shape, Body body,
              const Array<Inputs, Rank>&... inputs) {
   detail::check_captures<Body>();
-  detail::AnyStencil erased{{array.slot(), inputs.slot()...},
+  const auto slots = [&](const auto&... swept) {
+    return std::vector<detail::Slot>{swept.slot()..., inputs.slot()...};
+  };
+  detail::AnyStencil erased{std::apply(slots, arrays),
+                            sizeof...(T),
                             detail::widen<Rank>(shape.stencil.radius, 0),
                             {},
                             shape.stencil.sweeps};
@@ -295,9 +340,17 @@ void stencil(const Array<T, Rank>& array,
                   ". Nothing was written; give it one for each axis");
     }
   }
-  using Sweep = detail::Sweep<Rank, Body, T, Inputs...>;
+  using Sweep = detail::Sweep<Rank, Body, std::tuple<T...>, Inputs...>;
   detail::run_stencil(shape.source, Sweep::kKernel, Sweep::kByElements, erased,
                       detail::packed(body));
+}
+
+// The same for one array, whose body returns a number.
+template <class T, int Rank, class Body, class... Inputs>
+void stencil(const Array<T, Rank>& array,
+             const std::type_identity_t<detail::StencilAt<Rank>>& shape, Body body,
+             const Array<Inputs, Rank>&... inputs) {
+  stencil(std::tuple(array), shape, std::move(body), inputs...);
 }
 
 }  // namespace tarn

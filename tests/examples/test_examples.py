@@ -44,6 +44,21 @@ def test_heat(tmp_path: Path) -> None:
     np.testing.assert_array_equal(result, heat)
 
 
+def test_waves(tmp_path: Path) -> None:
+    y, x = np.ogrid[-64:64, -128:128]
+    fields = np.zeros((3, 128, 256))
+    fields[0] = 100 / (100 + y**2 + x**2)
+    for _ in range(200):
+        up, down, left, right = (np.roll(fields, by, axis) for axis in (1, 2) for by in (1, -1))
+        (dh_dx, du_dx, _), (dh_dy, _, dv_dy) = right - left, down - up
+        turned = 0.1 / 128 * y * np.stack([0 * fields[0], fields[2], -fields[1]])
+        pushed = 0.3 * np.stack([du_dx + dv_dy, dh_dx, dh_dy])
+        fields[:, 1:-1] = ((up + down + left + right) / 4 - pushed + turned)[:, 1:-1]
+    assert example("waves") == f"highest {fields[0].max():.6f}\n"
+    for name, expected in zip("huv", fields):
+        np.testing.assert_allclose(exported(f"waves/{name}", tmp_path), expected, atol=1e-13)
+
+
 def test_climatology(tmp_path: Path) -> None:
     values = np.random.default_rng(2).normal(290, 2, (54, 9, 20)).astype("f4")
     values[values > 292] = np.nan

@@ -25,16 +25,17 @@ struct Around {
   const std::vector<T>& values;
   const Point<Rank>& extents;
   const Stencil<Rank>& shape;
-  const Point<Rank>& index;
+  const Point<Rank>& at;
 
   template <class... Offsets>
   T operator()(Offsets... offsets) const {
     const Point<Rank> offset{offsets...};
     Index position = 0;
     for (int a = 0; a < Rank; ++a)
-      position = position * extents[a] + beyond(index[a] + offset[a], extents[a], shape.edges[a]);
+      position = position * extents[a] + beyond(at[a] + offset[a], extents[a], shape.edges[a]);
     return values[position];
   }
+  Point<Rank> index() const { return at; }
 };
 
 template <class T, int Rank, class Body, class... Inputs>

@@ -37,22 +37,26 @@ class LoadedSweep {
     const std::vector<Slot>& arrays = sweep_.pass.arrays;
     // The margins are for a body that reaches beyond its radius.
     const auto words = static_cast<std::size_t>(box_.size() + 2 * kLargestRadius);
-    std::vector<Bits> space((arrays.size() + 1) * words);
+    const auto copies = static_cast<std::size_t>(sweep_.pass.copies());
+    std::vector<Bits> space(copies * words);
     std::vector<SweptRows> rows;
-    for (std::size_t k = 0; k <= arrays.size(); ++k)
+    for (std::size_t k = 0; k < copies; ++k)
       rows.push_back({reinterpret_cast<std::byte*>(&space[k * words + kLargestRadius]),
                       {&places_[0][kLargestRadius], &places_[1][kLargestRadius],
                        &places_[2][kLargestRadius]}});
     for (std::size_t k = 0; k < arrays.size(); ++k) gather(k, index, rows[k].values);
 
-    SweepBox box{body_, rows.data(), rows.back(), radius()[kLast], {1, 1, 1, 1}};
+    SweepBox box{body_, rows.data(), &rows[arrays.size()], radius()[kLast], {1, 1, 1, 1}};
+    for (int a = 0; a < kMaxRank; ++a) box.indices[a] = &index[a];
     kernel_.sweep[0](box);
     if (!std::ranges::equal(box.reach, radius(), std::less_equal{}))
       throw Error("the body reached beyond the stencil's radius");
-    Bits value = 0;
-    const std::size_t size = sweep_.element_sizes.front();
-    std::memcpy(&value, rows.back().values + box_.size() / 2 * size, size);
-    assign(arrays.front(), index[0], index[1], index[2], index[3], value);
+    for (std::size_t k = 0; k < sweep_.pass.swept; ++k) {
+      Bits value = 0;
+      const std::size_t size = sweep_.element_sizes[k];
+      std::memcpy(&value, box.outputs[k].values + box_.size() / 2 * size, size);
+      assign(arrays[k], index[0], index[1], index[2], index[3], value);
+    }
   }
 
  private:

@@ -177,20 +177,22 @@ Sweeps::Result Sweeps::sweep(const Tile& tile) {
   });
   if (launch_.is_over()) return Result::kGivenUp;
 
-  const workspace::OpenArray& swept = *launch_.view(pass_.arrays.front())->array;
-  HeldBlocks output(swept);
-  for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
-    const auto memory = launch_.whole_writes({swept.spec.slot, block});
-    if (!memory.ok()) return Result::kGivenUp;
-    output.add(block,
-               memory->freeze());  // Only to hold it. Nothing reads it before the next launch.
+  for (const Slot slot : std::span(pass_.arrays).first(pass_.swept)) {
+    const workspace::OpenArray& swept = *launch_.view(slot)->array;
+    HeldBlocks& output = held.emplace_back(swept);
+    for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
+      const auto memory = launch_.whole_writes({slot, block});
+      if (!memory.ok()) return Result::kGivenUp;
+      // It is frozen only to be held. Nothing reads it before the next launch.
+      output.add(block, memory->freeze());
+    }
   }
-  std::vector<stencil_form::Blocks> inputs;
-  std::ranges::transform(held, std::back_inserter(inputs), &HeldBlocks::blocks);
+  std::vector<stencil_form::Blocks> blocks;
+  std::ranges::transform(held, std::back_inserter(blocks), &HeldBlocks::blocks);
   // In huge pages, the rings spread evenly over the cache's sets.
   std::optional<workspace::BlockMemory> rings;
   const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
-  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), inputs, output.blocks(),
+  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), std::span(blocks).first(pass_.arrays.size()), std::span(blocks).last(pass_.swept),
                     allocate)
              ? Result::kSwept
              : Result::kBeyondRadius;

@@ -66,7 +66,7 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
     plane.extents[cut.wave_axis] = 1;
     cut.planes = std::max<Index>(2, static_cast<Index>(kFewestUpdatesInStep / volume(plane)));
     const auto bytes_of = [&](Index planes) {
-      return volume(plane) * static_cast<double>(planes * size * (std::ssize(pass.arrays) + 1));
+      return volume(plane) * static_cast<double>(planes * size * pass.copies());
     };
     if (bytes_of(cut.planes + 2 * reach) <= own_cache_bytes() &&
         bytes_of(cut.planes + (pass.depth + 1) * reach) <= own_cache_bytes() + kSharedCacheBytes)
@@ -97,7 +97,7 @@ double ns_per_sweep(const Region& region, const Point4& extents, const Pass& pas
   for (Index left = 0; left < pass.depth; ++left) {
     const Region swept = grown(tile, extents, pass, left);
     tile_ns += volume(swept) * ((cut.fits ? 1 : kUncachedFactor) * kUpdateNsPerByte *
-                                    static_cast<double>(element_size) +
+                                    static_cast<double>(element_size * pass.swept) +
                                 kRowNs / static_cast<double>(swept.extents[kLastAxis]));
   }
   const double halo_ns =
@@ -120,7 +120,7 @@ Index length_in(std::size_t bytes, const Point4& across, const Region& region, i
       static_cast<double>(bytes) / static_cast<double>(element_size) / volume(layer);
   const auto inputs = static_cast<double>(pass.arrays.size());
   const auto halo = static_cast<double>(2 * divide_up(pass.depth * pass.radius[axis], block[axis]));
-  return static_cast<Index>((layers - inputs * halo) / (inputs + 1));
+  return static_cast<Index>((layers - inputs * halo) / (inputs + pass.swept));
 }
 
 // The extents of a band of whole tiles. If a band stays in memory, the next finds there the blocks
@@ -214,7 +214,7 @@ std::size_t threads_within_memory(const Tile& tile, const layout::Layout& layout
   Region read = tile.region;
   read.extents[axis] += 2 * block * divide_up(pass.depth * pass.radius[axis], block);
   const double elements =
-      volume(read) * static_cast<double>(pass.arrays.size()) + volume(tile.region);
+      volume(read) * static_cast<double>(pass.arrays.size()) + volume(tile.region) * pass.swept;
   const double bytes =
       elements * static_cast<double>(element_size) + own_cache_bytes() + kSharedCacheBytes;
   const auto room = static_cast<double>(2 * means.threads * means.working_bytes);
@@ -228,10 +228,10 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
   Region region{.extents = layout.box_extents()};
   for (int a = 0; a < kMaxRank; ++a) region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
   const double bytes = static_cast<double>(layout.size()) / spec.shares *
-                       static_cast<double>(element_size * (pass.arrays.size() + 1));
+                       static_cast<double>(element_size * pass.copies());
   const bool on_disk = memory_bytes != 0 && bytes > static_cast<double>(memory_bytes);
   const double disk_ns =
-      on_disk ? volume(region) * static_cast<double>(element_size * (pass.arrays.size() + 1)) *
+      on_disk ? volume(region) * static_cast<double>(element_size * pass.copies()) *
                     kDiskNsPerByte
               : 0;
   Index best = 1;

@@ -15,11 +15,15 @@ inline constexpr int kLastAxis = kMaxRank - 1;
 
 // Some sweeps that are made together. Each tile needs a halo of `depth` times the radius.
 struct Pass {
-  std::vector<detail::Slot> arrays;  // The first is swept.
+  std::vector<detail::Slot> arrays;
   Point4 radius{};
   std::array<Edge, kMaxRank> edges{};
   Index depth = 1;
-  TARN_FIELDS(arrays, radius, edges, depth)
+  std::uint32_t swept = 1;  // How many of the arrays, from the first. They have one layout.
+  TARN_FIELDS(arrays, radius, edges, depth, swept)
+
+  // Each array is read, and the swept ones are written too.
+  Index copies() const { return std::ssize(arrays) + swept; }
 };
 
 // A tile is swept as a wave that moves along one axis, so only a few planes of each sweep are kept.

@@ -68,20 +68,23 @@ Region slice(Region region, int axis, Index begin, Index end) {
 
 // Each step of the wave loads a few planes, and then moves every sweep on by as many, each one
 // radius behind the sweep before. Planes are kept in rings that are all laid out alike: one for
-// each input, and a second for the swept array. Sweeps go back and forth between those two, so a
+// each input, and a second for each swept array. Sweeps go back and forth between those two, so a
 // sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
 class Wave {
  public:
-  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, const Blocks& output,
+  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, std::span<const Blocks> outputs,
        const Allocate& allocate)
       : tile_(tile),
         pass_(pass),
         inputs_(inputs),
-        output_(output),
-        extents_(output.layout->spec().extents),
+        outputs_(outputs),
+        extents_(outputs.front().layout->spec().extents),
         axis_(tile.wave_axis),
         loaded_(grown(tile.region, extents_, pass, pass.depth)) {
     make_rings(lay_out_rings(), allocate);
+    for (int a = 0; a < kMaxRank; ++a)
+      for (Index index = loaded_.first[a]; index < end_of(loaded_, a); ++index)
+        indices_[a].push_back(wrapped(index, extents_[a]));
   }
 
   bool run(const detail::Kernel& kernel, const void* state) {
@@ -127,7 +130,7 @@ class Wave {
 
   // Returns the places in a ring.
   Index lay_out_rings() {
-    const Index grain = kAlignment / static_cast<Index>(output_.element_size);
+    const Index grain = kAlignment / static_cast<Index>(outputs_.front().element_size);
     const Index first = tile_.region.first[kLastAxis];
     row_origin_ = first - round_up(first - origin(kLastAxis), grain);
     Index size =
@@ -148,16 +151,16 @@ class Wave {
     constexpr Index kMargin = kSlack * sizeof(double);
     for (const Blocks& input : inputs_)
       rings_.push_back({nullptr, static_cast<Index>(input.element_size)});
-    rings_.push_back(rings_.front());
+    for (std::size_t k = 0; k < outputs_.size(); ++k) rings_.push_back(rings_[k]);
     Index size = 2 * kMargin;
     for (const Ring& ring : rings_) size += places * ring.element_size;
     std::byte* next = allocate(size) + kMargin;
     for (Ring& ring : rings_) ring.values = std::exchange(next, next + places * ring.element_size);
-    rows_.resize(inputs_.size());
+    rows_.resize(rings_.size());
   }
 
-  const Ring& ring_after(Index sweep) const {
-    return sweep % 2 == 0 ? rings_.front() : rings_.back();
+  const Ring& ring_after(Index sweep, std::size_t array) const {
+    return rings_[sweep % 2 == 0 || array >= outputs_.size() ? array : inputs_.size() + array];
   }
 
   detail::SweptRows rows_of(const Ring& ring, const Point4& first) const {
@@ -226,20 +229,23 @@ class Wave {
 
   void copy_to_second_ring(const Region& box) const {
     if (is_empty(box)) return;
-    const Index size = rings_.front().element_size;
-    for_each_row(box, [&](Index place, auto...) {
-      std::memcpy(rings_.back().values + place * size, rings_.front().values + place * size,
-                  box.extents[kLastAxis] * size);
-    });
+    for (std::size_t k = 0; k < outputs_.size(); ++k) {
+      const Index size = rings_[k].element_size;
+      for_each_row(box, [&](Index place, auto...) {
+        std::memcpy(ring_after(1, k).values + place * size, rings_[k].values + place * size,
+                    box.extents[kLastAxis] * size);
+      });
+    }
   }
 
   void store(const Region& box) const {
     if (is_empty(box)) return;
-    for_each_run(output_, ring_after(pass_.depth), box,
-                 [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from,
-                                                   Index bytes, Index) {
-                   if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
-                 });
+    const auto copy_out = [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from,
+                                                            Index bytes, Index) {
+      if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
+    };
+    for (std::size_t k = 0; k < outputs_.size(); ++k)
+      for_each_run(outputs_[k], ring_after(pass_.depth, k), box, copy_out);
   }
 
   // Gives the places beyond a clamped or reflected last axis the values that stand in there.
@@ -274,27 +280,33 @@ class Wave {
     }
     detail::SweepBox job;
     if (!is_empty(moving)) {
+      const std::size_t inputs = inputs_.size();
       for (std::size_t k = 0; k < rows_.size(); ++k)
-        rows_[k] = rows_of(k == 0 ? ring_after(sweep - 1) : rings_[k], moving.first);
-      job = {state_, rows_.data(), rows_of(ring_after(sweep), moving.first),
-             moving.first[kLastAxis] - row_origin_, moving.extents};
+        rows_[k] = rows_of(k < inputs ? ring_after(sweep - 1, k) : ring_after(sweep, k - inputs),
+                           moving.first);
+      job = {state_, rows_.data(), &rows_[inputs], moving.first[kLastAxis] - row_origin_,
+             moving.extents};
+      for (int a = 0; a < kMaxRank; ++a)
+        job.indices[a] = &indices_[a][moving.first[a] - loaded_.first[a]];
       sweep_box_(job);
     }
-    if (sweep < pass_.depth) fill_row_ends(ring_after(sweep), box);
+    for (std::size_t k = 0; sweep < pass_.depth && k < outputs_.size(); ++k)
+      fill_row_ends(ring_after(sweep, k), box);
     return std::ranges::equal(job.reach, pass_.radius, std::less_equal{});
   }
 
   const Tile& tile_;
   const Pass& pass_;
   const std::span<const Blocks> inputs_;
-  const Blocks& output_;
+  const std::span<const Blocks> outputs_;
   const Point4 extents_;
   const int axis_;  // The wave's.
   const Region loaded_;
   Index row_origin_ = 0;  // The index, along the last axis, of a row's first place.
   std::array<std::vector<Index>, kLastAxis> tables_;  // What each index adds to a row's place.
-  std::vector<Ring> rings_;                           // The inputs', and then the second.
-  std::vector<detail::SweptRows> rows_;
+  std::array<std::vector<Index>, kMaxRank> indices_;  // Of what is loaded, wrapped.
+  std::vector<Ring> rings_;                           // The inputs', and then the second ones.
+  std::vector<detail::SweptRows> rows_;               // The inputs', and then the outputs'.
   const void* state_ = nullptr;
   void (*sweep_box_)(detail::SweepBox&) = nullptr;
 };
@@ -302,8 +314,8 @@ class Wave {
 }  // namespace
 
 bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, const Blocks& output, const Allocate& allocate) {
-  return Wave(tile, pass, inputs, output, allocate).run(kernel, state);
+                std::span<const Blocks> inputs, std::span<const Blocks> outputs, const Allocate& allocate) {
+  return Wave(tile, pass, inputs, outputs, allocate).run(kernel, state);
 }
 
 }  // namespace tarn::stencil_form
