@@ -41,6 +41,7 @@ enum class Code : std::uint8_t {
   // A body has used the system libraries that the message names, with a / between. Send their
   // state.
   kNeedsLibraries = 24,
+  kRuledOut = 25,  // A call of this name has been settled as not applied, so none ever will be.
 };
 
 struct [[nodiscard]] Status {

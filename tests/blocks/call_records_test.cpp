@@ -128,7 +128,7 @@ TEST_F(Calls, AnAbortLeavesItsNameFreeAndSettlingDoesNot) {
   EXPECT_EQ(value_of(Settle{kHome, {}, "a"}), 1U);
 
   EXPECT_EQ(value_of(Settle{kHome, {}, "b"}), 0U);
-  EXPECT_EQ(code_of(Decide{kHome, call(3), 0, true, "b"}), Code::kInvalid);
+  EXPECT_EQ(code_of(Decide{kHome, call(3), 0, true, "b"}), Code::kRuledOut);
   EXPECT_EQ(value_of(Settle{kHome, {}, "b"}), 0U);
 }
 

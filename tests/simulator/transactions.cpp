@@ -175,7 +175,7 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
   const auto committed =
       co_await until([&](auto done) { client_.commit(std::move(commit), done); });
   const Status status = committed.status();
-  const bool name_taken = name && (status.code == Code::kExists || status.code == Code::kInvalid);
+  const bool name_taken = name && (status.code == Code::kExists || status.code == Code::kRuledOut);
   if (name_taken) {
     ledger_[entry].accesses.assign(
         1, history::read(call_name_cell(*name),

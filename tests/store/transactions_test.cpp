@@ -279,7 +279,7 @@ TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
   EXPECT_EQ(run(ann, &Client::use_of_name, "cycle 1")->use, blocks::NameUse::kApplied);
   EXPECT_EQ(run(ann, &Client::commit, setting_both(2, "cycle 1")).code(), Code::kExists);
   EXPECT_THAT(run(ann, &Client::settle, "cycle 2"), Gives(false));
-  EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kInvalid);
+  EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kRuledOut);
   EXPECT_THAT(get(bob, array, kRight), Gives(1));
 }
 

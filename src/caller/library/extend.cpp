@@ -7,7 +7,6 @@
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
-#include "store/blocks/protocol.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn::detail {
@@ -90,10 +89,8 @@ class Extension {
       if (step(named(info_.reservation.step), closure)) return;
     } catch (const OutcomeUnknown& error) {
       throw Error(fmt::format("{}: the array is as long as it was, since {}", what_, error.what()));
-    } catch (const Error& error) {
+    } catch (const library::RuledOut&) {
       // Only a rival settles this step, and it may not yet have changed the reservation.
-      const bool is_ruled_out = std::string_view(error.what()).ends_with(blocks::kNameRuledOut);
-      if (!is_ruled_out && !finds_itself_overtaken(otherwise)) throw;
     } catch (...) {
       if (!finds_itself_overtaken(otherwise)) throw;
     }

@@ -175,6 +175,7 @@ void raise(std::string_view what, const Status& status) {
   if (!spare.ok() && status.code == Code::kOutcomeUnknown) message += ". So " + status.message;
   if (status.code == Code::kOutcomeUnknown) throw OutcomeUnknown(message, store::call_in(status));
   if (status.code == Code::kConflict) throw Conflict(message);
+  if (status.code == Code::kRuledOut) throw RuledOut(message);
   throw Error(message);
 }
 

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "caller/loops/program.hpp"
+#include "tarn/error.hpp"
 
 namespace tarn::library {
 
@@ -25,6 +26,12 @@ void fail_at_exit(const std::string& message);
 // The program's globals, for its workers.
 Buffer capture_globals();
 ambient::Settings capture_settings();
+
+// What kRuledOut is thrown as. To users it is a plain Error.
+class RuledOut : public Error {
+ public:
+  using Error::Error;
+};
 
 // Throws the Error, Conflict or OutcomeUnknown that suits the fault, as "`what` failed: ...".
 [[noreturn]] void raise(std::string_view what, const Status& status);

@@ -29,10 +29,11 @@ Status check(loops::Program& program, const AnyStencil& stencil) {
       return fault(Code::kInvalid, "\"{}\" is {}. An earlier argument of the body gives it already",
                    name, k < stencil.swept ? "swept twice" : "both swept and an input");
     if (k < stencil.swept && array->spec.layout != swept->spec.layout)
-      return fault(Code::kInvalid,
-                   R"("{0}" is not laid out like "{1}", with which it is swept. Copy it to an array )"
-                   R"(that is created over the domain() of "{1}")",
-                   name, swept->spec.name);
+      return fault(
+          Code::kInvalid,
+          R"("{0}" is not laid out like "{1}", with which it is swept. Copy it to an array )"
+          R"(that is created over the domain() of "{1}")",
+          name, swept->spec.name);
   }
   if (stencil.sweeps < 0 || std::ranges::min(stencil.radius) < 0 ||
       std::ranges::max(stencil.radius) > kLargestRadius)
@@ -52,7 +53,12 @@ struct Sweeps {
   const std::vector<std::byte>& packed;
   const loops::KnownArray& swept;
 
-  stencil_form::Pass pass() const { return {.arrays = stencil.arrays, .radius = stencil.radius, .edges = stencil.edges, .swept = static_cast<std::uint32_t>(stencil.swept)}; }
+  stencil_form::Pass pass() const {
+    return {.arrays = stencil.arrays,
+            .radius = stencil.radius,
+            .edges = stencil.edges,
+            .swept = static_cast<std::uint32_t>(stencil.swept)};
+  }
   bool must_be_serial() const {
     return program.serial_kernels.has(worker::address_of(by_elements));
   }

@@ -16,7 +16,9 @@ Status status_of(Fate fate) {
     case Fate::kNameTaken:
       return {Code::kExists, "a call of this name was applied before. Nothing was written now"};
     case Fate::kNameRuledOut:
-      return {Code::kInvalid, kNameRuledOut};
+      return {Code::kRuledOut,
+              "settle() has answered that a call of this name will never be applied. Nothing was "
+              "written; give it a new name"};
     case Fate::kForgotten:
       return {Code::kExpired,
               "the call is too old for its outcome to be known. It will not be applied again"};

@@ -180,16 +180,12 @@ struct Prepare {
   TARN_FIELDS(group, part)
 };
 
-inline constexpr const char* kNameRuledOut =
-    "settle() has answered that a call of this name will never be applied. Nothing was written; "
-    "give it a new name";
-
 // To transaction.group. Gives whether the decision that stands is to commit, and resolves that
 // group's own part in the same entry. Ask to commit only once every group has prepared.
 // `others` are the other groups that prepared: if no Forget comes within seconds, the recording
 // group resolves them itself. Names are private to each user.
 // These faults, given only when `commit` is set, mean that the decision is to abort:
-// kExists: `name` was applied before, and has not lapsed. kInvalid: Settle has ruled `name` out.
+// kExists: `name` was applied before, and has not lapsed. kRuledOut: Settle has ruled `name` out.
 struct Decide {
   static constexpr net::Method kMethod = 306;
   static constexpr net::Lane kLane = net::Lane::kControl;

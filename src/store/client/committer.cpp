@@ -21,7 +21,7 @@ constexpr Duration kForgetAfter = std::chrono::milliseconds(100);
 // Whether the recording group has logged this fault, so that no copy of the request can commit.
 bool is_final(Code code) {
   return code == Code::kConflict || code == Code::kNotFound || code == Code::kExists ||
-         code == Code::kInvalid || code == Code::kLimit;
+         code == Code::kRuledOut || code == Code::kInvalid || code == Code::kLimit;
 }
 
 std::set<GroupId> groups_of(const Commit& commit) {

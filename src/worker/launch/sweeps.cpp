@@ -192,8 +192,9 @@ Sweeps::Result Sweeps::sweep(const Tile& tile) {
   // In huge pages, the rings spread evenly over the cache's sets.
   std::optional<workspace::BlockMemory> rings;
   const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
-  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(), std::span(blocks).first(pass_.arrays.size()), std::span(blocks).last(pass_.swept),
-                    allocate)
+  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(),
+                    std::span(blocks).first(pass_.arrays.size()),
+                    std::span(blocks).last(pass_.swept), allocate)
              ? Result::kSwept
              : Result::kBeyondRadius;
 }

@@ -231,8 +231,7 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
                        static_cast<double>(element_size * pass.copies());
   const bool on_disk = memory_bytes != 0 && bytes > static_cast<double>(memory_bytes);
   const double disk_ns =
-      on_disk ? volume(region) * static_cast<double>(element_size * pass.copies()) *
-                    kDiskNsPerByte
+      on_disk ? volume(region) * static_cast<double>(element_size * pass.copies()) * kDiskNsPerByte
               : 0;
   Index best = 1;
   double best_ns = std::numeric_limits<double>::infinity();

@@ -72,8 +72,8 @@ Region slice(Region region, int axis, Index begin, Index end) {
 // sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
 class Wave {
  public:
-  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs, std::span<const Blocks> outputs,
-       const Allocate& allocate)
+  Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs,
+       std::span<const Blocks> outputs, const Allocate& allocate)
       : tile_(tile),
         pass_(pass),
         inputs_(inputs),
@@ -314,7 +314,8 @@ class Wave {
 }  // namespace
 
 bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, std::span<const Blocks> outputs, const Allocate& allocate) {
+                std::span<const Blocks> inputs, std::span<const Blocks> outputs,
+                const Allocate& allocate) {
   return Wave(tile, pass, inputs, outputs, allocate).run(kernel, state);
 }
 

@@ -28,6 +28,7 @@ using Allocate = std::function<std::byte*(std::size_t bytes)>;
 // Returns false if the body reached beyond the radius. It keeps detail::context.index near the
 // element being computed. `inputs` and `outputs` are in the order of the pass's arrays.
 bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, std::span<const Blocks> outputs, const Allocate& allocate);
+                std::span<const Blocks> inputs, std::span<const Blocks> outputs,
+                const Allocate& allocate);
 
 }  // namespace tarn::stencil_form

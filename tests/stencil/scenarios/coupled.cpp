@@ -50,7 +50,8 @@ class CoupledStencils : public ::testing::Test {
 };
 
 TEST_F(CoupledStencils, AgreeWithSerialSweeps) {
-  for (const Domain<2>& grid : {Domain{2, 3}, Domain{70, 201}.distributed(Distribution::block, {16, 50})}) {
+  for (const Domain<2>& grid :
+       {Domain{2, 3}, Domain{70, 201}.distributed(Distribution::block, {16, 50})}) {
     create(grid);
     for (const auto& [rows, columns] : {std::pair(wrap, wrap), {fixed, reflect}, {clamp, fixed}}) {
       for (const Index sweeps : {2, 7}) {
@@ -68,7 +69,8 @@ Index calls = 0;
 TEST_F(CoupledStencils, RunSeriallyIfTheyMust) {
   create(Domain{9, 14});
   const Stencil<2> shape({1, 2}, {fixed, wrap}, 2);
-  stencil(swept(), shape, [](auto... all) { return ++calls, kCoupled(all...); }, input->array);
+  stencil(
+      swept(), shape, [](auto... all) { return ++calls, kCoupled(all...); }, input->array);
   sweep_models(shape);
   expect_agreement();
   EXPECT_EQ(calls, 2 * 7 * 14);
@@ -81,8 +83,9 @@ TEST_F(CoupledStencils, NeedDistinctArraysOfOneLayout) {
     return error_from([&] { stencil(std::tuple(b->array, second), Stencil<2>(0, {}), swap); });
   };
   EXPECT_THAT(error_with(b->array), HasSubstr("swept twice"));
-  EXPECT_THAT(error_with(fresh<float>("d", Domain{60, 70}.distributed(Distribution::block, {9, 9}))),
-              HasSubstr("not laid out like"));
+  EXPECT_THAT(
+      error_with(fresh<float>("d", Domain{60, 70}.distributed(Distribution::block, {9, 9}))),
+      HasSubstr("not laid out like"));
   expect_agreement();
 }
 
