@@ -1,6 +1,11 @@
 """Arrays on a Tarn cluster, which TARN_CLUSTER names. docs/program/python.md is the manual."""
 
+# A process loads each shared library once. These bring the environment's own OpenSSL and C++
+# library, which under conda are newer than the system's, and which its other packages need.
+import ssl  # noqa: F401
 from typing import TYPE_CHECKING, Any
+
+import numpy  # noqa: F401
 
 from tarn import _native
 from tarn._array import Array, create, open
