@@ -20,6 +20,8 @@ TARN = Path("build/bin/tarn")
 SAMPLE = {"lat": [0, 77, 359], "lon": [3, 400, 719]}
 # "saved" stores the climatology and the anomalies. "reduced" gives a map of their spread.
 TASKS = ("saved", "reduced")
+# "Dask-sel" subtracts a selection of the climatology, which Dask does sooner than groupby's minus.
+SYSTEMS = ("Dask", "Dask-sel", "Tarn")
 
 
 def make_input(path: Path, gib: float, chunk: int) -> None:
@@ -55,9 +57,13 @@ def measure(system: str, task: str, folder: Path, threads: int) -> None:
     start = time.perf_counter()
     tas = tarn.open_dataarray("tas") if system == "Tarn" else open_zarr("input.zarr")
     normal = save(tas.groupby("time.month").mean(), "normal")
-    if system == "Dask":
+    if system != "Tarn":
         normal = normal.load()  # It is quicker so.
-    anomalies = tas.groupby("time.month") - normal
+    if system == "Dask-sel":
+        daily = normal.chunk().sel(month=tas.time.dt.month).chunk(time=tas.chunks[0])
+        anomalies = tas - daily
+    else:
+        anomalies = tas.groupby("time.month") - normal
     if task == "saved":
         result = save(anomalies.astype("f4"), "anomalies")
     else:
@@ -103,24 +109,26 @@ def compare(options: argparse.Namespace, folder: Path) -> None:
     subprocess.run(
         [TARN, "import", folder / "input.zarr", "--var", "tas", "--as", "tas"], check=True
     )
+    os.sync()
     nodes = [psutil.Process(int(file.read_text())) for file in folder.glob("cluster/node-*.pid")]
     runs: dict[tuple[str, str], list[tuple[float, float, float]]] = {}
     for _ in range(options.rounds):
-        for task in TASKS:
-            for system in ("Dask", "Tarn"):
+        for task in options.tasks:
+            for system in options.systems:
                 command = [sys.executable, __file__, system, task, str(folder), str(options.cores)]
                 figures = timed(command, nodes if system == "Tarn" else [])
                 runs.setdefault((task, system), []).append(figures)
+                print(f"{task} on {system}: {figures[0]:.2f} s", file=sys.stderr)
                 for name in ("normal", "anomalies"):
                     tarn.remove(name)
                     subprocess.run(["rm", "-rf", folder / name], check=True)
                 os.sync()  # What Dask left unwritten would slow the next run.
     print(f"{options.gib} GiB, {options.cores} cores, {options.nodes} nodes of {options.memory}")
-    print("task     system  seconds (range)      peak GiB: program, any node")
+    print("task     system    seconds (range)      peak GiB: program, any node")
     for (task, system), found in runs.items():
         seconds, program, node = np.transpose(found)
         times = f"{np.median(seconds):.2f} ({min(seconds):.2f}-{max(seconds):.2f})"
-        print(f"{task:8} {system:7} {times:20} {max(program):.2f}, {max(node):.2f}")
+        print(f"{task:8} {system:9} {times:20} {max(program):.2f}, {max(node):.2f}")
 
 
 def main() -> None:
@@ -131,6 +139,8 @@ def main() -> None:
     parser.add_argument("--memory", default="1GiB", help="each node's cap")
     parser.add_argument("--chunk", type=int, default=16, help="days in each of Dask's chunks")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--tasks", nargs="+", choices=TASKS, default=TASKS)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     options = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     with tempfile.TemporaryDirectory(prefix="xarray-bench.", dir="build") as folder:
@@ -146,7 +156,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:2] in (["Dask"], ["Tarn"]):
+    if sys.argv[1:2] in ([system] for system in SYSTEMS):
         measure(sys.argv[1], sys.argv[2], Path(sys.argv[3]), int(sys.argv[4]))
     else:
         main()

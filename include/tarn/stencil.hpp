@@ -139,7 +139,8 @@ class Neighbourhood {
   template <int... Axis>
   Point<Rank> index(std::integer_sequence<int, Axis...> /*axes*/) const {
     constexpr int kFirst = kMaxRank - Rank;
-    return {box_.indices[kFirst + Axis][at_[kFirst + Axis] - (Axis == Rank - 1 ? box_.first : 0)]...};
+    return {
+        box_.indices[kFirst + Axis][at_[kFirst + Axis] - (Axis == Rank - 1 ? box_.first : 0)]...};
   }
 
   template <int kAxis>
@@ -289,8 +290,9 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
   template <int Bytes>
   [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict... out) {
     constexpr auto kWidth = static_cast<Index>(Bytes / std::min({sizeof(T)...}));
-    box.reach = Sweeper<Rank, Body, T..., Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
-                    .template run<kWidth>(out...);
+    box.reach =
+        Sweeper<Rank, Body, T..., Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
+            .template run<kWidth>(out...);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,
