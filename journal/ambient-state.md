@@ -16,12 +16,12 @@ silently wrong. The question was whether the two can be told apart.
 |---|---|
 | see whether an iteration reads before it writes | reasoned only. It needs a trap for each access, and `vector::assign` reads the old capacity, so it would still reject the commonest scratch space |
 | run each iteration twice, from a new and from a used state | reasoned only. Twice the cost, and it misses a flag that one iteration sets and a distant one reads |
-| run stretches from a guessed state, and again from the state that the one before left | reasoned only. Sound, but heap addresses keep states from ever comparing equal |
+| run stretches from a guessed state, and again from the state that the one before left | reasoned only. Sound, but heap addresses seemed to keep states from ever comparing equal. That was a [wrong guess](scratch-space.md) |
 | stay parallel if each iteration puts back what it found | reasoned only. It helps few bodies, and needs a comparison and a copy for each iteration |
 | **any write makes the loop serial** | chosen. The cure is a local variable, which costs nothing |
 
-The price is real: a body with scratch space went from 0.5–0.7 ns an iteration on six threads to 5.7–6.2 ns on one, and a stencil
-with such a body now fails.
+The price is real: a body with scratch space went from 0.5–0.7 ns an iteration on six threads to 5.7–6.2 ns on one, until
+[segments](scratch-space.md) gave it a thread on each node.
 
 Comparing the variables only where an iteration moves looked enough at first. It is not: one iteration may leave a value that
 the next uses, clears, and is then abandoned. Comparing after every iteration would have cost each loop of a program with
@@ -66,7 +66,12 @@ then agreed with the loop.
 |---|---|---|
 | A loop failed at index 220, whose body starts no thread | A started thread left its refusal in one variable for the whole worker, and any body's thread could take it | It is left with the thread that started it |
 | "killed for having more than 328 threads" | A thread that crashed paused for ever, and hundreds may crash before the lowest failure is known | It exits, behind the C library's back, so that its stack stays |
-| A race between a thread's write to a local and the copy of a suspended stack | The launch is given up for a serial one, but the thread goes on, and the stack is used again | The body waits up to 0.5 s for its threads first |
+| A race between a thread's write to a local and the copy of a suspended stack | The launch is given up for a serial one, but the thread goes on, and the stack is used again | The worker starts no other fiber, and is replaced |
 
-The last is not a full cure. Moving to a fresh stack would be, but other launches' suspended iterations hold addresses in
-the old one. Waiting in place for the value, as a serial loop does, is the likely answer, and has not been built.
+The first cure for the last was to wait half a second for the threads, which is no cure for one that takes longer. These were considered:
+
+| option | verdict |
+|---|---|
+| wait in place for the value, as a serial loop does | It covers reads. But a fiber is also dropped at a crash, a write to a static, an initialiser and a fault elsewhere |
+| move to a fresh stack | Other launches' suspended iterations hold addresses in the old one. And the thread could still write a static during the serial run |
+| **give up the worker** | Chosen. A loop that becomes serial replaces its workers anyway, so it costs nothing new, and there is one hook, where every fiber stops |

@@ -13,5 +13,10 @@ Each of these was a line in the manual that excused a wrong number or a leak.
 
 The flags were first tested after a fiber had stopped, and none was ever seen: the switch of stacks of the time restored MXCSR.
 
-A system library's state is still the worker's. Its caches, locks and thread pools change with any call, so sending it or
-refusing on a change would break each program that calls BLAS both in `main` and in a body.
+A later round of 32 small bodies, each using one piece of the C or C++ library's state, found 16 that gave another number with no error.
+The standard input, `pthread_getspecific`, `openat`, `realpath`, `system` and `popen` are now refused. A file in `$TMPDIR` makes the loop serial.
+OpenMP's thread count, the format of `std::cout` and the constants of `erand48` travel. Two remain: a walk through `environ`, and exception flags
+read with `_mm_getcsr`. Neither makes a call or touches a page of its own, and refusing every program that holds one would refuse those that use it only in `main`.
+
+What a shipped `on` printed was lost if its worker had already answered the caller. Asking every worker again would cost each loop a round trip, so
+the output goes back with the call's result, for one `poll` a batch.

@@ -58,3 +58,4 @@ No run gave a wrong number, so `tarn c++` refuses nothing more. All were on a pr
 | g++ 16.2, from conda-forge | `-O3 -march=native` and `-O2`; for the kinds with state, `-O3` and `-O0` | 68 and 44 | its own linker needs `-Wl,--allow-shlib-undefined`, as it doesn't search Debian's libraries |
 | clang 14 | `-O3 -march=native`, `-O2` | 76 | |
 | clang 22 | as for g++ 16.2 | 68 and 44 | no loop sent its iterations to their data, though with the others dozens did. Its `flatten` inlines one level only, so the body keeps a frame of its own, which can't be abandoned |
+| clang 23.1, with `flatten` on `value_of` too | `-O3 -march=native`, `-O2` | 38 | 228 runs, all right, and 122 loops sent their iterations. g++ 16.2 on 38 others: 222 right, 6 refused, 151 sent |

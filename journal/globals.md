@@ -40,7 +40,7 @@ The first version documented three ways to get another value with no error. Each
 
 - **Shared libraries.** Refusing a launch once a library's data has changed would refuse any program that calls
   the library in `main`, and its data shares pages with its jump table, so it can't be protected. It is carried
-  like the executable's. System libraries are not, since nodes may have other builds of them. The first copy must
+  like the executable's. System libraries came [later](system-libraries.md). The first copy must
   come before any library's initialiser, whatever the order of linking, so it is taken from `.preinit_array`.
 - **Large initialisers.** Workers were trusted to have computed the same. Refusing on a fingerprint's mismatch
   would be wrong too often, as padding copied from the stack differs between processes. So a mismatch makes the
@@ -96,7 +96,7 @@ another's data. Protection catches the first write. It also made an unchanged la
   that has one long loop. A rehearsal costs the iterations before the first use. The price is that the value then travels
   with each launch, and that one of over 16 MiB is refused.
 - **Scratch is serial.** Proving that every iteration sets a buffer before it reads it would take a trace of every access,
-  and threads would still share it. Nothing sound and cheap was found, so the message names `-frecursive`.
+  and threads would still share it. [Segments](scratch-space.md) later gave it a thread on each node.
 - **Libraries that can start threads** are carried like the rest. Only one whose threads may already be running is shut off.
 
 ### What failed

@@ -46,6 +46,7 @@ void Traffic::add(const Traffic& other) {
 
 void Outcome::add(Outcome other) {
   if (status.ok() && !other.statics.empty()) statics = std::move(other.statics);
+  segments.insert(segments.end(), other.segments.begin(), other.segments.end());
   output.add(other.output);
   if (other.thread) thread = std::move(other.thread);
   if (status.ok() && !other.status.ok()) {

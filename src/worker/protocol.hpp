@@ -129,6 +129,14 @@ struct Traffic {
 };
 
 // What running a launch came to, on one thread, on one worker or on all.
+// One worker's part of a serial loop. See segments.hpp.
+struct Segment {
+  Index first = 0;
+  std::uint64_t entry = 0;  // Fingerprints of the bodies' state.
+  std::uint64_t exit = 0;
+  TARN_FIELDS(first, entry, exit)
+};
+
 struct Outcome {
   // Not ok if the launch was given up, and is to be run again in another workspace.
   Status status;
@@ -145,11 +153,12 @@ struct Outcome {
   Traffic traffic;
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
+  std::vector<Segment> segments;
   diagnostics::Output output;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread, output, census)
+              arrays_written, sites, traffic, statics, thread, segments, output, census)
 
   void add(Outcome other);
 };

@@ -8,6 +8,7 @@
 #include "worker/globals/linking.hpp"
 #include "worker/globals/start.hpp"
 #include "worker/globals/system_libraries.hpp"
+#include "worker/segments.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -131,13 +132,14 @@ void statics::hook_own_modules() {
 }
 
 bool statics::are_set_up(const StartLaunch& message) {
-  return !ambient::has_stranded_threads() &&
+  return !ambient::has_stranded_threads() && !ambient::has_read_input() &&
          globals::is_applied(message.job.globals, access_for(message));
 }
 
 Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
+  ambient::forget_input_reads();
   rehearsal.reset();
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
@@ -145,6 +147,8 @@ Status statics::set_up(const StartLaunch& message) {
 
 void statics::check_for_writes(Launch& launch) {
   check_libraries(launch);
+  if (ambient::has_read_input()) [[unlikely]]
+    launch.give_up({Code::kBodyFailed, ambient::kReadInput});
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
     launch.give_up(needs_serial(written));
@@ -164,11 +168,14 @@ void statics::conclude(const StartLaunch& message, Outcome& outcome) {
       outcome.status = needs_serial(written);
     return;
   }
-  std::optional<ambient::Left> left = ambient::take_left();
-  Result<Buffer> written = left ? globals::written(left->places) : globals::written();
-  if (left) outcome.thread = std::move(left->state);
+  const std::optional<ambient::Left> left = ambient::take_left();
+  if (!left) return;
+  Result<Buffer> written = globals::written(left->places);
+  outcome.thread = left->state;
   outcome.status = written.status();
-  if (written.ok()) outcome.statics = std::move(*written);
+  if (!written.ok()) return;
+  outcome.statics = std::move(*written);
+  if (segments::divide(message)) segments::conclude(*left, outcome);
 }
 
 }  // namespace tarn::worker

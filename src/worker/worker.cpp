@@ -11,6 +11,7 @@
 #include "worker/ambient/redirects.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
+#include "worker/mathematics.hpp"
 #include "worker/service.hpp"
 #include "worker/statics.hpp"
 
@@ -32,6 +33,7 @@ void tune_heap(const node::WorkerSetup& setup) {
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
   tune_heap(setup);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
+  mathematics_fingerprint();      // It writes signgam, which may soon be among the watched globals.
   statics::hook_own_modules();
   ambient::redirect_own_modules();
   diagnostics::redirect_stops();

@@ -51,6 +51,7 @@ std::vector<Setting> settings() {
       {"Elements"},
       {"Growing"},
       {"Output", 3, "ship"},
+      {"ScratchSpace", 4},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.

@@ -90,8 +90,12 @@ struct Ways {
 
   loops::Operation loop(const catalog::LayoutSpec& spec, const Kernel& kernel) const {
     loops::Operation operation = library::loop_over(spec, kernel, state_of(plan, rest));
-    if (&kernel != &kernels.serial)
+    if (&kernel != &kernels.serial) {
       operation.serial_substitute = worker::address_of(kernels.serial);
+    } else {
+      // It keeps its totals in its own state, which no segment's fingerprint covers.
+      program.serial_kernels.keep_whole(operation.job.kernel);
+    }
     return operation;
   }
 

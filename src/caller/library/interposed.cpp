@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -134,6 +135,7 @@ bool check_variable(const void* code, const char* name) {
 
 // A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
 void check_path(const void* code, const char* path, bool has_failed) {
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(path);
   if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
   static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
                                                            "/lib"};
@@ -160,6 +162,16 @@ Result checked_path(const void* code, const char* path, Result result) {
 int opened(const void* code, const char* path, int descriptor) {
   if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
   return checked_path(code, path, descriptor);
+}
+
+// Null if it starts from a folder that has been checked already.
+const char* from_working_folder(int folder, const char* path) {
+  return folder == AT_FDCWD || (path != nullptr && path[0] == '/') ? path : nullptr;
+}
+
+void refuse_program(const void* code, const char* name) {
+  if (is_bodys(code))
+    refuse("the body called {}, but a worker can start no program. Run it from main", name);
 }
 
 }  // namespace
@@ -227,6 +239,14 @@ TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separa
                  va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
                  return opened(caller, path, real(path, flags, mode)))
 
+#define TARN_OPEN_AT(name)                                                           \
+  TARN_INTERPOSE(                                                                    \
+      int, name, (int folder, const char* path, int flags, ...), std::va_list rest;  \
+      va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
+      return opened(caller, from_working_folder(folder, path), real(folder, path, flags, mode)))
+
+TARN_OPEN_AT(openat)
+TARN_OPEN_AT(openat64)
 TARN_OPEN(open)
 TARN_OPEN(open64)
 TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
@@ -241,11 +261,25 @@ TARN_PATH(int, stat, (const char* path, void* facts), (path, facts))
 TARN_PATH(int, stat64, (const char* path, void* facts), (path, facts))
 TARN_PATH(int, lstat, (const char* path, void* facts), (path, facts))
 TARN_PATH(int, lstat64, (const char* path, void* facts), (path, facts))
+TARN_PATH(std::FILE*, freopen, (const char* path, const char* mode, std::FILE* file),
+          (path, mode, file))
+TARN_PATH(ssize_t, readlink, (const char* path, char* out, std::size_t size), (path, out, size))
+TARN_INTERPOSE(int, system, (const char* command), refuse_program(caller, "system");
+               return real(command))
+TARN_INTERPOSE(std::FILE*, popen, (const char* command, const char* mode),
+               refuse_program(caller, "popen");
+               return real(command, mode))
+// Before glibc 2.36, dlsym finds the first version of realpath, which can't allocate.
+TARN_INTERPOSE(char*, realpath, (const char* path, char* out),
+               return checked_path(caller, path,
+                                   out != nullptr ? real(path, out) : canonicalize_file_name(path)))
 TARN_INTERPOSE(char*, getcwd, (char* out, std::size_t size), check_path(caller, ".", false);
                return real(out, size))
 
-#define TARN_READ(name, parameters, arguments)                                  \
-  TARN_INTERPOSE(ssize_t, name, parameters, const ssize_t got = real arguments; \
+#define TARN_READ(name, parameters, arguments)                                           \
+  TARN_INTERPOSE(ssize_t, name, parameters,                                              \
+                 if (file == STDIN_FILENO && is_bodys(caller)) refuse("{}", kReadInput); \
+                 const ssize_t got = real arguments;                                     \
                  return checked_fill(caller, out, got < 0, got))
 #define TARN_FREAD(name)                                                            \
   TARN_INTERPOSE(std::size_t, name,                                                 \

@@ -29,12 +29,22 @@ void SerialKernels::add_all() {
   has_all_ = true;
 }
 
-void SerialKernels::announce(const Operation& operation) {
+bool SerialKernels::may_divide(const worker::CodeAddress& kernel) const {
+  const std::lock_guard lock(mutex_);
+  return !has_all_ && !whole_.contains(kernel);
+}
+
+void SerialKernels::keep_whole(const worker::CodeAddress& kernel) {
+  const std::lock_guard lock(mutex_);
+  whole_.insert(kernel);
+}
+
+void SerialKernels::announce(const Operation& operation, bool is_divided) {
   const std::lock_guard lock(mutex_);
   const auto reason = reasons_.find(operation.job.kernel);
-  if (reason != reasons_.end() && announced_.insert(operation.what).second)
-    fmt::print(stderr, "tarn: {} runs serially, on one thread: {}\n", operation.what,
-               reason->second);
+  if (reason != reasons_.end() && announced_.emplace(operation.what, is_divided).second)
+    fmt::print(stderr, "tarn: {} runs serially, on one thread{}: {}\n", operation.what,
+               is_divided ? " of each node" : "", reason->second);
 }
 
 }  // namespace tarn::loops

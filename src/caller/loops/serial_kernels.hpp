@@ -1,4 +1,4 @@
-// Which of a program's kernels run serially: on one thread of one worker, in index order.
+// Which of a program's kernels run serially: in index order, on one thread of a worker.
 #pragma once
 
 #include <map>
@@ -22,14 +22,18 @@ class SerialKernels {
   bool has(const worker::CodeAddress& kernel) const;
   void add(const worker::CodeAddress& kernel, std::string why);
   void add_all();
-  // Prints why its kernel was added, once for each loop in the source.
-  void announce(const Operation& operation);
+  // Whether to try it in segments, as worker/segments.hpp describes.
+  bool may_divide(const worker::CodeAddress& kernel) const;
+  void keep_whole(const worker::CodeAddress& kernel);
+  // Prints why its kernel was added, once for each loop in the source and way to run it.
+  void announce(const Operation& operation, bool is_divided);
 
  private:
   bool has_all_;
   mutable std::mutex mutex_;
   std::map<worker::CodeAddress, std::string> reasons_;
-  std::set<std::string> announced_;
+  std::set<worker::CodeAddress> whole_;
+  std::set<std::pair<std::string, bool>> announced_;
 };
 
 }  // namespace tarn::loops

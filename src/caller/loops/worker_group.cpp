@@ -8,7 +8,9 @@
 
 #include "caller/loops/sums.hpp"
 #include "placement/homes.hpp"
+#include "worker/partials.hpp"
 #include "worker/relay.hpp"
+#include "worker/segments.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -162,7 +164,8 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);
   const bool serial =
       operation.can_be_serial() && program_.serial_kernels.has(operation.job.kernel);
-  if (serial) program_.serial_kernels.announce(operation);
+  if (serial && may_divide(operation)) return run_in_segments(operation, step);
+  if (serial) program_.serial_kernels.announce(operation, false);
   Outcome outcome =
       run_job(operation, step, serial || (operation.job.rehearsal && operation.can_be_serial()));
   // A rehearsal that has got its values ends as a failure does, with nothing written.
@@ -183,7 +186,33 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   return outcome;
 }
 
-Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, bool serial) {
+bool WorkerGroup::may_divide(const Operation& operation) const {
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  if (loop == nullptr || !program_.serial_kernels.may_divide(operation.job.kernel)) return false;
+  const layout::Layout iterations(loop->layout);
+  const auto groups = iterations.groups();
+  return iterations.size() > worker::kOrderedChunk &&
+         std::ranges::any_of(groups,
+                             [&](GroupId group) { return node_for(group) != node_for(groups[0]); });
+}
+
+// A segment may have started from the wrong state, so only a whole run's failure is the body's.
+Outcome WorkerGroup::run_in_segments(const Operation& operation, std::uint32_t step) {
+  Outcome outcome = run_job(operation, step, true, true);
+  if (outcome.status.ok() && !outcome.failure && worker::segments::join_up(outcome.segments)) {
+    program_.serial_kernels.announce(operation, true);
+    return outcome;
+  }
+  program_.workers.stop();
+  static constexpr std::array kOfBodies{Code::kOk,       Code::kNeedsSerial, Code::kBodyFailed,
+                                        Code::kNoWorker, Code::kLimit,       Code::kCannotSpill};
+  if (std::ranges::count(kOfBodies, outcome.status.code) == 0) return outcome;
+  program_.serial_kernels.keep_whole(operation.job.kernel);
+  return {.status = {Code::kNeedsSerial}};
+}
+
+Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, bool serial,
+                             bool in_segments) {
   const std::shared_ptr<void> turn =
       program_.workers.wait_for_globals(operation.job.globals, serial);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
@@ -199,7 +228,9 @@ Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, boo
   std::set<NodeId> runners;
   const auto groups = layout::Layout(loop.layout).groups();
   for (const GroupId group : groups)
-    runners.insert(loop.runners.emplace_back(group, node_for(serial ? groups[0] : group)).second);
+    runners.insert(
+        loop.runners.emplace_back(group, node_for(serial && !in_segments ? groups[0] : group))
+            .second);
   std::ranges::sort(loop.runners);
   if (!loop.stencil) return launch(std::move(loop), runners, operation.job, step, serial);
   Outcome outcome;

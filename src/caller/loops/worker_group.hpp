@@ -47,7 +47,10 @@ class WorkerGroup {
                        worker::SaveStep::Reply& gathered);
 
  private:
-  worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial);
+  worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial,
+                          bool in_segments = false);
+  bool may_divide(const Operation& operation) const;
+  worker::Outcome run_in_segments(const Operation& operation, std::uint32_t step);
   NodeId node_for(GroupId group) const;
   NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
   // Starts the workers that aren't running.

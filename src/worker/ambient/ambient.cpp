@@ -8,6 +8,7 @@
 extern "C" {
 [[gnu::weak]] int omp_get_level();
 [[gnu::weak]] void omp_set_max_active_levels(int levels);
+[[gnu::weak]] void omp_set_num_threads(int threads);
 }
 
 namespace tarn::ambient {
@@ -35,6 +36,7 @@ Ambient::Ambient(const Settings& settings, bool is_serial)
   if (is_serial) take_left();
   // Every core has a body to run already, and only this thread can use arrays.
   if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
+  if (settings.openmp_threads > 0) omp_set_num_threads(settings.openmp_threads);
 }
 
 Ambient::~Ambient() {
@@ -60,14 +62,19 @@ Ambient::Turn::~Turn() {
   if (ambient.callers_.modes != Modes::kDefault) set_modes(Modes::kDefault);
 }
 
-// A launch is reported in a later turn than its last iteration's.
-void Ambient::publish_left() const {
+Left Ambient::left_so_far() const {
   std::fesetenv(&*left_environment_);
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
   std::fesetenv(FE_DFL_ENV);
+  return {std::move(state), thread_local_places(), has_unseen_state_};
+}
+
+// A launch is reported in a later turn than its last iteration's.
+void Ambient::publish_left() const {
+  Left latest = left_so_far();
   const std::lock_guard lock(left_mutex);
-  left = {std::move(state), thread_local_places()};
+  left = std::move(latest);
 }
 
 std::optional<Left> take_left() {
@@ -173,7 +180,17 @@ void Ambient::note_flags_tested(int flags) {
 void Ambient::hold(Held more) {
   held.environment |= more.environment;
   held.thread |= more.thread;
+  has_unseen_state_ |= more.thread;
   detail::context.attention = true;
+}
+
+void Ambient::note_file_use(const char* path) {
+  has_unseen_state_ = true;
+  const Kept kept;
+  if (path != nullptr && is_in_workers_folder(path))
+    ask_for_serial(
+        "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
+        "memory");
 }
 
 void Ambient::ask_for_serial(const char* cause) {

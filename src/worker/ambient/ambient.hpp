@@ -57,6 +57,13 @@ struct Objection {
       false;  // The loop would be right if it ran serially. Otherwise it must fail.
 };
 
+// What the latest iteration of a serial launch has left.
+struct Left {
+  ThreadState state;
+  std::vector<globals::Range> places;  // Of the thread's variables, which still hold those values.
+  bool has_unseen_state = false;       // Bodies have used files or threads.
+};
+
 // One thread's, for one launch. It must be made on that thread.
 class Ambient {
  public:
@@ -117,6 +124,9 @@ class Ambient {
     if (!is_serial_) held = {};
   }
 
+  // In a serial launch, after end().
+  Left left_so_far() const;
+
   // Ask after end_iteration() and note_stop(), so that no result leaves the thread before it.
   bool has_objection() const { return has_news; }
   std::optional<Objection> take_objection();
@@ -127,6 +137,7 @@ class Ambient {
   void note_flags_tested(int flags);
   void ask_for_serial(const char* cause);
   void refuse(std::string cause);
+  void note_file_use(const char* path);
   void note_opened(int descriptor) { opened_.insert(descriptor); }
   bool has_opened(int descriptor) const { return opened_.contains(descriptor); }
 
@@ -160,14 +171,10 @@ class Ambient {
   std::optional<std::fenv_t> left_environment_;
   int left_error_number_ = callers_.error_number;
   bool has_run_in_turn_ = false;
+  bool has_unseen_state_ = false;
   absl::flat_hash_set<int> opened_;
 };
 
-// What the last iteration of a serial launch has left, for the caller.
-struct Left {
-  ThreadState state;
-  std::vector<globals::Range> places;  // Of the thread's variables, which still hold those values.
-};
 // From any thread, once that launch has ended. Empty on a worker that ran none of it.
 std::optional<Left> take_left();
 

@@ -5,10 +5,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <clocale>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 #include <locale>
 #include <mutex>
 #include <optional>
@@ -21,6 +24,25 @@ constexpr std::string_view kZoneFileMagic = "TZif";
 
 std::mutex adopting;
 std::optional<ProcessState> adopted;
+
+std::array<std::ostream*, 2> streams() { return {&std::cout, &std::cerr}; }
+
+// Nothing returns them, but a step from 0 gives the one, and a step from 1 their sum.
+std::pair<std::uint64_t, std::uint64_t> rand48_constants() {
+  const auto step_from = [](unsigned short low) {
+    std::array<unsigned short, 3> x{low};
+    nrand48(x.data());
+    return x[0] | std::uint64_t{x[1]} << 16 | std::uint64_t{x[2]} << 32;
+  };
+  return {step_from(1) - step_from(0), step_from(0)};
+}
+
+void adopt_rand48(std::uint64_t factor, std::uint64_t term) {
+  std::array<unsigned short, 7> words{};
+  for (std::size_t k = 0; k < 3; ++k) words[3 + k] = static_cast<unsigned short>(factor >> 16 * k);
+  words[6] = static_cast<unsigned short>(term);
+  lcong48(words.data());
+}
 
 std::string workers_folder() {
   const char* folder = std::getenv("TMPDIR");
@@ -106,6 +128,9 @@ ProcessState capture_process_state() {
     const std::string_view text = *entry;
     state.variables.push_back(hash_of(text.substr(0, text.find('='))));
   }
+  for (const std::ostream* stream : streams())
+    state.formats.push_back({static_cast<int>(stream->flags()), stream->precision()});
+  state.rand48 = rand48_constants();
   return state;
 }
 
@@ -118,6 +143,13 @@ Status adopt(const ProcessState& state) {
   if (status.ok() &&
       (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
     status = adopt_locale(state);
+  for (std::size_t k = 0; k < std::min(state.formats.size(), streams().size()); ++k) {
+    if (before && before->formats == state.formats) break;
+    streams()[k]->flags(static_cast<std::ios::fmtflags>(state.formats[k].flags));
+    streams()[k]->precision(state.formats[k].precision);
+  }
+  if (!before || before->rand48 != state.rand48)
+    adopt_rand48(state.rand48.first, state.rand48.second);
   if (status.ok()) adopted = state;
   return status;
 }
@@ -125,6 +157,14 @@ Status adopt(const ProcessState& state) {
 bool caller_has_variable(std::string_view name) {
   const std::lock_guard lock(adopting);
   return adopted && std::ranges::count(adopted->variables, hash_of(name)) > 0;
+}
+
+// A worker's is empty, so any read meets its end.
+bool has_read_input() { return feof_unlocked(stdin) != 0; }
+
+void forget_input_reads() {
+  std::clearerr(stdin);
+  std::cin.clear();
 }
 
 bool is_in_workers_folder(std::string_view path) { return path.starts_with(workers_folder()); }

@@ -1,4 +1,4 @@
-// What the C library keeps for a whole process: its time zone, locale and environment.
+// What the C library keeps for a whole process: its time zone, locale, environment and streams.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,14 @@
 
 namespace tarn::ambient {
 
+struct StreamFormat {
+  int flags = 0;
+  std::int64_t precision = 0;
+  TARN_FIELDS(flags, precision)
+
+  bool operator==(const StreamFormat&) const = default;
+};
+
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
   std::string zone;
@@ -19,7 +27,9 @@ struct ProcessState {
   std::string cpp_locale;                            // Likewise.
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
   std::vector<std::uint32_t> variables;
-  TARN_FIELDS(zone, locales, cpp_locale, variables)
+  std::vector<StreamFormat> formats;               // Of std::cout and std::cerr.
+  std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
+  TARN_FIELDS(zone, locales, cpp_locale, variables, formats, rand48)
 
   bool operator==(const ProcessState&) const = default;
 };
@@ -30,6 +40,11 @@ ProcessState capture_process_state();
 Status adopt(const ProcessState& state);
 // Of the state that was adopted last.
 bool caller_has_variable(std::string_view name);
+// Whether anything has read stdin or std::cin since forget_input_reads(). Quick.
+bool has_read_input();
+void forget_input_reads();
+inline constexpr const char* kReadInput =
+    "the body read the standard input, which stays with main. Read it there, and pass the values";
 // A body may keep files of its own in its worker's $TMPDIR.
 bool is_in_workers_folder(std::string_view path);
 

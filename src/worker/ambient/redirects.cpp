@@ -35,10 +35,19 @@ ssize_t checked_pread(int descriptor, void* out, std::size_t size, off_t offset)
   return may_read(descriptor) ? pread(descriptor, out, size, offset) : -1;
 }
 
+void* thread_specific(pthread_key_t key) {
+  if (Ambient* ambient = Ambient::current())
+    ambient->refuse(
+        "the body called pthread_getspecific, whose values stay with main's thread. Use "
+        "thread_local, or call the library that does this only in main");
+  return pthread_getspecific(key);
+}
+
 }  // namespace
 
 void redirect_own_modules() {
   globals::redirect("__errno_location", errno_location);
+  globals::redirect("pthread_getspecific", thread_specific);
   for (const char* name : {"read", "__read_chk"}) globals::redirect(name, checked_read);
   for (const char* name : {"pread", "pread64", "__pread_chk", "__pread64_chk"})
     globals::redirect(name, checked_pread);

@@ -5,6 +5,8 @@
 
 #include "worker/ambient/exception_flags.hpp"
 
+extern "C" [[gnu::weak]] int omp_get_max_threads();
+
 namespace tarn::ambient {
 
 // Traps are no part of the modes, as the runtime's own arithmetic runs under those too.
@@ -26,6 +28,11 @@ void ThreadState::install() const {
   fesetexcept(exception_flags & ~traps);  // The x87 would trap at once.
   feenableexcept(traps);
   errno = error_number;
+}
+
+Settings Settings::capture() {
+  return {ThreadState::capture(), capture_process_state(),
+          omp_get_max_threads != nullptr ? omp_get_max_threads() : 0};
 }
 
 }  // namespace tarn::ambient

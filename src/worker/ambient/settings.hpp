@@ -31,9 +31,10 @@ struct ThreadState {
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  TARN_FIELDS(thread, process)
+  int openmp_threads = 0;  // 0 unless the program uses OpenMP.
+  TARN_FIELDS(thread, process, openmp_threads)
 
-  static Settings capture() { return {ThreadState::capture(), capture_process_state()}; }
+  static Settings capture();
 
   // Whether a new thread would compute the same.
   bool is_as_new() const {

@@ -47,6 +47,10 @@ void fortran_random() {
       "Draw them from tarn::Random(seed, index), and pass them in");
 }
 
+void fortran_arguments() {
+  stop("the body read the command line, which stays with main. Read it there, and pass the values");
+}
+
 }  // namespace
 
 void redirect_stops() {
@@ -59,6 +63,9 @@ void redirect_stops() {
   globals::redirect("_gfortran_os_error_at", fortran_error_at);
   for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
     globals::redirect(name, fortran_random);
+  for (const char* name : {"_gfortran_iargc", "_gfortran_getarg_i4", "_gfortran_get_command_i4",
+                           "_gfortran_get_command_argument_i4"})
+    globals::redirect(name, fortran_arguments);
   for (const char* form : {"random", "arandom"}) {
     for (const int kind : {4, 8, 10, 16})
       globals::redirect(fmt::format("_gfortran_{}_r{}", form, kind), fortran_random);

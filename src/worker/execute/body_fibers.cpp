@@ -10,6 +10,7 @@
 #include "tarn/error.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
+#include "worker/segments.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -57,7 +58,8 @@ BodyFibers::BodyFibers(ThreadScheduler& thread)
       launch_(thread.launch()),
       fibers_(thread.executor().fibers()),
       exceptions_(abi::__cxa_get_globals()),
-      no_targets_(launch_.message().slots) {}
+      no_targets_(launch_.message().slots),
+      is_warming_up_(segments::divide(launch_.message())) {}
 
 template <void (BodyFibers::*kBody)()>
 void BodyFibers::enter(void* self) {
@@ -92,7 +94,22 @@ void BodyFibers::resume(Parked& parked, const void* value) {
   stopped(fibers_.resume(parked, value));
 }
 
+void BodyFibers::warm_up() {
+  const detail::Stretch& piece = state_.piece->piece.iterations;
+  segments::warm_up(launch_, thread_.ambient(), piece.begin, [&](Index iteration) {
+    context.index = piece.lattice.at(iteration);
+    const detail::Row row{context.index[kMaxRank - 1], 1, 1, thread_.cursor().row().results};
+    thread_.ambient().begin();
+    launch_.kernel().run_row(launch_.state(), row);
+    thread_.ambient().end();
+    thread_.writes().drop_all();
+  });
+  is_warming_up_ = false;
+}
+
 void BodyFibers::run_rows() {
+  if (is_warming_up_) [[unlikely]]
+    warm_up();
   Cursor& cursor = thread_.cursor();
   DenseRows& dense_rows = thread_.dense_rows();
   while (cursor.find_row()) {
@@ -140,7 +157,7 @@ void BodyFibers::end_iteration() {
   thread_.ambient().end_iteration();
   if (thread_.ambient().has_objection()) [[unlikely]]
     fibers_.finish();
-  if (state_.writes != nullptr) {
+  if (state_.writes != nullptr && !is_warming_up_) {
     const InRuntime in_runtime;
     thread_.writes().pass_on(launch_.pieces()->layout().position_of(context.index));
   }

@@ -100,6 +100,7 @@ class BodyFibers {
   template <void (BodyFibers::*kBody)()>
   static void enter(void* self);
   void set_context();
+  void warm_up();
   void run_rows();
   void run_records();
   void run_call();
@@ -115,6 +116,7 @@ class BodyFibers {
   Fibers& fibers_;
   void* const exceptions_;  // This thread's C++ exception state.
   const std::vector<detail::Target> no_targets_;
+  bool is_warming_up_;  // For a segment of a serial loop.
   FiberState state_;
   std::size_t suspended_ = 0;
 };

@@ -164,6 +164,15 @@ struct Worker {
 };
 Worker& worker = *new Worker;
 
+Result<Writes> find_writes(const heap::Lock& lock, std::span<const Range> thread_locals) {
+  if (!worker.installation) return Writes{};
+  return collect_writes(lock, worker.installation->installed(), thread_locals);
+}
+
+Buffer encoded(const Writes& writes) {
+  return writes.runs.places.empty() && writes.freed.empty() ? Buffer() : wire::encode_flat(writes);
+}
+
 }  // namespace
 
 bool is_applied(const Buffer& captured, Access access) {
@@ -194,8 +203,17 @@ Status apply(const Buffer& captured, Access access) {
 Result<Buffer> written(std::span<const Range> thread_locals) {
   if (Status status = check_files_are_closed(); !status.ok()) return status;
   const heap::Lock lock;
-  return worker.installation ? collect_writes(lock, worker.installation->installed(), thread_locals)
-                             : Buffer();
+  const Result<Writes> writes = find_writes(lock, thread_locals);
+  if (!writes.ok()) return writes.status();
+  for (const Range& block : writes->allocated) lock.arena().pin(block.begin);
+  return encoded(*writes);
+}
+
+Result<Buffer> written_so_far(std::span<const Range> thread_locals) {
+  const heap::Lock lock;
+  const Result<Writes> writes = find_writes(lock, thread_locals);
+  if (!writes.ok()) return writes.status();
+  return encoded(*writes);
 }
 
 const void* first_write_beside(std::span<const void* const> guards) {

@@ -73,6 +73,8 @@ const void* first_write();
 // With Access::kWrite: what has changed since apply(), which is empty if nothing has.
 // It takes in the heap blocks that these thread_local variables lead to.
 Result<Buffer> written(std::span<const Range> thread_locals = {});
+// The same, but bodies go on, and the blocks stay theirs.
+Result<Buffer> written_so_far(std::span<const Range> thread_locals);
 
 // With Access::kWrite: a place that has changed, other than these guards' function-local statics,
 // or null.

@@ -18,7 +18,7 @@ bool points_into_worker(Word word, std::vector<Range>& mapped) {
 
 }  // namespace
 
-Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before,
+Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
                               std::span<const Range> thread_locals) {
   Arena& arena = lock.arena();
   Writes writes{.freed = lock.freed()};
@@ -64,9 +64,7 @@ Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before,
                    kMaxCopiedTableBytes >> 20, describe_variable(writes.runs.places.back().begin));
     }
   }
-  if (writes.runs.places.empty() && writes.freed.empty()) return Buffer();
-  for (const Range& block : writes.allocated) arena.pin(block.begin);
-  return wire::encode_flat(writes);
+  return writes;
 }
 
 Address first_change(const Snapshot& before, std::span<const void* const> guards) {

@@ -1,14 +1,14 @@
 // What bodies have changed since a worker's variables were as in `before`.
 #pragma once
 
-#include "base/buffer.hpp"
 #include "base/status.hpp"
+#include "worker/globals/changes.hpp"
 #include "worker/globals/heap.hpp"
 
 namespace tarn::globals {
 
-// The changed words, and the new heap blocks that they lead to, which are the caller's from now on.
-Result<Buffer> collect_writes(const heap::Lock& lock, const Snapshot& before,
+// The changed words, and the new heap blocks that they lead to.
+Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
                               std::span<const Range> thread_locals);
 
 // A changed byte that is neither one of the guards nor in its variable, or 0.

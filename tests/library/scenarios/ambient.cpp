@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <iostream>
 #include <map>
 #include <numeric>
 #include <random>
@@ -350,6 +351,37 @@ TEST_F(Ambient, RandomNumbersWithHiddenStateAreRefused) {
   EXPECT_THAT(refusal_of([] { return std::random_device{}(); }), advice);
   EXPECT_THAT(refusal_of([] { return std::async(std::launch::async, random).get(); }),
               HasSubstr("tarn::Random"));
+}
+
+TEST_F(Ambient, WhatStaysWithMainIsRefused) {
+  const auto from_cin = [] {
+    double value = 0;
+    std::cin >> value;
+    return value;
+  };
+  for (int round = 0; round < 2; ++round)
+    EXPECT_THAT(refusal_of(from_cin), HasSubstr("standard input"));
+  EXPECT_THAT(refusal_of([] { return std::getchar(); }), HasSubstr("standard input"));
+  EXPECT_THAT(refusal_of([] { return pthread_getspecific(0) != nullptr; }),
+              HasSubstr("pthread_getspecific"));
+  EXPECT_THAT(refusal_of([] { return openat(AT_FDCWD, "input", O_RDONLY); }),
+              HasSubstr("\"input\""));
+}
+
+TEST_F(Ambient, TheConstantsOfErand48AreMains) {
+  std::array<unsigned short, 7> constants{1, 2, 3, 5, 7, 9, 11};
+  lcong48(constants.data());
+  expect_as_plain([](const auto& /*a*/, Index i) {
+    std::array<unsigned short, 3> x{static_cast<unsigned short>(i), 1, 2};
+    return erand48(x.data());
+  });
+  srand48(0);
+}
+
+TEST_F(Ambient, TheFormatOfTheStandardOutputIsMains) {
+  const std::streamsize before = std::cout.precision(12);
+  EXPECT_EQ(reduce(a_.domain(), min, [](Index) { return std::cout.precision(); }), 12);
+  std::cout.precision(before);
 }
 
 TEST_F(Ambient, RandomNumbersFollowFromTheSeedAndIndex) {
