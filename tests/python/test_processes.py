@@ -110,3 +110,25 @@ def test_the_wheel(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert Path(prefix).is_relative_to(tmp_path)
     assert Path(prefix, "lib/cmake/tarn/tarn-config.cmake").exists()
     assert run("venv/bin/nightly", "--help")
+
+
+def test_removing_an_array_leaves_another_users_its_coordinates(
+    cluster: Path, tmp_path: Path
+) -> None:
+    """Ann can't list Bob's array, and its coordinates are too large to be kept in it."""
+
+    def python_as(user: str, code: str) -> str:
+        key = f"TARN_CLUSTER={tmp_path / user / 'cluster.toml'}"
+        return run("env", key, sys.executable, "-c", "import numpy, tarn, xarray\n" + code)
+
+    for user in ("ann", "bob"):
+        run(TARN, "user", "key", user, "--to", tmp_path / user, "--dir", cluster)
+    before = run(TARN, "ls", ".coordinates/")
+    places = "numpy.random.default_rng(1).random(9000)"
+    python_as("ann", f"tarn.save(xarray.DataArray(numpy.ones(9000), [('x', {places})]), 'anns')")
+    run(TARN, "share", "anns", "bob")
+    python_as("bob", "tarn.create('bobs', 9000, like=tarn.open('anns'))")
+    python_as("ann", "tarn.remove('anns')")
+    python_as("bob", f"assert (tarn.open('bobs').coords['x'] == {places}).all()")
+    run(TARN, "rm", "bobs")
+    assert run(TARN, "ls", ".coordinates/") == before

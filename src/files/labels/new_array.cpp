@@ -25,7 +25,7 @@ Attributes make_array(const std::string& name, const Field& field,
   } catch (const OutcomeUnknown&) {
     throw;
   } catch (const Error&) {
-    release(attributes);
+    remove_with_field(array_name.text());
     throw;
   }
   return attributes;

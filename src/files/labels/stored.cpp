@@ -163,10 +163,10 @@ void publish(const Attributes& attributes, const std::string& pending_name) {
 
 void release(const Attributes& attributes) {
   const std::string reference = reference_in(attributes);
-  const auto refers = [&](const Description& other) {
-    return reference_in(other.attributes) == reference;
-  };
-  if (is_stored_field(reference) && std::ranges::none_of(list(), refers)) remove(reference);
+  try {
+    if (is_stored_field(reference)) remove(reference);
+  } catch (const Error&) {  // It is in use, or another user's. The cluster removes it in time.
+  }
 }
 
 std::optional<Description> find(const std::string& name) {

@@ -21,7 +21,7 @@ inline constexpr const char* kFieldKey = "tarn:field";
 Attributes store(const Field& field, const std::string& pending_name);
 void publish(const Attributes& attributes, const std::string& pending_name);
 
-// Removes the array that store() made, if it made one and no listed array refers to it.
+// Removes the array that store() made, if it made one and no array refers to it.
 void release(const Attributes& attributes);
 
 // The array of exactly this name, if there is one.

@@ -198,6 +198,17 @@ std::vector<std::string> Directory::abandoned(std::uint32_t now_s) const {
   return names;
 }
 
+Status Directory::check_unused(const std::string& name) const {
+  const auto has_them = [&](const auto& item) {
+    const auto reference = item.second.array.attributes.find(kCoordinatesKey);
+    return reference != item.second.array.attributes.end() && reference->second == name;
+  };
+  if (!name.starts_with(kCoordinatesPrefix) || !entries_.contains(name) ||
+      std::ranges::none_of(entries_, has_them))
+    return {};
+  return fault(Code::kInvalid, "it holds another array's coordinates, and goes when that does");
+}
+
 std::vector<std::string> Directory::unused_coordinates(std::uint32_t now_s) const {
   std::set<std::string_view> used;
   for (const auto& [name, entry] : entries_) {

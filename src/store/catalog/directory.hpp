@@ -44,6 +44,8 @@ class Directory {
 
   // The pending arrays whose time is up: see limits.hpp.
   std::vector<std::string> abandoned(std::uint32_t now_s) const;
+  // kInvalid if `name` holds the coordinates of some array, whoever owns that.
+  Status check_unused(const std::string& name) const;
   // The arrays of coordinates that no array has had for a day. It looks at every array.
   std::vector<std::string> unused_coordinates(std::uint32_t now_s) const;
 

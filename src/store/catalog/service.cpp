@@ -99,6 +99,11 @@ struct Service::Parts {
 
   void apply(Change change, const net::Caller& caller, const Done<Outcome>& done) {
     if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
+    // This is no rule of the state machine, since older logs hold such removals.
+    if (const auto* removal = std::get_if<Remove>(&change.edit); removal && replica.leading()) {
+      if (Status status = replica.state().directory().check_unused(removal->name); !status.ok())
+        return done(Outcome{status});
+    }
     const bool changes_members = std::holds_alternative<ChangeMembers>(change.edit);
     const bool changes_rights = std::holds_alternative<Share>(change.edit) ||
                                 std::holds_alternative<ChangeUser>(change.edit);
