@@ -109,10 +109,8 @@ void change_coordinate(const std::string& array, const std::string& name,
     files::in_context(fmt::format(R"(cannot set the coordinate "{}" of "{}")", name, array), [&] {
       change(field);
       const labels::Variable& variable = field.labels.at(name).variable;
-      const labels::TypedAttributes plain = files::without_encoding(variable.attributes);
       for (const auto& [key, value] : variable.attributes) {
-        if (!plain.contains(key))
-          fail("{} tells how a file stores values, so it can't be set", key);
+        files::check_can_be_set(key);
         if (!labels::is_reference(key)) continue;
         for (const std::string& other : labels::references_in(variable.attributes, key))
           if (!field.labels.contains(other))

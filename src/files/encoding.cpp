@@ -223,6 +223,11 @@ TypedAttributes without_encoding(TypedAttributes attributes) {
   return attributes;
 }
 
+void check_can_be_set(const std::string& attribute) {
+  if (without_encoding({{attribute, ""}}).empty())
+    fail("{} tells how a file stores values, so it can't be set", attribute);
+}
+
 bool holds_exactly(ElementType type, Number number) {
   return with_element_type(type, [&]<class T>(T) { return can_hold<T>(number); });
 }

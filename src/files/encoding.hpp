@@ -40,6 +40,8 @@ Encoding encoding_of(const Stored& variable, const Readings& readings = {});
 
 // Leaves out those that tell how values are stored, which are untrue of decoded ones.
 TypedAttributes without_encoding(TypedAttributes attributes);
+// Refuses one of those, since an export would leave it out.
+void check_can_be_set(const std::string& attribute);
 
 template <class T>
 bool can_hold(Number number) {

@@ -100,3 +100,15 @@ def test_over_four_axes(tmp_path: Path, shape: Any, options: str, ending: str) -
     assert "member*time, level" in run(TARN, "stats", name)
     run(TARN, "export", name, out, *options.split())
     xr.testing.assert_identical(loaded(out).v, expected)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_changed_bit_in_a_zarr_backup_is_found(tmp_path: Path, version: int) -> None:
+    xr.Dataset({"v": ("x", np.random.default_rng(1).random(5000))}).to_netcdf(tmp_path / "a.nc")
+    backup = tmp_path / "b.zarr"
+    run(TARN, "export", *arrays_from(tmp_path / "a.nc", "v"), backup, "--zarr-version", version)
+    chunk = backup / ("v/0" if version == 2 else "v/c/0")
+    contents = chunk.read_bytes()
+    for place in range(len(contents) // 2, len(contents) // 2 + 4):
+        chunk.write_bytes(contents[:place] + bytes([contents[place] ^ 1]) + contents[place + 1 :])
+        assert "damaged" in refusal("import", backup, "--var", "v", "--as", new_name())

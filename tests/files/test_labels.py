@@ -210,3 +210,9 @@ def test_large_coordinates_that_are_set_at_once_all_stay(tmp_path: Path) -> None
     run(TARN, "rm", name)
     result = xr.load_dataarray(tmp_path / "out.nc")
     assert_array_equal([result[f"c{k}"] for k in range(4)], values)
+
+
+@pytest.mark.parametrize("attribute", ["_FillValue=-9", "scale_factor=2", "valid_min=0"])
+def test_an_attribute_that_an_export_would_drop_is_refused(tmp_path: Path, attribute: str) -> None:
+    name = imported(netcdf(tmp_path / "a.nc", {"v": ("x", [1.0], {})}))
+    assert "can't be set" in refusal("set", name, attribute)

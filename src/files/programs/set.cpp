@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "files/encoding.hpp"
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
 #include "tarn/files.hpp"
@@ -49,6 +50,8 @@ Coordinate coordinate_in(const Arguments& given, const AttributeChanges& changes
 }
 
 void set_own_attributes(const std::string& name, const AttributeChanges& changes) {
+  for (const auto& [key, value] : changes)
+    if (value) check_can_be_set(key);
   if (const auto names = changes.find(labels::kDimensionsKey); names != changes.end()) {
     const Description array = describe(name);
     const std::vector<std::string> words =

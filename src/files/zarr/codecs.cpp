@@ -196,8 +196,14 @@ void swap_bytes(Data& data, std::size_t element_size) {
 
 Data compress_zstd(std::span<const std::byte> input, int level) {
   Data output(ZSTD_compressBound(input.size()));
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx);
+  if (!context) throw std::bad_alloc();
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  // Without it, most damage to a chunk decodes to other numbers.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   const std::size_t size =
-      ZSTD_compress(output.data(), output.size(), input.data(), input.size(), level);
+      ZSTD_compress2(context.get(), output.data(), output.size(), input.data(), input.size());
   if (ZSTD_isError(size) != 0) fail("cannot compress a chunk: {}", ZSTD_getErrorName(size));
   output.resize(size);
   return output;

@@ -23,7 +23,7 @@ Json extension(const char* name, Json configuration) {
 
 Json metadata_3(const Variable& variable, const Shape& chunk, int level) {
   Json codecs = Json::array({extension("bytes", {{"endian", "little"}})});
-  if (level > 0) codecs.push_back(extension("zstd", {{"level", level}, {"checksum", false}}));
+  if (level > 0) codecs.push_back(extension("zstd", {{"level", level}, {"checksum", true}}));
   return {{"zarr_format", 3},
           {"node_type", "array"},
           {"shape", variable.extents},
