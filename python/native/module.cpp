@@ -142,7 +142,12 @@ void define_writes(py::class_<Handle>& type) {
   type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
                         const NewElements& given) {
     const labels::NewElements more = exactly(given);
-    return call(kWrites, [=, name = self.description.name, memory = Memory(in, false)] {
+    return call(kWrites, [=, name = self.description.name, slot = self.array.slot(),
+                          memory = Memory(in, false)] {
+      if (dynamic::Array::open(describe(name)).slot() != slot)
+        throw Conflict("\"" + name +
+                       "\" has been extended or replaced since it was opened, so nothing was "
+                       "appended. Open it again");
       const auto fill = [&](const dynamic::Array& longer, Index first) {
         dynamic::Region box = dynamic::whole(extents);
         box.first.front() = first;
@@ -194,7 +199,11 @@ void define_names(py::module_& module) {
   module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
                           Attributes attributes, Distribution distribution, const Shape& block,
                           const Handle* like) {
-    if (like != nullptr) attributes.merge(Attributes(like->description.attributes));
+    if (like != nullptr) {
+      Attributes models = like->description.attributes;
+      models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
+      attributes.merge(models);
+    }
     const Description array{name, type_named(type), extents, attributes};
     return call(kWrites, [=] {
       return Handle{array, dynamic::Array::create(name, array.type, extents, attributes,

@@ -10,7 +10,7 @@ import xarray as xr
 import tarn
 from tarn import _native
 from tarn._lazy import LazyArray, lazy
-from tarn._xarray import TarnBackend, members_of
+from tarn._xarray import ENCODING, TarnBackend, members_of
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
 
@@ -88,6 +88,12 @@ def _check(values: xr.DataArray, name: str) -> None:
             f"an array has from 1 to 4 axes, and {name!r} would have {values.ndim}. A single value "
             f"can be read with float()"
         )
+    for key in ENCODING:
+        if key in values.attrs and np.all(values.attrs[key] == values.attrs[key]):  # Not NaN.
+            raise ValueError(
+                f"the values for {name!r} still have the attribute {key}, and an array holds only "
+                f"decoded values. Apply it with xarray.decode_cf(), or delete it"
+            )
     if name in tarn.names(name):
         raise tarn.Error(f"{name!r} already exists. Choose another name, or call tarn.remove()")
 
@@ -102,11 +108,29 @@ def _save(dataset: xr.Dataset, key: Hashable, name: str) -> None:
         attributes["dtype"] = "bool"  # As xarray marks it in a file.
     if others := [str(one) for one in main.coords if one not in main.dims]:
         attributes["coordinates"] = " ".join(others)
-    coordinates = load(dataset.drop_vars(key)).variables
-    encoded, _ = xr.conventions.cf_encoder(coordinates, {})
+    encoded = _as_numbers(load(dataset.drop_vars(key)).variables)
     labels = {str(label): _label_of(str(label), variable) for label, variable in encoded.items()}
     dims = [str(dim) for dim in main.dims]
     values.expression.save(name, dims, _typed(attributes), labels, _typed(dataset.attrs))
+
+
+def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
+    """Times keep the units that they were read in, if those hold them exactly. The rest of their
+    encoding suited the values that they had then, and might round these.
+    """
+
+    def encoded_with(*keys: str) -> Any:
+        copies = {name: variable.copy(deep=False) for name, variable in variables.items()}
+        for copy in copies.values():
+            copy.encoding = {key: copy.encoding[key] for key in keys if key in copy.encoding}
+        return xr.conventions.cf_encoder(copies, {})[0]
+
+    encoded: dict[Any, xr.Variable] = encoded_with("units", "calendar")
+    times = [name for name, variable in variables.items() if "units" in variable.encoding]
+    decoded: Any = xr.decode_cf(xr.Dataset(encoded)).variables if times else {}
+    if not all(decoded[name].equals(variables[name]) for name in times):
+        encoded = encoded_with("calendar")
+    return encoded
 
 
 def _label_of(name: str, variable: xr.Variable) -> "_native.Label":

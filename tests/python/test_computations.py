@@ -240,3 +240,62 @@ def test_no_digit_of_an_integer_is_lost() -> None:
     for result in (array + 1, array[:1] * 2**52, (array[:1] * np.nan).astype(int)):
         with pytest.raises(tarn.Error, match="integers only below"):
             result.values
+    small = on_cluster(np.array([2, 3]))
+    cancelling = on_cluster(np.array([2**53 - 1, 2**53 - 2, 2, 1 - 2**53, 1 - 2**53]))
+    for work in (
+        lambda: tarn.save(xr.DataArray([1, 2**53 + 1]), new_name()),
+        lambda: ((2**62 + 1) % small).values,
+        lambda: cancelling.sum().values,
+        lambda: (small**-1).values,
+    ):
+        with pytest.raises(tarn.Error, match="integers only below"):
+            work()
+    assert int((small**2 - 2**51).sum()) == 13 - 2**52
+    assert list((small / 2 * 10**18).values) == [1e18, 1.5e18]
+
+
+def test_a_float32_is_compared_with_a_number_as_in_numpy() -> None:
+    values = np.array([0.1, -999.9, 1e20, 0.3], "f4")
+    operations: list[Operation] = [
+        lambda a: a > 0.1,
+        lambda a: -999.9 == a,
+        lambda a: a.where(a != 1e20),
+        lambda a: a.fillna(0) <= 0.3,
+    ]
+    for operation in operations:
+        check(operation(on_cluster(values)), operation(xr.DataArray(values)))
+
+
+def test_a_median_may_be_infinite() -> None:
+    values = np.array([[1, np.inf], [-np.inf, 1], [np.inf, np.inf], [-np.inf, np.inf]])
+    check(on_cluster(values).median("dim_1"), xr.DataArray(values).median("dim_1"))
+
+
+@pytest.mark.parametrize("step", ["24h", "12h", "7min"])
+def test_saved_times_are_not_rounded_to_their_old_type(step: str) -> None:
+    days = xr.DataArray([1.0, 2], {"time": pd.date_range("1850-01-01", periods=2)})
+    times = pd.date_range("2100-01-01", periods=9, freq=step)
+    finer = tarn.save(days, new_name()).reindex(time=times, method="nearest")
+    saved = tarn.save(finer, new_name())
+    np.testing.assert_array_equal(saved.time, times)
+    assert step == "7min" or saved.time.encoding["units"].startswith("days since 1850-01-01")
+
+
+def test_what_is_saved_is_not_packed() -> None:
+    field = xr.DataArray([100, -9999], {"x": [0.5, 1.5]})
+    field.x.encoding.update(dtype="i2", scale_factor=0.5, _FillValue=-1)
+    name = new_name()
+    for attributes in ({"scale_factor": 0.01}, {"_FillValue": -9999}):
+        with pytest.raises(ValueError, match="decode_cf"):
+            tarn.save(field.assign_attrs(attributes), name)
+    tarn.save(field, name)
+    assert list(tarn.open(name).coords["x"]) == [0.5, 1.5]
+
+
+@pytest.mark.parametrize("dtype", ["i1", "f4"])
+def test_an_array_like_a_mask_holds_numbers(dtype: str) -> None:
+    name = new_name()
+    assert tarn.save(xr.DataArray([True, False]), name).dtype == bool
+    array = tarn.create(new_name(), 2, dtype, like=tarn.open(name))
+    array[:] = [0, 7]
+    assert list(tarn.open_dataarray(array.name).values) == [0, 7]

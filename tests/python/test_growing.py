@@ -25,3 +25,12 @@ def test_what_does_not_fit_is_refused_and_changes_nothing() -> None:
     assert array[...].shape == tarn.open(array.name).shape == (2, 40, 50)
     with pytest.raises(tarn.Error, match="not made to grow"):
         tarn.create(new_name(), (3, 40), block=(2, 40)).append(np.zeros((1, 40)))
+
+
+def test_a_handle_adds_to_no_other_array_of_its_name() -> None:
+    array = tarn.create(new_name(), (0, 2), "f4", growing=True)
+    tarn.rename(array.name, new_name())
+    tarn.create(array.name, (0, 2), "i4", growing=True)
+    with pytest.raises(tarn.Conflict, match="replaced"):
+        array.append(np.ones((1, 2)))
+    assert tarn.open(array.name).shape == (0, 2)

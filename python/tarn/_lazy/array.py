@@ -9,10 +9,12 @@ from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
 from tarn._array import Array, Shaped, unmasked
+from tarn._errors import Error
 from tarn._lazy import views
 from tarn._native import Expression
 
 MOST_IMPLICIT_BYTES = 128 << 20
+INTEGER_LIMIT = 2**53  # Every value is computed as a double.
 HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of them"
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -147,11 +149,19 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             )
         dtype = widened(ufunc(*map(sample_of, inputs)).dtype)
         name = ufunc.__name__
+        common = np.result_type(*map(sample_of, inputs))
+        if common.kind == "f":
+            # As in NumPy, a float32 that was made from 0.1 is equal to 0.1.
+            given = common if dtype.kind == "b" and common == np.float32 else np.dtype(float)
+            inputs = tuple(_number_as(given, one) for one in inputs)
         if dtype.kind == "b":
             name = {"add": "logical_or", "invert": "logical_not"}.get(name, name)
         if dtype.kind in "iu" and name in ("floor_divide", "remainder", "fmod"):
             # As in NumPy, an integer that is divided by 0 gives 0.
             return apply("where", float, inputs[1], apply(name, float, *inputs), 0).astype(dtype)
+        if dtype.kind == "i" and name == "power":
+            # NumPy refuses a negative exponent, and no integer can be made from NaN.
+            inputs = inputs[0], apply("where", float, inputs[1] < lazy(0), np.nan, inputs[1])
         return apply(name, dtype, *inputs)
 
     def __getitem__(self, key: object) -> "LazyArray":
@@ -194,6 +204,10 @@ def sample_of(value: Any) -> Any:
     return value if np.isscalar(value) else np.empty(0, np.asarray(value).dtype)
 
 
+def _number_as(dtype: np.dtype[Any], value: Any) -> Any:
+    return dtype.type(value) if np.isscalar(value) else value
+
+
 def lazy(value: Any) -> LazyArray:
     if isinstance(value, LazyArray):
         return value
@@ -201,9 +215,14 @@ def lazy(value: Any) -> LazyArray:
         return LazyArray(Expression.of_array(value._handle), value.dtype)
     given = unmasked(value)
     distinct = given[tuple(slice(None, None if stride else 1) for stride in given.strides)]
-    values = Expression.of_values(
-        stored_type(given.dtype), distinct.shape, np.ascontiguousarray(distinct, np.float64)
-    )
+    stored = stored_type(given.dtype)
+    doubles = np.ascontiguousarray(distinct, np.float64)
+    if given.dtype.kind in "iu" and (abs(doubles) >= INTEGER_LIMIT).any():
+        raise Error(
+            "a computation on the cluster holds integers only below 2^53, and was given a larger "
+            "one. Convert it to float64, or write it to an array from tarn.create()"
+        )
+    values = Expression.of_values(stored, distinct.shape, doubles)
     return broadcast_to(LazyArray(values, given.dtype), given.shape)
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import LazyArray, implements, lazy, stored_type, widened
+from tarn._lazy.array import INTEGER_LIMIT, LazyArray, apply, implements, lazy, stored_type, widened
 from tarn._lazy.shapes import axes_of, expand_dims, stack, transpose
 from tarn._native import Between, Fold
 
@@ -26,6 +26,8 @@ def reduce(
     """For a quantile, `ddof` is the quantile."""
     array = lazy(array)
     axes = sorted(axes_of(axis, array.ndim))
+    terms = math.prod(array.shape[one] for one in axes)
+    may_lose_digits = array.dtype.kind == "i" and np.iinfo(array.dtype).max * terms >= INTEGER_LIMIT
     if fold in (Fold.min, Fold.max, Fold.argmin, Fold.argmax):
         if 0 in (array.shape[one] for one in axes):
             raise ValueError(f"there is no {fold.name} of no values")
@@ -39,6 +41,10 @@ def reduce(
         fold = Fold.max
     stored = stored_type(np.dtype(dtype))
     result = LazyArray(array.expression.reduce(axes, fold, skips_nan, ddof, between, stored), dtype)
+    if may_lose_digits and fold == Fold.sum and result.dtype.kind != "f":
+        # Digits may be lost on the way to a small sum. The sum of the sizes then fails.
+        sizes = apply("absolute", np.uint64, array)
+        result = apply("where", dtype, reduce(fold, False, sizes, axes), result, 0)
     return expand_dims(result, axes) if keepdims else result
 
 

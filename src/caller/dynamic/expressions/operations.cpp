@@ -214,6 +214,7 @@ double quantile_place(double count, double quantile, Between between) {
 
 double interpolate(double low, double high, double share) {
   if (share == 0) return low;
+  if (std::isinf(low) || std::isinf(high)) return low + high;
   return share < 0.5 ? low + (high - low) * share : high - (high - low) * (1 - share);
 }
 
