@@ -132,10 +132,10 @@ class Source {
   std::function<Result<NodeStatus>()> status_;
 };
 
-// "HOST:PORT", "[IPV6]:PORT", or a port alone for every IPv4 address.
+// "HOST:PORT" or "[IPV6]:PORT". There is no default host, as the metrics ask for no key.
 bool bind_to(httplib::Server& server, const std::string& address) {
   const std::size_t colon = address.rfind(':');
-  std::string host = colon == std::string::npos ? "0.0.0.0" : address.substr(0, colon);
+  std::string host = colon == std::string::npos ? "" : address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   int port = 0;
   // The library's own options would let two nodes share a port.

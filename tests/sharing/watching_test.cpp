@@ -73,8 +73,8 @@ TEST(Metrics, AreServedOverIpv6AndOnNoSharedPort) {
   const std::string port = std::to_string(trial.local_endpoint().port());
   trial.close();
   const LocalCluster cluster;
+  for (const int id : {0, 1, 2}) cluster.kill(id);
   const auto node = [&](int id, const std::string& address) {
-    cluster.kill(id);
     return cluster.command({built("tarn"), "node", "--id", std::to_string(id), "--dir",
                             cluster.node_folder(id), "--metrics", address});
   };
@@ -82,6 +82,7 @@ TEST(Metrics, AreServedOverIpv6AndOnNoSharedPort) {
   EXPECT_TRUE(eventually_shows([&] { return scrape(port, "::1"); }, HasSubstr("\ntarn_serving")));
   EXPECT_THAT(run(node(1, "[::1]:" + port)), fails_saying("cannot serve metrics"));
   EXPECT_THAT(run(node(2, "[::1]")), fails_saying("cannot serve metrics"));
+  EXPECT_THAT(run(node(1, port)), fails_saying("HOST:PORT"));
 }
 
 TEST_F(TwoUsers, ALongLoopShowsProgressOnlyOnATerminal) {
