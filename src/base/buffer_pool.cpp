@@ -1,6 +1,7 @@
 #include "base/buffer_pool.hpp"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -102,7 +103,11 @@ class Pool {
   }
 
   void release(Extent extent) {
-    madvise(start_of(extent), extent.size, MADV_DONTNEED);
+    // The kernel's pages may be larger than kPageBytes, and it rounds the length up to whole ones.
+    const auto page = static_cast<std::uint64_t>(getpagesize());
+    const std::uint64_t first = (extent.offset + page - 1) / page * page;
+    const std::uint64_t end = extent.end() / page * page;
+    if (first < end) madvise(start_of({first, 0}), end - first, MADV_DONTNEED);
     remove_spare(extent);
   }
 

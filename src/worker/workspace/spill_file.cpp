@@ -162,10 +162,10 @@ Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
   if (most_bytes_ != 0) size = std::min(size, most_bytes_);
   struct statfs disk {};
   if (::fstatfs(file_.get(), &disk) < 0) return disk_fault(errno, "find a node's free space");
-  const std::uint64_t reserved = std::min(disk.f_blocks * disk.f_bsize / 20, kMostReservedBytes);
-  if (disk.f_bavail * disk.f_bsize < reserved + size - file_bytes_)
+  const std::uint64_t reserved = std::min(disk.f_blocks * disk.f_frsize / 20, kMostReservedBytes);
+  if (disk.f_bavail * disk.f_frsize < reserved + size - file_bytes_)
     return no_space("which is nearly full");
-  std::uint64_t room = disk.f_bavail * disk.f_bsize + file_bytes_ - reserved;
+  std::uint64_t room = disk.f_bavail * disk.f_frsize + file_bytes_ - reserved;
   if (most_bytes_ != 0) room = std::min(room, most_bytes_);
   if (const auto sizes = forecast != nullptr ? forecast->objection(size, room) : std::nullopt)
     return no_space(fmt::format("{}. {}", room == most_bytes_ ? limit() : "by far", *sizes));
