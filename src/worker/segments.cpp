@@ -13,7 +13,6 @@ constexpr double kLeastPatienceNs = 2e9;  // Of processor time.
 constexpr double kWaitsPerWork = 30;      // For a body that is stuck without using any.
 
 // This worker's. No other launch runs beside a serial one.
-std::atomic<Launch*> own_launch = nullptr;
 std::atomic<Index> own_first = 0;
 std::atomic<std::uint64_t> own_entry = 0;
 
@@ -62,7 +61,6 @@ bool divide(const StartLaunch& message) {
 
 void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
              absl::FunctionRef<void(Index)> run) {
-  own_launch = &launch;
   own_first = first;
   if (first == 0) return;
   const auto dog = std::make_shared<Watchdog>();
@@ -80,11 +78,9 @@ void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
   own_entry = fingerprint(*statics, left.state);
 }
 
-void conclude(const ambient::Left& left, Outcome& outcome) {
-  Launch& launch = *own_launch;
+void conclude(const Launch& launch, const ambient::Left& left, Outcome& outcome) {
   if (left.has_unseen_state) outcome.status = undivided();
   outcome.segments = {{own_first, own_entry, fingerprint(outcome.statics, left.state)}};
-  launch.report({.segments = outcome.segments});  // For a reply that is repeated.
   const auto is_later = [&](const auto& runner) { return runner.second > launch.host().self.node; };
   if (std::ranges::none_of(std::get<Loop>(launch.message().kind).runners, is_later)) return;
   outcome.statics = {};

@@ -19,7 +19,7 @@ void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
              absl::FunctionRef<void(Index)> run);
 
 // Adds this worker's segment to `outcome`, and leaves the state in it only if that is the last.
-void conclude(const ambient::Left& left, Outcome& outcome);
+void conclude(const Launch& launch, const ambient::Left& left, Outcome& outcome);
 
 // In the caller.
 bool join_up(std::vector<Segment> segments);

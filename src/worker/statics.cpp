@@ -160,7 +160,8 @@ void statics::check_for_writes(Launch& launch) {
       "it a local variable");
 }
 
-void statics::conclude(const StartLaunch& message, Outcome& outcome) {
+void statics::conclude(const Launch& launch, Outcome& outcome) {
+  const StartLaunch& message = launch.message();
   if (!outcome.status.ok() || outcome.failure || access_for(message) == globals::Access::kRead)
     return;
   if (!message.serial) {
@@ -175,7 +176,7 @@ void statics::conclude(const StartLaunch& message, Outcome& outcome) {
   outcome.status = written.status();
   if (!written.ok()) return;
   outcome.statics = std::move(*written);
-  if (segments::divide(message)) segments::conclude(*left, outcome);
+  if (segments::divide(message)) segments::conclude(launch, *left, outcome);
 }
 
 }  // namespace tarn::worker

@@ -20,6 +20,6 @@ Status set_up(const StartLaunch& message);
 void check_for_writes(Launch& launch);
 
 // Adds what the launch has written to its last outcome.
-void conclude(const StartLaunch& message, Outcome& outcome);
+void conclude(const Launch& launch, Outcome& outcome);
 
 }  // namespace tarn::worker::statics

@@ -393,12 +393,13 @@ Outcome Launch::outcome() {
     return outcome_;
   Outcome concluded = outcome_;
   lock.unlock();
-  statics::conclude(message_, concluded);
+  statics::conclude(*this, concluded);
   diagnostics::Output printed = diagnostics::take_output();
   concluded.output.add(printed);
   report({.status = concluded.status,
           .statics = concluded.statics,
           .thread = concluded.thread,
+          .segments = concluded.segments,
           .output = std::move(printed)});
   return concluded;
 }
