@@ -18,5 +18,9 @@ The standard input, `pthread_getspecific`, `openat`, `realpath`, `system` and `p
 OpenMP's thread count, the format of `std::cout` and the constants of `erand48` travel. Two remain: a walk through `environ`, and exception flags
 read with `_mm_getcsr`. Neither makes a call or touches a page of its own, and refusing every program that holds one would refuse those that use it only in `main`.
 
+A capture with a `mutable` member is a third, and is not mended. Copying a `constexpr` object that has one is ill-formed, which would make it a
+compile error. clang 23 tells, clang 14 only if the member is one level down, and g++ 12 and 16 not at all. Write protection misses the
+copies that a kernel makes on its stack.
+
 What a shipped `on` printed was lost if its worker had already answered the caller. Asking every worker again would cost each loop a round trip, so
 the output goes back with the call's result, for one `poll` a batch.
