@@ -206,6 +206,12 @@ void define_names(py::module_& module) {
     }
     const Description array{name, type_named(type), extents, attributes};
     return call(kWrites, [=] {
+      const auto field = attributes.find(labels::kFieldKey);
+      if (field != attributes.end() && labels::is_stored_field(field->second) &&
+          !labels::find(field->second))
+        throw Error(
+            "the coordinates of `like` have been replaced or removed since it was opened, or are "
+            "not shared with you. Open it again");
       return Handle{array, dynamic::Array::create(name, array.type, extents, attributes,
                                                   distribution, block)};
     });

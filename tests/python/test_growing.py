@@ -1,9 +1,12 @@
 """Appending to arrays."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 import tarn
-from conftest import new_name
+import xarray as xr
+from conftest import TARN, new_name, run
 
 
 def test_appended_values_follow_the_old_ones() -> None:
@@ -34,3 +37,19 @@ def test_a_handle_adds_to_no_other_array_of_its_name() -> None:
     with pytest.raises(tarn.Conflict, match="replaced"):
         array.append(np.ones((1, 2)))
     assert tarn.open(array.name).shape == (0, 2)
+
+
+def test_nothing_stale_is_kept_or_copied(tmp_path: Path) -> None:
+    time = ("time", [0], {"units": "days since 2000-01-01", "actual_range": [0, 0]})
+    places = np.random.default_rng(1).random(9000)  # Too large to be kept in the array.
+    day = xr.DataArray(np.ones((1, 9000)), [time, ("x", places)], attrs={"actual_range": [1, 1]})
+    day.rename("v").to_netcdf(tmp_path / "a.nc")
+    name = new_name()
+    run(TARN, "import", "--append", tmp_path / "a.nc", "--var", "v", "--as", name)
+    before = tarn.open(name)
+    after = before.append(np.full((1, 9000), 5), coords={"time": [1]})
+    assert "actual_range" in before.attrs
+    assert "actual_range" not in {**after.attrs, **tarn.open_dataarray(name).time.attrs}
+    with pytest.raises(tarn.Error, match="Open it again"):
+        tarn.create(new_name(), 9000, dims=["x"], like=before)
+    assert list(tarn.create(new_name(), 9000, dims=["x"], like=after).coords["x"]) == list(places)

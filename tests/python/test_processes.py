@@ -54,6 +54,17 @@ def test_sigterm_ends_a_stalled_export(cluster: Path, tmp_path: Path) -> None:
     assert not any(tmp_path.iterdir())
 
 
+def test_an_export_whose_terminal_closes_leaves_no_file(tmp_path: Path) -> None:
+    array = tarn.create(new_name(), (10**4, 1000, 1000), "f4")
+    command = ["env", "--default-signal=HUP", str(TARN), "export", array.name]
+    with subprocess.Popen([*command, tmp_path / "out.zarr"]) as export:
+        while not any(tmp_path.iterdir()):
+            assert export.poll() is None
+        export.send_signal(signal.SIGHUP)
+        assert export.wait() != 0
+    assert not any(tmp_path.iterdir())
+
+
 def test_a_forked_child_is_refused() -> None:
     array = tarn.create(new_name(), 1)
     if (child := os.fork()) == 0:

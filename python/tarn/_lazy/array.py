@@ -132,7 +132,7 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             return NotImplemented
         if function not in _FUNCTIONS:
             raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
-        options = {key: value for key, value in options.items() if value is not None}
+        options = {key: one for key, one in options.items() if one is not None or key == "axis"}
         return _FUNCTIONS[function](*arguments, **options)
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:

@@ -37,6 +37,11 @@ void append_numbers(Label& label, const std::vector<Number>& numbers, bool is_th
     fail("the new values of \"{}\" are out of order, or repeat some that it has", name);
 }
 
+void add_length(Variable& variable, Index count) {
+  variable.extents.front() += count;
+  variable.attributes.erase("actual_range");  // It was true of the earlier values.
+}
+
 void append(Label& label, const std::string& axis, Index count, const NewElements& more) {
   Variable& variable = label.variable;
   if (variable.dimensions.front() != axis)
@@ -57,7 +62,7 @@ void append(Label& label, const std::string& axis, Index count, const NewElement
   } else if (size > 0) {
     append_numbers(label, std::get<0>(given->second), variable.name == axis);
   }
-  variable.extents.front() += count;
+  add_length(variable, count);
 }
 
 void lengthen(Field& field, Index count, const NewElements& more) {
@@ -70,7 +75,7 @@ void lengthen(Field& field, Index count, const NewElements& more) {
       fail(R"(it has no coordinate "{}" along "{}")", name, axis);
   for (auto& [name, label] : field.labels)
     if (grows(label)) append(label, axis, count, more);
-  field.variable.extents.front() += count;
+  add_length(field.variable, count);
 }
 
 }  // namespace

@@ -38,6 +38,8 @@ class Meter {
     action.sa_handler = [](int number) { interrupted = number; };
     action.sa_flags = SA_RESETHAND | SA_RESTART;
     for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
+    // A terminal that closes sends this. Under nohup it is ignored, and must stay so.
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
     std::thread(end_if_stalled).detach();
   }
   Meter(const Meter&) = delete;
