@@ -111,6 +111,16 @@ OPERATIONS: dict[str, Operation] = {
     "rolling in two axes": lambda a: a[:9].rolling(lat=3, lon=2, min_periods=1).mean(),
     "rolling anomalies": lambda a: abs(anomalies(a)).rolling(time=5, min_periods=1).mean(),
     "windows": lambda a: a[:6].rolling(time=2, lon=2).construct(time="s", lon="t"),
+    "running totals": lambda a: a.cumsum("time")
+    + (a / 280).cumprod("lon")
+    + (a > 280).cumsum("lat"),
+    "totals of each year": lambda a: a.groupby("time.year").map(lambda year: year.cumsum("time")),
+    "totals, not skipping": lambda a: a[:9].cumsum("time", skipna=False),
+    "derivatives": lambda a: a.differentiate("lon")
+    + 1e4 * a.differentiate("time", datetime_unit="D") ** 2,
+    "covariance": lambda a: xr.cov(a, a + a.shift(time=1), "time"),
+    "without NaN": lambda a: a.copy(data=np.nan_to_num((1 / (a // 280)).data, nan=-1, posinf=7)),
+    "sums that cancel": lambda a: (a - a.mean("lon")).sum("lon") + (a - a.mean("lat")).sum("lat"),
     "coarsen": lambda a: a.coarsen(lat=4, lon=7, boundary="pad").mean(),
 }
 
@@ -132,6 +142,8 @@ TILED: dict[str, Operation] = {
     "listed columns": lambda a: a[..., np.arange(410) ** 2 % 410].mean("t"),
     "weighted": lambda a: (a * np.cos(np.arange(330.0))[:, None]).transpose().mean("t"),
     "joined": lambda a: xr.concat([a.sum("t")[:101], a.max("t")[7:]], "y").roll(x=3),
+    "along rows": lambda a: (a - a.mean("x")).sum("x") + a.std("x") + a.max("x"),
+    "windows": lambda a: a[:, :40].rolling(t=40, center=True, min_periods=1).mean(),
     "nested": lambda a: a.coarsen(t=8).mean().max("t"),
 }
 
@@ -148,6 +160,13 @@ def wide() -> tuple[xr.DataArray, xr.DataArray]:
 @pytest.mark.parametrize("name", TILED)
 def test_a_reduction_by_tiles(wide: tuple[Any, Any], name: str) -> None:
     check(TILED[name](wide[0]), TILED[name](wide[1]))
+
+
+def test_a_choice_between_dates(fields: tuple[Any, Any]) -> None:
+    """Newer versions of xarray make one in idxmax()."""
+    dates = np.array(["2001-01-01", "NaT"], "M8[ns]")
+    found, expected = (np.where(a[0].data > 280, dates[0], dates[1]) for a in fields)
+    np.testing.assert_array_equal(found, expected)
 
 
 def test_indexing_is_numpys() -> None:
@@ -225,8 +244,8 @@ def test_nothing_large_is_read_unasked() -> None:
     assert vast[np.arange(10**4) % 12].shape == vast.shape
     with pytest.raises(ValueError, match="tarn.load"):
         result.values
-    with pytest.raises(TypeError, match="cumsum does not run on the cluster"):
-        vast[:2, :2, :2].cumsum("t")
+    with pytest.raises(TypeError, match="sort does not run on the cluster"):
+        np.sort(vast[:2, :2, :2].data)
     with pytest.raises(TypeError, match="assigned"):
         vast[0] = 1
     assert tarn.load(vast[0, :1700]).values.nbytes > 128 << 20

@@ -93,7 +93,7 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def __copy__(self, memo: object = None) -> "LazyArray":
         return self  # It never changes.
 
-    copy = __deepcopy__ = __copy__
+    conj = conjugate = copy = __deepcopy__ = __copy__
 
     def read(self) -> NDArray[Any]:
         """Computes the values and brings them into Python, however many there are."""

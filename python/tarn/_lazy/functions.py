@@ -8,8 +8,10 @@ from tarn._lazy.array import LazyArray, apply, implements, lazy, sample_of
 
 
 @implements(np.where)
-def where(condition: Any, x: Any, y: Any) -> LazyArray:
+def where(condition: Any, x: Any, y: Any) -> Any:
     dtype = np.result_type(sample_of(x), sample_of(y))
+    if dtype.kind not in "biuf":  # Such as the times that idxmax() has picked.
+        return np.where(*map(np.asarray, (condition, x, y)))
     return apply("where", dtype, condition, lazy(x).astype(dtype), lazy(y).astype(dtype))
 
 
@@ -29,6 +31,17 @@ def around(array: Any, decimals: int = 0, out: None = None) -> Any:
         )
     rounded = np.rint(array / 10.0**-decimals) * 10.0**-decimals
     return rounded if array.dtype.kind == "f" else rounded.astype(array.dtype)
+
+
+@implements(np.nan_to_num)
+def nan_to_num(array: Any, nan: float = 0, posinf: Any = None, neginf: Any = None) -> Any:
+    if array.dtype.kind != "f":
+        return array
+    special = np.array([np.nan, np.inf, -np.inf], array.dtype)
+    nan, posinf, neginf = np.nan_to_num(special, nan=nan, posinf=posinf, neginf=neginf)
+    return where(
+        np.isinf(array), where(array > 0, posinf, neginf), where(array == array, array, nan)
+    )
 
 
 @implements(np.isin)

@@ -18,8 +18,14 @@ template <class T>
   auto& [i, j, k, l] = axes;
   const int count = lanes.count;
   const bool is_row = !i.varies() && !j.varies() && !k.varies() && l.step == 1;
-  const bool is_plane = is_row && i.down == 0 && j.down == 0 && k.down == 1 && l.down == 0;
   const detail::Point4 block = array.domain().erased().block;
+  // If the rows follow one another along one axis, as many as lie in a block are found together.
+  int down = 0;
+  Index stride = block[1] * block[2] * block[3];
+  for (; down < 2 && axes[down].down == 0; stride /= block[++down]) {
+  }
+  const bool is_plane = is_row && axes[down].down == 1 &&
+                        std::ranges::count(axes, 0, &Lanes::Axis::down) == kMaxRank - 1;
   for (int row = 0, rows = 1; row < lanes.rows; row += rows) {
     rows = 1;
     for (int n = 0; n < count;) {
@@ -32,8 +38,9 @@ template <class T>
       const auto length =
           static_cast<int>(std::min<Index>(count - n, block[3] - l.at(n) % block[3]));
       if (is_plane && length == count)
-        rows = static_cast<int>(std::min<Index>(lanes.rows - row, block[2] - k.first % block[2]));
-      for (int r = row; r < row + rows; ++r, from += block[3])
+        rows = static_cast<int>(
+            std::min<Index>(lanes.rows - row, block[down] - axes[down].first % block[down]));
+      for (int r = row; r < row + rows; ++r, from += stride)
         std::transform(from, from + length, out + r * count + n,
                        [](T value) { return static_cast<double>(value); });
       n += length;
@@ -46,11 +53,16 @@ template <class T>
 
 void read_values(const Node& node, const Lanes& lanes, double* out) {
   if (node.values.size() == 1) return void(std::fill_n(out, lanes.size(), node.values.front()));
-  if (lanes.rows > 1) return evaluate_by_rows(node, lanes, out);
-  for (int n = 0; n < lanes.count; ++n) {
-    Index place = 0;
-    for (int a = 0; a < node.rank(); ++a) place = place * node.extents[a] + lanes.axes[a].at(n);
-    out[n] = node.values[place];
+  const bool varies = std::ranges::any_of(lanes.axes, &Lanes::Axis::varies);
+  for (int row = 0; row < lanes.rows; ++row) {
+    const auto value_at = [&](int n) {
+      Index place = 0;
+      for (int a = 0; a < node.rank(); ++a)
+        place = place * node.extents[a] + lanes.axes[a].at(n) + lanes.axes[a].down * row;
+      return node.values[place];
+    };
+    if (!varies) out = std::fill_n(out, lanes.count, value_at(0));
+    for (int n = 0; varies && n < lanes.count; ++n) *out++ = value_at(n);
   }
 }
 
@@ -103,10 +115,10 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
   };
   evaluate(*node.inputs[0], lanes, out);
   if (node.inputs.size() == 1) return finish(nullptr, nullptr);
-  with_space(lanes, [&](double* second) {
+  with_space(lanes.size(), [&](double* second) {
     evaluate(*node.inputs[1], lanes, second);
     if (node.inputs.size() == 2) return finish(second, nullptr);
-    with_space(lanes, [&](double* third) {
+    with_space(lanes.size(), [&](double* third) {
       evaluate(*node.inputs[2], lanes, third);
       finish(second, third);
     });
@@ -114,31 +126,30 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
 }
 
 [[gnu::noinline]] void evaluate_sharing(const Node& node, const Lanes& lanes, double* out) {
-  with_space(lanes, [&](double* values) {
+  with_space(lanes.size(), [&](double* values) {
     evaluate(*node.inputs.front(), lanes, values);
     const Lanes::Known known{node.inputs.front().get(), values, lanes.known};
     evaluate(*node.inputs.back(), {lanes.count, lanes.rows, lanes.axes, &known}, out);
   });
 }
 
-// Neighbouring lanes that lie in the same input go on together.
+// Neighbouring rows, or else lanes, that lie in the same input go on together.
 [[gnu::noinline]] void evaluate_join(const Node& node, const Lanes& lanes, double* out) {
   const Lanes::Axis& along = lanes.axes[node.axis];
-  if (along.down != 0 || (along.varies() && lanes.rows > 1))
-    return evaluate_by_rows(node, lanes, out);
-  for (int first = 0; first < lanes.count;) {
-    const auto end = std::ranges::upper_bound(node.ends, along.at(first));
+  if (along.varies() && lanes.rows > 1) return evaluate_by_rows(node, lanes, out);
+  const bool by_rows = !along.varies();
+  const auto index_of = [&](int n) { return by_rows ? along.first + along.down * n : along.at(n); };
+  const int parts = by_rows ? lanes.rows : lanes.count;
+  for (int first = 0, last = 1; first < parts; first = last++) {
+    const auto end = std::ranges::upper_bound(node.ends, index_of(first));
     const Node& input = *node.inputs[end - node.ends.begin()];
     const Index begin = *end - input.extents[node.axis];
-    int last = along.varies() ? first + 1 : lanes.count;
-    while (along.listed == nullptr && last < lanes.count && along.at(last) >= begin &&
-           along.at(last) < *end)
+    while (along.listed == nullptr && last < parts && index_of(last) >= begin &&
+           index_of(last) < *end)
       ++last;
-    Lanes part = lanes.some(first, last - first);
-    part.rows = lanes.rows;
-    part.axes[node.axis] = {along.at(first) - begin, along.step};
-    evaluate(input, part, out + first);
-    first = last;
+    Lanes part = by_rows ? lanes.some_rows(first, last - first) : lanes.some(first, last - first);
+    part.axes[node.axis] = {index_of(first) - begin, along.step, along.down};
+    evaluate(input, part, out + static_cast<Index>(first) * (by_rows ? lanes.count : 1));
   }
 }
 
@@ -146,7 +157,7 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
 
 void evaluate_by_rows(const Node& node, const Lanes& lanes, double* out) {
   for (int row = 0; row < lanes.rows; ++row, out += lanes.count)
-    evaluate(node, lanes.row(row), out);
+    evaluate(node, lanes.some_rows(row, 1), out);
 }
 
 void evaluate(const Node& node, const Lanes& lanes, double* out) {

@@ -17,7 +17,7 @@ struct Lanes {
   struct Axis {
     Index first = 0;
     Index step = 0;
-    Index down = 0;                 // From one row to the next.
+    Index down = 0;                 // From one row to the next, or 0 if there is only one.
     const Index* listed = nullptr;  // If not null, it gives every row, in place of the others.
 
     // In the first row.
@@ -47,9 +47,12 @@ struct Lanes {
     }
     return part;
   }
-  Lanes row(int number) const {
-    Lanes part{count, 1, axes};
-    for (Axis& axis : part.axes) axis.first += std::exchange(axis.down, 0) * number;
+  Lanes some_rows(int first, int how_many) const {
+    Lanes part{count, how_many, axes};
+    for (Axis& axis : part.axes) {
+      axis.first += axis.down * first;
+      if (how_many == 1) axis.down = 0;
+    }
     return part;
   }
 };
@@ -66,10 +69,11 @@ template <int kSize, class Use>
   use(space.data());
 }
 
-// Calls `use` with space on the stack for a value in each lane.
-template <class Use>
-void with_space(const Lanes& lanes, const Use& use) {
-  lanes.size() <= kMostLanes ? with_space_for<kMostLanes>(use) : with_space_for<kMostInTile>(use);
+// Calls `use` with space on the stack for `kEach` values in each of up to a tile's lanes.
+template <int kEach = 1, class Use>
+void with_space(Index lanes, const Use& use) {
+  lanes <= kMostLanes ? with_space_for<kEach * kMostLanes>(use)
+                      : with_space_for<kEach * kMostInTile>(use);
 }
 
 }  // namespace tarn::dynamic

@@ -18,9 +18,24 @@ void require(bool condition, const char* message) {
   if (!condition) throw Error(message);
 }
 
+int row_axis_of(const Node& node) {
+  if (node.kind == kView) {
+    const int inner = node.inputs.front()->row_axis;
+    for (int a = 0; inner >= 0 && node.maps[inner].table.empty() && a < node.rank(); ++a)
+      if (node.maps[inner].strides[a] == 1 && node.extents[a] > 1) return a;
+    return -1;
+  }
+  if (node.kind == kArray || node.kind == kReduction || node.values.size() > 1)
+    return node.rank() - 1;
+  int axis = -1;
+  for (const Expression& input : node.inputs) axis = std::max(axis, input->row_axis);
+  return axis;
+}
+
 Expression made(Node node) {
   require(node.rank() <= kMaxAxes, "a computation on the cluster may have at most 8 axes");
   count_of(node.extents);
+  node.row_axis = row_axis_of(node);
   return std::make_shared<const Node>(std::move(node));
 }
 

@@ -73,6 +73,7 @@ struct Node {
   Shape ends;    // and where each input ends along it.
   // A reduction's input has its own axes, and then those that it reduces.
   Folding folding;
+  int row_axis = -1;  // Along which its values come from side by side in memory, if there is one.
 
   int rank() const { return static_cast<int>(extents.size()); }
   // How many values a reduction combines for each result.

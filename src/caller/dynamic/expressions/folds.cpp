@@ -1,7 +1,8 @@
-// Reductions whose terms one iteration goes through, in order. That is also NumPy's order along any
-// axis but the last, so its sums have the same bits.
+// Reductions whose terms one iteration goes through. Sums are made in NumPy's order, so they have
+// its bits: pairwise along an array's rows, and otherwise one term after another.
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <limits>
 
 #include "caller/dynamic/expressions/evaluate.hpp"
@@ -15,9 +16,11 @@ constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr Index kMostHeldTerms = Index{1} << 17;
 // With fewer results than this, the lanes go along the terms instead.
 constexpr int kFewLanes = 8;
+constexpr Index kPartialSums = 8;
+constexpr Index kLongestUnpaired = 128;
 
 // Moves the reduced axes on to the next term.
-void advance(const Node& node, Lanes& at, int by) {
+void advance(const Node& node, Lanes& at, Index by) {
   const Shape& extents = node.inputs.front()->extents;
   for (int a = static_cast<int>(extents.size()) - 1; a >= node.rank(); --a) {
     if ((at.axes[a].first += std::exchange(by, 1)) < extents[a]) return;
@@ -25,41 +28,116 @@ void advance(const Node& node, Lanes& at, int by) {
   }
 }
 
-// Calls `take(lane, term, value)` for all the terms, with each lane's in order. It goes through the
-// terms once for the whole tile, so the blocks that they lie in need not all fit in memory.
+bool is_along_rows(const Node& node) {
+  const Node& input = *node.inputs.front();
+  return input.rank() > node.rank() && input.row_axis == input.rank() - 1 &&
+         node.terms() >= kPartialSums;
+}
+
+// Calls `take(lane, term, value)` for `count` terms from `first`, a stretch of one lane's at a
+// time. Every lane has its turn before the next stretch, so the blocks that the terms lie in need
+// not all fit in memory.
 template <class Take>
-void for_each_term(const Node& node, const Lanes& lanes, Take take) {
+[[gnu::noinline]] void by_stretches(const Node& node, const Lanes& lanes, Index first, Index count,
+                                    Take take) {
+  const Node& input = *node.inputs.front();
+  const int last = input.rank() - 1;
+  std::array<double, kMostLanes> values;
+  Lanes at;
+  for (Index a = last, rest = first; a >= node.rank() && rest > 0; rest /= input.extents[a--])
+    at.axes[a].first = rest % input.extents[a];
+  at.axes[last].step = 1;
+  for (Index term = first; term < first + count; term += at.count, advance(node, at, at.count)) {
+    const Index place = at.axes[last].first;
+    at.count = static_cast<int>(std::min(
+        {kMostLanes - place % kMostLanes, input.extents[last] - place, first + count - term}));
+    for (int lane = 0; lane < lanes.size(); ++lane) {
+      const auto [row, column] = std::div(lane, lanes.count);
+      for (int a = 0; a < node.rank(); ++a)
+        at.axes[a].first = lanes.axes[a].at(column) + lanes.axes[a].down * row;
+      evaluate(input, at, values.data());
+      for (int n = 0; n < at.count; ++n) take(lane, term + n, values[n]);
+    }
+  }
+}
+
+// The same for all the terms, one at a time. A single row of lanes gets several at once, as the
+// rows of a tile.
+template <class Take>
+[[gnu::noinline]] void term_by_term(const Node& node, const Lanes& lanes, Take take) {
   const Node& input = *node.inputs.front();
   const Index terms = node.terms();
   const int last = input.rank() - 1;
   const int size = lanes.size();
-  with_space(lanes, [&, take](double* __restrict values) {
-    Lanes at{lanes.count, lanes.rows};
-    if (size >= kFewLanes || lanes.rows > 1 || last < node.rank() || input.extents[last] <= size) {
-      std::copy_n(lanes.axes.begin(), node.rank(), at.axes.begin());
-      for (Index term = 0; term < terms; ++term, advance(node, at, 1)) {
-        evaluate(input, at, values);
-        for (int lane = 0, end = size; lane < end; ++lane) take(lane, term, values[lane]);
+  const Index most = lanes.rows == 1 && last >= node.rank() ? kMostInTile / size : 1;
+  Lanes at{lanes.count, lanes.rows};
+  std::copy_n(lanes.axes.begin(), node.rank(), at.axes.begin());
+  with_space(size * std::min(most, terms), [&, take](double* __restrict values) {
+    for (Index term = 0, some = 1; term < terms; term += some, advance(node, at, some)) {
+      if (most > 1) {
+        some = std::min(most, input.extents[last] - at.axes[last].first);
+        at.rows = static_cast<int>(some);
+        at.axes[last].down = some > 1 ? 1 : 0;
       }
-      return;
-    }
-    at.axes[last].step = 1;
-    for (int lane = 0; lane < size; ++lane) {
-      for (int a = 0; a < node.rank(); ++a) at.axes[a].first = lanes.axes[a].at(lane);
-      for (Index term = 0; term < terms; term += at.count, advance(node, at, at.count)) {
-        at.count = static_cast<int>(
-            std::min<Index>(kMostLanes, input.extents[last] - at.axes[last].first));
-        evaluate(input, at, values);
-        for (int n = 0; n < at.count; ++n) take(lane, term + n, values[n]);
-      }
+      evaluate(input, at, values);
+      for (Index k = 0; k < some; ++k)
+        for (int lane = 0, end = size; lane < end; ++lane)
+          take(lane, term + k, values[k * end + lane]);
     }
   });
+}
+
+// Takes each lane's terms in order.
+template <class Take>
+void for_each_term(const Node& node, const Lanes& lanes, Take take) {
+  const Node& input = *node.inputs.front();
+  const bool has_few_lanes =
+      lanes.size() < kFewLanes && input.rank() > node.rank() && input.extents.back() > lanes.size();
+  is_along_rows(node) || has_few_lanes ? by_stretches(node, lanes, 0, node.terms(), take)
+                                       : term_by_term(node, lanes, take);
+}
+
+// Sums `term(lane, value)` over `count` terms from `first`.
+template <class Term>
+void add_pairwise(const Node& node, const Lanes& lanes, Index first, Index count, double* sums,
+                  Term term) {
+  const int size = lanes.size();
+  if (count > kLongestUnpaired) {
+    const Index half = count / 2 / kPartialSums * kPartialSums;
+    add_pairwise(node, lanes, first, half, sums, term);
+    return with_space(size, [&](double* others) {
+      add_pairwise(node, lanes, first + half, count - half, others, term);
+      std::transform(sums, sums + size, others, sums, std::plus());
+    });
+  }
+  const Index whole = count / kPartialSums * kPartialSums;
+  with_space<kPartialSums>(size, [&](double* partial) {
+    std::fill_n(partial, size * kPartialSums, 0);
+    by_stretches(node, lanes, first, whole, [=](int lane, std::size_t place, double value) {
+      partial[lane * kPartialSums + place % kPartialSums] += term(lane, value);
+    });
+    for (int lane = 0; lane < size; ++lane) {
+      const double* p = partial + lane * kPartialSums;
+      sums[lane] = ((p[0] + p[1]) + (p[2] + p[3])) + ((p[4] + p[5]) + (p[6] + p[7]));
+    }
+  });
+  by_stretches(node, lanes, first + whole, count - whole,
+               [=](int lane, Index /*term*/, double value) { sums[lane] += term(lane, value); });
 }
 
 // Adds up `term(lane, value)`, and counts the terms.
 template <class Term>
 [[gnu::noinline]] void add_up(const Node& node, const Lanes& lanes, double* __restrict sums,
                               double* __restrict counts, Term term) {
+  if (is_along_rows(node)) {
+    std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
+    return add_pairwise(node, lanes, 0, node.terms(), sums,
+                        [=, skips_nan = node.folding.skips_nan](int lane, double value) {
+                          if (!skips_nan || !std::isnan(value)) return term(lane, value);
+                          --counts[lane];
+                          return 0.0;
+                        });
+  }
   std::fill_n(sums, lanes.size(), 0);
   if (!node.folding.skips_nan) {
     std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
@@ -80,7 +158,7 @@ template <class Term>
   if (node.folding.fold == Fold::kSum) return;
   for (int lane = 0; lane < lanes.size(); ++lane) out[lane] /= counts[lane];
   if (node.folding.fold == Fold::kMean) return;
-  with_space(lanes, [&](double* squares) {
+  with_space(lanes.size(), [&](double* squares) {
     add_up(node, lanes, squares, counts,
            [out](int lane, double value) { return (value - out[lane]) * (value - out[lane]); });
     for (int lane = 0; lane < lanes.size(); ++lane) {
@@ -153,7 +231,7 @@ void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
     case Fold::kSum:
     case Fold::kMean:
     case Fold::kVariance:
-      with_space(lanes, [&](double* counts) { moment(node, lanes, out, counts); });
+      with_space(lanes.size(), [&](double* counts) { moment(node, lanes, out, counts); });
       break;
     case Fold::kProduct:
       product(node, lanes, out);
@@ -163,7 +241,7 @@ void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
       quantile(node, lanes, out);
       break;
     default:
-      with_space(lanes, [&](double* places) { extreme(node, lanes, out, places); });
+      with_space(lanes.size(), [&](double* places) { extreme(node, lanes, out, places); });
   }
   convert(node.type, {out, out + lanes.size()});
 }

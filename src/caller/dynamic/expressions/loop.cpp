@@ -48,7 +48,7 @@ struct Assignment {
   [[gnu::noinline]] void assign_tile(const Point4& corner) const {
     const Index rows = std::min(height, expression->extents[2] - corner[2]);
     const Index count = std::min(width, expression->extents[3] - corner[3]);
-    with_space({static_cast<int>(count), static_cast<int>(rows)}, [&](double* values) {
+    with_space(count * rows, [&](double* values) {
       compute(corner, rows, count, values);
       target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
         for (Index k = corner[2]; k < corner[2] + rows; ++k)
