@@ -26,7 +26,6 @@ struct Host {
   Prefetches prefetches;
 
   // What the loop's thread has measured in earlier launches.
-  Time last_call;
   placement::Links links;
   std::map<const detail::Kernel*, float> record_ns;
 };

@@ -49,15 +49,6 @@ class Save : public std::enable_shared_from_this<Save> {
         keys_(workspace_->written_in(request.step)) {}
 
   void advance() {
-    using namespace std::chrono_literals;
-    if (request_.overlapped && next_ < keys_.size() && host_.loop.now() < host_.last_call + 40ms) {
-      if (!std::exchange(is_held_, true))
-        host_.loop.after(10ms, [self = shared_from_this()] {
-          self->is_held_ = false;
-          self->advance();
-        });
-      return;
-    }
     const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
                                          kMostBytesUploading, host_.cache.capacity_bytes() / 16});
     while (done_ && next_ < keys_.size() && encoding_ < most_tasks() && bytes_uploading_ <= window)
@@ -213,7 +204,6 @@ class Save : public std::enable_shared_from_this<Save> {
   const std::vector<BlockKey> keys_;
   const bool is_small_ = writes_few_elements();
   const std::size_t bytes_per_task_ = choose_bytes_per_task();
-  bool is_held_ = false;
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;

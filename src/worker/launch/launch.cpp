@@ -298,7 +298,6 @@ Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {
 
 void Launch::send(Peers::Call call) {
   host_.loop.post([self = shared_from_this(), call = std::move(call)]() mutable {
-    self->host_.last_call = self->host_.loop.now();
     self->peers_.call(std::move(call));
   });
 }
