@@ -192,16 +192,19 @@ template <int Rank, class State, class Result>
   auto* const results = static_cast<Result*>(space);
 
   // The first iteration that gets far enough runs again, in a second loop. There the compiler knows
-  // that its checks have passed.
+  // that its checks have passed, if there is no other way in; and it hoists the body's own tests,
+  // if that way is likely.
   constexpr Stage kFarEnough = std::is_void_v<Result> ? Stage::kHasWritten : Stage::kHasRead;
   Index done = 0;
-  for (; done < count; ++done) {
+  for (;; ++done) {
+    if (done == count) return;
     iteration.clouded = Word{};
     iterate<Rank, true>(bound, row, done, results);
     if (iteration.clouded != Word{}) return rule_out();
     const Stage stage = iteration.stage;
     forget();
-    if (stage >= kFarEnough) break;
+    if (stage >= kFarEnough) [[likely]]
+      break;
   }
   // The compiler vectorises this behind its own test that the rows read and written don't overlap.
   for (; done < count; ++done) {
