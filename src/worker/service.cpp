@@ -124,15 +124,20 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) {
-    open.launch->give_up(over());
+    open.launch->supersede(over());
     open.launch->unpin();
   }
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
   if (previous) open.launch->keep_copies_of(*previous);
   open.launch->begin();
-  for (std::size_t k = 0; k < open.launch->threads(); ++k)
-    executors_[k]->start(open.launch, k == 0);
+  for (std::size_t k = 0; k < executors_.size(); ++k) {
+    if (k < open.launch->threads()) {
+      executors_[k]->start(open.launch, k == 0);
+    } else if (previous && k < previous->threads()) {
+      executors_[k]->wake();
+    }
+  }
   for (const StandIn& stand_in : open.launch->message().stand_ins) open.launch->accept(stand_in);
   open.launch->reply_to(std::move(done));
   release_early(ref);

@@ -350,9 +350,18 @@ void Launch::report(Outcome outcome) {
   if (outcome.status.ok()) return outcome_.add(std::move(outcome));
   if (outcome.status.code == Code::kCannotSpill && !outcome.suspect)
     outcome.suspect = host_.self.node;
+  end(std::move(outcome));
+  host_.wake_threads();
+}
+
+void Launch::supersede(Status status) {
+  const std::lock_guard lock(mutex_);
+  if (!over_) end({.status = std::move(status)});
+}
+
+void Launch::end(Outcome outcome) {
   outcome_ = std::move(outcome);
   over_ = true;
-  host_.wake_threads();
   on_loop([this](LaunchLoop& loop) {
     loop.reporter.review();
     loop.courier.close();

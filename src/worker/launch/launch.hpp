@@ -161,6 +161,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void give_up(Status status, std::optional<NodeId> suspect = {}) {
     report({.status = std::move(status), .suspect = suspect});
   }
+  // For one that the workspace's next launch replaces. Whoever starts that wakes the threads.
+  void supersede(Status status);
   bool is_over() const { return over_.load(std::memory_order_relaxed); }
   Outcome why_over();
 
@@ -175,6 +177,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::uint32_t choose_threads() const;
   void send(Peers::Call call);
   void forecast_writes();
+  void end(Outcome outcome);  // Needs the mutex.
   std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
   Result<Buffer> await_copy(const workspace::BlockKey& key);
   const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
