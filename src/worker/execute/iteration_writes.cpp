@@ -25,7 +25,8 @@ IterationWrites::IterationWrites(ThreadScheduler& thread)
 void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
   const View& view = thread_.fibers().checked_view(slot, index);
   const Place place = view.array->layout.place_of(index);
-  if (index != context.index) return own_writes(slot).assign(slot, place, value);
+  if (index[kMaxRank - 1] != context.index[kMaxRank - 1] || index != context.index)
+    return own_writes(slot).assign(slot, place, value);
   const bool is_first = (context.written & bit_of(slot)) == 0;
   if (is_first && own_element(view, place, true).value == nullptr &&
       context.targets[slot].is_logged && log(*view.array, place, Write::Kind::kAssignment, value))

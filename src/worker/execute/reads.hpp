@@ -48,6 +48,8 @@ class Reads {
   Bits read_absent(const View& view, BlockNumber block, std::uint64_t shifted);
   // As the snapshot has it.
   Bits read(const View& view, layout::Place place) {
+    if (const std::byte* block = view.find(place.block))
+      return view.array->load(block, place.offset);
     Batch* batch = batch_for(view, place.block, route(view, place.block));
     return batch != nullptr ? await(*batch, place) : read_whole(view, place);
   }
