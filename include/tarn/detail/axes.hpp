@@ -264,34 +264,20 @@ struct AxisReduction {
     const std::conditional_t<BoundBody::kIsPlain, BoundBody, const BoundBody&> local = body;
     const Lattice& line = stretch.lattice;
     const bool across = plan.is_kept[kLast];
-    // A strip's rows lie far apart. So it takes a few together, and first calls the body once for
-    // each cache line of them all, whose misses then overlap.
-    constexpr Index kRowsTogether = 4, kInCacheLine = 8;
-    const Index phases = across ? std::min(kInCacheLine, width) : 1;
     const Index stride = across ? depth : 1;
     const Index row_end = line.first[kLast] + line.count[kLast];
     Point4 next = line.at(stretch.begin);
     for (Index done = 0; done < stretch.count;) {
       const Index run = across ? width : std::min(stretch.count - done, row_end - next[kLast]);
-      const Index count = across ? std::min(kRowsTogether, stretch.count - done) : 1;
-      std::array<Point<Rank>, kRowsTogether> rows;
-      for (Index row = 0; row < count; ++row) {
-        rows[row] = narrow<Rank>(next);
-        next[kLast] = line.first[kLast];
-        for (int a = kLast - 1; a >= 0 && ++next[a] == line.first[a] + line.count[a]; --a)
-          next[a] = line.first[a];
-      }
-      for (Index phase = 0; phase < phases; ++phase) {
-        for (Index row = 0; row < count; ++row) {
-          Point<Rank> index = rows[row];
-          const Index first = index.back();
-          for (Index k = phase; k < run; k += phases) {
-            index.back() = first + k;
-            values[done + row + k * stride] = local(index);
-          }
-        }
-      }
-      done += across ? count : run;
+      Point<Rank> index = narrow<Rank>(next);
+      Value* value = values + done;
+      for (const Index end = index.back() + run; index.back() < end;
+           ++index.back(), value += stride)
+        *value = local(index);
+      done += across ? 1 : run;
+      next[kLast] = line.first[kLast];
+      for (int a = kLast - 1; a >= 0 && ++next[a] == line.first[a] + line.count[a]; --a)
+        next[a] = line.first[a];
     }
   }
 
