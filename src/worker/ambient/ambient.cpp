@@ -133,12 +133,13 @@ void Ambient::note_move() {
       "tarn::lanes or reads from within tarn::on. Set that state in main");
 }
 
-void Ambient::check_stack_is_private() {
+bool Ambient::check_stack_is_private() {
   has_news |= thread_locals_.find_change() != nullptr;
   if (held.thread || (omp_get_level != nullptr && omp_get_level() > 0))
     ask_for_serial(
         "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
         "elements first, or let the loop supply the parallelism");
+  return !held.thread || !leave_threads();
 }
 
 void Ambient::object_to_flags() {
@@ -204,11 +205,12 @@ void Ambient::object(Objection objection) {
   has_news = detail::context.attention = true;
 }
 
-void Ambient::leave_threads() {
+bool Ambient::leave_threads() {
   look_for_refusals();  // One of them may have crashed the iteration.
-  if (!strand_threads() || is_serial_) return;
+  if (!strand_threads() || is_serial_) return false;
   if (objection_ && !objection_->allows_serial) objection_.reset();
   ask_for_serial("an iteration has stopped while a thread that it started still runs");
+  return true;
 }
 
 std::optional<Objection> Ambient::take_objection() {

@@ -107,11 +107,11 @@ class Ambient {
   bool may_move() const { return !needs_look() || is_as_it_began(); }
   // It is about to be, come what may.
   void note_move();
-  // Its stack is about to be put aside.
-  void note_suspension() {
+  // Its stack is about to be put aside. False if a thread still uses it, and then the fiber must
+  // end instead.
+  [[nodiscard]] bool note_suspension() {
     look_at_flags();
-    if (needs_look()) [[unlikely]]
-      check_stack_is_private();
+    return !needs_look() || check_stack_is_private();
   }
   // Before a fiber ends, as the exception flags may end with it.
   void look_at_flags() {
@@ -150,12 +150,12 @@ class Ambient {
   void end_watchfully();
   void end_iteration_watchfully();
   bool is_as_it_began() const;
-  void check_stack_is_private();
+  bool check_stack_is_private();
   void object_to_flags();
   void look_for_traps();
   void object(Objection objection);
   static void look_for_refusals() { has_news |= has_thread_refusal(); }
-  void leave_threads();
+  bool leave_threads();  // True if that gives the launch up.
   void publish_left() const;
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local bool has_news = false;

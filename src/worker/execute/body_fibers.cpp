@@ -189,7 +189,8 @@ const void* BodyFibers::suspend(Parked& into) {
     std::uint64_t written;
     ExceptionState exceptions;
   } saved{state_, context.index, context.written, std::exchange(exceptions, {})};
-  thread_.ambient().note_suspension();
+  if (!thread_.ambient().note_suspension()) [[unlikely]]
+    fibers_.finish();
 
   const void* value = fibers_.suspend(into);
 
