@@ -18,6 +18,12 @@ const char* __tsan_default_options() {
   return COMMON_OPTIONS ":atexit_sleep_ms=0:report_signal_unsafe=0";
 }
 
+// These bodies write statics. In a parallel launch such a write faults and never happens, but
+// ThreadSanitizer has recorded it by then.
+const char* __tsan_default_suppressions() {
+  return "race:programs/statics.cpp\nrace:scenarios/scratch_space.cpp\n";
+}
+
 [[gnu::weak]] void __ubsan_get_current_report_data(const char** kind, const char** message,
                                                    const char** file, unsigned* line,
                                                    unsigned* column, char** address);
