@@ -334,10 +334,12 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
                              began.time_since_epoch().count());
   std::optional<placement::Plan> plan;
   while (true) {
+    std::optional<NodeId> spared;  // Is given up at once, so the answer is still good below.
     // A node whose link is full answers pings late, but the others go on hearing from it.
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(node, silence / 2, message);
       if (heard && !program_.health.view()->is_set_aside(node)) return silence + silence / 2;
+      if (can_spare) spared = node;
       return can_spare ? Duration{} : grace(node, began);
     };
     const double asked_ns = now_ns(program_);
@@ -349,7 +351,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
     if (plan) continue;
     outcome.traffic.decisions = planner.decisions();
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
-        !ask_about(*outcome.suspect, {}, message).can_spare)
+        (outcome.suspect != spared && !ask_about(*outcome.suspect, {}, message).can_spare))
       return outcome;
     find_stand_in(*outcome.suspect, message);
     planner.lose(*outcome.suspect);
