@@ -13,10 +13,10 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+import grid
 import timeline
 from bed import BIN, MBIT, Bed
 
-FRACTIONS = ["fetch", "0.25", "0.5", "0.75", "ship"]
 FAULTY_NODE = 2
 
 
@@ -25,17 +25,22 @@ class Cases:
     cluster_file: Path
     bed: Bed | None  # Without one, faults are for the operator to make.
     policies: list[str]
-    amount: (
-        int | None
-    )  # Replaces a case's own number of seeds, rounds, callers, percent or seconds.
+    amount: int | None  # Replaces a case's own number of seeds, rounds, callers or seconds.
     out: Path
+    points: str = ""  # A pattern for the names of the grid's points.
+
+    def command(self, program: str, *arguments: str) -> list[str]:
+        prefix = self.bed.on(self.bed.nodes) if self.bed else []
+        return [*prefix, str(BIN / program), *arguments]
+
+    def environment(self, policy: str, report: str) -> dict[str, str]:
+        cluster = str(self.cluster_file)
+        return os.environ | {"TARN_CLUSTER": cluster, "TARN_POLICY": policy, "TARN_REPORT": report}
 
     def run(self, policy: str, *command: str, report: str = "") -> subprocess.CompletedProcess[str]:
-        prefix = self.bed.on(self.bed.nodes) if self.bed else []
-        settings = {"TARN_CLUSTER": str(self.cluster_file), "TARN_POLICY": policy}
         done = subprocess.run(
-            [*prefix, str(BIN / command[0]), *command[1:]],
-            env=os.environ | settings | {"TARN_REPORT": report or "1"},
+            self.command(*command),
+            env=self.environment(policy, report or "1"),
             capture_output=True,
             text=True,
             check=False,
@@ -83,33 +88,27 @@ class Cases:
                 self.bed.occupy(FAULTY_NODE, processes, stack)
                 self.compare("plain", 5, f"plain loop, {processes} other processes on one core")
 
-    def grid(self) -> None:
-        self.grid_at(100)
-        if self.bed:
-            print(f"With every link at {MBIT / 10:.0f} Mbit/s:")
-            for node in range(self.bed.nodes):
-                self.bed.set_rate(node, MBIT / 10)
-            self.grid_at(20)
-            for node in range(self.bed.nodes):
-                self.bed.set_rate(node, MBIT)
-
-    def grid_at(self, percent: int) -> None:
-        rules = [policy for policy in self.policies if policy not in FRACTIONS]
-        seconds = {policy: self.measure(policy, "grid", percent) for policy in FRACTIONS + rules}
-        ratios = defaultdict(list)
-        print(" " * 36, *(f"{policy:>8}" for policy in seconds), " over the best fraction")
-        for point in seconds["ship"]:
-            row = {policy: statistics.median(times[point]) for policy, times in seconds.items()}
-            for rule in rules:
-                ratios[rule].append(row[rule] / min(row[policy] for policy in FRACTIONS))
-            over = (f"{ratios[rule][-1]:6.2f}" for rule in rules)
-            print(f"{point:36}", *(f"{value:8.3f}" for value in row.values()), *over)
-        for rule, all_ratios in ratios.items():
-            print(
-                f"grid, {rule}: within 10% at {sum(ratio <= 1.1 for ratio in all_ratios)} of "
-                f"{len(all_ratios)} points; geometric mean "
-                f"{statistics.geometric_mean(all_ratios):.2f}, worst {max(all_ratios):.2f}"
+    def start(self, policy: str) -> subprocess.Popen[str]:
+        """A program that runs the grid's loops as it is given them."""
+        with (self.out / "reports.txt").open("a") as reports:
+            return subprocess.Popen(
+                self.command("bench-placement", "points", str(self.amount or 1)),
+                env=self.environment(policy, "1"),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=reports,
+                text=True,
             )
+
+    def grid(self) -> None:
+        rules = [policy for policy in self.policies if policy not in grid.FRACTIONS]
+        if not self.bed:
+            return grid.compare(self.start, rules[0], self.points)
+        for mbit in (MBIT / 10, MBIT):
+            print(f"With every link at {mbit:.0f} Mbit/s:")
+            for node in range(self.bed.nodes):
+                self.bed.set_rate(node, mbit)
+            grid.compare(self.start, rules[0], self.points)
 
     def stalls(self) -> None:
         """A program for each kind of work runs through one pause of 2 s."""

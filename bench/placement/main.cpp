@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdio>
 #include <future>
+#include <iostream>
 #include <map>
 #include <string>
 
@@ -70,31 +71,14 @@ void single(Workload& workload, Index callers) {
   print("p99", times[times.size() * 99 / 100]);
 }
 
-// Enough calls for about 0.2 s on 16 nodes under the better pure policy, or 1 s under the worse.
-Index calls_for(const Shape& shape) {
-  const Index ship_ns = shape.body_ns + 500 + 3 * shape.argument_bytes;
-  const Index fetch_ns = shape.body_ns + 500 + 50 * shape.reads;
-  const auto [better, worse] = std::minmax(ship_ns, fetch_ns);
-  return 16 * std::min(200'000'000 / (better + shape.reads), 1'000'000'000 / worse) /
-         (shape.skewed ? 2 : 1);
-}
-
-void grid(Workload& workload, Index percent) {
-  const char* only = std::getenv("PLACEMENT_POINTS");
-  for (const Index argument_bytes : {0, 4 << 10, 64 << 10}) {
-    for (const Index reads : {1, 128, 8192}) {
-      for (const Index body_ns : {1000, 50'000}) {
-        for (const bool skewed : {false, true}) {
-          const Shape shape{argument_bytes, reads, body_ns, skewed};
-          const std::string name = std::to_string(argument_bytes) + " B, " + std::to_string(reads) +
-                                   " reads, " + std::to_string(body_ns / 1000) + " us, " +
-                                   (skewed ? "skewed" : "even");
-          for (int round = 0; round < 3 && (only == nullptr || name.starts_with(only)); ++round)
-            print(name, workload.calls(calls_for(shape) * percent / 100, shape));
-        }
-      }
-    }
-  }
+// Each line of input describes a loop of calls.
+void points(Workload& workload, Index seed) {
+  workload.set_seed(seed);
+  print("ready", 0);
+  Index count = 0;
+  Shape shape;
+  while (std::cin >> count >> shape.argument_bytes >> shape.reads >> shape.body_ns >> shape.skewed)
+    print("loop", workload.calls(count, shape));
 }
 
 // Short loops, one after another, for TARN_REPORT=2 to record while faults are made.
@@ -112,7 +96,7 @@ int main(int count, char** arguments) {
   using namespace placement;  // NOLINT(google-build-using-namespace)
   const std::map<std::string, void (*)(Workload&, Index)> cases{
       {"skew", skew},   {"writes", writes}, {"mix", mix},   {"chatty", chatty},
-      {"plain", plain}, {"single", single}, {"grid", grid}, {"steady", steady}};
+      {"plain", plain}, {"single", single}, {"points", points}, {"steady", steady}};
   const std::map<std::string, Stall> stalls{{"running-loops", Stall::kRunningLoops},
                                             {"elements", Stall::kElements},
                                             {"snapshots", Stall::kSnapshots},
