@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tarn::placement {
 namespace {
@@ -18,20 +19,39 @@ constexpr double kPartNs = 400;
 constexpr double kPartReadNs = 6;
 constexpr std::size_t kCallsSharingAWait = 1000;
 
-constexpr double kCrowded = 1.05;  // A queue counts from this many times the usual one,
-constexpr double kDeviations = 2;  // and this much more than chance would add.
-constexpr std::uint64_t kDecisionsPerReview = 16;
-constexpr double kInDemand = 1.5;       // Times the mean, and more than chance would add.
-constexpr double kCopyingBurden = 1.5;  // An owner in demand also has to send copies.
-constexpr double kFullLinkNs = 10e6;    // Shorter delays may be only the scheduler's.
-constexpr double kMostReuse = 16;
-constexpr double kLeastReuse = 0.25;    // A copy may serve the next loop too.
-constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
-constexpr double kCallsByChance = 2;    // That name a block, and say nothing of those to come.
-constexpr double kCopyNs = 50e3;        // The processor's time for a copy, besides its bytes.
+// What a call's request and a part's take, besides the arguments.
+constexpr double kShipBytes = 28;
+constexpr double kPartBytes = 36;
+constexpr double kCopyNs = 50e3;  // The processor's time for a copy, besides its bytes.
+// Until a link has been timed it is taken to be slow, as a wrong guess then costs least.
+constexpr double kUntimedNsPerByte = 16;
 
-// What a nanosecond of a node's time costs the loop. The longest queue decides when the loop ends.
-double price_of(double crowding) { return std::max(1.0, crowding * crowding); }
+constexpr std::uint64_t kDecisionsPerReview = 64;
+constexpr double kHorizonNs = 200e6;     // Loads fade over about this much work,
+constexpr double kCopiesPerHorizon = 4;  // or over this many copies if those take longer.
+constexpr double kHot = 1.2;             // Times the mean demand,
+constexpr double kDeviations = 4;        // and this much more than chance would add.
+constexpr double kLeastRisk = 1.03;
+
+constexpr double kLongQueue = 2;    // Times the mean of all nodes.
+constexpr double kJitterNs = 10e6;  // A shorter wait may be only the scheduler's.
+constexpr double kQueueNs = 60e6;   // What a thread keeps under way,
+constexpr double kFewestCallsPerNode = 4;
+constexpr double kUnevenQueues = 2;  // and how much longer one node's queue may be.
+
+constexpr std::uint32_t kCallsPerCopyReview = 8;  // That name a block.
+constexpr double kMostReuse = 32;
+constexpr double kLeastSaving = 0.05;   // Of a call's price. Estimates are no better than that.
+constexpr double kWaitShare = 0.5;      // Of a copy's time, that holds the loop up in any case.
+constexpr double kCopiesPerKnown = 2;   // Other callers give holders to other blocks.
+constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
+
+bool is_due_for_review(const BlockUse& use) {
+  return use.calls < kCallsPerCopyReview || use.calls % kCallsPerCopyReview == 0;
+}
+
+// What a count would surely have come to in another run.
+double at_least(double count) { return count - 1.5 * std::sqrt(count); }
 
 }  // namespace
 
@@ -48,148 +68,255 @@ Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
     : loop_(loop),
       links_(links),
       random_(seed),
-      peers_(number(std::max(loop.self, std::ranges::max(loop.nodes))) + 1) {}
+      peers_(number(std::max(loop.self, std::ranges::max(loop.nodes))) + 1),
+      utilisation_(peers_.size()),
+      busiest_(loop.self) {
+  observe(0.5, 0);
+}
 
 void Model::observe(double progress, double backlog_ns) {
-  reuse_ = std::clamp((1 - progress) / (progress + 1e-9), kLeastReuse, kMostReuse);
-  backlog_ns_ = backlog_ns;
+  reuse_ = std::min((1 - progress) / (progress + 1e-9), kMostReuse);
+  peer(loop_.self).backlog_ns = backlog_ns / loop_.threads;
   miss_ns_ = miss_ns(kCallsSharingAWait);
+  ns_per_byte_ = links_.is_timed() ? links_.ns_per_byte() : kUntimedNsPerByte;
 }
 
 [[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
   ++use.calls;
-  note_demand(call.owner, 1, site.body_ns.value());
-  if (loop_.policy.kind == Policy::Kind::kAdaptive) return choose_adaptively(site, use, call);
+  if (call.block_is_here) use.is_copied = false;  // If it leaves memory, it is priced afresh.
+  if (call.owner != loop_.self) note_demand(call.owner, 1, site.body_ns.value());
+  if (decisions_++ % kDecisionsPerReview == 0 || utilisation_.has_changed()) review(call);
+  const Option option = loop_.policy.kind == Policy::Kind::kAdaptive
+                            ? cheapest(site, use, call)
+                            : by_policy(site, use, call);
+  charge(option, site, call);
+  return option.choice;
+}
+
+Model::Option Model::by_policy(const Site& site, BlockUse& use, const Call& call) {
   const double chance = static_cast<double>(draw() >> 11) * 0x1p-53;
   const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
   if (at_random && chance < 0.2)
-    return settled({Kind::kShipToCopy, holder(call.block_key, below(3, draw() >> 32))}, call);
+    return ship_to(holder(call.block_key, below(3, draw() >> 32)), site, use, call);
   if (chance < (at_random ? 0.6 : loop_.policy.shipped) && !call.is_left_over)
-    return settled({Kind::kShip, call.owner}, call);
-  return settled(best_fetch(site, use, call, 1, 1), call);
+    return ship_to(call.owner, site, use, call);
+  if (is_at_hand(use, call)) return run_here(site, call);
+  const Way fetch = fetching(site);
+  return copy_if_it_pays(site, use, call, price_at_owner(fetch, call.owner))
+             ? run_here(site, call)
+             : Option{{Kind::kFetch, loop_.self}, fetch};
 }
 
-Choice Model::choose_adaptively(const Site& site, BlockUse& use, const Call& call) {
-  const bool is_own = call.owner == loop_.self;
-  if (is_own ? !is_in_demand(loop_.self) : call.block_is_here) return {Kind::kHere, loop_.self};
+// A node's calls on its own blocks are no more than its share of the loop, so they always stay.
+Model::Option Model::cheapest(const Site& site, BlockUse& use, const Call& call) {
+  if (is_at_hand(use, call)) return run_here(site, call);
+  const Way ship = shipping(site, call);
+  const Way fetch = fetching(site);
+  const auto [server, ship_ns] = best_server(ship, use, call);
+  const double fetch_ns = price_at_owner(fetch, call.owner);
+  const double best_ns = std::min(ship_ns, fetch_ns);
+  if (copy_if_it_pays(site, use, call, best_ns)) return run_here(site, call);
+  add_holder_if_it_pays(ship, use, call, best_ns);
 
-  const double body_ns = site.body_ns.value();
-  if (++decisions_ < kDecisionsPerReview * kDecisionsPerReview ||
-      decisions_ % kDecisionsPerReview == 0)
-    review_queues(body_ns);
-  const auto [server, queue] = least_busy_server(use, call);
-  const double bytes = static_cast<double>(call.bytes) + site.result_bytes.value();
-  const double each_end_ns = (kShipNs + bytes * kCpuNsPerByte) / 2;
-  const double plain_ns = body_ns + kShipNs + bytes * peer(server).ns_per_byte;
-  const double price = price_of(queue * per_usual_ns_);
-  const Priced shipment{Kind::kShip, server, plain_ns + (price - 1) * (body_ns + each_end_ns)};
-  const Priced fetch = is_own ? shipment
-                              : best_fetch(site, use, call, own_price_,
-                                           price_of(queue_ns(call.owner) * per_usual_ns_));
-  const Priced best = fetch.ns < shipment.ns ? fetch : shipment;
-
-  add_holder_if_it_pays(use, call, best.ns - plain_ns, price);
-
-  Choice choice = settled(best, call);
-  choice.ship_ns = static_cast<float>(shipment.ns);
-  choice.fetch_ns = static_cast<float>(fetch.ns);
-  return choice;
+  Option option = fetch_ns < ship_ns ? Option{{Kind::kFetch, loop_.self}, fetch}
+                                     : ship_to(server, site, use, call);
+  option.choice.reasons = {static_cast<float>(ship.ns()), static_cast<float>(fetch.ns()),
+                           utilisation_.is_hot(call.owner), is_link_bound_};
+  return option;
 }
 
-// One more holder would take its share of the calls to come at the plain price. Copies travel side
-// by side, so their round trips cost nothing.
-void Model::add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price) {
-  if (saving_ns <= 0 || use.holders == Holding::kRanks) return;
-  const double copy_ns = kCopyNs + static_cast<double>(call.block_bytes) * links_.ns_per_byte();
-  const double callers = sharers_ * loop_.threads;
-  const Peer& owner = peer(call.owner);
-  double calls = use.calls - kCallsByChance;
-  if (use.holders > 0) {
-    // Any one of hundreds of callers can cause a copy, so each asks only for those it is sure of.
-    const double share = (use.calls - kDeviations * std::sqrt(use.calls)) * sharers_ / all_.calls;
-    if (use.holders > 1 + kHoldersPerShare * share) return;
-  } else if (call.blocks > 0 && is_in_demand(call.owner) &&
-             2 * kCallsByChance * callers * owner.demand > copy_ns * owner.calls) {
-    // For each of so many callers to see the block named again would cost more than a copy. So the
-    // owner's demand speaks for its blocks.
-    const double owned = static_cast<double>(call.blocks) / static_cast<double>(loop_.nodes.size());
-    calls = std::max(calls, owner.calls / std::max(1.0, owned));
-  }
-  if (saving_ns * calls * reuse_ * callers > copy_ns * (1 + price) * (use.holders + 1))
-    ++use.holders;
+bool Model::is_at_hand(const BlockUse& use, const Call& call) const {
+  return call.owner == loop_.self || call.block_is_here || use.is_copied;
 }
 
-void Model::review_queues(double body_ns) {
-  const double call_ns = body_ns * sharers_;  // What one call adds to a queue's estimate.
-  const double chance_ns = kDeviations * std::sqrt((all_.work_ns + call_ns) * call_ns);
-  per_usual_ns_ =
-      1 / (loop_.threads * (kCrowded * all_.work_ns + chance_ns) + links_.least_round_trip_ns());
-  own_price_ = price_of(backlog_ns_ * per_usual_ns_);
+Model::Option Model::run_here(const Site& site, const Call& call) const {
+  const Kind kind = call.owner == loop_.self || call.block_is_here ? Kind::kHere : Kind::kCopy;
+  return {{kind, loop_.self}, {.near = {.cpu = site.body_ns.value()}}};
+}
+
+Model::Option Model::ship_to(NodeId node, const Site& site, BlockUse& use, const Call& call) const {
+  if (node != loop_.self)
+    return {{node == call.owner ? Kind::kShip : Kind::kShipToCopy, node}, shipping(site, call)};
+  use.is_copied = true;
+  return run_here(site, call);
+}
+
+// Each end has half of the processors' time.
+Model::Way Model::exchanging(double cpu_ns, double sent_bytes, double received_bytes) const {
+  const double each_ns = (cpu_ns + (sent_bytes + received_bytes) * kCpuNsPerByte) / 2;
+  const double sent_ns = sent_bytes * ns_per_byte_;
+  const double received_ns = received_bytes * ns_per_byte_;
+  return {{each_ns, received_ns, sent_ns}, {each_ns, sent_ns, received_ns}};
+}
+
+Model::Way Model::shipping(const Site& site, const Call& call) const {
+  Way way =
+      exchanging(kShipNs, kShipBytes + static_cast<double>(call.bytes), site.result_bytes.value());
+  way.far.cpu += site.body_ns.value();
+  return way;
+}
+
+Model::Way Model::fetching(const Site& site) const {
+  const double reads = site.reads.value();
+  const double parts = std::min(1.0, reads);
+  const double miss_bytes = site.misses.value() * kMissBytes / 2;
+  Way way = exchanging(parts * kPartNs, parts * kPartBytes + miss_bytes,
+                       reads * site.bytes_per_read.value() + miss_bytes);
+  way.near.cpu += site.body_ns.value() + reads * kPartReadNs + site.misses.value() * miss_ns_;
+  return way;
+}
+
+Model::Way Model::copying(const Call& call) const {
+  return exchanging(kCopyNs, 0, static_cast<double>(call.block_bytes));
+}
+
+// Where all callers converge on a node, even one call from each may be enough to change its prices.
+double Model::price_at(const Way& way, Resources load) const {
+  return way.at(own_prices_, with_risk(utilisation_.prices(
+                                 load + way.far * (utilisation_.callers() / 2))));
+}
+
+double Model::price_at_owner(const Way& way, NodeId owner) const {
+  if (utilisation_.is_hot(owner) || excess_at(owner).largest() > 0)
+    return price_at(way, load_of(owner));
+  return way.at(own_prices_, ordinary_prices_);
 }
 
 // Of the owner and two of the block's holders.
-std::pair<NodeId, double> Model::least_busy_server(const BlockUse& use, const Call& call) {
-  std::pair best(call.owner, queue_ns(call.owner));
+std::pair<NodeId, double> Model::best_server(const Way& ship, const BlockUse& use,
+                                             const Call& call) {
+  std::pair best(call.owner, price_at_owner(ship, call.owner));
   if (use.holders == 0) return best;
-  if (is_in_demand(call.owner)) best.second *= kCopyingBurden;
   const std::uint32_t first = below(use.holders, draw() >> 32);
-  for (const std::uint32_t rank : {first, first > 0 ? first - 1 : use.holders - 1}) {
-    const NodeId node = holder(call.block_key, rank);
-    const double queue = queue_ns(node);
-    if (queue < best.second && node != call.owner) best = {node, queue};
+  for (std::uint32_t k = 0; k < std::min<std::uint32_t>(2, use.holders); ++k) {
+    const NodeId node = holder(call.block_key, first >= k ? first - k : use.holders - 1);
+    const double ns = price_at(ship, load_of(node) + utilisation_.as_holder(node));
+    if (ns < best.second) best = {node, ns};
   }
   return best;
 }
 
-Model::Priced Model::best_fetch(const Site& site, const BlockUse& use, const Call& call,
-                                double own_price, double owner_price) const {
-  const double congestion = peer(call.owner).ns_per_byte - kCpuNsPerByte;
-  const double body_ns = own_price * site.body_ns.value();
-  const double bytes =
-      site.reads.value() * site.bytes_per_read.value() + site.misses.value() * kMissBytes;
-  const double each_end_ns =
-      (kPartNs * std::min(1.0, site.reads.value()) + bytes * kCpuNsPerByte) / 2;
-  const double elements_ns = own_price * (each_end_ns + site.reads.value() * kPartReadNs +
-                                          site.misses.value() * miss_ns_) +
-                             owner_price * each_end_ns + bytes * congestion;
-  const double block_ns = copy_ns(call.block_bytes) * (own_price + owner_price) / 2 +
-                          static_cast<double>(call.block_bytes) * congestion;
-  const double uses = 1 + (use.calls - 1.0) * reuse_ * loop_.threads;
-  if (elements_ns * uses < block_ns) return {Kind::kFetch, loop_.self, body_ns + elements_ns};
-  return {Kind::kCopy, loop_.self, body_ns + block_ns / uses};
+// A copy is too large to be priced at the margin, so its prices are those that it would bring
+// about. Even an idle link is not free, as calls wait for the copy, and behind it.
+double Model::price_of_copy(const Way& copy, Resources taker, Resources giver) const {
+  const double wait_price = kWaitShare * utilisation_.price(giver.largest());
+  return std::max(
+      copy.at(utilisation_.prices(taker + copy.near), utilisation_.prices(giver + copy.far)),
+      copy.far.out * wait_price);
 }
 
-// Gives a choice its plainest name.
-Choice Model::settled(Priced priced, const Call& call) const {
-  if (priced.node != loop_.self)
-    return {priced.node == call.owner ? Kind::kShip : Kind::kShipToCopy, priced.node};
-  if (call.owner == loop_.self || call.block_is_here) return {Kind::kHere, loop_.self};
-  return {priced.kind == Kind::kFetch ? Kind::kFetch : Kind::kCopy, loop_.self};
+// A hot owner's block is passed on by those who copy it, while any other's is sent to each.
+bool Model::copy_if_it_pays(const Site& site, BlockUse& use, const Call& call, double best_ns) {
+  if (!is_due_for_review(use)) return false;
+  const double saving_ns = best_ns * (1 - kLeastSaving) - site.body_ns.value() * own_prices_.cpu;
+  const Way copy = copying(call);
+  // Most blocks fail the first and quicker test.
+  if (saving_ns * (1 + reuse_ * use.calls * loop_.threads) <= copy.near.at(own_prices_) ||
+      saving_ns * (1 + calls_to_come(use, call) * loop_.threads) <=
+          price_of_copy(copy, load_of(loop_.self), load_of(call.owner)))
+    return false;
+  utilisation_.charge_caller(copy.near);
+  if (utilisation_.is_hot(call.owner)) {
+    utilisation_.charge_caller(copy.far);
+    if (use.holders == 0) utilisation_.charge_owner(call.owner, copy.far * per_caller_);
+  } else {
+    utilisation_.charge_owner(call.owner, copy.far);
+  }
+  return use.is_copied = true;
 }
 
-// The other callers probably send a node what this one does, which shows a hot spot before any
-// reply can. Calls that run at once leave no queue here, so demand stands in for it.
-double Model::queue_ns(NodeId node) const {
+// From this thread. Among hundreds of nodes a caller names even a hot block seldom, so the owner's
+// other blocks speak for it, as far as its own count allows.
+double Model::calls_to_come(const BlockUse& use, const Call& call) const {
+  const double earlier = use.calls - 1;
+  const double usual = call.blocks == 0 ? 0
+                                        : at_least(peer(call.owner).calls) *
+                                              static_cast<double>(loop_.nodes.size()) /
+                                              static_cast<double>(call.blocks);
+  return reuse_ * std::max({0.0, at_least(earlier), std::min(usual, earlier + 1)});
+}
+
+// One more holder would take its share of all callers' calls to come, at an ordinary node's prices.
+void Model::add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& call,
+                                  double best_ns) {
+  const double worth_ns = best_ns * (1 - kLeastSaving);
+  if (!is_due_for_review(use) || use.holders == Holding::kRanks ||
+      worth_ns <= ship.at(own_prices_, ordinary_prices_))
+    return;
+  const double callers = utilisation_.callers();
+  // Any one of hundreds of callers can cause a copy, so each asks only for those it is sure of.
+  if (use.holders > 0 &&
+      (use.holders - 1) * all_.calls > kHoldersPerShare * at_least(use.calls - 1) * callers)
+    return;
+
+  const NodeId taker = holder(call.block_key, use.holders);
+  const NodeId giver =
+      use.holders == 0 ? call.owner : holder(call.block_key, (use.holders - 1) / Holding::kBranches);
+  const Resources ordinary = utilisation_.ordinary_load();
+  const double saving_ns = worth_ns - price_at(ship, ordinary);
+  const Way copy = copying(call);
+  if (saving_ns * calls_to_come(use, call) * callers * loop_.threads <=
+      (use.holders + 1) *
+          price_of_copy(copy, ordinary, load_of(giver) + utilisation_.as_holder(giver)))
+    return;
+  ++use.holders;
+  if (taker == call.owner) return;
+  utilisation_.charge_holder(taker, copy.near * per_caller_);
+  const Resources given = copy.far * (kCopiesPerKnown * per_caller_);
+  giver == call.owner ? utilisation_.charge_owner(giver, given)
+                      : utilisation_.charge_holder(giver, given);
+}
+
+void Model::charge(const Option& option, const Site& site, const Call& call) {
+  const auto& [near, far] = option.way;
+  utilisation_.charge_caller(near);
+  option.choice.kind == Kind::kShipToCopy ? utilisation_.charge_holder(option.choice.node, far)
+                                          : utilisation_.charge_owner(call.owner, far);
+  // A hot owner makes such calls too, but simply runs them.
+  if (utilisation_.is_hot(call.owner))
+    utilisation_.charge_owner(call.owner,
+                              (Resources{.cpu = site.body_ns.value()} + near * -1) * per_caller_);
+}
+
+void Model::review(const Call& call) {
+  per_caller_ = 1 / utilisation_.callers();
+  longest_backlog_ns_ = kLongQueue * all_.backlog_ns * per_caller_ + kJitterNs;
+  longest_delay_ns_ = kLongQueue * all_.delay_ns * per_caller_ + kJitterNs;
+  // Work that stays is sure to be even, while an owner may yet prove hot.
+  risk_ = kLeastRisk + 1 / (2 + all_.calls * per_caller_);
+  utilisation_.review(call.owner, std::max(kHorizonNs, kCopiesPerHorizon * copying(call).far.out));
+  own_prices_ = utilisation_.prices(load_of(loop_.self));
+  ordinary_prices_ = with_risk(utilisation_.prices(utilisation_.ordinary_load()));
+  const Resources own = load_of(loop_.self);
+  const Resources owner = load_of(call.owner);
+  is_link_bound_ = std::max(own.largest(), owner.largest()) > std::max(own.cpu, owner.cpu);
+}
+
+// The accounts know nothing of a slow node or another program. Those show as unusual queues. With
+// nothing under way no reply will come to say that they have gone, so the node is tried again.
+Resources Model::excess_at(NodeId node) const {
   const Peer& known = peer(node);
-  if (node == loop_.self)
-    return std::max(backlog_ns_, all_.work_ns * loop_.threads * (is_in_demand(node) ? 2 : 1));
-  return std::max(known.work_ns * sharers_ * loop_.threads, known.backlog_ns);
+  if (known.bytes <= 0 && node != loop_.self) return {};
+  const double delay_ns = std::max(0.0, known.delay_ns - longest_delay_ns_);
+  return {std::max(0.0, known.backlog_ns - longest_backlog_ns_), delay_ns, delay_ns};
 }
 
 void Model::note_demand(NodeId owner, double count, double each_ns) {
-  if (peer(owner).calls == 0) sharers_ = std::max(sharers_, ++owners_named_);
+  if (peer(owner).calls == 0) utilisation_.expect_callers(++owners_named_);
   for (Peer* known : {&peer(owner), &all_}) {
     known->calls += count;
     known->demand += count * (each_ns + 1);
   }
-  if (all_.demand < demand_reviewed_at_) return;
-  demand_reviewed_at_ = all_.demand * 1.03;
-  const double mean = all_.demand / sharers_;
-  const double call = all_.demand / all_.calls;
-  most_demand_ = kInDemand * mean + (kDeviations + 1) * std::sqrt((mean + call) * call);
+  if (all_.demand >= demand_reviewed_at_) {
+    demand_reviewed_at_ = all_.demand * 1.03;
+    const double mean = all_.demand / utilisation_.callers();
+    const double call = all_.demand / all_.calls;
+    // The square root of a count has a deviation of a half, even if the count is small.
+    const double root = std::sqrt(kHot * mean) + kDeviations / 2 * std::sqrt(call);
+    most_demand_ = root * root;
+  }
+  utilisation_.set_hot(owner, peer(owner).demand > most_demand_);
 }
-
-bool Model::is_in_demand(NodeId node) const { return peer(node).demand > most_demand_; }
 
 double Model::miss_ns(std::size_t waiting) const {
   return kMissNs + kServeNs + links_.round_trip_ns() / static_cast<double>(waiting + 1);
@@ -202,7 +329,7 @@ double Model::copy_ns(std::size_t block_bytes) const {
 // Holders form a tree by rank. A node asks one of lower rank, or any of the first few if it has
 // none.
 NodeId Model::copy_source(NodeId owner, std::uint64_t block_key) const {
-  if (!is_in_demand(owner)) return owner;
+  if (!utilisation_.is_hot(owner)) return owner;
   const std::uint32_t rank = Holding(loop_.nodes, block_key).rank_of(loop_.self);
   if (rank == 0) return owner;
   return holder(block_key, rank < Holding::kRanks ? (rank - 1) / Holding::kBranches
@@ -212,6 +339,18 @@ NodeId Model::copy_source(NodeId owner, std::uint64_t block_key) const {
 void Model::assign(NodeId node, double work_ns) {
   peer(node).work_ns += work_ns;
   all_.work_ns += work_ns;
+  if (peer(node).work_ns > peer(busiest_).work_ns) busiest_ = node;
+}
+
+// Calls are placed on older facts the longer that queues are, and the loop's end is more ragged.
+// But every node needs a few, however long they take.
+bool Model::has_enough_under_way(const Site& site) const {
+  const double least_ns = kFewestCallsPerNode * site.body_ns.value();
+  const double callers = utilisation_.callers();
+  const auto nodes = static_cast<double>(loop_.nodes.size());
+  return all_.work_ns > std::max(kQueueNs, least_ns * nodes) ||
+         peer(busiest_).work_ns > std::max(kQueueNs / callers, least_ns) * kUnevenQueues ||
+         all_.bytes * ns_per_byte_ > kQueueNs;
 }
 
 double Model::assign_reads(NodeId owner, std::size_t count) {
@@ -232,7 +371,6 @@ Model::Exchange Model::sent(NodeId node, double work_ns, std::size_t bytes) {
   if (node == loop_.self) return {{node}, work_ns};
   peer(node).bytes += static_cast<double>(bytes);
   all_.bytes += static_cast<double>(bytes);
-  price_link(node);
   return {links_.begin(node), work_ns, bytes};
 }
 
@@ -243,22 +381,13 @@ void Model::answered(const Exchange& exchange, const Answer& answer) {
     known->bytes -= static_cast<double>(exchange.bytes);
   }
   if (node == loop_.self) return;
-  // With nothing under way, no reply will come to say that the backlog has gone.
-  peer(node).backlog_ns = peer(node).bytes > 0 ? answer.backlog_ns : 0;
-  sharers_ = std::max<double>(sharers_, answer.callers);
-  links_.end(exchange.mark, answer.bytes, answer.waited_ns);
-  price_link(node);
-}
-
-// A link costs nothing until the bytes under way would take it about as long as the work under way
-// takes the nodes. Then a byte costs its time on the link, and more if this link holds up more than
-// its share. An empty link is therefore always tried again.
-void Model::price_link(NodeId node) {
   Peer& known = peer(node);
-  const double ns_per_byte = links_.ns_per_byte(node, sharers_);
-  const double fullness = std::min(1.0, known.bytes * ns_per_byte / (kFullLinkNs + all_.work_ns));
-  const double share = std::max(1 / sharers_, known.bytes / (all_.bytes + 1));
-  known.ns_per_byte = std::max(kCpuNsPerByte, ns_per_byte * share * fullness * fullness);
+  const double backlog_ns = answer.backlog_ns / loop_.threads;
+  all_.backlog_ns += backlog_ns - std::exchange(known.backlog_ns, backlog_ns);
+  all_.delay_ns += answer.waited_ns - std::exchange(known.delay_ns, answer.waited_ns);
+  utilisation_.expect_callers(answer.callers);
+  links_.end(exchange.mark, {answer.bytes, answer.waited_ns, answer.held_ns, utilisation_.is_hot(node) ? utilisation_.callers() : 1});
+  if (answer.ns_per_byte > 0) links_.hear_of(answer.ns_per_byte);
 }
 
 std::uint64_t Model::draw() { return mix(++random_); }

@@ -15,6 +15,7 @@
 #include "placement/links.hpp"
 #include "placement/policy.hpp"
 #include "placement/reach.hpp"
+#include "placement/utilisation.hpp"
 
 namespace tarn::placement {
 
@@ -36,7 +37,7 @@ struct Site {
   // Of calls that fetch: the box that they read, the bytes fetched for each read, and the reads
   // that took a round trip of their own.
   RecentReach reach;
-  Average bytes_per_read{8};
+  Average bytes_per_read{16};
   Average misses{0};
   std::uint64_t runs = 0;  // On this thread.
 
@@ -46,7 +47,8 @@ struct Site {
 // What one thread's calls in one loop have made of a block. All zeros at first.
 struct BlockUse {
   std::uint32_t calls;
-  std::uint32_t holders;  // How many other nodes they may be sent to, which then take a copy.
+  std::uint16_t holders;  // How many other nodes they may be sent to, which then take a copy.
+  bool is_copied;         // A copy is on its way here.
 };
 
 struct Call {
@@ -69,8 +71,13 @@ struct Choice {
   };
   Kind kind = Kind::kHere;
   NodeId node{};
-  float ship_ns = 0;  // The prices that were compared, if any were.
-  float fetch_ns = 0;
+  // For the report, if shipping and fetching were compared.
+  struct Reasons {
+    float ship_ns = 0;  // Of processors and links together.
+    float fetch_ns = 0;
+    bool is_owner_hot = false;
+    bool is_link_bound = false;
+  } reasons;
 };
 
 class Model {
@@ -102,8 +109,8 @@ class Model {
   // Likewise for reads of a node's elements. Returns the work.
   double assign_reads(NodeId owner, std::size_t count);
   double assign_parts(NodeId owner, std::size_t count, std::size_t bytes);
-  // All that has been assigned, and not yet answered.
-  double work_awaited_ns() const { return all_.work_ns; }
+  // Whether so much is unanswered that no more of a site's calls should start.
+  bool has_enough_under_way(const Site& site) const;
 
   struct Exchange {
     Links::Mark mark;
@@ -115,6 +122,8 @@ class Model {
     double waited_ns = 0;   // Not counting the time that the node held the request.
     double backlog_ns = 0;
     std::uint32_t callers = 0;  // How many nodes have shipped calls to it.
+    double held_ns = 0;
+    double ns_per_byte = 0;  // As the node has measured it, if it has.
   };
   Exchange sent(NodeId node, double work_ns, std::size_t bytes);
   void answered(const Exchange& exchange, const Answer& answer);
@@ -126,30 +135,54 @@ class Model {
     double demand = 0;  // The work that has named its blocks, wherever it ran,
     double calls = 0;   // and in how many calls.
     double work_ns = 0;
-    double bytes = 0;  // Under way.
-    double backlog_ns = 0;
-    double ns_per_byte = kCpuNsPerByte;
+    double bytes = 0;       // Under way.
+    double backlog_ns = 0;  // As of its last reply,
+    double delay_ns = 0;    // which the network held up this long.
   };
-  struct Priced {
-    Choice::Kind kind = Choice::Kind::kShip;
-    NodeId node{};
-    double ns = 0;
+  // What a way to make a call takes here, and at the other node.
+  struct Way {
+    Resources near;
+    Resources far;
+
+    double ns() const { return near.cpu + far.cpu + near.in + near.out; }
+    double at(Resources near_prices, Resources far_prices) const {
+      return near.at(near_prices) + far.at(far_prices);
+    }
+  };
+  struct Option {
+    Choice choice;
+    Way way;
   };
 
   Peer& peer(NodeId node) { return peers_[number(node)]; }
   const Peer& peer(NodeId node) const { return peers_[number(node)]; }
   void note_demand(NodeId owner, double count, double each_ns);
-  bool is_in_demand(NodeId node) const;
-  double queue_ns(NodeId node) const;
-  void review_queues(double body_ns);
-  void price_link(NodeId node);
+  void review(const Call& call);
 
-  Choice choose_adaptively(const Site& site, BlockUse& use, const Call& call);
-  std::pair<NodeId, double> least_busy_server(const BlockUse& use, const Call& call);
-  void add_holder_if_it_pays(BlockUse& use, const Call& call, double saving_ns, double price);
-  Priced best_fetch(const Site& site, const BlockUse& use, const Call& call, double own_price,
-                    double owner_price) const;
-  Choice settled(Priced priced, const Call& call) const;
+  Option by_policy(const Site& site, BlockUse& use, const Call& call);
+  Option cheapest(const Site& site, BlockUse& use, const Call& call);
+  bool is_at_hand(const BlockUse& use, const Call& call) const;
+  Option run_here(const Site& site, const Call& call) const;
+  Option ship_to(NodeId node, const Site& site, BlockUse& use, const Call& call) const;
+  void charge(const Option& option, const Site& site, const Call& call);
+
+  Way exchanging(double cpu_ns, double sent_bytes, double received_bytes) const;
+  Way shipping(const Site& site, const Call& call) const;
+  Way fetching(const Site& site) const;
+  Way copying(const Call& call) const;
+
+  Resources excess_at(NodeId node) const;
+  Resources load_of(NodeId node) const { return utilisation_.load(node) + excess_at(node); }
+  Resources with_risk(Resources prices) const { return {prices.cpu * risk_, prices.in, prices.out}; }
+  double price_at(const Way& way, Resources load) const;
+  double price_at_owner(const Way& way, NodeId owner) const;
+  double price_of_copy(const Way& copy, Resources taker, Resources giver) const;
+  std::pair<NodeId, double> best_server(const Way& ship, const BlockUse& use, const Call& call);
+
+  double calls_to_come(const BlockUse& use, const Call& call) const;
+  // `best_ns` is the call's price without that.
+  bool copy_if_it_pays(const Site& site, BlockUse& use, const Call& call, double best_ns);
+  void add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& call, double best_ns);
   NodeId holder(std::uint64_t block_key, std::uint32_t rank) const {
     return Holding(loop_.nodes, block_key).holder(rank);
   }
@@ -160,16 +193,24 @@ class Model {
   std::uint64_t random_;
   std::vector<Peer> peers_;  // By number.
   Peer all_;                 // Their totals.
+  Utilisation utilisation_;
+  NodeId busiest_;  // By the work assigned to it.
   double owners_named_ = 0;
-  double sharers_ = 1;  // How many nodes probably send a node what this one does.
-  double reuse_ = 1;    // A block's calls to come, for each so far.
-  double backlog_ns_ = 0;
+  double reuse_ = 1;  // A block's calls to come, for each so far.
   double miss_ns_ = 0;
+  double ns_per_byte_ = 0;
   std::uint64_t decisions_ = 0;
-  double per_usual_ns_ = 0;  // One over the longest queue that is not crowded.
-  double own_price_ = 1;
-  double most_demand_ = 0;  // For a node that is not in demand.
+  double most_demand_ = 0;  // For a node that is not hot.
   double demand_reviewed_at_ = 0;
+
+  // As of the last review.
+  double per_caller_ = 1;
+  double risk_ = 1;                // Times the price of another node's processor.
+  double longest_backlog_ns_ = 0;  // That are usual.
+  double longest_delay_ns_ = 0;
+  Resources own_prices_;
+  Resources ordinary_prices_;
+  bool is_link_bound_ = false;
 };
 
 }  // namespace tarn::placement

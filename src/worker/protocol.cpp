@@ -21,6 +21,8 @@ void SiteReport::add(const SiteReport& other) {
   body_ns += other.body_ns;
   reads += other.reads;
   priced += other.priced;
+  owner_hot += other.owner_hot;
+  link_bound += other.link_bound;
   ship_ns += other.ship_ns;
   fetch_ns += other.fetch_ns;
 }

@@ -89,12 +89,14 @@ struct SiteReport {
   // The model's estimates, summed over all calls.
   double body_ns = 0;
   double reads = 0;
-  // Its prices, summed over the calls for which it compared them.
+  // Its reasons, summed over the calls for which it compared shipping and fetching.
   std::uint64_t priced = 0;
+  std::uint64_t owner_hot = 0;
+  std::uint64_t link_bound = 0;
   double ship_ns = 0;
   double fetch_ns = 0;
   TARN_FIELDS(here, fetched, shipped, shipped_to_copy, bytes_shipped, body_ns, reads, priced,
-              ship_ns, fetch_ns)
+              owner_hot, link_bound, ship_ns, fetch_ns)
 
   std::uint64_t calls() const { return here + fetched + shipped + shipped_to_copy; }
   void add(const SiteReport& other);
@@ -227,7 +229,8 @@ struct Load {
   float held_ns = 0;          // From the request's arrival to its reply.
   float backlog_ns = 0;       // The work waiting at the worker.
   std::uint32_t callers = 0;  // How many workers have shipped calls to it in this launch.
-  TARN_FIELDS(held_ns, backlog_ns, callers)
+  float ns_per_byte = 0;      // Of its link, if the thread that answers has timed that.
+  TARN_FIELDS(held_ns, backlog_ns, callers, ns_per_byte)
 };
 
 // An element's block and offset in one word.

@@ -21,13 +21,21 @@ std::vector<NodeId> all_nodes(std::uint32_t count = kNodes) {
   return nodes;
 }
 
-Site site_with(double body_ns, double reads) { return {Average(body_ns), Average(reads)}; }
+Site site_with(double body_ns, double reads) {
+  return {.body_ns = Average(body_ns), .reads = Average(reads), .bytes_per_read = Average(8)};
+}
+
+Links links_at(double ns_per_byte) {
+  Links links;
+  links.hear_of(ns_per_byte);
+  return links;
+}
 
 // One thread of one node. Nothing that it ships is answered unless the test says so.
 class Caller {
  public:
-  explicit Caller(std::uint32_t self = 0, Policy policy = {})
-      : model({policy, NodeId{self}, nodes_}, links_, self) {}
+  explicit Caller(std::uint32_t self = 0, Policy policy = {}, double ns_per_byte = 0.4)
+      : links_(links_at(ns_per_byte)), model({policy, NodeId{self}, nodes_}, links_, self) {}
 
   Choice call(Site& site, std::uint64_t block, std::size_t bytes = 100) {
     const auto owner = static_cast<NodeId>(block / kBlocksPerNode);
@@ -72,7 +80,7 @@ TEST(Model, ShipsSmallArgumentsToMuchData) {
   const Choice choice = Caller().call(site, kFarBlock);
   EXPECT_EQ(choice.kind, Kind::kShip);
   EXPECT_EQ(choice.node, NodeId{3});
-  EXPECT_LT(choice.ship_ns, choice.fetch_ns);
+  EXPECT_LT(choice.reasons.ship_ns, choice.reasons.fetch_ns);
 }
 
 TEST(Model, FetchesLittleDataForLargeArguments) {
@@ -141,7 +149,8 @@ TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
   std::set<std::pair<std::uint64_t, NodeId>> copies;
   for (const NodeId self : nodes) {
     Links links;
-    for (int k = 0; k < 400; ++k) links.end(links.begin(NodeId{1}), 100, k == 0 ? 3e5 : 3e7);
+    for (int k = 0; k < 400; ++k) links.end(links.begin(NodeId{1}), {100, k == 0 ? 3e5 : 3e7});
+    links.hear_of(1.2);
     Model model({{}, self, nodes}, links, random());
     Site site = site_with(3000, 8192);
     std::vector<BlockUse> uses(kBlocks);
@@ -161,37 +170,59 @@ TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
   EXPECT_LT(copies.size(), 5 * kMany);
 }
 
+TEST(Model, KeepsALongCallThatReadsLittle) {
+  Site site = site_with(50'000, 1);
+  EXPECT_EQ(Caller().call(site, kFarBlock).kind, Kind::kFetch);
+}
+
 TEST(Model, DoesNotTakeItsOnlyNeighbourForAHotSpot) {
   Caller caller;
-  Site site = site_with(50'000, 32);
-  for (int k = 0; k < 5000; ++k)
+  Site site = site_with(50'000, 8192);
+  for (int k = 0; k < 500; ++k)
     ASSERT_EQ(caller.call(site, kFarBlock + k % kBlocksPerNode).kind, Kind::kShip);
 }
 
-TEST(Model, AvoidsANodeThatReportsABacklogUntilItHasAnswered) {
-  Caller caller;
-  Site site = site_with(50'000, 32);
-  const Model::Exchange first = caller.model.sent(NodeId{3}, 0, 100);
-  const Model::Exchange second = caller.model.sent(NodeId{3}, 0, 100);
-  caller.model.answered(first, {.bytes = 100, .waited_ns = 2e5, .backlog_ns = 1e8});
-  EXPECT_EQ(caller.call(site, kFarBlock).kind, Kind::kFetch);
-  caller.model.answered(second, {.bytes = 100, .waited_ns = 2e5, .backlog_ns = 1e8});
-  EXPECT_EQ(caller.call(site, kFarBlock + 1).kind, Kind::kShip);
+// Shipping these calls takes less of the processors, and fetching less of the links.
+Site site_of_equal_ways() { return site_with(1000, 400); }
+constexpr std::size_t kEqualArguments = 4096;
+
+TEST(Model, SavesBytesOnlyWhereTheLinksAreTheBottleneck) {
+  for (const double ns_per_byte : {0.4, 30.0}) {
+    Caller caller(0, {}, ns_per_byte);
+    Site site = site_of_equal_ways();
+    int fetched = 0;
+    for (std::uint64_t block = 0; block < 750; ++block)
+      fetched += caller.call(site, (1 + block % 15) * kBlocksPerNode + block / 15, kEqualArguments)
+                     .kind == Kind::kFetch;
+    EXPECT_NEAR(fetched, ns_per_byte > 1 ? 750 : 0, 100);
+  }
 }
 
-TEST(Model, SparesASlowLinkOnlyWhileBytesQueueForIt) {
-  constexpr std::size_t kBatchBytes = 256 << 10;
-  for (const double ns_per_byte : {1.0, 30.0}) {
+TEST(Model, SparesANodeWithAnUnusualQueueUntilItHasAnswered) {
+  for (const Model::Answer& late : {Model::Answer{.bytes = 100, .backlog_ns = 1e8, .callers = 15},
+                                    Model::Answer{.bytes = 100, .waited_ns = 1e8, .callers = 15}}) {
     Caller caller;
-    Site site = site_with(1000, 400);
-    const Model::Answer answer{kBatchBytes, kBatchBytes * ns_per_byte};
-    caller.model.answered(caller.model.sent(NodeId{3}, 0, kBatchBytes), answer);
-    const Model::Exchange queued = caller.model.sent(NodeId{3}, 0, kBatchBytes);
-    EXPECT_EQ(caller.call(site, kFarBlock, 4096).kind,
-              ns_per_byte > 1 ? Kind::kFetch : Kind::kShip);
-    caller.model.answered(queued, answer);
-    EXPECT_EQ(caller.call(site, kFarBlock + 1, 4096).kind, Kind::kShip);
+    Site site = site_of_equal_ways();
+    const Model::Exchange first = caller.model.sent(NodeId{3}, 0, 100);
+    const Model::Exchange second = caller.model.sent(NodeId{3}, 0, 100);
+    caller.model.answered(first, late);
+    EXPECT_EQ(caller.call(site, kFarBlock, kEqualArguments).kind, Kind::kFetch);
+    caller.model.answered(second, late);
+    EXPECT_EQ(caller.call(site, kFarBlock + 1, kEqualArguments).kind, Kind::kShip);
   }
+}
+
+TEST(Model, KeepsAHotNodesQueueAsShortAsAnyOther) {
+  const auto calls_started = [](std::uint32_t owners) {
+    Caller caller;
+    const Site site = site_with(50'000, 8192);
+    caller.model.answered(caller.model.sent(NodeId{1}, 0, 100), {.bytes = 100, .callers = 15});
+    std::uint32_t calls = 0;
+    for (; !caller.model.has_enough_under_way(site); ++calls)
+      caller.model.assign(NodeId{1 + calls % owners}, site.body_ns.value());
+    return calls;
+  };
+  EXPECT_GT(calls_started(15), 7 * calls_started(1));
 }
 
 TEST(Model, RequestsForCopiesLeadToTheOwner) {

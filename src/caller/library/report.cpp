@@ -43,6 +43,11 @@ void print_site(const std::string& source, const worker::SiteReport& site) {
     fmt::print(stderr, "; {:.0f} ns to ship, {:.0f} ns to fetch", mean(site.ship_ns, site.priced),
                mean(site.fetch_ns, site.priced));
   fmt::print(stderr, "\n");
+  if (site.priced > 0)
+    fmt::print(stderr,
+               "tarn:     of {} calls priced one by one, {} had a hot owner, and for {} a link was "
+               "the bottleneck\n",
+               site.priced, site.owner_hot, site.link_bound);
 }
 
 void print_traffic(const worker::Traffic& traffic) {
@@ -72,13 +77,15 @@ void print_traffic(const worker::Traffic& traffic) {
 void print_trace(const std::string& loop, Duration taken, const worker::Outcome& outcome) {
   worker::SiteReport calls;
   for (const auto& [source, site] : outcome.sites) calls.add(site);
+  std::uint64_t copied = 0;
+  for (const auto& [name, moved] : outcome.traffic.arrays) copied += moved.bytes_copied;
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} {}\n",
+             "to_copy={} copied={} {}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
-             calls.shipped_to_copy, loop);
+             calls.shipped_to_copy, copied, loop);
 }
 
 }  // namespace

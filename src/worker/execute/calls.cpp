@@ -13,8 +13,7 @@ constexpr double kBatchWorkNs = 4e6;
 constexpr double kManyReads = 256;
 constexpr std::size_t kLargestCallInWindow = 1024;
 constexpr double kLongCallNs = 2000;
-constexpr double kMostWorkAwaitedNs = 250e6;
-constexpr double kFewestCallsPerNode = 4;  // Under way, however long they are.
+constexpr std::size_t kCallsPerFirstAnswer = 32;
 
 }  // namespace
 
@@ -35,21 +34,22 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
   const InRuntime in_runtime;
   Site& site = site_of(kernel, anchor.source, size);
   if (!thread_.ambient().may_move()) {
-    count(site, {Kind::kHere}, size);
+    count(site, {Kind::kHere});
     thread_.meter().begin_call(*site.estimates);
     return nullptr;
   }
   if (place == CallPlace::kAsUsual) return choose(site, view, anchor, block, size);
   if (place == CallPlace::kFetching) {
-    count(site, {Kind::kFetch}, size);
+    count(site, {Kind::kFetch});
     thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
     return nullptr;
   }
   const bool is_home = thread_.reads().route(view, block).home == thread_.launch().host().self.node;
   const Kind at_origin = is_home ? Kind::kHere : Kind::kCopy;
   const Kind elsewhere = is_home ? Kind::kShip : Kind::kShipToCopy;
-  count(site, {thread_.records().counts_as_own() ? at_origin : elsewhere},
-        exchange::RecordType{}.bytes());
+  const bool is_own = thread_.records().counts_as_own();
+  count(site, {is_own ? at_origin : elsewhere});
+  if (!is_own) site.report.bytes_shipped += exchange::RecordType{}.bytes();
   if (std::exchange(block_, {anchor.slot, block}) != block_ && site.estimates->reads.measured())
     thread_.launch().exchange().part_bytes =
         static_cast<float>(site.estimates->reads.value() * site.estimates->bytes_per_read.value());
@@ -73,7 +73,7 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
                               .block_is_here = route.kept || view.find(block) != nullptr,
                               .blocks = view.array->layout.block_count(),
                               .is_left_over = thread_.scout().leaves_calls()});
-  count(site, choice, size);
+  count(site, choice);
   const bool stays = choice.node == thread_.launch().host().self.node;
   const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;
   // A long call is queued even here, so that it runs with the others that name its block.
@@ -165,17 +165,17 @@ Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLi
   return site;
 }
 
-void Calls::count(Site& site, const placement::Choice& choice, std::size_t size) {
+void Calls::count(Site& site, const placement::Choice& choice) {
   SiteReport& report = site.report;
-  if (choice.kind == Kind::kShip || choice.kind == Kind::kShipToCopy) {
-    ++(choice.kind == Kind::kShip ? report.shipped : report.shipped_to_copy);
-    report.bytes_shipped += size;
-  } else {
-    ++(choice.kind == Kind::kHere ? report.here : report.fetched);
-  }
-  report.priced += choice.ship_ns > 0 ? 1 : 0;
-  report.ship_ns += choice.ship_ns;
-  report.fetch_ns += choice.fetch_ns;
+  ++(choice.kind == Kind::kHere         ? report.here
+     : choice.kind == Kind::kShip       ? report.shipped
+     : choice.kind == Kind::kShipToCopy ? report.shipped_to_copy
+                                        : report.fetched);
+  report.priced += choice.reasons.ship_ns > 0 ? 1 : 0;
+  report.owner_hot += choice.reasons.is_owner_hot ? 1 : 0;
+  report.link_bound += choice.reasons.is_link_bound ? 1 : 0;
+  report.ship_ns += choice.reasons.ship_ns;
+  report.fetch_ns += choice.reasons.fetch_ns;
 }
 
 void Calls::begin_slice() {
@@ -186,10 +186,13 @@ void Calls::begin_slice() {
 
 bool Calls::has_enough_under_way() const {
   if (last_site_ == nullptr) return false;
-  const auto nodes = static_cast<double>(thread_.launch().message().nodes.size());
-  return thread_.model().work_awaited_ns() >
-         std::max(kMostWorkAwaitedNs,
-                  kFewestCallsPerNode * nodes * last_site_->estimates->body_ns.value());
+  // Until a site has shown what it reads, its calls start slowly.
+  if (!last_site_->estimates->reads.measured() &&
+      thread_.fibers().suspended() >= kCallsPerFirstAnswer * (thread_.replies().answers() + 1))
+    return true;
+  if (!thread_.model().has_enough_under_way(*last_site_->estimates)) return false;
+  thread_.launch().exchange().awaits_calls = true;
+  return true;
 }
 
 std::size_t Calls::result_bytes(const Batch& batch) {
@@ -223,8 +226,11 @@ void Calls::send(Batch& batch) {
   thread_.replies().request<RunCalls>(
       batch.node, calls,
       {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
-      [this, &batch, is_nested, estimates = batch.site->estimates](RunCalls::Reply& reply) {
+      [this, &batch, is_nested, estimates = batch.site->estimates,
+       sent = calls.records.size()](RunCalls::Reply& reply) {
         --batch.requests;
+        if (batch.node != thread_.launch().host().self.node)
+          batch.site->report.bytes_shipped += sent + reply.records.size();
         if (reply.given_up) {
           thread_.launch().report(std::move(*reply.given_up));
           return Answers{};

@@ -62,7 +62,7 @@ class Calls {
                     std::size_t size);
   const std::byte* call_at_block();
   Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
-  static void count(Site& site, const placement::Choice& choice, std::size_t size);
+  static void count(Site& site, const placement::Choice& choice);
   static std::size_t result_bytes(const Batch& batch);
   void send(Batch& batch);
 

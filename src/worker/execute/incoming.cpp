@@ -43,12 +43,14 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const placement::Site& site) {
+void Incoming::reply(const placement::Site& site, const placement::Links& links) {
   const auto known = [](const placement::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
-  std::exchange(reply_, nullptr)({launch_->load_since(arrived_), known(site.body_ns),
+  Load load = launch_->load_since(arrived_);
+  if (links.is_timed()) load.ns_per_byte = static_cast<float>(links.ns_per_byte());
+  std::exchange(reply_, nullptr)({load, known(site.body_ns),
                                   known(site.reads), offsets_, results_.take()});
 }
 

@@ -36,7 +36,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(const placement::Site& site);
+  void reply(const placement::Site& site, const placement::Links& links);
 
  private:
   const std::shared_ptr<Launch> launch_;

@@ -48,7 +48,7 @@ const std::byte* Parts::fetch(Part& part, const placement::Site& site, const Vie
     return nullptr;
 
   const std::size_t bytes = elements * array.element_size;
-  const std::optional<NodeId> home = thread_.reads().source_of_part(view, block, bytes);
+  const std::optional<NodeId> home = thread_.reads().source_of_part(view, block);
   if (!home) {
     part.fetches = kMostFetches;
     part.bytes_fetched += bytes;

@@ -227,14 +227,11 @@ void Reads::copy(const View& view, BlockNumber block) {
   known.spent_ns = 0;  // If it leaves memory, another must be earned.
 }
 
-std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block,
-                                            std::size_t bytes) {
+std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block) {
   const Slot slot = view.array->spec.slot;
   Route& known = route(view, block);
   note(known, {slot, block}, false);
-  known.spent_ns +=
-      static_cast<float>(static_cast<double>(bytes) * thread_.model().links().ns_per_byte());
-  if (known.spent_ns > arrays_[slot].copy_after_ns) copy(view, block);
+  if (known.use.is_copied || known.kept) copy(view, block);
   return view.find(block) == nullptr ? std::optional(known.home) : std::nullopt;
 }
 

@@ -58,9 +58,9 @@ class Reads {
     return batch_for(view, block, route(view, block)) == nullptr;
   }
   void copy(const View& view, BlockNumber block);
-  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is once its parts
-  // have cost enough.
-  std::optional<NodeId> source_of_part(const View& view, BlockNumber block, std::size_t bytes);
+  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is if the model has
+  // chosen a copy.
+  std::optional<NodeId> source_of_part(const View& view, BlockNumber block);
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = arrays_[view.array->spec.slot].routes;
     return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);

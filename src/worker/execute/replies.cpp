@@ -30,7 +30,8 @@ void Replies::answered(std::uint64_t ticket, Load load, Duration taken, Answers 
   bytes_awaited_ -= awaiting.bytes + awaiting.reply_bytes;
   thread_.model().answered(awaiting.exchange, {awaiting.bytes + answers.values.size(),
                                                static_cast<double>(taken.count()) - load.held_ns,
-                                               load.backlog_ns, load.callers});
+                                               load.backlog_ns, load.callers, load.held_ns, load.ns_per_byte});
+  ++answers_;
   wake(std::move(awaiting.fibers), std::move(answers));
 }
 

@@ -52,6 +52,7 @@ class Replies {
   // Resumes some that have been woken, and returns whether there were any.
   bool resume_ready();
 
+  std::uint64_t answers() const { return answers_; }
   std::size_t bytes_awaited() const { return bytes_awaited_; }
   void expect_bytes(std::ptrdiff_t more) { bytes_awaited_ += more; }
 
@@ -71,6 +72,7 @@ class Replies {
   std::deque<Ready> ready_;
   absl::flat_hash_map<std::uint64_t, Awaiting> awaiting_;
   std::uint64_t tickets_ = 0;
+  std::uint64_t answers_ = 0;
   std::size_t bytes_awaited_ = 0;
 };
 

@@ -77,7 +77,7 @@ void ServedCalls::run(Incoming& batch, std::uint32_t position) {
 void ServedCalls::end(Incoming& batch, std::uint32_t position) {
   if (!batch.end(position)) return;
   const std::shared_ptr<Incoming> ended = std::move(batches_.extract(&batch).mapped());
-  ended->reply(site_of(*ended));
+  ended->reply(site_of(*ended), thread_.model().links());
 }
 
 }  // namespace tarn::worker

@@ -83,7 +83,7 @@ bool ThreadScheduler::start_rows() {
   if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
   for (int turn = 0; turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
                      !waits_for_row() && replies_.bytes_awaited() < kMostBytesAwaited &&
-                     !reads_.is_crowded() && !launch_->is_over();
+                     !reads_.is_crowded() && !calls_.has_enough_under_way() && !launch_->is_over();
        ++turn)
     fibers_.start({.kind = FiberState::Kind::kRows,
                    .targets = cursor_.piece()->targets->inlined.data(),

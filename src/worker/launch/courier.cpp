@@ -49,7 +49,7 @@ void Courier::transmit(NodeId node, exchange::Bundle bundle, Task arrived) {
   launch_.call<SendBundle>(node, {launch_.ref(), host.loop.random(), std::move(bundle)},
                            [this, &host, bytes, mark = host.links.begin(node),
                             arrived = std::move(arrived)](Nothing, Duration taken) {
-                             host.links.end(mark, bytes, static_cast<double>(taken.count()));
+                             host.links.end(mark, {bytes, static_cast<double>(taken.count())});
                              if (!is_closed_) arrived();
                            });
 }

@@ -60,6 +60,7 @@ class Exchange {
   std::atomic<std::int64_t> records_run = 0;
   std::atomic<std::int64_t> records_ns = 0;  // By the clock.
   std::atomic<float> part_bytes = 0;
+  std::atomic<bool> awaits_calls = false;  // Some have had to wait for calls under way.
 
  private:
   enum class Forecast : std::uint8_t { kNone, kMade, kTaken, kAnswered };

@@ -80,12 +80,14 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
   return load;
 }
 
-// Iterations may differ widely, so only the latest count.
+// Iterations may differ widely, so only the latest count. But those that wait for calls start in
+// bursts, as replies come, and are timed over the whole loop.
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
   const Mark now{launch_.pieces()->started(), launch_.age_ns(),
                  launch_.host().idle_poll.working_cpu_ns(),
                  static_cast<double>(launch_.bytes_scanned())};
+  if (launch_.exchange().awaits_calls) iterations_ = {};
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
