@@ -90,6 +90,10 @@ class Bed:
     def set_rate(self, node: int, mbit: float) -> None:
         print(node, mbit, file=self.switch.stdin, flush=True)
 
+    def set_rates(self, mbit: float) -> None:
+        for node in range(self.nodes):
+            self.set_rate(node, mbit)
+
     def pause(self, node: int, seconds: float) -> None:
         with self.paused(node):
             time.sleep(seconds)

@@ -104,11 +104,11 @@ class Cases:
         rules = [policy for policy in self.policies if policy not in grid.FRACTIONS]
         if not self.bed:
             return grid.compare(self.start, rules[0], self.points)
-        for mbit in (MBIT / 10, MBIT):
+        for mbit in (MBIT, MBIT / 10):
             print(f"With every link at {mbit:.0f} Mbit/s:")
-            for node in range(self.bed.nodes):
-                self.bed.set_rate(node, mbit)
+            self.bed.set_rates(mbit)
             grid.compare(self.start, rules[0], self.points)
+        self.bed.set_rates(MBIT)
 
     def stalls(self) -> None:
         """A program for each kind of work runs through one pause of 2 s."""
@@ -153,6 +153,7 @@ class Cases:
             "mix": lambda: self.compare("mix", 3),
             "nightly": self.nightly,
             "chatty": lambda: self.compare("chatty", 9),
+            "lookups": lambda: self.compare("lookups", 5),
             "single": lambda: self.compare("single", 16),
             "busy": self.busy,
             "stalls": self.stalls,

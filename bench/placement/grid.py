@@ -72,7 +72,7 @@ def calls_for(start: Start, rule: str, point: Point) -> int:
         calls = 2000
         while (seconds := program.loop(calls)) < SECONDS * 0.85:
             calls = round(calls * min(10, SECONDS / seconds))
-        return calls
+    return calls
 
 
 def measure(start: Start, rule: str, point: Point, calls: int) -> dict[str, list[float]]:

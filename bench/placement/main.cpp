@@ -43,7 +43,20 @@ void mix(Workload& workload, Index rounds) {
 
 void chatty(Workload& workload, Index rounds) {
   for (Index round = 0; round < rounds; ++round)
-    print("reads", workload.scattered_reads(1'000'000));
+    print(round == 0 ? "first" : "later", workload.scattered_reads(1'000'000));
+}
+
+void lookups(Workload& workload, Index seeds) {
+  const Index count = 32 * workload.nightly_calls();
+  for (Index seed = 1; seed <= seeds; ++seed) {
+    workload.set_seed(seed);
+    for (const bool skewed : {true, false}) {
+      const std::string spread = skewed ? "skewed" : "even";
+      print(spread + " shipped", workload.lookups(count, skewed, Lookups::kShipped));
+      print(spread + " suspended", workload.lookups(count, skewed, Lookups::kSuspended));
+      print(spread + " in order", workload.lookups(count, skewed, Lookups::kInOrder));
+    }
+  }
 }
 
 void plain(Workload& workload, Index rounds) {
@@ -95,8 +108,9 @@ void steady(Workload& workload, Index seconds) {
 int main(int count, char** arguments) {
   using namespace placement;  // NOLINT(google-build-using-namespace)
   const std::map<std::string, void (*)(Workload&, Index)> cases{
-      {"skew", skew},   {"writes", writes}, {"mix", mix},   {"chatty", chatty},
-      {"plain", plain}, {"single", single}, {"points", points}, {"steady", steady}};
+      {"skew", skew},     {"writes", writes},   {"mix", mix},
+      {"chatty", chatty}, {"plain", plain},     {"single", single},
+      {"points", points}, {"lookups", lookups}, {"steady", steady}};
   const std::map<std::string, Stall> stalls{{"running-loops", Stall::kRunningLoops},
                                             {"elements", Stall::kElements},
                                             {"snapshots", Stall::kSnapshots},

@@ -94,6 +94,20 @@ Shape shape_in_mix(Index k) {
   }
 }
 
+// Two reads, of which the second lies near the first and depends on it, as in the nightly run.
+template <class Read>
+[[gnu::always_inline]] inline Word look_up(const Size& size, Index k, bool skewed, const Read& at) {
+  const Point p = point_of(size, k, skewed);
+  const Word first = at(p.level, p.y, p.x);
+  const Point q = nightly::upstream(size, p, std::bit_cast<double>(first));
+  return first + at(q.level, q.y, q.x);
+}
+
+// An iteration that holds one can't be abandoned, so it is suspended and fetches its values.
+struct Guard {
+  ~Guard() { asm volatile("" ::: "memory"); }
+};
+
 void require(bool right) {
   if (!right) throw std::runtime_error("an answer was wrong");
 }
@@ -190,6 +204,32 @@ double Workload::scattered_reads(Index count) const {
         return Word{field(p.level, p.y, p.x)};
       },
       [size = size_](Index k) { return expected(size, k, {}); });
+}
+
+double Workload::lookups(Index count, bool skewed, Lookups form) const {
+  const auto value = [field = field_, size = size_, skewed](Index k) {
+    return look_up(size, k, skewed, field);
+  };
+  const tarn::Domain domain{count};
+  Word sum = 0;
+  const double seconds = seconds_of([&] {
+    if (form == Lookups::kShipped) sum = tarn::reduce(domain, tarn::sum, value);
+    if (form == Lookups::kInOrder)
+      sum = tarn::reduce(
+          domain, [](Word a, Word b) { return a + b; }, value);
+    if (form == Lookups::kSuspended) {
+      sum = tarn::reduce(domain, tarn::sum, [value](Index k) {
+        const Guard guard;
+        return value(k);
+      });
+    }
+  });
+  require(sum == tarn::reduce(domain, tarn::sum, [size = size_, skewed](Index k) {
+            return look_up(size, k, skewed, [&](Index level, Index y, Index x) {
+              return Word(nightly::flat(size, {level, y, x}));
+            });
+          }));
+  return seconds;
 }
 
 double Workload::plain_loop(Index count, Index body_ns) const {

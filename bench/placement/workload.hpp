@@ -22,6 +22,9 @@ struct Shape {
   Index passes = 1;     // How often it reads each element.
 };
 
+// Three ways to write one reduction of scattered reads.
+enum class Lookups : std::uint8_t { kShipped, kSuspended, kInOrder };
+
 class Workload {
  public:
   // Opens a field of the nightly run's medium size, or makes it, and has its owners load it.
@@ -36,6 +39,7 @@ class Workload {
   double mix(Index count) const;
   double writes(Index count, bool skewed) const;
   double scattered_reads(Index count) const;
+  double lookups(Index count, bool skewed, Lookups form) const;
   double plain_loop(Index count, Index body_ns) const;
   // One `on` outside any loop.
   double single_call(Index k, const Shape& shape) const;

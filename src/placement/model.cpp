@@ -86,9 +86,8 @@ void Model::observe(double progress, double backlog_ns) {
   if (call.block_is_here) use.is_copied = false;  // If it leaves memory, it is priced afresh.
   if (call.owner != loop_.self) note_demand(call.owner, 1, site.body_ns.value());
   if (decisions_++ % kDecisionsPerReview == 0 || utilisation_.has_changed()) review(call);
-  const Option option = loop_.policy.kind == Policy::Kind::kAdaptive
-                            ? cheapest(site, use, call)
-                            : by_policy(site, use, call);
+  const Option option = loop_.policy.kind == Policy::Kind::kAdaptive ? cheapest(site, use, call)
+                                                                     : by_policy(site, use, call);
   charge(option, site, call);
   return option.choice;
 }
@@ -172,8 +171,8 @@ Model::Way Model::copying(const Call& call) const {
 
 // Where all callers converge on a node, even one call from each may be enough to change its prices.
 double Model::price_at(const Way& way, Resources load) const {
-  return way.at(own_prices_, with_risk(utilisation_.prices(
-                                 load + way.far * (utilisation_.callers() / 2))));
+  return way.at(own_prices_,
+                with_risk(utilisation_.prices(load + way.far * (utilisation_.callers() / 2))));
 }
 
 double Model::price_at_owner(const Way& way, NodeId owner) const {
@@ -250,8 +249,9 @@ void Model::add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& ca
     return;
 
   const NodeId taker = holder(call.block_key, use.holders);
-  const NodeId giver =
-      use.holders == 0 ? call.owner : holder(call.block_key, (use.holders - 1) / Holding::kBranches);
+  const NodeId giver = use.holders == 0
+                           ? call.owner
+                           : holder(call.block_key, (use.holders - 1) / Holding::kBranches);
   const Resources ordinary = utilisation_.ordinary_load();
   const double saving_ns = worth_ns - price_at(ship, ordinary);
   const Way copy = copying(call);
@@ -386,7 +386,8 @@ void Model::answered(const Exchange& exchange, const Answer& answer) {
   all_.backlog_ns += backlog_ns - std::exchange(known.backlog_ns, backlog_ns);
   all_.delay_ns += answer.waited_ns - std::exchange(known.delay_ns, answer.waited_ns);
   utilisation_.expect_callers(answer.callers);
-  links_.end(exchange.mark, {answer.bytes, answer.waited_ns, answer.held_ns, utilisation_.is_hot(node) ? utilisation_.callers() : 1});
+  links_.end(exchange.mark, {answer.bytes, answer.waited_ns, answer.held_ns,
+                             utilisation_.is_hot(node) ? utilisation_.callers() : 1});
   if (answer.ns_per_byte > 0) links_.hear_of(answer.ns_per_byte);
 }
 

@@ -173,7 +173,9 @@ class Model {
 
   Resources excess_at(NodeId node) const;
   Resources load_of(NodeId node) const { return utilisation_.load(node) + excess_at(node); }
-  Resources with_risk(Resources prices) const { return {prices.cpu * risk_, prices.in, prices.out}; }
+  Resources with_risk(Resources prices) const {
+    return {prices.cpu * risk_, prices.in, prices.out};
+  }
   double price_at(const Way& way, Resources load) const;
   double price_at_owner(const Way& way, NodeId owner) const;
   double price_of_copy(const Way& copy, Resources taker, Resources giver) const;

@@ -192,8 +192,9 @@ TEST(Model, SavesBytesOnlyWhereTheLinksAreTheBottleneck) {
     Site site = site_of_equal_ways();
     int fetched = 0;
     for (std::uint64_t block = 0; block < 750; ++block)
-      fetched += caller.call(site, (1 + block % 15) * kBlocksPerNode + block / 15, kEqualArguments)
-                     .kind == Kind::kFetch;
+      fetched +=
+          caller.call(site, (1 + block % 15) * kBlocksPerNode + block / 15, kEqualArguments).kind ==
+          Kind::kFetch;
     EXPECT_NEAR(fetched, ns_per_byte > 1 ? 750 : 0, 100);
   }
 }

@@ -59,12 +59,13 @@ class SimulatedLoop {
       if (k % 16 == 0) model.observe((k + 16.0) / (scenario_.calls_per_node + 16), 0);
       const std::uint64_t block = draw_block();
       const NodeId owner = owner_of(block);
-      const Choice choice = model.choose(site, uses[block],
-                                         {.owner = owner,
-                                          .block_key = block,
-                                          .block_bytes = std::size_t{1} << 20,
-                                          .bytes = static_cast<std::size_t>(scenario_.argument_bytes),
-                                          .blocks = blocks()});
+      const Choice choice =
+          model.choose(site, uses[block],
+                       {.owner = owner,
+                        .block_key = block,
+                        .block_bytes = std::size_t{1} << 20,
+                        .bytes = static_cast<std::size_t>(scenario_.argument_bytes),
+                        .blocks = blocks()});
       loads_[number(choice.node)].cpu += scenario_.body_ns;
       if (choice.node != self) {
         send(self, choice.node, scenario_.argument_bytes + 60);

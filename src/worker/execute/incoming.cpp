@@ -50,8 +50,8 @@ void Incoming::reply(const placement::Site& site, const placement::Links& links)
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
   Load load = launch_->load_since(arrived_);
   if (links.is_timed()) load.ns_per_byte = static_cast<float>(links.ns_per_byte());
-  std::exchange(reply_, nullptr)({load, known(site.body_ns),
-                                  known(site.reads), offsets_, results_.take()});
+  std::exchange(reply_,
+                nullptr)({load, known(site.body_ns), known(site.reads), offsets_, results_.take()});
 }
 
 void CallQueue::add(Incoming& batch) {

@@ -58,8 +58,8 @@ class Reads {
     return batch_for(view, block, route(view, block)) == nullptr;
   }
   void copy(const View& view, BlockNumber block);
-  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is if the model has
-  // chosen a copy.
+  // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is if the model
+  // has chosen a copy.
   std::optional<NodeId> source_of_part(const View& view, BlockNumber block);
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = arrays_[view.array->spec.slot].routes;
