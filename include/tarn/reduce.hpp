@@ -52,18 +52,10 @@ struct Reduction {
     std::memcpy(into.data(), &partial, sizeof partial);
   }
 
-  // Shipped iterations are folded where they end, which is in no order.
-  static constexpr decltype(Kernel::run_records) records_kernel() {
-    if constexpr (AnyReducer::kOrdered)
-      return nullptr;
-    else
-      return run_records<Rank, Reduction, Value>;
-  }
-
   static constexpr Kernel kKernel{.load = load<Reduction>,
                                   .unload = unload<Reduction>,
                                   .run_row = run_row<Rank, Reduction, Value>,
-                                  .run_records = records_kernel(),
+                                  .run_records = run_records<Rank, Reduction, Value>,
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,

@@ -39,7 +39,7 @@ void BlockQueues::add(Batch batch, bool is_own) {
     ++queue;
   }
   count_ += added;
-  if (batch.type.kind != RecordType::Kind::kWrite) iterations_ += added;
+  if (batch.type.is_iteration()) iterations_ += added;
   loose_runs_ += batch.runs.size();
   loose_bytes_ += added * batch.type.bytes() + batch.runs.size() * 2 * sizeof(Buffer);
 }

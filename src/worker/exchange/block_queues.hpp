@@ -22,7 +22,7 @@ struct QueueKey {
   RecordType type;
 
   static QueueKey of(RecordType type, std::uint32_t block, Access access) {
-    return {type.kind == RecordType::Kind::kWrite, access, type.slot, block, type};
+    return {!type.is_iteration(), access, type.slot, block, type};
   }
   auto operator<=>(const QueueKey&) const = default;
 };

@@ -64,7 +64,7 @@ std::optional<Batch> Batch::parse(const Buffer& bytes) {
   const auto left = [&] { return static_cast<std::size_t>(bytes.data() + bytes.size() - in); };
   if (left() < sizeof(RecordType)) return std::nullopt;
   Batch batch{detail::unpack<RecordType>(in)};
-  if (batch.type.kind > RecordType::Kind::kWrite || batch.type.carried > kMostCarried)
+  if (batch.type.kind > RecordType::Kind::kValue || batch.type.carried > kMostCarried)
     return std::nullopt;
   while (left() >= sizeof(RunHeader)) {
     const auto [block, count_and_access] = detail::unpack<RunHeader>(in);

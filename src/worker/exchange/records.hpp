@@ -1,7 +1,8 @@
 // Records: iterations that wait for a block, and elements on their way to one.
 //
 // An iteration's record is in the form that detail::RecordList gives. A write's is the low bits of
-// its shifted place, and then its value.
+// its shifted place, and then its value. An ordered reduction's value follows its place in its
+// group.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -21,13 +22,16 @@ using placement::Access;
 inline constexpr std::uint32_t kMostCarried = 40;
 
 struct RecordType {
-  enum class Kind : std::uint16_t { kRead, kCall, kWrite };
+  enum class Kind : std::uint16_t { kRead, kCall, kWrite, kValue };
   detail::Slot slot = detail::kNoSlot;
   Kind kind = Kind::kRead;
-  std::uint16_t carried = 0;  // The values that the iteration has read so far.
+  std::uint16_t carried = 0;  // The values that the iteration has read so far, or a value's words.
 
   auto operator<=>(const RecordType&) const = default;
-  constexpr std::size_t words() const { return kind == Kind::kWrite ? 3 : 2 + 3 * carried; }
+  constexpr bool is_iteration() const { return kind < Kind::kWrite; }
+  constexpr std::size_t words() const {
+    return is_iteration() ? 2 + 3 * carried : kind == Kind::kWrite ? 3 : 1 + carried;
+  }
   constexpr std::size_t bytes() const { return words() * sizeof(Word); }
   placement::BlockRef block(std::uint32_t number) const {
     return {slot, number, kind == Kind::kCall};

@@ -39,7 +39,7 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     parts.push_back(part);
   };
 
-  const bool is_planned = type.kind != RecordType::Kind::kWrite && !shares_.empty();
+  const bool is_planned = type.is_iteration() && !shares_.empty();
   for (const auto& [block, records] : sorted.runs) {
     std::size_t dealt = 0;
     const placement::BlockRef ref = type.block(block);

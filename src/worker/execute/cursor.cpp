@@ -60,22 +60,32 @@ std::optional<Piece> Cursor::take(Index most) {
   return piece;
 }
 
+OpenPiece& Cursor::open(const Piece& piece) {
+  if (spare_.empty()) spare_.push_back(&pieces_.emplace_back());
+  OpenPiece& opened = *spare_.back();
+  spare_.pop_back();
+  opened.piece = piece;
+  opened.results.resize(std::max(
+      opened.results.size(), piece.iterations.count * value_size_ / sizeof(std::max_align_t) + 1));
+  return opened;
+}
+
+void Cursor::add_ended(const Piece& piece, const std::byte* values) {
+  ended_.push_back(&open(piece));
+  std::memcpy(ended_.back()->results.data(), values, piece.iterations.count * value_size_);
+}
+
 bool Cursor::open_next_piece() {
   const std::optional<Piece> next = next_piece();
   if (!next) return false;
   started_ += next->iterations.count;
 
-  if (spare_.empty()) spare_.push_back(&pieces_.emplace_back());
-  piece_ = spare_.back();
-  spare_.pop_back();
+  piece_ = &open(*next);
   if (!targets_ || targets_->block != next->block)
     targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots);
-  piece_->piece = *next;
   piece_->targets = targets_;
   piece_->holders = 1;
   const auto& [lattice, begin, count, listed] = next->iterations;
-  piece_->results.resize(
-      std::max(piece_->results.size(), count * value_size_ / sizeof(std::max_align_t) + 1));
 
   constexpr int kLast = kMaxRank - 1;
   index_ = lattice.at(begin);

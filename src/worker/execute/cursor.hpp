@@ -68,12 +68,15 @@ class Cursor {
   void release(OpenPiece& piece) {
     if (--piece.holders == 0) ended_.push_back(&piece);
   }
+  // For a piece that has run elsewhere, and given these values.
+  void add_ended(const Piece& piece, const std::byte* values);
   // A piece whose iterations have all ended, or null. It is valid until the next is opened.
   OpenPiece* take_ended();
   bool has_open_pieces() const { return spare_.size() < pieces_.size(); }
 
  private:
   std::optional<Piece> next_piece();
+  OpenPiece& open(const Piece& piece);
   Index next_scale();
   Index done_in_row() const {
     const Index distance = detail::context.index[kMaxRank - 1] - row_.first;

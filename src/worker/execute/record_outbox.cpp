@@ -41,16 +41,14 @@ void RecordOutbox::send(RecordSorter& sorter) {
 const RecordSorter* RecordOutbox::fullest() const {
   const RecordSorter* best = nullptr;
   for (const auto& [type, sorter] : sorters_)
-    if (type.kind != RecordType::Kind::kWrite &&
-        sorter.size() > (best != nullptr ? best->size() : 0))
-      best = &sorter;
+    if (type.is_iteration() && sorter.size() > (best != nullptr ? best->size() : 0)) best = &sorter;
   return best;
 }
 
 bool RecordOutbox::send_all(bool with_writes) {
   bool sent = false;
   for (auto& [type, sorter] : sorters_) {
-    if (sorter.size() == 0 || (type.kind == RecordType::Kind::kWrite && !with_writes)) continue;
+    if (sorter.size() == 0 || (!type.is_iteration() && !with_writes)) continue;
     send(sorter);
     sent = true;
   }

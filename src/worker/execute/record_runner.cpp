@@ -166,6 +166,16 @@ void RecordRunner::drop_after_failure() {
 void RecordRunner::fold() {
   const auto count = static_cast<Index>(std::exchange(list_.results, 0));
   if (count == 0 || launch_.has_failed()) return;
+  if (launch_.kernel().ordered) {
+    const auto* values = static_cast<const std::byte*>(list_.values);
+    for (Index k = 0; k < count; ++k) {
+      const Point4 index = list_.code.index_in(static_cast<std::uint64_t>(list_.iterations[k])
+                                               << list_.code.spare_bits);
+      thread_.ordered_values().send(launch_.pieces()->layout().position_of(index),
+                                    values + k * launch_.kernel().value_size);
+    }
+    return;
+  }
   Partial partial;
   launch_.kernel().fold(launch_.state(), list_.values,
                         {list_.code.lattice(), 0, count, list_.iterations}, partial.bytes);

@@ -58,9 +58,10 @@ class RecordRunner {
   bool is_busy() const { return has_list_ || detached_ > 0; }
   // Of the last list.
   std::size_t shipped() const { return shipped_; }
+  Slot slot() const { return listing_.type.slot; }
   // What a queued record takes.
   const placement::Average& record_ns() const { return record_ns_; }
-  // Folds a reduction's values into the thread's partial result.
+  // Folds a reduction's values into the thread's partial result, or sends an ordered one's on.
   void fold();
   void fold_if_full() {
     if (list_.results >= kMostInTurn) fold();

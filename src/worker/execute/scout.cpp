@@ -28,7 +28,10 @@ Scout::Scout(ThreadScheduler& thread)
       launch_(thread.launch()),
       shipped_share_(shipped_share(launch_.message().policy)),
       leaves_calls_(launch_.message().policy.kind == PolicyKind::kFraction) {
-  if (launch_.kernel().run_records != nullptr && !launch_.is_serial())
+  const detail::Kernel& kernel = launch_.kernel();
+  if (kernel.run_records == nullptr || launch_.is_serial()) return;
+  if (!kernel.ordered ||
+      ValueGroups::can_carry(launch_.pieces()->layout().size(), kernel.value_size))
     backoffs_.resize(launch_.message().slots);
 }
 

@@ -71,6 +71,8 @@ bool Sweeper::advance() {
   const workspace::OpenArray& array = *launch_.view(block().first)->array;
   if (Status status = slice_->hold(); !status.ok()) {
     launch_.give_up(std::move(status));
+  } else if (slice_->key.type.kind == RecordType::Kind::kValue) {
+    thread_.ordered_values().receive(*slice_);
   } else {
     slice_->key.writes ? write(array) : run(array);
   }

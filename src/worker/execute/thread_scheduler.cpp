@@ -101,7 +101,8 @@ bool ThreadScheduler::start_tile() {
 bool ThreadScheduler::fold_ended() {
   OpenPiece* piece = cursor_.take_ended();
   if (piece == nullptr) return false;
-  if (launch_->kernel().fold != nullptr && !launch_->has_failed())
+  if (launch_->kernel().fold != nullptr && !launch_->has_failed() &&
+      !ordered_values_.send_if_partial(*piece))
     fibers_.start({.kind = FiberState::Kind::kFold, .piece = piece});
   return true;
 }
@@ -112,12 +113,12 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
+  records_.fold();
   const bool sent = record_outbox_.send_all();
   if (writes_.send_all() || sent) return true;
   // Records may have been passed over for want of credit.
   if (sweeper_.advance()) return true;
 
-  records_.fold();
   for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
     outcome_.read[launch_->view(slot)->array->spec.id].add(block);
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));

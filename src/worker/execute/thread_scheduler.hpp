@@ -10,6 +10,7 @@
 #include "worker/execute/executor.hpp"
 #include "worker/execute/iteration_writes.hpp"
 #include "worker/execute/lanes.hpp"
+#include "worker/execute/ordered_values.hpp"
 #include "worker/execute/parts.hpp"
 #include "worker/execute/reads.hpp"
 #include "worker/execute/record_runner.hpp"
@@ -64,6 +65,7 @@ class ThreadScheduler {
   RecordOutbox& record_outbox() { return record_outbox_; }
   IterationWrites& writes() { return writes_; }
   RecordRunner& records() { return records_; }
+  OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
 
  private:
@@ -100,6 +102,7 @@ class ThreadScheduler {
   RecordOutbox record_outbox_{*launch_, outcome_};
   IterationWrites writes_{*this};
   RecordRunner records_{*this};
+  OrderedValues ordered_values_{*this};
   Scout scout_{*this};
   Sweeper sweeper_{*this};
   ServedCalls served_calls_{*this};

@@ -81,9 +81,9 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
     return {};
   }
   std::optional<exchange::Batch> batch = exchange::Batch::parse(parcel.bytes);
-  const workspace::OpenArray* array = batch ? launch_.workspace().array(batch->type.slot) : nullptr;
-  if (array == nullptr || std::ranges::any_of(batch->runs, [&](const exchange::Run& run) {
-        return run.block >= array->layout.block_count();
+  const std::uint64_t blocks = batch ? launch_.exchange().block_count(batch->type) : 0;
+  if (blocks == 0 || std::ranges::any_of(batch->runs, [&](const exchange::Run& run) {
+        return run.block >= blocks;
       }))
     return misfit("records");
   intake.packs |= launch_.exchange().file(std::move(*batch), false);

@@ -50,6 +50,22 @@ NodeId Exchange::home_of(Slot slot, BlockNumber block) const {
   return home != nullptr ? home->node : launch_.host().self.node;
 }
 
+ValueGroups& Exchange::value_groups() {
+  std::call_once(value_groups_made_, [this] {
+    value_groups_.emplace(std::get<Loop>(launch_.message().kind), launch_.pieces()->layout().size(),
+                          launch_.kernel().value_size);
+  });
+  return *value_groups_;
+}
+
+std::uint64_t Exchange::block_count(exchange::RecordType type) {
+  const workspace::OpenArray* array = launch_.workspace().array(type.slot);
+  if (array == nullptr) return 0;
+  if (type.kind != Kind::kValue) return array->layout.block_count();
+  const bool fits = launch_.kernel().ordered && type == value_groups().record_type(type.slot);
+  return fits ? value_groups().count() : 0;
+}
+
 void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   constexpr double kGoldenRatio = 0.6180339887498949;
   const exchange::RecordType type = records.type();
@@ -59,9 +75,10 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   std::vector<Parcel> parcels;
   std::optional<Buffer> own;
   std::size_t count = records.size();
-  for (auto& [node, bytes] : routes()->deal(
-           type, records.sort(array.layout.block_count()),
-           [&](std::uint32_t block) { return home_of(type.slot, block); }, dither)) {
+  const auto home = [&](std::uint32_t block) {
+    return type.kind == Kind::kValue ? value_groups().home_of(block) : home_of(type.slot, block);
+  };
+  for (auto& [node, bytes] : routes()->deal(type, records.sort(block_count(type)), home, dither)) {
     if (node == launch_.host().self.node) {
       own = std::move(bytes);
       continue;
@@ -76,7 +93,7 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
     if (Status status = file(std::move(batch), true) ? pack() : Status{}; !status.ok())
       launch_.give_up(status);
   }
-  if (type.kind != Kind::kWrite) moved.iterations += count;
+  if (type.is_iteration()) moved.iterations += count;
 }
 
 void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome) {
@@ -131,7 +148,7 @@ void Exchange::flush() {
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  if (launch_.is_on_disk(batch.type.slot) && (batch.type.kind != Kind::kWrite || !is_own))
+  if (launch_.is_on_disk(batch.type.slot) && (batch.type.is_iteration() || !is_own))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   queues_.add(std::move(batch), is_own);
   launch_.add_work();

@@ -9,6 +9,7 @@
 
 #include "worker/exchange/block_queues.hpp"
 #include "worker/exchange/routes.hpp"
+#include "worker/launch/value_groups.hpp"
 #include "worker/once.hpp"
 #include "worker/protocol.hpp"
 
@@ -22,6 +23,10 @@ class Exchange {
   explicit Exchange(Launch& launch);
 
   exchange::BlockQueues& queues() { return queues_; }
+  // Only for an ordered reduction.
+  ValueGroups& value_groups();
+  // How many blocks or groups such records may be for. None, if the loop has no such records.
+  std::uint64_t block_count(exchange::RecordType type);
   // Whether so many records wait that running some should come before making more.
   bool has_long_queues() const;
 
@@ -76,6 +81,9 @@ class Exchange {
   std::atomic<std::uint64_t> delivered_ = 0;
   std::atomic<std::uint32_t> deals_ = 0;
   std::atomic<Forecast> forecast_state_ = Forecast::kNone;
+
+  std::once_flag value_groups_made_;
+  std::optional<ValueGroups> value_groups_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const exchange::Routes> routes_ = std::make_shared<exchange::Routes>();

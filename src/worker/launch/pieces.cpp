@@ -82,7 +82,7 @@ std::optional<Piece> Pieces::find(const PieceRef& ref) const {
   if (ordered_) {
     if (std::cmp_greater_equal(number, layout::divide_up(layout_.size(), kOrderedChunk)))
       return std::nullopt;
-    return chunk(static_cast<Index>(number));
+    return chunk(number);
   }
   if (number >= layout_.block_count()) return std::nullopt;
   const detail::Lattice indices = layout_.indices_of(number);
@@ -92,12 +92,12 @@ std::optional<Piece> Pieces::find(const PieceRef& ref) const {
   return Piece{{indices, ref.begin, ref.count}, number};
 }
 
-Piece Pieces::chunk(Index number) const {
-  const Index begin = number * kOrderedChunk;
+Piece Pieces::chunk(std::uint64_t number) const {
+  const Index begin = static_cast<Index>(number) * kOrderedChunk;
   return {
       {{.count = layout_.spec().extents}, begin, std::min(kOrderedChunk, layout_.size() - begin)},
       std::nullopt,
-      static_cast<std::uint64_t>(number)};
+      number};
 }
 
 std::optional<Piece> Pieces::next_chunk() {

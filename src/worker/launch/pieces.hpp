@@ -33,6 +33,7 @@ class Pieces {
   Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads);
 
   const layout::Layout& layout() const { return layout_; }
+  Piece chunk(std::uint64_t number) const;
   // Any thread may call these.
   // A piece that follows its block is `scale` times the usual size, if that is not too many.
   std::optional<Piece> next(Index scale = 1);
@@ -52,7 +53,6 @@ class Pieces {
 
  private:
   std::optional<Piece> find(const PieceRef& ref) const;
-  Piece chunk(Index number) const;
   std::optional<Piece> next_chunk();
   std::optional<Piece> next_in_blocks(Index scale);
 

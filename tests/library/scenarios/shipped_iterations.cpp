@@ -147,6 +147,33 @@ TEST_F(ShippedIterations, ReductionsKeepTheirOrder) {
   EXPECT_EQ(reduce(out_.domain(), sum, body), reduce(out_.domain(), sum, computed));
 }
 
+// Each of these shows any value that is lost, repeated or out of its place.
+TEST_F(ShippedIterations, OrderedReductionsOfAnySizeOfValueAndAnyRankMatchASerialLoop) {
+  // A polynomial hash, as its power and its sum.
+  using Hash = std::array<std::uint32_t, 3>;
+  const auto join = [](const Hash& a, const Hash& b) {
+    return Hash{a[0] * b[0], a[1] * b[0] + b[1], a[2] + b[2]};
+  };
+  const auto hash_of = [](double value) { return Hash{31, static_cast<std::uint32_t>(value), 1}; };
+  constexpr Index kWidth = 301;
+  Hash expected{1, 0, 0};
+  std::uint8_t parity = 0;
+  for (Index k = 0; k < 233 * kWidth; ++k) {
+    expected = join(expected, hash_of(looked_up(k)));
+    parity ^= static_cast<std::uint8_t>(static_cast<Index>(looked_up(k)));
+  }
+  EXPECT_EQ(reduce(Domain{233, kWidth}, join,
+                   [=, table = table_](Index y, Index x) {
+                     return hash_of(look_up(table, y * kWidth + x));
+                   }),
+            expected);
+  EXPECT_EQ(reduce(Domain{233 * kWidth}, std::bit_xor<std::uint8_t>(),
+                   [table = table_](Index k) {
+                     return static_cast<std::uint8_t>(static_cast<Index>(look_up(table, k)));
+                   }),
+            parity);
+}
+
 // The call writes its iteration's element, waits in a lane, and may then leave its block.
 TEST_F(ShippedIterations, ACallThatStraysStartsAfresh) {
   const auto again = fresh<double>("again", out_.domain());
