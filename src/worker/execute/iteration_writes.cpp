@@ -114,9 +114,7 @@ void IterationWrites::drain_log() {
 
 void IterationWrites::pass_on(std::span<const Write> logged) {
   RecordOutbox& records = thread_.record_outbox();
-  constexpr std::ptrdiff_t kAhead = 12;
   for (const Write& write : logged) {
-    if (std::to_address(logged.end()) - &write > kAhead) outbox_.prefetch((&write)[kAhead]);
     write.kind == Write::Kind::kIncrement ? outbox_.add(write, launch_.workspace())
                                           : records.add_write(write);
   }

@@ -85,7 +85,6 @@ class Increments {
       list(offset, detail::to_bits(dropped));
     return dropped == 0;
   }
-  const Bits* sum_of(std::uint32_t offset) const { return &high_[offset]; }
   // Lists them, and merges when it is time.
   void add(TermList more);
 

@@ -36,13 +36,6 @@ class Outbox {
     add(*pending, increment.place - pending->shift, term_of(pending->type, increment.bits));
   }
 
-  // For an increment that will soon be added.
-  [[gnu::always_inline]] void prefetch(const detail::Write& increment) const {
-    const Pending* pending = find(increment.slot, increment.block);
-    if (pending != nullptr && pending->increments.is_merged())
-      __builtin_prefetch(pending->increments.sum_of(increment.place - pending->shift));
-  }
-
   // Whether it is time to send, for one who may hold about this much.
   bool is_full(std::size_t most_bytes) const;
 
