@@ -14,18 +14,6 @@ constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one lau
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 constexpr Index kMostBlocksAhead = 4;
 
-// The block before this one along the slowest axis, this one, and some after it.
-std::vector<BlockNumber> column_around(const layout::Layout& layout, BlockNumber block,
-                                       Index after) {
-  const catalog::LayoutSpec& spec = layout.spec();
-  const int axis = kMaxRank - spec.rank;
-  layout::Region column{layout.indices_of(block).first, {1, 1, 1, 1}};
-  const Index end = std::min(column.first[axis] + after * spec.block[axis] + 1, spec.extents[axis]);
-  column.first[axis] = std::max<Index>(column.first[axis] - 1, 0);
-  column.extents[axis] = end - column.first[axis];
-  return layout.blocks_in(column);
-}
-
 }  // namespace
 
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
@@ -66,19 +54,11 @@ std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
                                   threads_);
 }
 
-// The copies that the previous launch used come first.
 void Launch::keep_copies_of(Launch& previous) {
   if (previous.ref().number + 1 != ref().number) return;
-  std::size_t bytes = 0;
-  const std::lock_guard lock(previous.mutex_);
-  for (const Copies* copies : {&previous.copies_, &previous.kept_}) {
-    for (const auto& [key, contents] : *copies) {
-      if (message_.written.contains(array(key.first).spec.id) ||
-          bytes + contents.size() > host_.cache.capacity_bytes() / kKeptShare)
-        continue;
-      if (kept_.emplace(key, contents).second) bytes += contents.size();
-    }
-  }
+  copies_.inherit(
+      previous.copies_, host_.cache.capacity_bytes() / kKeptShare,
+      [this](BlockKey key) { return !message_.written.contains(array(key.first).spec.id); });
 }
 
 void Launch::begin() {
@@ -140,10 +120,8 @@ bool Launch::is_on_disk(Slot slot) const {
 const std::uintptr_t* const* Launch::tables() {
   PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
   hand.heed(pager_, working_bytes() / 2);
-  while (hand.copies_seen < copy_count_) {
-    std::unique_lock lock(mutex_);
-    const BlockKey key = copied_[hand.copies_seen++];
-    lock.unlock();
+  while (hand.copies_seen < copies_.count()) {
+    const BlockKey key = copies_.added(hand.copies_seen++);
     if (!pager_.is_paging()) bring(key);
   }
   return hand.tables();
@@ -151,19 +129,13 @@ const std::uintptr_t* const* Launch::tables() {
 
 Result<Buffer> Launch::hold(const BlockKey& key) {
   TARN_CHECK(is_home_of(key));
-  take_asked(key);
+  read_ahead_.take(key);
   return or_give_up(workspace_->read(key, message_.turn.launch));
 }
 
 Buffer Launch::hold_at_once(const BlockKey& key) {
-  if (is_home_of(key)) return workspace_->read_at_once(key, message_.turn.launch);
-  const std::lock_guard lock(mutex_);
-  if (const auto copy = copies_.find(key); copy != copies_.end())
-    return copy->second.hold_at_once();
-  const auto kept = kept_.find(key);
-  if (kept == kept_.end()) return {};
-  copies_.insert(*kept);
-  return kept->second.hold_at_once();
+  return is_home_of(key) ? workspace_->read_at_once(key, message_.turn.launch)
+                         : copies_.hold_at_once(key);
 }
 
 void Launch::take(const BlockKey& key, Buffer contents) {
@@ -212,39 +184,21 @@ void Launch::fetch_copy(const BlockKey& key, std::optional<NodeId> source,
   });
 }
 
-// Once two blocks have been wanted in a loop's order. No block is asked for twice, so reads that
-// are scattered waste little.
 void Launch::read_ahead_of(const BlockKey& key) {
-  if (!pieces_) return;
+  using enum ReadAhead::Order;
   const workspace::OpenArray& open = array(key.first);
-  if (open.layout.is_cyclic()) return;
+  if (!pieces_ || open.layout.is_cyclic()) return;
+  const auto order = kernel_->has_long_iterations && !kernel_->works_by_rows ? kColumns : kOwn;
   const auto depth =
-      std::min<Index>(kMostBlocksAhead + threads_,
+      std::min<Index>(kMostBlocksAhead + (order == kOwn ? threads_ : 0),
                       static_cast<Index>(all_working_bytes() / 4 / open.shape.bytes()));
-  const std::vector<BlockNumber> around =
-      kernel_->has_long_iterations && !kernel_->works_by_rows
-          ? column_around(open.layout, key.second, std::min(depth, kMostBlocksAhead))
-          : open.layout.blocks_around(key.second, 1, depth);
-  std::unique_lock lock(mutex_);
-  loaded_.insert(key);
-  if (around.front() == key.second || !loaded_.contains({key.first, around.front()})) return;
-  std::vector<BlockNumber> wanted;
-  for (const BlockNumber block : around)
-    if (loaded_.insert({key.first, block}).second) wanted.push_back(block);
-  lock.unlock();
-  for (const BlockNumber block : wanted) ask_ahead({key.first, block});
+  for (const BlockNumber block : read_ahead_.after(key, open.layout, order, depth))
+    ask_ahead({key.first, block});
 }
 
 void Launch::ask_ahead(const BlockKey& key) {
-  if (!is_home_of(key) || !hold_at_once(key).empty()) return;
-  const std::lock_guard lock(mutex_);
-  if (asked_.insert(key).second)
+  if (is_home_of(key) && hold_at_once(key).empty() && read_ahead_.ask(key))
     host_.loop.post([self = shared_from_this(), key] { self->loader_.read_ahead(key); });
-}
-
-bool Launch::take_asked(const BlockKey& key) {
-  const std::lock_guard lock(mutex_);
-  return asked_.erase(key) > 0;
 }
 
 Result<std::shared_ptr<workspace::Draft>> Launch::draft(const BlockKey& key) {
@@ -291,8 +245,7 @@ Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {
   const std::lock_guard lock(mutex_);
   outcome_.read[array(key.first).spec.id].add(key.second);
   outcome_.traffic.arrays[array(key.first).spec.name].bytes_copied += received.size();
-  if (copies_.insert_or_assign(key, std::move(page)).second) copied_.push_back(key);
-  copy_count_ = copied_.size();
+  copies_.add(key, std::move(page));
   return contents;
 }
 

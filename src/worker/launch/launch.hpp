@@ -1,7 +1,6 @@
 // One launch on one worker: what its threads share, and what it serves to other workers.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
@@ -10,6 +9,7 @@
 #include <mutex>
 
 #include "worker/host.hpp"
+#include "worker/launch/copies.hpp"
 #include "worker/launch/courier.hpp"
 #include "worker/launch/exchange.hpp"
 #include "worker/launch/loader.hpp"
@@ -101,13 +101,11 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`
   // if that is for one of its own threads.
   void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
-  // For the loader: whether a block was asked for ahead, and nobody has begun to read it since.
-  bool take_asked(const workspace::BlockKey& key);
   // `received` is empty for zeros.
   Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
   // Whether an earlier launch left a copy of another home's block, though it may have left memory
   // since. It is brought to hand only when it is wanted, so that the read is noted.
-  bool has_kept(const workspace::BlockKey& key) const { return kept_.contains(key); }
+  bool has_kept(const workspace::BlockKey& key) const { return copies_.is_inherited(key); }
   // Space for this launch's own elements of a block of this home. It is held as by hold().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
   // The same without marks, for a launch that writes every element of the block, or fails.
@@ -205,10 +203,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::shared_ptr<Task> on_shortage_;
   std::shared_ptr<workspace::SpillForecast> forecast_;
   Exchange exchange_{*this};
-  // Copies are loose pages, as they can be fetched again.
-  using Copies = absl::flat_hash_map<workspace::BlockKey, workspace::Page>;
-  Copies kept_;
-  std::atomic<std::size_t> copy_count_ = 0;
+  Copies copies_;
+  ReadAhead read_ahead_;
   std::atomic<std::uint64_t> bytes_scanned_ = 0;
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<std::uint64_t> epoch_ = 0;
@@ -216,17 +212,13 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::atomic<std::uint32_t> caller_count_ = 0;
 
   std::mutex mutex_;
-  Copies copies_;
-  std::vector<workspace::BlockKey> copied_;          // In order, for every thread to bring to hand.
-  absl::flat_hash_set<workspace::BlockKey> loaded_;  // Or asked for, while reading ahead is of use.
-  absl::flat_hash_set<workspace::BlockKey> asked_;
   absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
   Outcome outcome_;
   std::uint64_t rested_epoch_ = 0;  // The latest that any thread has rested in,
   std::uint32_t resting_ = 0;       // and how many have.
 
   // The loop's thread owns the rest.
-  Loader loader_{*this};
+  Loader loader_{*this, read_ahead_};
   std::optional<std::uint64_t> concluded_at_;  // The epoch.
   absl::flat_hash_set<NodeId> callers_;
   Peers peers_{*this};

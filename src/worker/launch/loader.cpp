@@ -20,7 +20,7 @@ void Loader::read(const Key& key, Done<Buffer> done) {
 void Loader::read_ahead(const Key& key) {
   to_read_ahead_.push_back(key);
   if (to_read_ahead_.size() > kMostReadAhead) {
-    launch_.take_asked(to_read_ahead_.front());
+    asked_.take(to_read_ahead_.front());
     to_read_ahead_.pop_front();
   }
   start_reads();
@@ -36,7 +36,7 @@ void Loader::start_reads() {
     } else if (!to_read_ahead_.empty()) {
       const Key key = to_read_ahead_.front();
       to_read_ahead_.pop_front();
-      if (launch_.take_asked(key) && waiting_.try_emplace(key).second) start_read(key);
+      if (asked_.take(key) && waiting_.try_emplace(key).second) start_read(key);
     } else {
       return;
     }

@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 
+#include "worker/launch/read_ahead.hpp"
 #include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
@@ -19,7 +20,7 @@ class Loader {
  public:
   using Key = workspace::BlockKey;
 
-  explicit Loader(Launch& launch) : launch_(launch) {}
+  Loader(Launch& launch, ReadAhead& asked) : launch_(launch), asked_(asked) {}
 
   // This home's blocks are read in sweeps of rising number, so all who wait for one share a read,
   // and the more that wait, the fewer reads each needs.
@@ -40,6 +41,7 @@ class Loader {
   void finish(const Key& key, const Result<Buffer>& result);
 
   Launch& launch_;
+  ReadAhead& asked_;
   absl::flat_hash_map<Key, std::vector<Done<Buffer>>> waiting_;  // Queued or under way.
   absl::btree_set<Key> to_read_;
   Key last_read_;
