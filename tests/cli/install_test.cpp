@@ -61,5 +61,16 @@ TEST_F(InstallTest, BuildsWithFindPackage) {
   expect_answer_from("build/squares");
 }
 
+TEST_F(InstallTest, FindPackageOptimisesUnlessABuildTypeIsChosen) {
+  write_text(scratch_.path() / "CMakeLists.txt", kProject);
+  for (const std::string type : {"", "Debug"}) {
+    ASSERT_THAT(here({"cmake", "-GNinja", "-Bbuild", "-DCMAKE_PREFIX_PATH=" + prefix_.string(),
+                      "-DCMAKE_BUILD_TYPE=" + type, "-DCMAKE_CXX_FLAGS="}),
+                succeeds());
+    const Outcome commands = here({"ninja", "-C", "build", "-t", "commands"});
+    EXPECT_EQ(commands.out.find(" -O3 ") != std::string::npos, type.empty()) << commands.out;
+  }
+}
+
 }  // namespace
 }  // namespace tarn::testing
