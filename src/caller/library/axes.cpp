@@ -34,7 +34,7 @@ AxisPlan plan_axes(const AnyDomain& domain, std::span<const int> reduced, Slot i
 
 std::vector<std::byte> state_of(const AxisPlan& plan, const std::vector<std::byte>& rest) {
   std::vector<std::byte> state = packed(plan);
-  state.insert(state.end(), rest.begin(), rest.end());
+  std::ranges::copy(rest, std::back_inserter(state));
   return state;
 }
 

@@ -164,7 +164,7 @@ class Plan {
   }
 
   std::map<Expression, Expression> prepared_;
-  std::map<std::vector<std::byte>, Expression> by_key_;  // So that equal parts are one node.
+  std::map<std::string, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
   std::vector<std::pair<Expression, Array>> stages_;

@@ -237,11 +237,12 @@ std::vector<Expression> nodes_of(const Expression& root) {
   return nodes;
 }
 
-std::vector<std::byte> key_of(const Node& node) {
+std::string key_of(const Node& node) {
   std::vector<std::uintptr_t> inputs;
   for (const Expression& input : node.inputs)
     inputs.push_back(reinterpret_cast<std::uintptr_t>(input.get()));
-  return detail::packed(plain_fields(node), node.array.slot(), inputs, maps_of(node));
+  const auto bytes = detail::packed(plain_fields(node), node.array.slot(), inputs, maps_of(node));
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 std::vector<std::byte> pack_expression(const Expression& root) {

@@ -107,7 +107,7 @@ Expression filled(const Shape& extents, double value);
 std::vector<Expression> nodes_of(const Expression& root);
 
 // Nodes that have equal keys have equal values.
-std::vector<std::byte> key_of(const Node& node);
+std::string key_of(const Node& node);
 
 // For the way to a worker.
 std::vector<std::byte> pack_expression(const Expression& root);
