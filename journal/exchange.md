@@ -78,8 +78,7 @@ lines, not committed). Alone, the lookups gained little: 2.5 and 2.9 s against 2
 why; a worker then has 127 connections with parcels of 64 KiB, which compete with the save's few. The relays stay.
 
 Alone, lookups take 0.9 to 1.0 s on 8 machines, and 1.6 to 2.1 if their positions come from arrays. So the save costs them
-0.7 s a cycle on 8 machines and 2 s on 128. Not tried: holding a save back while the exchange has bytes on the way. It
-would only move the save's bytes into the columns and patches, whose links are idle.
+0.7 s a cycle on 8 machines and 2 s on 128. [Holding it back](#holding-saves-back) gained nothing.
 
 ## Long chains
 
@@ -99,3 +98,41 @@ busy machine, one run each, the small case went from 0.60 to 1.26 and the large 
 
 A reduction with a user's operator must combine its values in order, so its iterations are no longer shipped: they
 are suspended and fetch. Its values could travel as records to the worker that folds their chunk. We have not built that.
+
+## Small memories
+
+With 16 threads in 100 MiB the lookups read the field 4.6 times, and caps of 66 to 80 MiB were passed by 20. We printed the pager's
+view twice a second. Of an allowance of 52 MiB, the allocator's arenas held 37, of which 2 were in use, and blocks were left their
+minimum of 13. `malloc_trim` doesn't shrink the top of any arena but the first, so our trimming had done nothing.
+
+| one cycle at four times memory, 3 nodes, single runs | 4 threads | 16 threads |
+|---|---|---|
+| peak MiB under a cap of 66: only the sweep limited its threads | 68 | 95 |
+| **the whole launch, its pager and its saves use one thread for each 16 MiB** | 56 | 58 |
+
+| fields read in a second cycle, with 4 threads and 100 MiB | sweeps | lookups |
+|---|---|---|
+| an arena for each thread | 3.06, 3.36 | 2.97, 3.13 |
+| **an arena for each 128 MiB** | 2.19 | 1.91 |
+
+The limit applies only to launches that use the disk, so a small loop that computes much keeps all its threads.
+
+## Holding saves back
+
+On separate machines the links are full during the lookups, and nearly idle during the columns, patches and reductions. Commit e476294
+made an overlapped save wait while its worker was calling others. These are seconds, on the same machines, one version after the other.
+
+| machines | as it is | with saves held back |
+|---|---|---|
+| 8 | 18.1, 18.7, 18.3 (lookups 8.8, 8.5, 10.7) | 18.7, 19.2, 19.1 (6.5, 9.7, 8.0) |
+| 32 | 25.2, 22.7, 23.9 (8.4, 7.8, 7.4) | 24.2, 24.3 (6.7, 7.0) |
+| 32, at four times memory | 77.4 | 79.4 |
+
+The lookups gained up to a second, and the later phases lost it. Those machines carry their traffic on their own cores, so a phase with an idle link
+has no idle processor. It was removed. With real network cards it may yet pay.
+
+## A loan as long as the loop
+
+A test of a far too large loop failed once under ThreadSanitizer: a worker had 1,232 MiB under a cap of 64. We first blamed the tables of
+blocks, which happen to be that size. But the busy machine had made one worker look slow, and it was told to lend half of its 10¹²
+iterations, as a list of pieces. `TARN_POLICY=random` did the same every time. A loan now leaves its borrower at most 2²⁵ iterations.

@@ -43,7 +43,7 @@ tell its workers, so it now keeps 48 MiB back.
 | a transpose took 277 MiB of 133 | We kept a few idle blocks for reading ahead, and they hid the shortage from the threads | 107 MiB (6ccb8f5) |
 | one full disk failed a loop | The fault test found it | that node is passed over |
 
-**The nightly run's lookups are still poor.** By the size of a round they should take under ten passes
+**The nightly run's lookups stayed poor,** until [the exchange](exchange.md) replaced rounds. By the size of a round they should take under ten passes
 over the field, and they take from 25 to 200. A second read that falls in a block which the sweep has
 passed waits for the next sweep, and one in another home's block for an idle moment. A round lasts until
 its last visitor ends, so it spans several sweeps. That accounts for perhaps 35 passes. The 200, at a
