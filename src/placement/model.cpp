@@ -24,7 +24,7 @@ constexpr double kShipBytes = 28;
 constexpr double kPartBytes = 36;
 constexpr double kCopyNs = 50e3;  // The processor's time for a copy, besides its bytes.
 // Until a link has been timed it is taken to be slow, as a wrong guess then costs least.
-constexpr double kUntimedNsPerByte = 16;
+constexpr double kUntimedNsPerByte = 32;
 
 constexpr std::uint64_t kDecisionsPerReview = 64;
 constexpr double kHorizonNs = 200e6;     // Loads fade over about this much work,
@@ -42,7 +42,6 @@ constexpr double kUnevenQueues = 2;  // and how much longer one node's queue may
 constexpr std::uint32_t kCallsPerCopyReview = 8;  // That name a block.
 constexpr double kMostReuse = 32;
 constexpr double kLeastSaving = 0.05;   // Of a call's price. Estimates are no better than that.
-constexpr double kWaitShare = 0.5;      // Of a copy's time, that holds the loop up in any case.
 constexpr double kCopiesPerKnown = 2;   // Other callers give holders to other blocks.
 constexpr double kHoldersPerShare = 4;  // For a block that draws as much as a whole node should.
 
@@ -198,10 +197,9 @@ std::pair<NodeId, double> Model::best_server(const Way& ship, const BlockUse& us
 // A copy is too large to be priced at the margin, so its prices are those that it would bring
 // about. Even an idle link is not free, as calls wait for the copy, and behind it.
 double Model::price_of_copy(const Way& copy, Resources taker, Resources giver) const {
-  const double wait_price = kWaitShare * utilisation_.price(giver.largest());
   return std::max(
       copy.at(utilisation_.prices(taker + copy.near), utilisation_.prices(giver + copy.far)),
-      copy.far.out * wait_price);
+      copy.far.out * utilisation_.price(giver.largest()));
 }
 
 // A hot owner's block is passed on by those who copy it, while any other's is sent to each.
