@@ -13,9 +13,10 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+import choices
 import grid
 import timeline
-from bed import BIN, MBIT, Bed
+from bed import BIN, MBIT, Bed, call
 
 FAULTY_NODE = 2
 
@@ -79,6 +80,40 @@ class Cases:
             print(f"nightly, {policy}: column {column} s, patch {patch} s, {column + patch:.3f} s")
         if len(lines) > 1:
             raise RuntimeError("the nightly run's lines depend on the policy")
+
+    def choices(self) -> None:
+        """Changes one thing at a time, and draws where the nightly run's column calls go."""
+        bed = self.bed
+        if not bed:
+            return print("choices: it needs the bed, to change the links and the load")
+        variants = {rounds: f"bench-placement-nightly-{rounds}" for rounds in (20, 2000)}
+        call("cmake", "--build", BIN.parent, "--target", *variants.values())
+
+        def columns(program: str = "nightly") -> choices.Calls:
+            size = ["--lat", "1280", "--lon", "1280", "--sweeps", "1"]
+            cycles = ["--cycles", str(self.amount or 3)]
+            return choices.column_calls(self.run("", program, *size, *cycles, report="2").stderr)
+
+        usual = columns()
+        rounds = {"20": columns(variants[20]), "200": usual, "2000": columns(variants[2000])}
+        links = {str(MBIT): usual}
+        for mbit in (MBIT // 4, MBIT // 16):
+            bed.set_rates(mbit)
+            links[str(mbit)] = columns()
+        bed.set_rates(MBIT)
+        loads = {"0": usual}
+        for processes in (1, 3):
+            with ExitStack() as stack:
+                bed.occupy(FAULTY_NODE, processes, stack)
+                loads[str(processes)] = columns()
+        choices.draw(
+            {
+                "every link, Mbit/s": links,
+                "rounds in a column's body": rounds,
+                "other processes on one owner's core": loads,
+            },
+            self.out / "choices.svg",
+        )
 
     def busy(self) -> None:
         self.compare("plain", 5, "plain loop")
@@ -152,6 +187,7 @@ class Cases:
             "writes": lambda: self.compare("writes", 5),
             "mix": lambda: self.compare("mix", 3),
             "nightly": self.nightly,
+            "choices": self.choices,
             "chatty": lambda: self.compare("chatty", 9),
             "lookups": lambda: self.compare("lookups", 5),
             "single": lambda: self.compare("single", 16),

@@ -1,28 +1,19 @@
 #!/usr/bin/env python3
 """Draws decisions over time, from the lines of TARN_REPORT=2 and lines "fault START END TEXT"."""
 
-import re
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
-Loop = dict[str, float]
+from plots import Loop, calls, loops_of_calls, text, write_picture
+
 LEFT, WIDTH, TOP, HEIGHT, GAP = 50, 680, 48, 100, 36
-
-
-def calls(loop: Loop) -> float:
-    return loop["local"] + loop["fetched"] + loop["shipped"] + loop["to_copy"]
-
 
 PANELS: dict[str, Callable[[Loop], float]] = {
     "time of each loop, ms": lambda loop: 1000 * loop["seconds"],
     "nodes that ran it": lambda loop: loop["threads"],
     "calls that fetched, %": lambda loop: 100 * loop["fetched"] / calls(loop),
 }
-
-
-def text(x: float, y: float, words: str, anchor: str = "start") -> str:
-    return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}">{words}</text>'
 
 
 def panel(top: int, title: str, loops: list[Loop], x_of: Callable[[float], float]) -> list[str]:
@@ -45,19 +36,14 @@ def panel(top: int, title: str, loops: list[Loop], x_of: Callable[[float], float
 
 def draw(trace: Path) -> None:
     lines = trace.read_text().splitlines()
-    loops = [
-        {key: float(value) for key, value in re.findall(r"(\w+)=([\d.]+)", line)}
-        for line in lines
-        if line.startswith("tarn: ended=")
-    ]
-    loops = [loop for loop in loops if calls(loop) > 0]
+    loops = loops_of_calls(lines)
     start, end = loops[0]["ended"] - loops[0]["seconds"], loops[-1]["ended"]
     bottom = TOP + len(PANELS) * (HEIGHT + GAP) - GAP
 
     def x_of(when: float) -> float:
         return LEFT + WIDTH * (when - start) / (end - start)
 
-    parts = ['<rect width="100%" height="100%" fill="white"/>']
+    parts = []
     for _, first, last, what in (line.split(" ", 3) for line in lines if line.startswith("fault ")):
         left, right = x_of(float(first)), x_of(float(last))
         parts.append(f'<path d="M{left:.1f} 22V{bottom}H{right:.1f}V22" fill="#f6dfd2"/>')
@@ -66,12 +52,8 @@ def draw(trace: Path) -> None:
         parts += panel(TOP + row * (HEIGHT + GAP), title, loops, x_of)
     for second in range(0, int(end - start) + 1, 2):
         parts.append(text(x_of(start + second), bottom + 16, f"{second} s", "middle"))
-    size = f'width="{LEFT + WIDTH + 20}" height="{bottom + 26}"'
-    head = (
-        f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
-    )
     picture = trace.with_suffix(".svg")
-    picture.write_text("\n".join([head, *parts, "</svg>\n"]))
+    write_picture(picture, LEFT + WIDTH + 20, bottom + 26, parts)
     print(f"faults: {len(loops)} loops are listed in {trace} and drawn in {picture}")
 
 

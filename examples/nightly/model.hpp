@@ -14,7 +14,10 @@ using u64 = std::uint64_t;
 inline constexpr i64 kLevels = 32;
 inline constexpr i64 kTile = 64;   // a tile is all levels x 64 x 64 values: 1 MiB
 inline constexpr i64 kPatch = 16;  // a patch is all levels x 16 x 16 values: 64 KiB
-inline constexpr int kColumnRounds = 200;
+#ifndef NIGHTLY_COLUMN_ROUNDS
+#define NIGHTLY_COLUMN_ROUNDS 200
+#endif
+inline constexpr int kColumnRounds = NIGHTLY_COLUMN_ROUNDS;
 
 struct Size {
   i64 lat = 512;  // a multiple of 256
