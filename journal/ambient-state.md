@@ -75,3 +75,10 @@ The first cure for the last was to wait half a second for the threads, which is 
 | wait in place for the value, as a serial loop does | It covers reads. But a fiber is also dropped at a crash, a write to a static, an initialiser and a fault elsewhere |
 | move to a fresh stack | Other launches' suspended iterations hold addresses in the old one. And the thread could still write a static during the serial run |
 | **give up the worker** | Chosen. A loop that becomes serial replaces its workers anyway, so it costs nothing new, and there is one hook, where every fiber stops |
+
+## Mutable members
+
+A capture with a `mutable` cache is shared by a worker's threads and copied for some rows, so it could give other numbers than a serial loop.
+No constant expression that we tried tells such a type from another under g++ 12: not a copy of a union that holds it, nor `__builtin_memcmp`.
+`__builtin_constant_p` tells, but only when optimising. Comparing a body's bytes after a launch would miss the rows' copies. But both compilers
+must put a constant of such a type in writable memory, at any level. So each type that travels has one, and its address is checked before `main`.

@@ -30,6 +30,13 @@ TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
   EXPECT_EQ(output_of(cluster, "tables", "STATIC", "5"), "0 0 5\n");
 }
 
+TEST(Captures, WithAMutableMemberAreRefusedAtTheStart) {
+  const Outcome outcome = run(LocalCluster(1).command({PROGRAMS "mutable_member"}));
+  EXPECT_EQ(outcome.exit_code, 1);
+  EXPECT_EQ(outcome.out, "");
+  EXPECT_THAT(outcome.err, AllOf(HasSubstr("has a `mutable` member"), HasSubstr("main()")));
+}
+
 TEST(Libraries, KeepMainsGlobalsAndEachIterationsThreadLocals) {
   EXPECT_EQ(output_of(LocalCluster(3), "library_state", "TARN_POLICY", "ship"), "0 wrong\n");
 }

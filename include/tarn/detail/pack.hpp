@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "tarn/detail/hidden_pointers.hpp"
+#include "tarn/detail/mutable_members.hpp"
 
 namespace tarn::detail {
 
@@ -46,6 +47,14 @@ template <class T>
 concept Numbers = Sequence<T> && std::is_arithmetic_v<typename T::value_type> &&
     !std::is_same_v<typename T::value_type, bool>;
 
+template <class T>
+constexpr void check_members() {
+  if constexpr (Plain<T>) {
+    refuse_hidden_pointers<T>();
+    refuse_mutable_members<T>();
+  }
+}
+
 template <class Body>
 constexpr void check_captures() {
   static_assert(
@@ -53,7 +62,7 @@ constexpr void check_captures() {
       "a body runs on other machines, so it can't capture a pointer, a reference, `this`, a "
       "std::optional or an object that owns memory. Capture numbers and arrays by value, with "
       "[=], and pass vectors, strings and optionals as arguments after the body");
-  if constexpr (Plain<Body>) refuse_hidden_pointers<Body>();
+  check_members<Body>();
 }
 
 // Gives the value's bytes to `sink(data, size)`, in pieces.
@@ -76,7 +85,7 @@ void pack(const T& value, Sink&& sink) {
         "an argument or result travels to another machine, so it must be made of numbers, "
         "arrays' handles, plain structs without pointers, std::array, std::vector, std::string, "
         "std::optional, std::pair and std::tuple");
-    if constexpr (Plain<T>) refuse_hidden_pointers<T>();
+    check_members<T>();
     sink(&value, sizeof value);
   }
 }
