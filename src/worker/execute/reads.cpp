@@ -224,7 +224,9 @@ void Reads::copy(const View& view, BlockNumber block) {
   thread_.fibers().suspend(waiting->second);
   // The copy is held until all who waited have resumed.
   if (!launch.load(key).ok()) thread_.fibers().quit();
-  known.spent_ns = 0;  // If it leaves memory, another must be earned.
+  // If it leaves memory, another must be earned.
+  known.spent_ns =
+      static_cast<float>(-kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()));
 }
 
 std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block) {
