@@ -1,5 +1,7 @@
 #include "caller/loops/chain.hpp"
 
+#include "caller/loops/fault_run.hpp"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,8 +13,6 @@ using namespace std::chrono_literals;
 using worker::Outcome;
 
 constexpr Duration kLongestPatience = 16s;
-constexpr Duration kLongestStruggle = 60s;  // From the first of a run of setbacks.
-constexpr int kFewestTries = 8;
 constexpr int kMostWorkerDeaths = 6;
 constexpr std::size_t kMostBadDisks = 3;
 constexpr int kMostBriefLosses = 3;
@@ -73,8 +73,7 @@ Outcome writes_in(const Outcome& outcome) {
 }  // namespace
 
 struct Chain::Setbacks {
-  std::optional<Time> first;
-  int faults = 0;
+  FaultRun faults;
   int worker_deaths = 0;
   std::set<NodeId> bereaved;
   int widenings = 0;
@@ -299,7 +298,9 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
       busy = true;
       worker_group->set_stake(stake());
       lock.unlock();
+      const Time began = program_.connection->loop().now();
       outcome = attempt(*worker_group);
+      setbacks.faults.note_try(program_.connection->loop().now() - began, outcome.suspect);
       lock.lock();
       busy = false;
       idle_.notify_all();
@@ -400,12 +401,12 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
     default:
       return status;
   }
-  if (!setbacks.first) setbacks.first = now;
-  if (++setbacks.faults > kFewestTries) std::this_thread::sleep_for(100ms);
-  if (setbacks.faults <= kFewestTries ||
-      !program_.connection->transport().is_time_to_give_up(now - *setbacks.first, kLongestStruggle))
-    return {};
-  return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults, status.message);
+  const std::optional<Duration> lasted = setbacks.faults.add(now);
+  if (!lasted) return {};
+  std::this_thread::sleep_for(100ms);
+  if (!program_.connection->transport().is_time_to_give_up(*lasted, FaultRun::kLongest)) return {};
+  return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults.count(),
+               status.message);
 }
 
 Outcome Chain::rebuild() {
