@@ -35,7 +35,10 @@ constexpr double kLeastRisk = 1.03;
 
 constexpr double kLongQueue = 2;    // Times the mean of all nodes.
 constexpr double kJitterNs = 10e6;  // A shorter wait may be only the scheduler's.
-constexpr double kQueueNs = 60e6;   // What a thread keeps under way,
+// A queue is only a part of the horizon, and a slow link's account is low, so its delay counts
+// more.
+constexpr double kLoadPerDelay = 4;
+constexpr double kQueueNs = 60e6;  // What a thread keeps under way,
 constexpr double kFewestCallsPerNode = 4;
 constexpr double kUnevenQueues = 2;  // and how much longer one node's queue may be.
 
@@ -295,7 +298,7 @@ void Model::review(const Call& call) {
 Resources Model::excess_at(NodeId node) const {
   const Peer& known = peer(node);
   if (known.bytes <= 0 && node != loop_.self) return {};
-  const double delay_ns = std::max(0.0, known.delay_ns - longest_delay_ns_);
+  const double delay_ns = kLoadPerDelay * std::max(0.0, known.delay_ns - longest_delay_ns_);
   return {std::max(0.0, known.backlog_ns - longest_backlog_ns_), delay_ns, delay_ns};
 }
 
