@@ -45,7 +45,8 @@ def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
 
 def test_sigterm_ends_a_stalled_export(cluster: Path, tmp_path: Path) -> None:
     array = tarn.create(new_name(), (10**4, 1000, 1000), "f4")  # Far too large to finish.
-    with subprocess.Popen([TARN, "export", array.name, tmp_path / "out.zarr"]) as export:
+    command = [str(TARN), "export", array.name, str(tmp_path / "out.nc"), "--compress=1"]
+    with subprocess.Popen(command) as export:
         while not any(tmp_path.iterdir()):
             assert export.poll() is None
         with paused(cluster):
