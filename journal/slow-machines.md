@@ -99,11 +99,11 @@ the first second. The p99 of an element operation beside those runs went from 25
 
 **A link that slows in mid-run** took 4 to 14 s to be judged, against an aim of 2. The speeds that were published were also far too
 high, such as 0.22 for 0.01. A peer was not sampled again until its last echo came back, which behind a full link takes many
-seconds, so one early sample stood. An outstanding echo now serves as the next sample. That change has not been timed on separate machines.
+seconds, so one early sample stood. An outstanding echo now serves as the next sample. The [second round](#a-second-round) timed that.
 
 **The power cut.** After the restart, the first use of each old connection failed, so nearly every node was a suspect for 2 s, and all
 64 groups were given to one home. That probably explains the 67 s that was seen before. When over a third of the nodes are suspects,
-they are now pinged before homes are chosen. This too has not been timed on separate machines.
+they are now pinged before homes are chosen. That was [not the main cause](#the-power-cut).
 
 On one machine at a load of about 50, `./run bench slow-machine calm link/10` ran 8 nodes in namespaces, after those two changes. In
 turn, calm runs took 5.9, 4.8 and 4.6 s, and runs with one link ten times slower 8.0, 4.6 and 3.8 s. The node was taken back after 7, 13 and
@@ -116,3 +116,63 @@ relays' patience was not tried, as [load already sets it off](routing.md). A pro
 silent, and counts the time for which a deputy had already watched it. On 25 machines of 8 nodes, five pauses held a stream of
 10 ms loops for 0.30, 0.37, 0.37, 0.41 and 0.42 s. **The aim of 0.3 s is missed.** The least limit of 175 ms and the wait for
 the next ping are most of what is left.
+
+## A second round
+
+These runs used 32 machines of 4 cores again, where calm took 15.7 to 17.4 s, with the caller on a further one.
+
+### The power cut
+
+The first run after the fix above took 58 s, and the next 22.7. We guessed at uneven homes again, and printed every setback. In a
+bad run the program gave up a sound node as silent every 0.2 s, for 20 to 35 s. **A ping that failed with its connection was never
+sent again**, because the time to the next ping was counted only after an answer. So the node stayed silent until nothing had watched it
+for a second, and the retries saw to it that something always did. A single killed node never showed this, since it is passed over, and so forgotten.
+
+With that mended, three cuts took 25.8, 28.1 and 32.2 s. The traces showed three smaller causes.
+
+| cause | change |
+|---|---|
+| homes followed the router's *guess* at each leader, which goes round the replicas while none answers | they follow the last leader that answered |
+| the replay began when two thirds of the nodes were back, with up to six groups on one | suspects are asked again for as long as more keep coming back |
+| each node had a dead bulk connection, whose first use failed a launch after the restart | it is closed with the control connection |
+
+Taking a new snapshot after an outage would have waited for every leader, and was simpler. But a step that only reads would then
+fail if another program had written meanwhile, and it is promised its snapshot.
+
+### Judging sooner
+
+| design | from the fault to the verdict |
+|---|---|
+| one peer at a time, and the best of the four (26dc9f7) | 2.8, 2.8 and 8.4 s |
+| four peers at once, the quick ones getting more; twice a second while the link is in use (chosen) | 1.7 and 1.9 s |
+
+The old design needed four samples of 0.25 s to rule out a slow peer, and four more to confirm. Single samples of sound links are very
+uneven: of 12,053 under load, the median was 181 MB/s and one in fifty under 44, which is what a link ten times slower shows. Still, in three minutes on 32 machines no sound link was judged slow.
+
+With 8 nodes on a machine, each was judged by itself. Those behind a full link got their verdicts up to 7.6 s apart, and twice a node that
+was probably short of a core had its disk set aside. Nodes that share a link or a disk now share their median.
+
+**Coming back.** A hold that doubled with each relapse kept a flapping link aside, but broke the aim of 10 s from the second fault on. No rule can
+both keep out a link that is sound for 10 s at a time and take it back within 10. So there is one hold, of 7.5 s. A link that is sound for longer
+between faults costs a replay each time.
+
+**A quota** leaves the cores idle, so the kernel's accounts showed a sound machine. Counting throttled periods would forget the quota once the node was
+set aside and idle. The quota itself is read instead.
+
+### The pause, again
+
+A trace of six pauses among 200 nodes gave the parts, in ms.
+
+| | until the alarm | asking the others | asking again | the rest of the loop | in all |
+|---|---|---|---|---|---|
+| before | 168 to 285 | 51 to 105 | 8 to 31 | 23 to 50 | 336 to 419 |
+| relays are warned at half the limit, which is at least 150 and not 175 | 189 to 254 | 27 to 56 | 11 to 67 | 24 to 59 | 279 to 394 |
+
+The lower floor gained less than we expected, because with 8 nodes on 4 cores the limit mostly stood at 195 ms, four times the slowest ping.
+The second question is now left out, since each worker checks a stand-in anyway.
+
+Two loops of 0.25 s that a pause stretched to 0.72 and 1.10 s were no regression: the plot in a653020 has 0.95 and 1.15 s. Each of those loops takes
+its own snapshot, so the second waits for an election.
+
+Calm runs on those 200 nodes showed one more fault. In three of five, a launch was replayed because a connection between two nodes had closed, probably for a
+needless detour at the other end. A call for a worker is now sent once more.
