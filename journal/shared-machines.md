@@ -25,16 +25,45 @@ its data in its first few iterations, over a vast domain, can still be refused w
 
 ## Readers' locks
 
-Nodes can't simply refuse them: a snapshot or a loop that keeps losing to writers takes locks so as not to starve.
-Only `tarn::exclusive` holds one for as long as the user likes, so the library checks the right there, at the cost of
-one read of the catalog for each listed array. The operator pays nothing. A flag on the lock request would be no
-stronger, as a client could leave it off.
+At first only the library checked the right, and only for `tarn::exclusive`. But a reader's loop that conflicted twice
+locked its inputs too, for as long as it ran.
+
+| option | against it |
+|---|---|
+| nodes refuse every reader's lock | a snapshot of an array that keeps changing would never end |
+| a flag on the request | a client can leave it off |
+| nodes ignore a reader's renewals | a new leader doesn't know whose a lock is, and a repeated request renews it |
+| **a reader's lock has a mark in its ID, and the leader drops it after 5 s** | a reader's longer loop over data that keeps changing now fails, with a message |
+
+A client that bypasses the library can take one brief lock after another. Waiting writers are served in between.
+
+## A full disk
+
+The log grows as it is written, so on a full ext4 disk a node could hold no election. The test on tmpfs passed because it
+wrote too little to outgrow the log's files.
+
+| option | against it |
+|---|---|
+| allocate whole segments ahead | the log needs three before it reuses one, which is 24 MiB a node, and the index needs room too |
+| **a file of 8 MiB that shrinks when a write is refused** | whatever is filling the disk may take the space first |
+
+On a 400 MB ext4 image with no byte free, three nodes started in 0.1 s, and served `stats`, a reduction, an export, 200
+changes to the catalog and a removal. That took under 1 MiB of each reserve.
+
+## A crash at exit
+
+A Python test crashed once in some thirty runs, after it had passed. A library whose destructor sleeps made it four of
+four. Python sets up OpenSSL before we can ask it to outlive `exit`, and the event loop was still dialling the stopped
+cluster. A destructor in our library now halts the loop: it runs after the program's own, and before OpenSSL's.
 
 ## Smaller choices
 
 - **noexec.** Running programs from a memory file would work, but would undo what an administrator chose. The node
   still stores arrays, and says why it can't run a program.
-- **Descriptors.** The library does not raise the program's limit, as `select` breaks above 1,024.
+- **Descriptors.** The library does not raise the program's limit, as `select` breaks above 1,024. A call that has failed
+  for 2 s gives up if none is spare.
+- **conda.** Importing `tarn` first loaded the system's older OpenSSL, and netCDF4 then could not be imported. The package
+  now imports `ssl` first.
 - **IPv6 metrics.** Debian's civetweb, which prometheus-cpp serves with, is built without IPv6. cpp-httplib has it.
 - **A failed `tarn up`** stops its nodes only after a refusal. After a lost majority, `tarn recover` needs them.
 

@@ -142,6 +142,19 @@ little for a band. A model of the planner with a plain least-recently-used cache
 1.00 at the lab's size. For the smallest allowances, a long tile that lets its blocks go as the wave passes should read about 1.6
 with any number of threads. It was not built.
 
+## Coupled fields and the index
+
+| option (reasoned, not measured) | verdict |
+|---|---|
+| one array with an axis of components | it can be written today, but a body computes every component with one formula, and types can't differ |
+| the body assigns, as in `next(0, 0) = ...` | it could skip a field, or assign at an offset |
+| **a tuple of arrays in, and a tuple of values out** | chosen. One array is the tuple of one, so there is one kernel |
+
+Each swept array has a second ring. They must have one layout, since a tile's results go whole into its own node's blocks.
+The index is a method, so that bodies which don't want it are unchanged, and comes from a table for each axis, since a tile
+may overhang an axis that wraps several times. The nightly's three kernels have 469, 432 and 577 instructions against 468,
+433 and 570 before, with as many vector instructions. Three fields of shallow water take 1.4 ns a cell in the kernel.
+
 ## What is left
 
 A stencil of rank 4 has rows of 32 in its blocks and halos on four axes, so its passes are shallow, and it spends as long

@@ -57,16 +57,48 @@ processor seconds for 1 GiB of float32, on 4 nodes of 2 threads and 512 MiB, in 
 
 The sums were also vectorised after that table was made.
 
-A reduction is not run that way, as its inputs are mostly on other nodes and a thread would wait for each in turn. One
-iteration computes and assigns a strip of results, and many wait together.
+## Beyond memory
+
+Every run at 8 GiB had been stopped at 150 s. Dask alone takes 70 s for each task there, so the limit was too short. But
+2 GiB on four nodes of 256 MiB showed three faults of ours. These are single runs on a busy machine.
+
+| | climatology: seconds, workers' processor seconds | spread of the anomalies | copied between nodes |
+|---|---|---|---|
+| strips of 64 results, over a domain of their own | 3.4, 23 | 6.2, 40 | 10.9 GB |
+| tiles of 2,048, over the result's domain | 5.3, 19 | 7.5, 39 | 10.8 GB |
+| and no loans | 2.6, 9.4 to 10.2 | 3.9 to 5.3, 15 to 17 | none |
+| **and columns read ahead** | 1.3 to 2.0, 5 to 7 | 3.6 to 4.3, 11 to 13 | none |
+
+- Python found a selection's shape by indexing booleans, which took 1.6 s and a byte for each element of the anomalies.
+- Since arrays with one map have the same owners, a loop over the result runs beside its input. I expected that alone to end
+  the copying. It did not: the planner saw long iterations on unevenly quick workers, and lent them, with their columns. Loans
+  are now priced by the bytes that such iterations read.
+- Reading ahead followed the loop's order of blocks, which is across a column. It now goes along one.
+
+Saving the anomalies is bound by the disk. Three replicas are 20 GB on one device, after a spill of the whole result, and
+Dask writes one unsynced copy. Saving in slabs that fit in memory would avoid the spill, perhaps a quarter of the traffic, but
+the slabs must share one snapshot. It was not built.
+
+Dask is slow at `groupby(...) - normal` itself: 12 s of 17 at 2 GiB, with chunks of 16, 64 or 128 days. Subtracting
+`normal.sel(month=...)` takes it 2 to 3 s, so the benchmark times that form too.
+
+## Sums along rows
+
+A wider check, of 129 computations on the nine files, found a zonal mean of winds that differed by 1.2e-10: the terms
+nearly cancel, and NumPy sums a row pairwise. Such sums now have NumPy's order, and the largest difference is 3.7e-14 again.
+
+The first version took one result's whole row at a time. Hundreds of waiting tiles then each went round 12 blocks of
+other nodes, and 2 GiB had not ended after 170 s. Taking 64 terms for all of a tile's results before the next 64 takes 6 s.
+
+A window's terms are now evaluated as the rows of one tile, which took a 31-day mean of 2 GiB from 113 to 58 processor
+seconds. A running total is segments of 8 and a running total of their sums, made of the same nodes. With its axis moved
+last, the stored sums lay elsewhere than the array and it had not ended after 60 s; in place it takes 18 s.
 
 ## What is left
 
-- A reduction's terms travel to its results. `TARN_REPORT=1` showed about the whole array copied between nodes for each
-  pass. Partial sums beside the blocks would avoid that, but the bits would then depend on the layout, and differ from NumPy's.
+- A reduction over the map's axes copies its input between nodes. Partial sums beside the blocks would avoid that, but the
+  bits would then depend on the layout.
+- A tile's results are scattered writes, at about 0.5 µs each.
 - A window is summed afresh for each element, so it costs its length.
 - A selection is not pushed through a stored part, so one point's anomalies compute the whole climatology unless it was saved.
 - A quantile of over 2^22 values halves the range of doubles 36 or 64 times, with a pass for each.
-- The aim was twice Dask's speed over 8 GiB, and that is not measured. One round of the benchmark at that size, with making
-  and importing its input, was stopped at 150 s three times on an idle 32-core machine. It averaged under 5 busy cores, and
-  which phase was slow is not known.
