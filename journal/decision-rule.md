@@ -53,7 +53,7 @@ of pieces at the caller. A lender just waits for its borrowers before it reports
 back, so it runs exactly once. `TARN_POLICY=random` lends a quarter of every loop, which puts this path under the
 whole test suite.
 
-## Not done
+## Not done at first
 
 - Routes take no account of speed, so beyond 64 nodes a slow link holds up all that it relays.
 - Messages have no price. At 200 nodes batches hold ten calls, and the model's times vary threefold from run to run.
@@ -74,3 +74,34 @@ Measurements of like nodes differ by up to half, so a node's own figure is used 
 
 The rule for single calls remains for iterations that can't be abandoned, for a second `on`, and for loops of under 1,024
 iterations a worker, where the waves would cost more than they save.
+
+## Accounts instead of queues
+
+The grid had never been run whole. Sized to last a second, with each policy in a new program, it showed far more than the 2.5x that we
+knew of. These are first loops, on 8 nodes of a busy machine, at commit 5af881f.
+
+| links | within 10% of the best fraction | worst |
+|---|---|---|
+| 2.5 Gbit/s | 26 of 36 | 2.6 |
+| 250 Mbit/s | 10 of 35 | 27, where 2,000 calls took 2.4 s and shipping took 0.09 |
+
+The slow links had three causes. The estimate of the rate began at 830 MB/s and could rise by 3% a sample. A copy to a holder was charged
+to no link, and never timed by the caller that caused it. And a fetch that had cost enough turned into a copy by a rule of its own, whatever
+the model had said.
+
+Commit 2800402 replaced the prices from queues. A thread keeps accounts of what its choices put on each processor and link, and prices each by the
+eighth power of its load, which is the usual way to approach a least maximum online. Queues now only correct the accounts. Because that is
+mostly feed-forward, a simulation with no clock can judge it, and found the first four of these faults in seconds each.
+
+| what we tried | what it did | now |
+|---|---|---|
+| a holder's load counted in the price of its own blocks | one copy made that node dear, which caused more: 1,312 copies in an even loop, and 1.42x | it counts only against giving the holder more |
+| prices at the margin | on 200 nodes one 64 KiB call from each caller is 0.4 s of a slow link: 4.1x | half of that step is in the price |
+| shipping and fetching at equal prices | on 200 nodes each caller shipped seven calls before it knew an owner for hot: 1.5x | another node's processor costs 3% more, and up to half more early in a loop |
+| a copy on an idle link for free | each caller chose other blocks, 37 copies in all where it had counted on 20: 1.2x | a copy must save its time on the link, and is charged twice |
+| a node's queue as the work that it has not answered | calls held up by a link looked like a busy processor, which calls for more bytes | only the backlog that the node reports |
+| 250 ms of work under way, whatever its spread | that was 1.2 s at a hot node, so a whole loop was placed on a body's first timing | 60 ms, and 120 at any one node |
+| skipping the owner's price when fetching is already too dear | slower by 5 to 10 ns, presumably for its branch | removed |
+
+We also considered leaving holders to the planner, which sees all callers and so has no disagreements. It has no choice of running a
+call where it started, which large arguments need, and a short loop can't wait for it. That was reasoned, and not built.

@@ -94,10 +94,28 @@ busy machine, one run each, the small case went from 0.60 to 1.26 and the large 
 | A thread spun for ever if exactly 32 MiB were awaited: one test allowed more iterations at that figure and another didn't | Both use the same comparison |
 | The dense version of a row was left with a jump after `malloc`, which leaked. g++ knows that `malloc` changes no other memory, so the call did not rule the version out | Programs are built without that knowledge, since the runtime's `malloc` counts its calls |
 
-## Lost with it
+## Reductions in order, and shipping against fetching
 
-A reduction with a user's operator must combine its values in order, so its iterations are no longer shipped: they
-are suspended and fetch. Its values could travel as records to the worker that folds their chunk. We have not built that.
+A reduction with a user's operator must combine its values in order, so at first its iterations were suspended. Since 7e293e7 they
+are shipped, and each value travels as a record to the worker that folds its chunk. The other way was the release's, to keep the
+chunk open where it started. That is what had tied a round's size to memory.
+
+Records are queued by groups of up to 1 MiB of values, as a chunk's run in a sorter would be about six records. Our first version
+also counted by group, and gave wrong sums in nine runs of ten: a chunk that ran whole, before the scouting began, sends no values, so its
+group never filled and the others in it were dropped. Chunks are now counted one by one.
+
+The case `lookups` writes one sum of 13 million pairs of dependent reads in three ways. A body that holds an object with a destructor
+can't be abandoned, so it shows the other design. Seconds on the bed of 16 nodes, for two seeds:
+
+| | skewed | even |
+|---|---|---|
+| records are shipped and replayed | 0.22, 0.34 | 0.13, 0.14 |
+| the same, in order | 0.28, 0.29 | 0.23, 0.24 |
+| iterations are suspended, and fetch their values | 1.34, 1.46 | 0.89, 0.94 |
+
+This changes two things at once. [Batching](batching.md#options) has replaying against suspending when both fetch (3.1 s against 4.9), and
+[visits](visits.md) has shipping against fetching when both replay (1.7 to 2.0 against 2.2 to 2.3). All three are from one machine. None was
+repeated on separate ones.
 
 ## Small memories
 
