@@ -36,6 +36,8 @@ locked its inputs too, for as long as it ran.
 | **a reader's lock has a mark in its ID, and the leader drops it after 5 s** | a reader's longer loop over data that keeps changing now fails, with a message |
 
 A client that bypasses the library can take one brief lock after another. Waiting writers are served in between.
+Beside a writer that changed its input every 5 ms, a reader's loop of 0.5 s ended in 1.3 s, and one of 7 s failed after 28 s.
+The writer's longest wait was 5.5 s.
 
 ## A full disk
 
