@@ -25,8 +25,8 @@ TEST(FaultRun, OfOneNodeOrOfTriesThatFailAtOnceEndsAfterAMinute) {
 }
 
 TEST(FaultRun, StartsAgainAfterProgressButNotForEver) {
-  EXPECT_EQ(tries_made(5s, 4), 1012);
-  EXPECT_EQ(tries_made(1h, 1), 1008);
+  EXPECT_EQ(tries_made(5s, 4), 62);
+  EXPECT_EQ(tries_made(1h, 1), 58);
 }
 
 }  // namespace

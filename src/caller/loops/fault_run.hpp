@@ -31,7 +31,7 @@ class FaultRun {
  private:
   static constexpr Duration kShortestProgress = std::chrono::seconds(1);
   static constexpr int kFewestTries = 8;
-  static constexpr int kMostRuns = 1000;
+  static constexpr int kMostRuns = 50;  // A body may stall each worker that it is tried on.
 
   std::optional<NodeId> last_suspect_;
   Time first_;

@@ -212,9 +212,12 @@ void BodyFibers::stopped(Fibers::Ending ending) {
     heed_objection();
   context.tables = launch_.tables();
   if (ending == Fibers::Ending::kCrashed) {
-    // If the body died holding the allocator's lock, this ends the worker rather than hang it.
-    alarm(kRecoverySeconds);
+    // If the body died holding the allocator's lock, this ends the worker rather than hang it, and
+    // sooner than its caller would take it for a silent one and try the body elsewhere.
+    constexpr useconds_t kLongestLockWait = 100'000;
+    ualarm(kLongestLockWait, 0);
     mallinfo2();  // It takes every such lock.
+    alarm(kRecoverySeconds);
     *static_cast<ExceptionState*>(exceptions_) = {};
     fail(cause_of(fibers_.last_crash()) + fibers_.last_crash().backtrace.text(), true);
     alarm(0);
