@@ -42,6 +42,28 @@ quicker folds too. Compiling the first program went from 2.4 to 3.9 s, with othe
 | a 5-point stencil after `if (y == 0 ...) return` | 33, scalar |
 | the same with `%` for its neighbours | 58, with two divisions |
 
-A body with a branch is not vectorised: g++ learns too late which way the first iteration went. And a `forall` passes over
+A body with a branch was not vectorised: g++ learnt too late which way the first iteration went. And a `forall` passes over
 memory once for each sweep, where the stencil form passes once for ten or twenty, so it would miss the aim of three times even in
 vectors.
+
+## Helpers and branches
+
+`shallow_water forall` never ran densely, as its helper was left out of line in spite of `flatten`. g++ orders its early passes without
+regard to the calls of an `always_inline` function, so `flatten` met a body that was not ready. The late `flatten` then stops at any clone.
+
+| option | verdict |
+|---|---|
+| `-fno-ipa-cp -fno-ipa-sra` | It works, but only with both. It changes the user's whole program, and clang refuses the second |
+| **no `always_inline` between a version and its body, with g++** (9932eac) | chosen. The bodies' samples fell from 183,000 to about 28,000 |
+
+The first loop of a row could also fall into the second when it ran out, so the compiler did not know there that the checks had passed.
+
+| instructions for an element | before | the first loop returns | and its `break` is likely (7d8cbd9) |
+|---|---|---|---|
+| five points, after a test of the row | 46 | 34 | in vectors |
+| after tests of the row and the column | 59 | 40 | 23 |
+| with `%` for its neighbours | 73 | 69 | 43 |
+| with clamped indices | 37 | 37 | 37 |
+
+Marking the second loop's own test as likely too stopped all vectorising. A branch along the row still does, since AVX2 has no masked
+store for the bytes that mark written elements.
