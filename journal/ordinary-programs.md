@@ -43,6 +43,26 @@ several runs in place of one box, so the loop fetched 2.6 times as many elements
 | abandon the row, and run it again when its part has come | reasoned only. Each array still costs a round trip for each block |
 | **fetch what the loop gathered the last time** | chosen. It also serves meshes and sparse matrices, and a loop whose reads change soon stops paying for it |
 
+Alternately with a653020, the wrapped stencil now makes 83, 90 and 98 million elements a second against 84, 85 and 86, and the one with
+fixed edges 121, 121 and 145 against 91, 97 and 97. The small wrapped one is still a tenth slower.
+
+## What the misses owe to their floors
+
+[The figures](../docs/performance.md#ordinary-programs) are from a machine where a bare round trip takes 0.09 ms and a sync 0.18. These
+floors are sums of such costs, not measurements. They all lie below the aims, so it is our launches and copies that miss, and not the network.
+
+| program | what it must do in turn | floor, s | aim | taken |
+|---|---|---|---|---|
+| `cg` | 735 launches and 245 halos | 0.09 | 0.30 | 0.97 |
+| `sparse_edits` | 1,500 round trips | 0.14 | 0.42 | 0.91 |
+| `work_list` | 6,000 round trips | 0.54 | 1.5 | 4.76 |
+| `turnstiles` | 1,000 writes and 1,000 reads in each thread | 0.52 | 1.8 | 3.81 |
+| `regrid` | move 270 MB, at 1.2 ns a byte on 8 cores | 0.04 | 0.07 | 0.36 |
+
+An empty launch takes 0.24 ms on one node and 0.85 on 16. The caller sends each node its message in turn, and each worker goes from its
+network thread to a body's thread and back. In `outside_calls`, 57% of the caller's event loop is in `sendmsg`. Not tried: a relay tree
+below 32 nodes, running a tiny launch on the network thread, and one message for a snapshot and its read.
+
 ## Options that lost
 
 | option | outcome |
