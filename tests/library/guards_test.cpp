@@ -31,7 +31,7 @@ TEST(Tables, ThatDependOnTheEnvironmentReachBodies) {
 }
 
 TEST(Captures, WithAMutableMemberAreRefusedAtTheStart) {
-  const Outcome outcome = run(LocalCluster(1).command({PROGRAMS "mutable_member"}));
+  const Outcome outcome = run(LocalCluster(3).command({PROGRAMS "mutable_member"}));
   EXPECT_EQ(outcome.exit_code, 1);
   EXPECT_EQ(outcome.out, "");
   EXPECT_THAT(outcome.err, AllOf(HasSubstr("has a `mutable` member"), HasSubstr("main()")));
