@@ -87,6 +87,15 @@ reads a second a node, against the release's 1.33. A move carries all earlier va
 quadratic. Now an iteration in memory that has read more than three values stays, and waits for the rest. On 8 nodes of a
 busy machine, one run each, the small case went from 0.60 to 1.26 and the large from 0.37 to 1.38. No other bound was tried.
 
+On 16 idle nodes that gain had gone: 0.37 and 0.59. A thread held its outgoing records until none of its iterations waited, so chains set
+off in small groups, and each group made its 28 round trips by itself. An idle thread now sends them. These are seconds for a loop, with 16
+nodes on four busy cores. The last two columns are of nine loops each, in turn.
+
+| | before | after | a653020 |
+|---|---|---|---|
+| 65,536 chains in 8 MiB | 3.2 to 4.2 | 0.40 to 0.74 | 0.56 to 0.77 |
+| 131,072 chains in 128 MiB | 10.7 to 13.7 | 0.71 to 0.96 | 0.73 to 1.24 |
+
 ## Faults that the change brought to light
 
 | fault | now |

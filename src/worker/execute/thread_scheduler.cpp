@@ -43,6 +43,11 @@ bool ThreadScheduler::advance() {
   // else's.
   const bool served = served_calls_.start_some();
   if (start_tile() || start_work() || served) return true;
+  // Held back until the waiting iterations have ended, these would follow them in small groups,
+  // each with all its round trips to itself.
+  if (reads_.awaited() > 0 && cursor_.is_exhausted() && !scout_.is_active() &&
+      launch_->exchange().has_credit() && record_outbox_.send_iterations())
+    return true;
   if (!scout_.is_active() || !launch_->exchange().has_credit()) launch_->exchange().flush();
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
