@@ -176,3 +176,12 @@ its own snapshot, so the second waits for an election.
 
 Calm runs on those 200 nodes showed one more fault. In three of five, a launch was replayed because a connection between two nodes had closed, probably for a
 needless detour at the other end. A call for a worker is now sent once more.
+
+### What was left unmeasured
+
+No machines could be had after those runs. So the last three changes for a power cut, the shared verdicts, the quicker processor meter and
+the quota are tested, but not timed on separate machines. Nor are 8 machines, a flapping link, a hundredfold slower processor, or data beyond memory.
+
+Two runs that began after a fault missed 1.3 times calm, at 1.35 and 1.39. A node's two groups go to two neighbours, who then have half as much again to
+sweep and save, and a lost node costs the same. Only smaller groups would spread that further, and they were not tried. In one of the two, and in the run with three machines cut
+off, the first loop also took 3.4 and 7.3 s and not 0.7. We did not find out why, and cutting a node off on the test bed did not repeat it.
