@@ -15,7 +15,6 @@ constexpr Duration kProbeEvery = 1s;
 // A probe that has taken this long has shown enough, and is not waited for.
 constexpr Duration kOverdue = 200ms;
 constexpr Duration kProbeLinkInUseEvery = 400ms;
-constexpr std::size_t kPiecesInProbe = 4;
 constexpr double kBytesInUse = 1 << 20;
 constexpr Duration kDiskRateLasts = 3s;
 constexpr Duration kProcessorWindow = 450ms;
@@ -74,6 +73,9 @@ LinkMeter::LinkMeter(net::NodeTransport& transport) : transport_(transport) {
 }
 
 void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
+  // Echoes would fill what is left of a slow peer's link, and delay its handovers.
+  const auto is_aside = [this](NodeId peer) { return transport_.avoids(peer); };
+  if (!std::ranges::all_of(peers, is_aside)) std::erase_if(peers, is_aside);
   peers_ = std::move(peers);
   usual_ = usual;
   if (probe_) return;
@@ -97,9 +99,14 @@ void LinkMeter::begin() {
     if (!unanswered_.contains(peer)) send_piece(peer);
 }
 
-// One large message would also time the faults of fresh memory, and the loss of a burst.
+// Large messages would also time the faults of fresh memory, and the loss of a burst. And all else
+// would queue behind them at a peer that has just become slow.
+std::size_t LinkMeter::piece_bytes() const {
+  return filler().size() / std::max<std::size_t>(peers_.size(), 1);
+}
+
 void LinkMeter::send_piece(NodeId peer) {
-  const std::size_t bytes = std::min(probe_->bytes / kPiecesInProbe, filler().size());
+  const std::size_t bytes = piece_bytes();
   unanswered_.insert(peer);
   transport_.call(
       {{peer}, net::kLinkProbe, net::Lane::kBulk, {filler().slice(0, bytes)}}, {.patience = 10s},
@@ -118,7 +125,7 @@ void LinkMeter::end() {
   if (probe.echoed == 0 && unanswered_.empty()) return gauge_.clear();
   const Duration taken = transport_.scheduler().now() - probe.began;
   // If nothing has come back, less than a piece has.
-  const std::size_t echoed = std::max(probe.echoed, filler().size() / kPiecesInProbe);
+  const std::size_t echoed = std::max(probe.echoed, piece_bytes());
   const double moved = std::max(2 * static_cast<double>(echoed), most_moved(probe.traffic));
   if (gauge_.add(moved / seconds(taken), taken, usual_)) begin();
 }

@@ -51,6 +51,7 @@ class LinkMeter {
   };
 
   void begin();
+  std::size_t piece_bytes() const;
   void send_piece(NodeId peer);
   void end();
 
