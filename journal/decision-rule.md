@@ -105,3 +105,8 @@ mostly feed-forward, a simulation with no clock can judge it, and found the firs
 
 We also considered leaving holders to the planner, which sees all callers and so has no disagreements. It has no choice of running a
 call where it started, which large arguments need, and a short loop can't wait for it. That was reasoned, and not built.
+
+[The manual](../docs/cost-model.md#the-grid) has the grid afterwards. It is from 6 nodes of an idle machine, so it can't be set point for point against the table above.
+The new rule has costs. A decision takes 51 ns, where the release's took 28 on such a bed. In the case `faults` a fifth of the calls now fetch, where 1% did, and its loops take 0.23 to 0.31 s
+against 0.22 to 0.27. With a link slowed tenfold they take up to 0.48 s until the node is set aside, against 0.36: a node's own rate used to outlast a loop, and its
+delay doesn't. Counting that delay fourfold (e6c211e) changed little, from 0.51 s. Keeping it between loops is untried.
