@@ -152,6 +152,19 @@ uneven: of 12,053 under load, the median was 181 MB/s and one in fifty under 44,
 With 8 nodes on a machine, each was judged by itself. Those behind a full link got their verdicts up to 7.6 s apart, and twice a node that
 was probably short of a core had its disk set aside. Nodes that share a link or a disk now share their median.
 
+**The first version of the new echoes did harm**, which an independent check found. Each of four peers kept up to 512 KiB under way to the slow
+node, even once it was set aside, and that alone filled a link of 8 MB/s. These are the longest waits in each round of `fault-test --seed 61012 lasting SlowLink`, at
+a load of 90 to 140.
+
+| | seconds |
+|---|---|
+| as first written | 2.8, 2.8; 2.1, 10.1, 8.8, 8.0 |
+| no echoes to a peer that is set aside | 3.0, 2.5, 3.5, 7.0 |
+| and 512 KiB under way to all four together (chosen) | 2.9, 2.2, 3.8, 6.9, 3.7, 2.6; 2.4, 2.6, 4.3, 7.2 |
+
+The fourth round is slow each time. In a trace, the node had measured its link within a second, but its report took 3.4 s to cross it. Peers could report the
+slow node instead, since their echoes to it are late and their own links are free. That was not built.
+
 **Coming back.** A hold that doubled with each relapse kept a flapping link aside, but broke the aim of 10 s from the second fault on. No rule can
 both keep out a link that is sound for 10 s at a time and take it back within 10. So there is one hold, of 7.5 s. A link that is sound for longer
 between faults costs a replay each time.
