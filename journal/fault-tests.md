@@ -305,7 +305,8 @@ taken out. A test that kept a worker busy for 4 s passed on the old code too, so
 ## A fifth check, after the exchange
 
 A model that wrote none of the product ran the fault test with seeds 52711 to 52714, and programs of its own on the same rig.
-[The manual](../docs/guarantees.md#results) has the totals.
+Its runs on one machine made 857 faults and 164,919 operations.
+On five machines at dbfe10f, seven faults of one machine and two power cuts of all, for 4 and 40 s, gave no violation in 133,923 operations.
 
 **A needless error.** Two programs that extended one array got "settle() has answered that a call of this name will never be applied",
 twice in about 850 lost races on one machine, and six times in 2,500 on five. A rival settles the other's step and then changes the reservation.
@@ -333,3 +334,65 @@ which met three power cuts of all machines and three of one, were right but for 
 | `SmallMemory.RefusesALoopThatWritesTooMuch`, `LetsAStepGoOnAfterARefusal` | Yes. They require the same refusals, of values that don't compress. One write in 32 may now rightly fit |
 | `Launch.ARepeatedDeliveryIsAnsweredWithTheFirstAndCountsOnce` | Yes. It writes more in order to leave the loop's thread, and still requires that the repeat waits |
 | `tests/faults`, `tests/scale` | Yes. Polls now pass in an outage, lasting faults are new, and no limit, seed or workload changed |
+
+## A sixth check, of loans, shipped reductions and readers
+
+A model that wrote none of the product compared the promises with the fault test again. The test has no coupled stencil, no serial loop,
+no loop that is made uneven so as to be lent, no `collect` and no user who may only read. Its full disk is a limit on file sizes, which the log's reserve can't relieve.
+
+### Method
+
+Extra callers, which are not in the repository, ran on the fault test's rig beside its own, under its unchanged faults. A separate checker read their record.
+
+| caller | what it does | what the checker requires |
+|---|---|---|
+| two that work alone | 18 kinds of loop, singly, in steps and in chains, each repeated in plain C++. They include uneven loops, scans along time, reductions of shipped calls and lookups with an operator that doesn't commute, coupled stencils, short loops, repeated halos, statics as scratch and as carried state, and bodies that throw | the serial result and state after success; the old state, or a prefix of a chain, after an error; and the last state in a final read by another process |
+| two writers | read a version number that 12 blocks hold, and add one to all, by loop, `on`, step and exclusive step | each version is read by one write, and the last equals the number acknowledged or settled as applied |
+| readers | read it by element, `get`, step, and a loop that saves a copy | all 12 agree, and all reads and writes have an order that agrees with real time |
+
+All must get no error outside an outage and no answer inside a total one. `TARN_REPORT` showed that iterations were lent and shipped. Eight mistakes were
+edited into a record, such as a stale read and a write applied twice, and the checker caught each.
+
+A second rig gave each of five shared nodes a tmpfs, and its readers a key that could only read. It killed, paused and slowed nodes, killed workers, and filled one
+disk or all, also across a restart. The readers' exclusive steps and writes were always refused. `tarn ls` worked after each of eight restarts on full disks.
+
+### The runs
+
+No run gave a wrong answer or lost a write. Operations are those of both records. From dda6e65 on, all but the last two had 4 cores of a machine at a load of about 100.
+
+| commit | seed and options | faults | operations | result |
+|---|---|---|---|---|
+| adb7955 | 61001, the fault test alone, 8M and 4 threads; 61002; 61003, 12M; 61004, second rig | 298 | 57,486 | no violation |
+| 0813415 | 61006; 61009, second rig | 158 | 33,611 | no violation |
+| 0813415 | 61008, 16M | 131 | 40,161 | **failed**: a loop gave up |
+| 6622200 | 61011, 6 nodes | 116 | 20,051 | no violation |
+| dda6e65 | 61008 again, after the fix | 130 | 31,095 | **failed**: its workers kept ending |
+| dda6e65 | 62001; 62003, second rig | 159 | 27,188 | no violation |
+| dda6e65 | 62004, 64M | 167 | 58,815 | **failed**: two loops didn't end |
+| 1a1a1e5 | 63001, 63002, 63006 | 444 | 40,925 | no violation |
+| 1a1a1e5 | 63004, 64M | 204 | 65,243 | **failed**: that loop had not ended 180 s after the last fault |
+| 1a1a1e5 | 63004 again, for 240 s and not 350, on an idle machine of 8 cores, to tell a hang from slowness | 145 | 75,517 | no violation |
+| 1a1a1e5 | 64001, on five machines of 8 nodes, with a reader's key too: see [the manual](../docs/guarantees.md#results) | 11 | 200,172 | no violation |
+
+The simulator caught all 18 planted bugs at 0813415, where seeds 0 to 1,999 were clean without them. Growing arrays, Python, files and more than 40 nodes were not tried.
+On the five machines, no outage lasted long enough to give an unknown outcome.
+
+### What it found
+
+All four failed runs are due to one loop. Its 192 iterations each make 400 scattered reads of a 24 MiB array, between reads of their own writes.
+
+| finding | cause | state |
+|---|---|---|
+| It "gave up after 13 tries", 42 s after the last outage | Nine faults over a minute ended a loop, however far apart. The checker at first excused this, as the fault test would, since the loop overlapped an outage. It now requires an error to come within 3 s of one | fixed in 9b7943b |
+| After 225 s and about 120 faults, "its workers keep ending" | Deaths are counted over a loop's life, where the manual said "in a row" | the manual now says so |
+| With 11 programs in 64M, it had not ended 180 s after the last fault | Probably thrashing: its workers stayed busy, partly in the pager, and each fault starts it again. Alone in 8M on those cores it took 11 and 29 s | **open**. On the idle machine it ended rightly, about 95 s after the last fault |
+| With no fault and 16M, two passes took 4.0 to 5.7 s and 12.1 to 12.8 s at 0813415, against 0.8 to 1.4 s and 4.3 to 5.2 s at a653020, in three alternate runs | It copied 1.09 GB of blocks, against 4 MB | 04b2029 cut the copies, but it is still slower |
+| Behind a slow link, elements waited 7 to 10 s, and the status didn't show the node set aside | e40ff28: `fault-test lasting SlowLink --rounds 3` failed 2 of 2 runs there, and none of 2 on its parent. The suite makes only the first round, which never showed it | [mended](slow-machines.md) in dc89cef. One run since passed, with waits of 1.5 to 3.4 s |
+| A reader's long loop held writers up for 10 to 13 s, twice | A node had failed meanwhile. A new leader probably times a brief lock afresh | in the manual |
+
+| test changed since 26dc9f7 | as strict? |
+|---|---|
+| `tests/faults`, `tests/simworld`, `tests/nightly`, `tests/scale` | Unchanged |
+| the simulator takes `kRuledOut`, not `kInvalid`, for a name that was ruled out | Stricter: no other refusal can now pass for that |
+| `FailureDetector`; `test_nodes_restart_on_a_full_disk` | Stricter |
+| `Judged`, `Gauge` | **Weaker in part, by design.** A link that flaps must stay aside with spells of 7 s, not 9, and may come back after 8 s, not 7; it must be judged sooner. The cases of a slow peer and of a dead one are gone, as that logic moved to the link's meter |
