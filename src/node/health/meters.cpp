@@ -15,6 +15,8 @@ constexpr Duration kProbeEvery = 1s;
 // A probe that has taken this long has shown enough, and is not waited for.
 constexpr Duration kOverdue = 200ms;
 constexpr Duration kProbeLinkInUseEvery = 400ms;
+// Probes without a pause fill a slow link, and may keep out the very verdict that would stop them.
+constexpr Duration kLongestUrgency = 3s;
 constexpr double kBytesInUse = 1 << 20;
 constexpr Duration kDiskRateLasts = 3s;
 constexpr Duration kProcessorWindow = 450ms;
@@ -80,8 +82,10 @@ void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
   usual_ = usual;
   if (probe_) return;
   const Time now = transport_.scheduler().now();
-  const bool is_urgent = gauge_.is_low(usual) || (now - began_ >= kProbeLinkInUseEvery &&
-                                                  most_moved(traffic_at_rest_) >= kBytesInUse);
+  if (!gauge_.is_low(usual)) sound_at_ = now;
+  const bool is_urgent =
+      (gauge_.is_low(usual) && now - sound_at_ < kLongestUrgency) ||
+      (now - began_ >= kProbeLinkInUseEvery && most_moved(traffic_at_rest_) >= kBytesInUse);
   if (now >= due_ || (is_urgent && !is_slow)) begin();
 }
 

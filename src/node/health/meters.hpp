@@ -64,6 +64,7 @@ class LinkMeter {
   std::vector<std::uint64_t> traffic_at_rest_;  // When the last probe ended.
   double usual_ = 0;
   Time began_;
+  Time sound_at_;  // When its gauge was last not low.
   Time due_;
   net::Lifetime lifetime_;
 };
