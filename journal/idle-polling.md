@@ -33,3 +33,10 @@ of a local cluster is a session. So a poller checks every 20 ms how much of its 
 
 The first rule missed a parallel build, whose session's weight is spread over all cores, so that it gets 3% of each.
 The pollers' time is also taken out of what the cost model counts as a body's.
+
+## As it landed
+
+The chosen rule was not timed by itself. With it and other changes, at 25ad96c, the medium run took 3.30 s against the release's 3.84, on a
+noisier machine. But its sweeps took 0.87 s against 0.91, where the trial's took 0.64. So the pauses may cost much of the gain: the
+program and the kernel's disk threads share those cores, and count as other programs. That is the next thing to measure. Nor do we know
+whether polling helps or harms on separate machines, or beside a `main` that makes many calls.
