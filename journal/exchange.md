@@ -163,3 +163,10 @@ has no idle processor. It was removed. With real network cards it may yet pay.
 A test of a far too large loop failed once under ThreadSanitizer: a worker had 1,232 MiB under a cap of 64. We first blamed the tables of
 blocks, which happen to be that size. But the busy machine had made one worker look slow, and it was told to lend half of its 10¹²
 iterations, as a list of pieces. `TARN_POLICY=random` did the same every time. A loan now leaves its borrower at most 2²⁵ iterations.
+
+## Too little room for one thread
+
+Under AddressSanitizer, four nodes of 32 MiB read 470 GB from their disks for a field of 400 MiB. The independent check also had a loop
+of scattered reads that had not ended after 6 minutes, with about 6 MiB a worker. We guessed that the blocks' minimum, a quarter of the
+allowance, was too few, and tried 12 MiB of the first 16 (one line, not committed). Neither case gained. The 470 GB are about one block for each
+column and patch call, so those calls are probably not shipped in that build. That is not confirmed.
