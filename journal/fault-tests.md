@@ -396,3 +396,13 @@ All four failed runs are due to one loop. Its 192 iterations each make 400 scatt
 | the simulator takes `kRuledOut`, not `kInvalid`, for a name that was ruled out | Stricter: no other refusal can now pass for that |
 | `FailureDetector`; `test_nodes_restart_on_a_full_disk` | Stricter |
 | `Judged`, `Gauge` | **Weaker in part, by design.** A link that flaps must stay aside with spells of 7 s, not 9, and may come back after 8 s, not 7; it must be judged sooner. The cases of a slow peer and of a dead one are gone, as that logic moved to the link's meter |
+
+## A slow node that was not replaced
+
+`SlowNode.IsReplacedIfItStaysSlow` failed once on a busy machine, and passed eight times in eight afterwards. In its last status the slow node
+was set aside but still led its two groups, which had applied about 200 entries in two minutes, and it had sent 477 MB that were neither
+log nor blobs. That is what probes without a pause would send. We inferred that they had filled its link and kept the verdict from it, and
+now allow them for only 3 s. We could not reproduce the failure, so this is unconfirmed.
+
+A model that wrote none of the product then ran the unchanged fault test on 19da20f, with its data in memory and at a load of 60 to 116. Seeds 64001 to
+64004 made 450 faults and 87,974 operations with no violation, though calls waited up to 18 s. Three rounds of `lasting SlowLink` passed, with waits under 2.9 s.
