@@ -12,8 +12,6 @@ constexpr std::size_t kGrowth = 4;
 constexpr std::size_t kKept = 4;
 constexpr std::size_t kKeptWhileBehind = 2;
 
-bool is_behind(double rate, double usual) { return 3 * rate < usual; }
-
 }  // namespace
 
 bool Gauge::add(double rate, Duration taken, double usual) {

@@ -12,6 +12,9 @@
 
 namespace tarn::placement {
 
+// Whether a rate is far behind other machines'.
+inline bool is_behind(double rate, double usual) { return 3 * rate < usual; }
+
 class Gauge {
  public:
   static constexpr std::size_t kLeastBytes = std::size_t{512} << 10;

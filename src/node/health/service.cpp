@@ -89,8 +89,8 @@ void Service::tick() {
 
 bool Service::has_bad_news() const {
   const auto processors = processors_.use();
-  return link_.rate().value_or(usual_.link) < usual_.link / 3 ||
-         disk_.rate().value_or(usual_.disk) < usual_.disk / 3 ||
+  return placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
+         placement::is_behind(disk_.rate().value_or(usual_.disk), usual_.disk) ||
          (processors && processors->part_left() < kFewProcessors);
 }
 
