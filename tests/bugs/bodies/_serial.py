@@ -1,0 +1,111 @@
+"""Compares a loop on Tarn with the same code in a plain loop.
+
+Each program is built twice. With -DCONTROL it avoids the fault, and must be right. Without, it is right if it agrees
+with the plain loop or, where `may_refuse` allows, if it doesn't compile or is refused with a message from Tarn.
+"""
+
+from typing import NoReturn
+
+from rig import SCRATCH, TARN, Cluster, run, undecided, verdict
+
+PRELUDE = r"""
+#include <tarn/tarn.hpp>
+#include <cstdio>
+#include <cstring>
+#include <string>
+#include <vector>
+using tarn::Domain;
+using tarn::Index;
+
+template <class T, int Rank>
+tarn::Array<T, Rank> fresh(const std::string& name, Domain<Rank> domain) {
+  tarn::remove(name);
+  return tarn::create<T>(name, domain);
+}
+
+// Prints whether got[i] has the bits of want(i) everywhere.
+template <class T, class Want>
+void compare(const char* what, const std::vector<T>& got, Want want) {
+  long wrong = 0;
+  char first[100] = "";
+  for (Index i = 0; i < std::ssize(got); ++i) {
+    const T wanted = want(i);
+    if (std::memcmp(&wanted, &got[i], sizeof wanted) != 0 && wrong++ == 0)
+      std::snprintf(first, sizeof first, "at %ld, %.17g for %.17g", long(i), double(got[i]), double(wanted));
+  }
+  if (wrong > 0) std::printf("WRONG %s: %ld of %zu; %s\n", what, wrong, got.size(), first);
+  else std::printf("same %s\n", what);
+  std::fflush(stdout);
+}
+inline void compare(const char* what, double got, double want) {
+  compare(what, std::vector{got}, [=](Index) { return want; });
+}
+
+void test();
+int main() {
+  try {
+    test();
+  } catch (const tarn::Error& error) {
+    std::printf("REFUSED %s\n", std::string(error.what(), std::strcspn(error.what(), "\n")).c_str());
+  }
+}
+"""
+
+
+def build(name: str, source: str, *flags: object):
+    (SCRATCH / f"{name}.cpp").write_text(PRELUDE + source)
+    return run(TARN, "c++", *flags, f"{name}.cpp", "-o", name, limit=300)
+
+
+def starting(text: str, word: str) -> list[str]:
+    return [line for line in text.splitlines() if line.startswith(word)]
+
+
+def check(
+    source: str,
+    *flags: object,
+    may_refuse: bool = True,
+    threads: int = 1,
+    limit: float = 40,
+    env: dict[str, str] | None = None,
+) -> NoReturn:
+    cluster = Cluster(3, "--threads", threads, "--memory", "256M")
+    built = build("control", source, "-DCONTROL", *flags)
+    if built.returncode:
+        undecided(f"the control does not compile: {built.stderr[-300:]}")
+    done = cluster.run("./control", env=env, limit=limit)
+    if (
+        done.returncode
+        or not starting(done.stdout, "same")
+        or starting(done.stdout, "WRONG")
+        or starting(done.stdout, "REFUSED")
+    ):
+        undecided(f"the control exited {done.returncode}: {(done.stdout + done.stderr)[-300:]}")
+
+    built = build("subject", source, *flags)
+    if built.returncode:
+        verdict(
+            may_refuse,
+            "it does not compile: "
+            + " ".join(
+                [line for line in built.stderr.splitlines() if "error" in line or "tarn:" in line][
+                    :1
+                ]
+            ),
+        )
+    done = cluster.run("./subject", env=env, limit=limit)
+    print(done.stdout + done.stderr)
+    if wrong := starting(done.stdout, "WRONG"):
+        verdict(False, "with no error, " + "; ".join(line.removeprefix("WRONG ") for line in wrong))
+    if refused := starting(done.stdout, "REFUSED"):
+        verdict(may_refuse, refused[0].removeprefix("REFUSED "))
+    if done.returncode == 124:
+        verdict(False, f"the program had not ended after {limit} s, and said nothing")
+    if done.returncode < 0 or (done.returncode and not starting(done.stderr, "tarn")):
+        verdict(False, f"the program ended with status {done.returncode}: {done.stderr[-200:]}")
+    if done.returncode:
+        verdict(may_refuse, starting(done.stderr, "tarn")[-1])
+    verdict(
+        bool(starting(done.stdout, "same")),
+        "; ".join(done.stdout.splitlines()) or "it printed nothing",
+    )

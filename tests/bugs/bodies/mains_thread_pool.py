@@ -1,0 +1,65 @@
+"""A body that hands work to a thread pool which main started hangs for ever.
+
+Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
+fails its loop"; docs/program/loops.md, it "gets what it would in a plain loop on the calling thread, or its loop fails
+and says what to do".
+What happens: the pool is a global. Its queue travels, but its threads don't. The loop says that it runs serially, and
+then waits for a result that nobody will work out.
+Expected: the plain loop's values, or an error.
+How often: always.
+Cause: only threads that start before main, in libraries, are guarded (worker/globals/start.cpp, has_threads). Nothing
+notices that a serial body sleeps while it has no thread of its own to wake it.
+"""
+
+# Open bug: expected to fail.
+
+from _serial import check
+
+check(
+    r"""
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <thread>
+
+class Pool {
+ public:
+  void start() { std::thread([this] { while (true) next()(); }).detach(); }
+  std::future<double> submit(std::packaged_task<double()> task) {
+    const std::lock_guard lock(mutex_);
+    posted_.notify_one();
+    return tasks_.emplace_back(std::move(task)).get_future();
+  }
+
+ private:
+  std::packaged_task<double()> next() {
+    std::unique_lock lock(mutex_);
+    posted_.wait(lock, [this] { return !tasks_.empty(); });
+    auto task = std::move(tasks_.front());
+    tasks_.pop_front();
+    return task;
+  }
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::deque<std::packaged_task<double()>> tasks_;
+};
+Pool& pool = *new Pool;
+
+double radiation(Index column) {
+  const auto work = [=] { return 2.0 * column; };
+#ifdef CONTROL
+  return std::async(std::launch::async, work).get();
+#else
+  return pool.submit(std::packaged_task<double()>(work)).get();
+#endif
+}
+
+void test() {
+  pool.start();
+  const auto out = fresh<double>("out", Domain(100));
+  tarn::forall(out.domain(), [=](Index k) { out(k) = radiation(k); });
+  compare("columns", out.get(), radiation);
+}
+""",
+    limit=30,
+)

@@ -1,0 +1,48 @@
+"""A sum under `#pragma omp simd reduction` has other bits for some elements than for others with the same input.
+
+Promise: docs/guarantees.md, "Shipping or fetching never changes the output"; docs/program/arrays.md, "The distribution
+and the block shape change speed, never results"; docs/program/loops.md lets a body use OpenMP.
+What happens: every element has the same input, and the body calls one inline helper. Those that happen to run in the
+dense version are summed in four lanes, and the rest in two. Which do depends on the blocks, the number of nodes and
+timing. A stencil sums in as many lanes as the machine has. The plain loop gives one value. clang does the same.
+Expected: the plain loop's bits in every element, or a refusal to build.
+How often: always, on a processor with AVX2.
+Cause: the helper is inlined into versions with different targets (TARN_MIDDLE_TARGET in detail/dense.hpp and loops.hpp,
+Versions in detail/vectors.hpp). cli/compile.cpp and detail/compiler.hpp refuse reassociation only as -ffast-math's flags.
+"""
+
+# Open bug: expected to fail.
+
+from _serial import check
+
+check(
+    r"""
+#include <cmath>
+
+// A weighted sum over the levels of a column.
+inline double integral(double surface, const std::vector<double>& weights) {
+  const double* weight = weights.data();
+  const int levels = weights.size();
+  double total = 0;
+#ifndef CONTROL
+#pragma omp simd reduction(+ : total)
+#endif
+  for (int k = 0; k < levels; ++k) total += weight[k] * surface;
+  return total;
+}
+
+void test() {
+  constexpr Index n = 100000;
+  std::vector<double> weights(1000);
+  for (int k = 0; k < 1000; ++k) weights[k] = std::sin(k + 1.0);
+  const auto surface = fresh<double>("surface", Domain(n));
+  const auto out = fresh<double>("out", Domain(n).distributed(tarn::Distribution::block, {10000}));
+  surface.put(std::vector(n, 1.1));
+  tarn::forall(out.domain(), [=](Index k, const std::vector<double>& w) { out(k) = integral(surface(k), w); }, weights);
+  const std::vector<double> got = out.get();
+  compare("against element 0", got, [&](Index) { return got[0]; });
+  compare("against the plain loop", got, [&, want = integral(1.1, weights)](Index) { return want; });
+}
+""",
+    "-fopenmp",
+)

@@ -1,0 +1,59 @@
+"""On the default cluster, replaced blocks are never freed if each run is short, so ./tarn-data grows until the disk is full.
+
+Promise: docs/program/errors.md, "Replaced blocks stay on disk for about 5 s, so leave room for that much writing".
+What happens: a program overwrites one array of 16 MB in a fraction of a second, and is run every few seconds, as from cron or by
+hand. The nodes stop 2 s after each run, before they free anything, and start counting afresh. The folder grows by three copies of
+the array with nearly every run: 1.2 GB after twelve runs on 32 MB. With `--disk`, or on a small disk, runs then fail as "full".
+Expected: the space is reused, as it is if the nodes stay up (the control). Here each node may hold six times the array.
+How often: every time.
+Cause: src/store/blocks/collector.cpp, Collector::collect_versions, counts its grace and the leases in ticks since the node started,
+and src/node/idle_exit.cpp stops the node sooner than that, whatever is left to collect.
+"""
+
+# Open bug: expected to fail.
+
+import time
+
+from _embedded import folder, says, until_stopped
+from rig import TARN, must, program, undecided, verdict
+
+exe = program(
+    r"""
+#include <cstdio>
+#include <cstdlib>
+#include <tarn/tarn.hpp>
+int main(int, char** words) try {
+  const int day = std::atoi(words[1]);
+  if (day == 0) tarn::create<double>("a", tarn::Domain{2'000'000});
+  const auto a = tarn::open<double, 1>("a");
+  tarn::forall(a.domain(), [=](tarn::Index k) { a(k) = tarn::Random(day, k).uniform(); });
+  std::puts("saved");
+} catch (const tarn::Error& error) {
+  std::puts(error.what());
+}
+"""
+)
+
+
+def trial(name: str, *flags: str) -> tuple[bool, str]:
+    work, began = folder(name), time.time()
+    must(TARN, "up", "--dir", work / "tarn-data", "--nodes", 3, "--disk", "96M", *flags)
+    for day in range(12):
+        said = says(work, exe, day)
+        size = sum(file.stat().st_blocks for file in work.rglob("*")) >> 11
+        if said != "saved":
+            return (
+                False,
+                f"run {day + 1}, {time.time() - began:.0f} s after the first, with {size} MiB on disk for 16 MB: {said}",
+            )
+        time.sleep(3)
+        if flags:
+            until_stopped()
+    must(TARN, "down", "--dir", work / "tarn-data")
+    return True, f"twelve runs left {size} MiB"
+
+
+right, saw = trial("control")
+if not right:
+    undecided(f"the control: {saw}")
+verdict(*trial("work", "--while-used"))

@@ -1,0 +1,57 @@
+"""A body that leaves a small temporary file for each iteration uses up the disk's inodes, and nobody else can start a program.
+
+Promise: a worker's temporary files are limited, so that a mistake harms nobody else (docs/operate/confinement.md); "other programs don't
+notice" a failing body (docs/program/errors.md).
+What happens: the disk has an inode for each 16 KiB, as ext4 has by default. Ann's body writes a line to a new file in $TMPDIR in each
+iteration. The inodes run out with three quarters of the bytes free, and her worker is not stopped. Bob's loop fails, as no node can make
+his worker's folder.
+Expected: her worker is killed, and Bob's loop runs. The control is his loop beforehand.
+How often: always.
+Cause: src/node/worker_limits.cpp looks only at bytes.
+"""
+
+# Open bug: expected to fail.
+
+import os
+
+from _lab import Lab, said, small_disk, until
+from rig import program, undecided, verdict
+
+disk = small_disk("size=640m,nr_inodes=40960")
+untidy = program(
+    r"""
+#include <unistd.h>
+#include <cstdio>
+#include <cstdlib>
+#include <tarn/tarn.hpp>
+int main() {
+  tarn::forall(tarn::Domain{200000}, [](tarn::Index i) {
+    if (FILE* file = std::fopen((std::string(std::getenv("TMPDIR")) + "/cell-" + std::to_string(i)).c_str(), "w")) {
+      std::fputs("done\n", file);
+      std::fclose(file);
+    }
+    usleep(100);
+  });
+  sleep(100);
+}
+"""
+)
+lab = Lab(data=disk)
+ann, bob = lab.user("ann"), lab.user("bob")
+loop = lambda name: said(
+    bob.python(
+        f"import tarn; a = tarn.create('{name}', (600000,)); a[...] = 1; print(a.sum())", limit=40
+    ),
+    260,
+)
+if (control := loop("control")) != "600000.0":
+    undecided(f"the control gave: {control}")
+running = ann.start(untidy)
+until(lambda: running.poll() is not None or os.statvfs(disk).f_ffree == 0, 40)
+until(lambda: running.poll() is not None, 5)
+facts = os.statvfs(disk)
+outcome = loop("later")
+verdict(
+    outcome == "600000.0",
+    f"with {facts.f_ffree} inodes and {facts.f_bavail * facts.f_frsize >> 20} MiB free, Bob's loop gave: {outcome}",
+)

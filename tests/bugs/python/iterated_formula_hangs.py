@@ -1,0 +1,46 @@
+"""A formula of 40 rounds never ends on an ensemble of five axes, or on an empty selection, however small the data.
+
+Promise: docs/program/xarray.md: arithmetic, `xr.concat` and reductions run on the cluster, and "a part that would be
+  computed many times over goes to a hidden array".
+Happens: 40 rounds of Newton's method on 48 values, or on none, have not ended after 30 s. Each round doubles the time, and
+  20 rounds take 14 s.
+Expected: the result or a refusal. With four axes it takes 0.06 s (the control).
+How often: always.
+Cause: src/caller/dynamic/expressions/compute.cpp, Plan::stored, silently leaves in place a part that has over four axes or
+  no elements, so kMostNodes bounds nothing. sharing.cpp, find_reductions, and evaluate then walk 2^40 paths.
+"""
+
+# Open bug: expected to fail.
+
+import rig
+
+SOURCE = """
+import numpy as np, tarn, xarray as xr
+tarn.remove("a"), tarn.remove("root")
+tarn.create("a", (3, 2, 2, 2), dims=("time", "level", "lat", "lon"))
+d = tarn.open_dataarray("a") + 4
+x = d = {}
+for _ in range(40):
+    x = (x + d / x) / 2
+try:
+    assert np.allclose(tarn.save(x.mean("member") if "member" in x.dims else x, "root"), 2)
+except (tarn.Error, ValueError) as error:
+    print("refused")
+"""
+cluster = rig.Cluster()
+if (control := cluster.python(SOURCE.format("d"))).returncode or control.stdout:
+    rig.undecided(f"the control failed: {control.stderr[-200:]}")
+codes = {
+    what: cluster.python(SOURCE.format(text), limit=30).returncode
+    for what, text in {
+        "five axes": "xr.concat([d, d], 'member')",
+        "no elements": "d.isel(time=slice(0, 0))",
+    }.items()
+}
+rig.verdict(
+    not any(codes.values()),
+    "; ".join(
+        f"{what}: {'no end in 30 s' if code == 124 else f'exit {code}'}"
+        for what, code in codes.items()
+    ),
+)

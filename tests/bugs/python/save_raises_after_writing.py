@@ -1,0 +1,32 @@
+"""`tarn.save` raises tarn.Error, or ValueError, although it has saved everything.
+
+Promise: docs/guarantees.md: "Any Error but OutcomeUnknown means that nothing was written."
+Happens: a Dataset is saved under a prefix that holds an older array, whose latitude has its units spelt otherwise, or whose
+  times differ. The save raises, yet the new array is there, so that a second try fails with "already exists".
+Expected: the saved Dataset, or an error and no new array.
+How often: always.
+Cause: python/tarn/_datasets.py, save, ends with `open_dataset(folder)`, which merges all the arrays under the prefix and not
+  only those that it saved. Any other failure of that last open is likewise reported as the save's.
+"""
+
+# Open bug: expected to fail.
+
+from _script import check
+
+check(
+    """
+def field(units="degrees_north", days=(0, 1)):
+    return xr.DataArray(np.ones((len(days), 2)), dims=("time", "lat"), coords={"time": list(days), "lat": ("lat", [0.0, 1], {"units": units})})
+
+seen = []
+for folder, new in ("same", field()), ("units", field(units="degree_north")), ("times", field(days=(0, 1, 2))):
+    tarn.save(field(), f"{folder}/tas")
+    try:
+        tarn.save(xr.Dataset({"pr": new}), folder)
+    except (tarn.Error, ValueError) as error:
+        assert folder != "same"
+        if tarn.names(f"{folder}/pr"):
+            seen.append(f"it raised {type(error).__name__} and saved {folder}/pr")
+bug("; ".join(seen)) if seen else right("each save either returned or wrote nothing")
+"""
+)

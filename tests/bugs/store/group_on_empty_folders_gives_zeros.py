@@ -1,0 +1,58 @@
+"""If a group's three nodes start on empty folders, as when a rack comes back without its data disks mounted, saved arrays read as zeros.
+
+Promise: "A read returns the latest saved write, never an older value" (the brief), and promises 2 and 5 of docs/guarantees.md.
+docs/internals/replication.md excuses it: "If all of a group's first members come back with empty disks they found it anew".
+What happens: three of six nodes start on empty folders. Groups that lost two replicas wait, as they should. The groups that lost all
+three are founded anew and serve, though the catalog and the other nodes know that the cluster is old. Reads of them give 0 with no
+error. Writes to them are acknowledged, and are gone once the real folders are back.
+Expected: each read gives the saved value or an error.
+How often: every time.
+Cause: Server::Parts::bootstrap_first_groups (store/server/server.cpp) founds the first map's groups at every start, and
+Survey::best_of_all_suffices (store/replication/survey.cpp) takes three empty logs for a new group. Nothing records the founding.
+"""
+
+# Open bug: expected to fail.
+
+from _nodes import client, kill, prepare, replicas, settle, status, until
+from rig import Cluster, undecided, verdict
+
+cluster = Cluster(6)
+rack = {3, 4, 5}
+if rack not in replicas(cluster).values() or replicas(cluster)["catalog"] & rack:
+    undecided("the groups are not placed as this case expects")
+prepare(cluster, "save('a', 24)")
+settle(cluster)
+
+kill(cluster, *rack)
+for node in rack:
+    (cluster.dir / f"node-{node}").rename(cluster.dir / f"unmounted-{node}")
+cluster.tarn("up", "--dir", cluster.dir, "--only", *rack)
+until(
+    lambda: any(
+        g["leader"] in rack and {r["node"] for r in g["replicas"]} == rack
+        for g in status(cluster)["groups"]
+    ),
+    10,
+)
+
+found = client(
+    cluster,
+    """
+import os, threading, time
+a, saved, got = tarn.open('a'), values(24), {}
+def read(i):
+    try: got[i] = a[i]
+    except tarn.Error: pass
+for i in range(0, saved.size, saved.size // 48): threading.Thread(target=read, args=(i,), daemon=True).start()
+time.sleep(8)
+print(sum(v == saved[i] for i, v in got.items()), sum(v != saved[i] for i, v in got.items()), sum(v == 0 for v in got.values()), flush=True)
+os._exit(0)
+""",
+)
+right, wrong, zeros = map(int, found.split())
+if right == 0:
+    undecided("no read was answered")
+verdict(
+    wrong == 0,
+    f"of 48 reads of saved elements, {right} were right and {wrong} were wrong with no error ({zeros} gave 0). The rest waited",
+)

@@ -1,0 +1,53 @@
+"""If the power fails while a replica is moving, and one node does not return, `tarn recover` can't resume that group.
+
+Promise: "If one of them will never return ... `tarn recover` resumes on the other two" (docs/operate/commands.md). Promise 1: a write
+"survives the loss of any one machine or disk, and a power cut of them all" (docs/guarantees.md).
+What happens: node 6, whose syncs take 0.3 s, has been added. All nodes are killed once it has become a group's voter, before the map
+says so. All but one start again. `tarn recover --yes` vouches only for the nodes that the map lists, so never for node 6, and the group
+lacks a trusted majority for good, with three of its four voters up and intact.
+Expected: the command resumes every group, and the array is whole.
+How often: every time here. With quick disks the gap lasts some tens of milliseconds for each group.
+Cause: survey_group (cli/survey.cpp) and nodes_to_trust (cli/recover.cpp) go by the map's replicas, and not the group's own voters.
+"""
+
+# Open bug: expected to fail.
+
+import re
+
+from _nodes import applied, client, kill, prepare, settle, slow_syncs, start, until
+from rig import TARN, Cluster, must, undecided, verdict
+
+cluster = Cluster(6)
+prepare(cluster, "save('a', 12)")
+settle(cluster)
+must("sleep", 1)
+before = applied(cluster)
+cluster.start(TARN, "add", env=slow_syncs())
+
+
+def promoted() -> list[int]:
+    """The groups that have two more entries: one adds the learner, and the next promotes it."""
+    return [
+        g
+        for g, of in applied(cluster).items()
+        if g != "catalog" and max(of.values()) >= max(before[g].values()) + 2
+    ]
+
+
+if not until(promoted, 40, 0.01):
+    undecided("node 6 was not promoted")
+group = promoted()[0]
+kill(cluster, *range(7))
+move = re.search(
+    rf"moving group {group} from nodes .* to (.*)", (cluster.dir / "node-0/node.log").read_text()
+)
+lost = max(set(map(int, move[1].split(", "))) - {6})
+start(cluster, *set(range(7)) - {lost})
+for _ in range(3):
+    must("sleep", 2)
+    if (done := cluster.tarn("recover", "--yes")).returncode == 0:
+        break
+found = client(cluster, "print(check('a', 12))", limit=45)
+verdict(
+    found == "whole", f'recover said "{(done.stdout + done.stderr)[:130]}"; the array is: {found}'
+)

@@ -1,0 +1,54 @@
+"""A step that only reads fails with "lost its snapshot" if nodes are replaced in turn while it runs.
+
+Promise: "Nodes can be added, drained, replaced and restarted in turn, with no error to any program" (docs/guarantees.md). Whatever
+another program changes, a step that writes nothing "sees one snapshot throughout" (docs/program/steps.md).
+What happens: the step reads one element, and another program overwrites the array. The step's program is connected and renews its
+lease throughout. The three nodes are replaced, one at a time. The step's next read throws.
+Expected: it reads the old values, as it does when no node is replaced (the control).
+How often: every time.
+Cause: Replica::collect (store/blocks/replica.cpp) drops a leased version whose blob is missing once its grace of 2 s is over, and
+Repair::want (store/blobs/repair.cpp) waits 2 s before it copies any. So a new replica counts as complete without those versions.
+"""
+
+# Open bug: expected to fail.
+
+from _nodes import prepare, settle
+from rig import TARN, Cluster, must, program, undecided, verdict
+
+reader = program(
+    r"""
+#include <tarn/tarn.hpp>
+#include <iostream>
+int main() {
+  auto a = tarn::open<std::int64_t, 1>("a");
+  const auto before = a.get();
+  try {
+    tarn::step([&] {
+      std::cout << +a(0) << std::endl, std::cin.get();
+      std::cout << (a.get() == before ? "the old values" : "other values") << std::endl;
+    });
+  } catch (const tarn::Error& error) {
+    std::cout << error.what() << std::endl;
+  }
+}
+"""
+)
+cluster = Cluster(3)
+prepare(cluster, "save('a', 64)")
+
+
+def read_across(replaced: range, seed: int) -> str:
+    step = cluster.start(reader)
+    step.stdout.readline()
+    prepare(cluster, f"tarn.open('a')[...] = values(64, {seed})")
+    must("sleep", 5)
+    for node in replaced:
+        must(TARN, "add", "--replace", node, env=cluster.env)
+    settle(cluster)
+    return step.communicate("\n", timeout=100)[0].strip()
+
+
+if (control := read_across(range(0), 2)) != "the old values":
+    undecided(f"with no replacement: {control}")
+found = read_across(range(3), 3)
+verdict(found == "the old values", f"the step got: {found}")
