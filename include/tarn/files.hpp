@@ -66,7 +66,8 @@ struct ExportOptions {
 
 // Writes one snapshot of some arrays, with their attributes, coordinates and layouts, as NetCDF-4
 // (.nc) or Zarr (.zarr). Each variable takes the part of its array's name after the last slash.
-// The file appears whole or not at all. Throws Conflict if another program changed one meanwhile.
+// The file appears whole or not at all, with the permissions of one that it replaces. `progress` is
+// called once more just before then. Throws Conflict if another program changed an array meanwhile.
 void export_arrays(const std::vector<std::string>& names, const std::filesystem::path& file,
                    const ExportOptions& options = {});
 

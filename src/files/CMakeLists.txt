@@ -8,7 +8,7 @@ find_package(BZip2 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp netcdf/*.cpp zarr/*.cpp)
 add_library(tarn_files SHARED ${sources})
 target_link_libraries(tarn_files PUBLIC tarn_dynamic
-                      PRIVATE tarn_labels PkgConfig::formats BZip2::BZip2
+                      PRIVATE tarn_labels absl::hash PkgConfig::formats BZip2::BZip2
                               nlohmann_json::nlohmann_json)
 target_link_options(tarn_files PRIVATE LINKER:--no-undefined)
 set_source_files_properties(decoder.cpp PROPERTIES COMPILE_OPTIONS -O3)

@@ -1,8 +1,13 @@
 #include "files/drafts.hpp"
 
 #include <fcntl.h>
+#include <linux/limits.h>
+#include <linux/xattr.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstring>
 #include <mutex>
 #include <set>
@@ -18,7 +23,7 @@ using labels::fail;
 
 struct Drafts {
   std::mutex mutex;  // Also held while one takes its destination's place.
-  std::set<fs::path> paths;
+  std::set<fs::path> folders;
 };
 
 // It is never destroyed, as a thread may want it while the process ends.
@@ -27,61 +32,171 @@ Drafts& drafts() {
   return all;
 }
 
+void check(int result, const char* action, const fs::path& path) {
+  if (result != 0) fail("cannot {} {}: {}", action, path.string(), std::strerror(errno));
+}
+
+// Whether the last call failed only because this file system has no such operation.
+bool is_unsupported() { return errno == EINVAL || errno == ENOSYS || errno == EOPNOTSUPP; }
+
+int rename_with(unsigned flag, const fs::path& from, const fs::path& to) {
+  return ::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), flag);
+}
+
+// Some network file systems can't sync a folder, and have no need to.
 void sync(const fs::path& path) {
   const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const int error = file < 0 || ::fsync(file) != 0 ? errno : 0;
+  const bool is_excused = error != 0 && is_unsupported() && fs::is_directory(path);
   if (file >= 0) ::close(file);
-  if (error != 0) fail("cannot sync {}: {}", path.string(), std::strerror(error));
+  if (error != 0 && !is_excused) fail("cannot sync {}: {}", path.string(), std::strerror(error));
+}
+
+// Who may use a file.
+class Access {
+ public:
+  explicit Access(const fs::path& path) : list_(XATTR_SIZE_MAX, '\0') {
+    check(::stat(path.c_str(), &status_), "examine", path);
+    list_.resize(std::max<ssize_t>(
+        ::getxattr(path.c_str(), XATTR_NAME_POSIX_ACL_ACCESS, list_.data(), list_.size()), 0));
+  }
+
+  void give_to(const fs::path& path) const {
+    const Access now(path);
+    mode_t mode = status_.st_mode & ALLPERMS;
+    const bool has_owners =
+        now.status_.st_uid == status_.st_uid && now.status_.st_gid == status_.st_gid;
+    // Only root can give a file away, and only a group's members can give it to the group.
+    if (!has_owners && ::chown(path.c_str(), status_.st_uid, status_.st_gid) != 0 &&
+        ::chown(path.c_str(), -1, status_.st_gid) != 0)
+      mode &= ~S_IRWXG | (mode & S_IRWXO) << 3;
+    if (list_ != now.list_) {
+      check(list_.empty() ? ::removexattr(path.c_str(), XATTR_NAME_POSIX_ACL_ACCESS)
+                          : ::setxattr(path.c_str(), XATTR_NAME_POSIX_ACL_ACCESS, list_.data(),
+                                       list_.size(), 0),
+            "set the permissions of", path);
+    }
+    if (mode != (Access(path).status_.st_mode & ALLPERMS))
+      check(::chmod(path.c_str(), mode), "set the permissions of", path);
+  }
+
+ private:
+  struct stat status_ {};
+  std::string list_;  // Its access control list, if it has one.
+};
+
+// The file that makes a folder a Zarr store, or nothing.
+fs::path metadata_of(const fs::path& store) {
+  for (const char* name : {".zgroup", "zarr.json"})
+    if (fs::exists(store / name)) return store / name;
+  return {};
+}
+
+[[noreturn]] void name_is_taken() {
+  fail("it already exists. Choose another name, or ask to overwrite it");
 }
 
 }  // namespace
 
-Draft::Draft(const fs::path& destination) : destination_(destination), path_(destination) {
-  path_ += ".partial-" + dynamic::unique_token();
+Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
+    : destination_(destination), is_folder_(is_folder), overwrite_(overwrite) {
+  if (!fs::is_directory(destination.parent_path()))
+    fail("there is no folder {}", destination.parent_path().string());
+  if (check_destination()) destination_ = fs::canonical(destination);
+  folder_ = destination_.string() + ".partial-" + dynamic::unique_token();
   const std::lock_guard lock(drafts().mutex);
-  drafts().paths.insert(path_);
+  check(::mkdir(folder_.c_str(), S_IRWXU), "write in", destination_.parent_path());
+  drafts().folders.insert(folder_);
 }
 
 Draft::~Draft() {
   std::error_code ignored;
-  fs::remove_all(path_, ignored);
+  fs::remove_all(folder_, ignored);
   const std::lock_guard lock(drafts().mutex);
-  drafts().paths.erase(path_);
+  drafts().folders.erase(folder_);
 }
 
-void Draft::publish(bool overwrite) const {
-  if (fs::is_directory(path_))
-    for (const auto& entry : fs::recursive_directory_iterator(path_)) sync(entry);
-  sync(path_);
-  const Draft old(destination_);  // One folder can't be renamed over another.
-  const std::lock_guard lock(drafts().mutex);
-  check_destination(destination_, overwrite);
-  const bool replaces_folder = fs::is_directory(destination_);
-  if (replaces_folder) fs::rename(destination_, old.path_);
-  try {
-    fs::rename(path_, destination_);
-  } catch (const fs::filesystem_error&) {
-    if (replaces_folder) fs::rename(old.path_, destination_);
-    throw;
+void Draft::publish(const std::function<void()>& last_look) const {
+  std::vector<fs::path> parts{path()};
+  if (is_folder_) parts.insert(parts.end(), fs::recursive_directory_iterator(path()), {});
+  if (check_destination()) {
+    const Access of_folders(destination_);
+    const Access of_files(is_folder_ ? metadata_of(destination_) : destination_);
+    for (const fs::path& part : parts)
+      (fs::is_directory(part) ? of_folders : of_files).give_to(part);
   }
-  // The new name must last before the old contents go. A folder need not be readable.
-  if (::access(destination_.parent_path().c_str(), R_OK) == 0) sync(destination_.parent_path());
+  for (const fs::path& part : parts) sync(part);
+  last_look();
+  fs::path old;
+  {
+    const std::lock_guard lock(drafts().mutex);
+    if (check_destination() || !take_free_name()) {
+      if (!check_destination()) name_is_taken();
+      old = replace();
+    }
+    // The new name must last before the old contents go. A folder need not be readable.
+    try {
+      if (::access(destination_.parent_path().c_str(), R_OK) == 0) sync(destination_.parent_path());
+    } catch (const Error& error) {
+      throw LateFault(
+          fmt::format("{}. It was written, but may not outlast a power cut", error.what()));
+    }
+  }
+  std::error_code ignored;
+  if (!old.empty()) fs::remove_all(old, ignored);
 }
 
-void Draft::check_destination(const fs::path& path, bool overwrite) {
-  if (!fs::is_directory(path.parent_path()))
-    fail("there is no folder {}", path.parent_path().string());
-  if (!fs::exists(path)) return;
-  if (!overwrite) fail("it already exists. Choose another name, or ask to overwrite it");
-  if (fs::is_directory(path) != (path.extension() == ".zarr") ||
-      (fs::is_directory(path) && !fs::exists(path / ".zgroup") && !fs::exists(path / "zarr.json")))
+bool Draft::check_destination() const {
+  if (!fs::exists(fs::symlink_status(destination_))) return false;
+  if (!overwrite_) name_is_taken();
+  if (!fs::exists(destination_)) fail("it is a link that leads to nothing");
+  if (is_folder_ ? metadata_of(destination_).empty() : !fs::is_regular_file(destination_))
     fail("what is there already is not of that format, so it is not overwritten");
+  if (is_folder_) check(::access(destination_.c_str(), W_OK), "empty", destination_);
+  return true;
+}
+
+bool Draft::take_free_name() const {
+  int result = rename_with(RENAME_NOREPLACE, path(), destination_);
+  if (result != 0 && is_unsupported()) {
+    // As on NFS. Neither call takes the place of a file, or of a folder that holds something.
+    result = (is_folder_ ? ::rename : ::link)(path().c_str(), destination_.c_str());
+    // A file system without links leaves only the check that came before.
+    if (result != 0 && !is_folder_ && (errno == EPERM || is_unsupported()))
+      result =
+          check_destination() ? (errno = EEXIST) : ::rename(path().c_str(), destination_.c_str());
+  }
+  if (result != 0 && (errno == EEXIST || errno == ENOTEMPTY || errno == ENOTDIR)) return false;
+  check(result, "create", destination_);
+  return true;
+}
+
+fs::path Draft::replace() const {
+  if (!is_folder_) {
+    check(::rename(path().c_str(), destination_.c_str()), "replace", destination_);
+    return {};
+  }
+  const int result = rename_with(RENAME_EXCHANGE, path(), destination_);
+  if (result == 0 || !is_unsupported()) {
+    check(result, "replace", destination_);
+    return path();
+  }
+  // As on NFS. If the process is killed between the two, the old store is easy to find.
+  fs::path old = destination_;
+  old.replace_extension(".old-" + dynamic::unique_token() + ".zarr");
+  check(::rename(destination_.c_str(), old.c_str()), "replace", destination_);
+  if (::rename(path().c_str(), destination_.c_str()) == 0) return old;
+  const std::string cause = std::strerror(errno);
+  if (::rename(old.c_str(), destination_.c_str()) == 0)
+    fail("cannot replace {}: {}", destination_.string(), cause);
+  throw LateFault(fmt::format("{}. It was not written, and the store that had the name is now {}",
+                              cause, old.string()));
 }
 
 void Draft::remove_all() {
   drafts().mutex.lock();
   std::error_code ignored;
-  for (const fs::path& path : drafts().paths) fs::remove_all(path, ignored);
+  for (const fs::path& folder : drafts().folders) fs::remove_all(folder, ignored);
 }
 
 }  // namespace tarn::files

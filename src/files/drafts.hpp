@@ -2,27 +2,50 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+
+#include "tarn/error.hpp"
 
 namespace tarn::files {
 
-// A file or folder beside its destination, which is removed unless it is moved there.
+// A fault that came when the destination had already changed. Its message says how.
+class LateFault : public Error {
+ public:
+  using Error::Error;
+};
+
+// A file or folder that only its owner can reach, and is removed unless it is moved to its
+// destination. A destination that is a link stands for what it leads to.
 class Draft {
  public:
-  explicit Draft(const std::filesystem::path& destination);
+  // Throws unless the destination is free, or may be replaced.
+  Draft(const std::filesystem::path& destination, bool is_folder, bool overwrite);
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
   ~Draft();
 
-  const std::filesystem::path& path() const { return path_; }
-  void publish(bool overwrite) const;
+  // Nothing is there yet.
+  std::filesystem::path path() const { return folder_ / "draft"; }
 
-  static void check_destination(const std::filesystem::path& path, bool overwrite);
+  // It takes the owner, group and permissions of what it replaces. `last_look` is called when only
+  // the renaming is left, and may throw. After any fault but a LateFault, the destination is as it
+  // was.
+  void publish(const std::function<void()>& last_look) const;
+
   // For a process that is about to end without unwinding. No draft can be published afterwards.
   static void remove_all();
 
  private:
+  // Whether there is something to replace. Throws if it may not be.
+  bool check_destination() const;
+  bool take_free_name() const;
+  // Returns where the old contents are now.
+  std::filesystem::path replace() const;
+
   std::filesystem::path destination_;
-  std::filesystem::path path_;
+  std::filesystem::path folder_;  // Beside the destination.
+  bool is_folder_;
+  bool overwrite_;
 };
 
 }  // namespace tarn::files

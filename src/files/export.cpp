@@ -18,8 +18,9 @@ using files::Draft;
 using labels::fail;
 
 // This thread reads tiles, in one step so that they are of one snapshot. Others write them.
-void copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& contents,
-              files::Writer& writer, const Progress& progress) {
+// Returns the number of elements.
+Index copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& contents,
+               files::Writer& writer, const Progress& progress) {
   Index total = 0;
   for (const dynamic::Array& array : arrays) total += dynamic::count_of(array.extents());
   std::deque<std::future<void>> writes;
@@ -41,6 +42,7 @@ void copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& 
     for (std::size_t k = 0; k < arrays.size(); ++k) copy(arrays[k], contents.variables[k]);
   });
   for (std::future<void>& write : writes) write.get();
+  return total;
 }
 
 // Whole blocks, joined until a chunk is worth a file of its own.
@@ -107,7 +109,7 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   const int compression = options.compression.value_or(is_zarr ? 1 : 0);
   if (compression < 0 || compression > 9) fail("the level of compression must be from 0 to 9");
   if (names.empty()) fail("no array was given");
-  Draft::check_destination(file, options.overwrite);
+  const Draft draft(file, is_zarr, options.overwrite);
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
   for (const std::string& name : names) {
@@ -117,26 +119,30 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   contents.compression = compression;
-  const Draft draft(file);
   const auto writer = is_zarr ? files::create_zarr(draft.path(), contents, options.zarr_version)
                               : files::create_netcdf(draft.path(), contents);
-  copy_out(arrays, contents, *writer, options.progress);
+  const Index total = copy_out(arrays, contents, *writer, options.progress);
   writer->close();
-  draft.publish(options.overwrite);
+  draft.publish([&] {
+    const Index all = std::max<Index>(total, 1);  // A caller may divide by it.
+    if (options.progress) options.progress(all, all);
+  });
 }
 
 }  // namespace
 
 void export_arrays(const std::vector<std::string>& names, const fs::path& file,
                    const ExportOptions& options) {
-  const auto message = [&](std::string_view cause) {
-    return fmt::format("cannot export \"{}\" to {}: {}. Nothing was written",
-                       fmt::join(names, R"(", ")"), file.string(), cause);
+  const auto message = [&](std::string_view cause, const char* state = ". Nothing was written") {
+    return fmt::format("cannot export \"{}\" to {}: {}{}", fmt::join(names, R"(", ")"),
+                       file.string(), cause, state);
   };
   try {
     write_arrays(names, fs::absolute(file.has_filename() ? file : file.parent_path()), options);
   } catch (const Conflict&) {
     throw Conflict(message("another program changed an array meanwhile"));
+  } catch (const files::LateFault& error) {
+    throw Error(message(error.what(), ""));
   } catch (const Error& error) {
     throw Error(message(error.what()));
   } catch (const fs::filesystem_error& error) {

@@ -42,6 +42,7 @@ void copy_in(const files::Series& series, const dynamic::Array& target, const Pr
   std::vector<std::future<void>> threads(std::min(tiling.at_once, tiling.tiles.size()));
   for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
   for (std::future<void>& thread : threads) thread.get();
+  series.check_whole();
 }
 
 Imported make(const files::Series& series, const std::string& name, bool growing,
@@ -79,6 +80,7 @@ Imported append(const files::Series& series, Description array, const Progress& 
       done += dynamic::count_of(tile.extents);
       if (progress) progress(done, dynamic::count_of(extents));
     }
+    series.check_whole();
   };
   array.extents = labels::extend(array.name, extents.front(), more, fill).extents();
   return {std::move(array), warnings.texts()};

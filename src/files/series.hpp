@@ -18,6 +18,10 @@ class Series {
 
   // Any thread may call this.
   Values read(const Region& region) const;
+  // Throws for what only shows once every value has been read.
+  void check_whole() const {
+    for (const Source& source : sources_) source.check_whole();
+  }
 
  private:
   Field field_;

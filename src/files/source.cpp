@@ -1,6 +1,8 @@
 #include "files/source.hpp"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/strip.h>
+#include <sys/stat.h>
 
 #include "files/layout_note.hpp"
 #include "files/zarr/store.hpp"
@@ -22,26 +24,51 @@ auto with_reader(const Path& path, Work work) {
   });
 }
 
+std::uint64_t stamp_of(const Path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0) return 0;
+  return absl::HashOf(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+}
+
+// Changes when the file is replaced or written, or in a store any file of this variable is.
+std::uint64_t stamp_of(const Path& path, const std::string& variable) {
+  namespace fs = std::filesystem;
+  std::uint64_t stamp = stamp_of(path);
+  std::error_code error;  // What can't be listed is left to the reader.
+  const Path folder = fs::is_directory(path / variable, error) ? path / variable : path;
+  if (!fs::exists(folder / ".zarray", error) && !fs::exists(folder / "zarr.json", error))
+    return stamp;
+  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
+                                         error);
+  for (; entry != fs::recursive_directory_iterator(); entry.increment(error))
+    stamp += stamp_of(entry->path());
+  return stamp;
+}
+
+[[noreturn]] void changed() { fail("it changed while it was being read"); }
+
 }  // namespace
 
 Source::Source(Path path, Stored stored, const Readings& readings)
     : path_(std::move(path)),
       stored_(std::move(stored)),
       decoder_(stored_, readings),
-      layout_(labels::text_of(stored_.attributes, kLayoutKey)),
-      modified_(std::filesystem::last_write_time(path_)) {
+      layout_(labels::text_of(stored_.attributes, kLayoutKey)) {
   stored_.attributes.clear();
 }
 
 std::pair<Source, Described> Source::open(const Path& path, const std::string& variable,
                                           const Readings& readings, Warnings& warnings) {
+  const std::string name(absl::StripPrefix(variable, "/"));
+  const std::uint64_t stamp = stamp_of(path, name);
   return with_reader(path, [&](const Reader& reader) {
-    const std::optional<Stored> stored = reader.find(std::string(absl::StripPrefix(variable, "/")));
+    const std::optional<Stored> stored = reader.find(name);
     if (!stored)
       fail("it has no variable \"{}\". It has: {}", variable, fmt::join(reader.names(), ", "));
     if (!stored->holds.empty()) fail("\"{}\" holds {}", variable, stored->holds);
     if (stored->extents.empty()) fail("\"{}\" is a single value, with no dimensions", variable);
     Source source(path, *stored, readings);
+    source.stamp_ = stamp;
     Described described =
         read_labels(reader, *stored, source.decoder_.describe(*stored), readings, warnings);
     return std::pair(std::move(source), std::move(described));
@@ -51,10 +78,14 @@ std::pair<Source, Described> Source::open(const Path& path, const std::string& v
 Values Source::read(const Region& region) const {
   return with_reader(path_, [&](const Reader& reader) {
     const std::optional<Stored> now = reader.find(stored_.name);
-    if (!now || now->type != stored_.type || now->extents != stored_.extents ||
-        std::filesystem::last_write_time(path_) != modified_)
-      fail("it changed while it was being read");
+    if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
     return decoder_.decode(reader.read(*now, region));
+  });
+}
+
+void Source::check_whole() const {
+  in_context(path_.string(), [&] {
+    if (stamp_of(path_, stored_.name) != stamp_) changed();
   });
 }
 

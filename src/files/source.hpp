@@ -22,6 +22,8 @@ class Source {
 
   // Any thread may call this.
   Values read(const Region& region) const;
+  // For when every value has been read. Throws if the file has changed since it was opened.
+  void check_whole() const;
 
  private:
   Source(Path path, Stored stored, const Readings& readings);
@@ -30,7 +32,7 @@ class Source {
   Stored stored_;
   Decoder decoder_;
   std::string layout_;
-  std::filesystem::file_time_type modified_;
+  std::uint64_t stamp_ = 0;
 };
 
 }  // namespace tarn::files

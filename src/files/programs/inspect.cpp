@@ -5,6 +5,7 @@
 
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
+#include "files/programs/printable.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn::files {
@@ -31,7 +32,7 @@ std::string json_text(Number number, ElementType type) {
 
 std::string units_of(const Description& array) {
   const auto found = array.attributes.find("units");
-  return found == array.attributes.end() ? "" : found->second;
+  return found == array.attributes.end() ? "" : printable(found->second);
 }
 
 void print_statistics(const Arguments& given) {
@@ -46,7 +47,8 @@ void print_statistics(const Arguments& given) {
     return;
   }
   fmt::print("shape    {} ({})\ntype     {}\n", fmt::join(array.extents, "x"),
-             fmt::join(labels::dimensions_of(array), ", "), name_of(array.type));
+             printable(fmt::to_string(fmt::join(labels::dimensions_of(array), ", "))),
+             name_of(array.type));
   if (!units_of(array).empty()) fmt::print("units    {}\n", units_of(array));
   fmt::print("count    {}\nmissing  {}\nmin      {}\nmax      {}\nmean     {}\n", found.count,
              dynamic::count_of(array.extents) - found.count, number_text(found.min, array.type),
@@ -65,7 +67,7 @@ void print_as_json(const std::vector<Description>& arrays) {
                        {"dimensions", dimensions},
                        {"attributes", array.attributes}});
   }
-  fmt::print("{}\n", listing.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print("{}\n", listing.dump(2, ' ', true, nlohmann::json::error_handler_t::replace));
 }
 
 void print_list(const Arguments& given) {
@@ -74,10 +76,10 @@ void print_list(const Arguments& given) {
     std::erase_if(arrays, [](const auto& array) { return labels::is_stored_field(array.name); });
   if (given.json) return print_as_json(arrays);
   std::size_t width = 0;
-  for (const Description& array : arrays) width = std::max(width, array.name.size());
+  for (const Description& array : arrays) width = std::max(width, printable(array.name).size());
   for (const Description& array : arrays) {
     const std::string units = units_of(array);
-    fmt::print("{:{}}  {:7}  {}{}{}\n", array.name, width, name_of(array.type),
+    fmt::print("{:{}}  {:7}  {}{}{}\n", printable(array.name), width, name_of(array.type),
                fmt::join(array.extents, "x"), units.empty() ? "" : "  ", units);
   }
 }

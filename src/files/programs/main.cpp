@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <span>
 
 #include "files/programs/commands.hpp"
+#include "files/programs/printable.hpp"
 
 namespace {
 
@@ -17,6 +19,24 @@ void add_cluster_options(CLI::App& command) {
   command.add_option_function<std::string>("--dir", use_folder, "A local cluster's folder")
       ->type_name("DIR")
       ->excludes(by_file->type_name("FILE"));
+}
+
+// CLI11 reads an argument in square brackets as a list, and gives others such as "++" meanings of
+// its own. A byte that no argument can have is added to those, and taken off each option's values.
+std::vector<std::string> literal_arguments(std::span<char*> given) {
+  std::vector<std::string> words(given.rbegin(), given.rend());  // As CLI11 takes them.
+  for (std::string& word : words)
+    if (word.starts_with('[') || word == "++" || word == "%%" || word == "{}") word += '\0';
+  return words;
+}
+
+void take_literally(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](std::string word) {
+      std::erase(word, '\0');
+      return word;
+    });
+  }
 }
 
 }  // namespace
@@ -37,15 +57,16 @@ int main(int argc, char** argv) {
     command.set_version_flag("--version", kVersion);
     define(command);
     add_cluster_options(command);
+    take_literally(command);
   }
   try {
-    app.parse(argc, argv);
+    app.parse(literal_arguments(std::span(argv, argc).subspan(1)));
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
     std::fflush(stdout);
-    fmt::print(stderr, "tarn {}: {}\n", argv[1], error.what());
+    fmt::print(stderr, "tarn {}: {}\n", argv[1], files::printable(error.what()));
     return EXIT_FAILURE;
   }
 }

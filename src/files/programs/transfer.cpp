@@ -11,6 +11,7 @@
 
 #include "files/drafts.hpp"
 #include "files/programs/commands.hpp"
+#include "files/programs/printable.hpp"
 #include "tarn/error.hpp"
 #include "tarn/files.hpp"
 
@@ -33,7 +34,7 @@ void end_if_stalled() {
 // ends the program at once.
 class Meter {
  public:
-  explicit Meter(std::string label) : label_(std::move(label)) {
+  explicit Meter(const std::string& label) : label_(printable(label)) {
     struct sigaction action {};
     action.sa_handler = [](int number) { interrupted = number; };
     action.sa_flags = SA_RESETHAND | SA_RESTART;
@@ -113,8 +114,9 @@ void define_import(CLI::App& command) {
     const auto [array, warnings] = (given->append ? append_files : import_files)(
         given->files, given->variable, given->array, Meter("Importing " + given->array).progress(),
         given->readings);
-    for (const std::string& warning : warnings) fmt::print(stderr, "tarn import: {}\n", warning);
-    fmt::print("Imported {}: {} {}\n", array.name, fmt::join(array.extents, "x"),
+    for (const std::string& warning : warnings)
+      fmt::print(stderr, "tarn import: {}\n", printable(warning));
+    fmt::print("Imported {}: {} {}\n", printable(array.name), fmt::join(array.extents, "x"),
                name_of(array.type));
   });
 }

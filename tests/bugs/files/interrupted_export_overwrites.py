@@ -1,14 +1,5 @@
-"""Ctrl-C in the last seconds of an export is ignored, and the old file is replaced.
+"""After Ctrl-C, SIGTERM or a closed terminal, "an export leaves no file" (program/files.md)."""
 
-Promise: after Ctrl-C, SIGTERM or a closed terminal, "an export leaves no file" (program/files.md).
-Happens: the signal is looked for only as tiles are read. Compressing the last ones and syncing come later: for 8 MB with `--compress 9` that was
-nearly all of 6 s. If they end within 3 s of the signal, the export goes on to replace the file. The case sends the signal as the draft is synced.
-Expected: the old file stays.
-How often: always.
-Cause: files/export.cpp: write_arrays() doesn't call `progress` before Draft::publish().
-"""
-
-# Open bug: expected to fail.
 from _files import Lab, read, shim
 from rig import verdict
 

@@ -1,16 +1,7 @@
-"""`tarn export --overwrite` can leave no backup under its name, or replace it and say that nothing was written.
-
-Promise: an export's "file appears whole or not at all" (program/files.md); any Error but OutcomeUnknown means that nothing was
-written (guarantees.md).
-Happens: (a) a Zarr store is moved aside before the new one is moved in. If the export is killed between the two, neither has the
-name, and both look like rubbish: `backup.zarr.partial-...`. (b) Where a folder can't be synced, as on some network file systems,
-an export to NetCDF fails with "Nothing was written", and has replaced the old file.
-Expected: (a) the old store or the new; (b) success, or the old file, or a message that is true.
-How often: always at that instant, which is brief. The case kills the export after its first rename, and fails a folder's fsync.
-Cause: files/drafts.cpp: Draft::publish() uses two renames where RENAME_EXCHANGE would do, and export_arrays() words every fault alike.
+"""An export's "file appears whole or not at all" (program/files.md); any Error but OutcomeUnknown
+means that nothing was written (guarantees.md).
 """
 
-# Open bug: expected to fail.
 import os
 
 from _files import Lab, around_naming, read, shim

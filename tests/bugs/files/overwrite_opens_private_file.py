@@ -1,14 +1,7 @@
-"""`tarn export --overwrite` makes a private file readable by all, and through a symbolic link it leaves the real file stale.
-
-Promise: `--overwrite` "replaces the file" (program/files.md). An array is private to its owner (operate/users.md).
-Happens: a backup of mode 600, or a store of mode 700, comes back as 644 or 755 after the next night's export. If the name is a
-link to a file on a backed-up disk, the link is replaced, and that file keeps the old values.
-Expected: the mode is kept, as `cp` and `>` keep it. A link is followed, or is refused.
-How often: always.
-Cause: files/drafts.cpp: Draft takes nothing from what it replaces, and doesn't resolve the destination.
+"""Promised: `--overwrite` "replaces the file" (program/files.md). An array is private to its owner
+(operate/users.md).
 """
 
-# Open bug: expected to fail.
 import os
 
 from _files import Lab, read

@@ -1,14 +1,7 @@
-"""`tarn rm '[old]'` removes the array `old`, and leaves `[old]`.
-
-Promise: `tarn rm ARRAY...` removes the arrays named, and none if one is absent (program/files.md).
-Happens: an argument in square brackets is taken for a list, so other arrays are removed, with exit status 0. A user who hopes
-that `tarn rm '[ab]'` is a pattern loses the array `ab`. `tarn export '[old]' f.nc` writes the wrong array in the same way.
-Expected: a name is taken as it is, or is refused.
-How often: always, for such names.
-Cause: CLI11 splits "[a,b]" for options that are vectors: files/programs/inspect.cpp define_rm(), and transfer.cpp.
+"""Promised: `tarn rm ARRAY...` removes the arrays named, and none if one is absent
+(program/files.md).
 """
 
-# Open bug: expected to fail.
 from _files import Lab, read
 from rig import verdict
 

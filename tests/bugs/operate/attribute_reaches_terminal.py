@@ -1,16 +1,5 @@
-"""One user's attribute goes to the operator's terminal as it is, with escape sequences and new lines.
+"""One user's attributes stay text in another's terminal, and forge no lines of a listing."""
 
-Promise: none in words; but arrays' and programs' names are kept free of control characters for this reason (docs/internals/catalog.md,
-docs/operate/monitoring.md), and an array is private (docs/operate/users.md).
-What happens: the `units` of Ann's private array hold a new line and an escape sequence. The operator's `tarn ls` prints both, so it
-shows a row for an array that doesn't exist, and a script that reads its first column acts on a name that Ann chose. `tarn stats`
-does the same with `units` and `dimensions`.
-Expected: control characters are escaped or replaced on output, or refused when they are set.
-How often: always.
-Cause: src/files/programs/inspect.cpp, print_list and print_statistics.
-"""
-
-# Open bug: expected to fail.
 
 from _lab import Lab
 from rig import TARN, verdict
