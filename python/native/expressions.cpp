@@ -48,29 +48,77 @@ labels::TypedAttributes attributes_from(const py::dict& given) {
 
 using Names = std::vector<std::string>;
 using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
+// A name, values, dimensions, attributes, labels, and the file's attributes.
+using NewArray = std::tuple<std::string, Formula, Names, py::dict, Labels, py::dict>;
 
-void save(const Formula& self, const std::string& name, const Names& dimensions,
-          const py::dict& attributes, const Labels& given, const py::dict& file_attributes) {
-  labels::Field field{{name.substr(name.rfind('/') + 1), self.expression->type, dimensions,
-                       self.expression->extents, attributes_from(attributes)},
-                      {},
-                      attributes_from(file_attributes)};
-  for (const auto& [label_name, parts] : given) {
+struct Draft {
+  std::string name;
+  labels::Field field;
+  std::size_t result = 0;                       // Which of the expressions has its values,
+  std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
+};
+
+// Adds to `expressions`.
+Draft draft_of(const NewArray& given, std::vector<dynamic::Expression>& expressions) {
+  const auto& [name, formula, dimensions, attributes, all_labels, file_attributes] = given;
+  Draft draft{name,
+              {{name.substr(name.rfind('/') + 1), formula.expression->type, dimensions,
+                formula.expression->extents, attributes_from(attributes)},
+               {},
+               attributes_from(file_attributes)},
+              expressions.size()};
+  expressions.push_back(formula.expression);
+  for (const auto& [label_name, parts] : all_labels) {
     const auto& [axes, extents, values, own] = parts;
-    labels::Label& label = field.labels[label_name];
+    labels::Label& label = draft.field.labels[label_name];
     if (py::isinstance<py::list>(values)) {
       label.text = values.cast<labels::Strings>();
+    } else if (py::isinstance<Formula>(values)) {
+      draft.computed[label_name] = expressions.size();
+      expressions.push_back(values.cast<Formula>().expression);
+      label.values = labels::Values::zeros(expressions.back()->type, dynamic::count_of(extents));
     } else {
       label.values = values_from(values);
     }
     label.variable = {label_name, label.values.type, axes, extents, attributes_from(own)};
   }
-  run(Effect::kWrites, [=] {
-    labels::make_array(name, field, [&](const std::string& hidden, const Attributes& stored) {
-      dynamic::compute_array(self.expression, hidden, stored, stop_if_abandoned);
-      stop_if_abandoned();
-    });
+  return draft;
+}
+
+void save(const std::vector<NewArray>& arrays) {
+  std::vector<dynamic::Expression> expressions;
+  std::vector<Draft> drafts;
+  drafts.reserve(arrays.size());
+  for (const NewArray& array : arrays) drafts.push_back(draft_of(array, expressions));
+  run(Effect::kWrites, [expressions, drafts = std::move(drafts)]() mutable {
+    std::optional<dynamic::Results> results;
+    try {
+      results.emplace(expressions, stop_if_abandoned);
+    } catch (const OutcomeUnknown& error) {
+      throw Error(error.what());  // Whatever it wrote stays hidden.
+    }
+    for (Draft& draft : drafts) {
+      for (const auto& [label, which] : draft.computed)
+        results->read(which, draft.field.labels.at(label).values.bytes);
+    }
+    for (const Draft& draft : drafts) {
+      labels::make_array(draft.name, draft.field,
+                         [&](const std::string& hidden, const Attributes& stored) {
+                           results->hand_over(draft.result, hidden, stored);
+                           stop_if_abandoned();
+                         });
+    }
   });
+}
+
+void read(const std::vector<std::pair<Formula, py::buffer>>& wanted) {
+  std::vector<Memory> memories;
+  std::vector<dynamic::Reading> readings;
+  readings.reserve(wanted.size());
+  for (const auto& [formula, out] : wanted)
+    readings.push_back({formula.expression, memories.emplace_back(out, true).bytes()});
+  run(Effect::kReads,
+      [readings, memories] { dynamic::compute_values(readings, stop_if_abandoned); });
 }
 
 void define_enums(py::module_& module) {
@@ -132,14 +180,9 @@ void define_expressions(py::module_& module) {
               double parameter, dynamic::Between between, const std::string& type) {
              return Formula{dynamic::reduction(
                  self.expression, axes, {fold, skips_nan, parameter, between}, type_named(type))};
-           })
-      .def("read",
-           [](const Formula& self, const py::buffer& out) {
-             run(Effect::kReads, [self, memory = Memory(out, true)] {
-               dynamic::compute_values(self.expression, memory.bytes(), stop_if_abandoned);
-             });
-           })
-      .def("save", save);
+           });
+  module.def("read", read);
+  module.def("save", save);
 }
 
 }  // namespace tarn::python

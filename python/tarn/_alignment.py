@@ -1,12 +1,14 @@
 """Lines up values that name their axes, such as a DataArray's, with the axes of an array."""
 
+import re
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
+TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
 
 
 def names_of(value: object) -> tuple[str, ...]:
@@ -28,23 +30,64 @@ def lined_up(values: NDArray[Any], own: Sequence[str], dims: Sequence[str | None
     return values[tuple(slice(None) if dim in names else None for dim in dims)]
 
 
-def check_coordinate(
-    dim: str, given: Any, wanted: NDArray[Any], attributes: Mapping[str, Any]
-) -> None:
-    """Raises ValueError unless the coordinate `given` has the values `wanted`."""
-    values = np.asarray(given)
-    if values.dtype.kind in "mMO":
-        import xarray as xr  # Only its values have decoded times.
+class Coordinate(NamedTuple):
+    values: NDArray[Any]
+    attributes: Mapping[str, Any]
 
-        described = {key: attributes[key] for key in ("units", "calendar") if key in attributes}
-        wanted = xr.decode_cf(xr.Dataset({dim: (dim, wanted, described)}))[dim].values
-    if values.dtype.kind == wanted.dtype.kind == "f":
-        narrower = min(values.dtype, wanted.dtype)
-        same = np.array_equal(values.astype(narrower), wanted.astype(narrower), equal_nan=True)
-    else:
-        same = values.tolist() == wanted.tolist()
-    if not same:
+    @property
+    def meaning(self) -> dict[str, str]:
+        """What says which times its numbers are, if they are times."""
+        units = str(self.attributes.get("units", ""))
+        if self.values.dtype.kind not in "iuf" or not TIME_UNITS.search(units):
+            return {}
+        return {
+            key: self.attributes[key] for key in ("units", "calendar") if key in self.attributes
+        }
+
+    def decoded(self) -> NDArray[Any]:
+        if not self.meaning:
+            return self.values
+        import xarray as xr
+
+        numbers = xr.Dataset({"times": ("times", self.values, self.meaning)})
+        return xr.decode_cf(numbers, decode_timedelta=True)["times"].values
+
+
+def _comparable(values: NDArray[Any]) -> NDArray[Any]:
+    """Dates of the real calendar become NumPy's, whichever class they are of."""
+
+    def converted(item: Any) -> Any:
+        if not hasattr(item, "isoformat"):
+            return item
+        calendar = getattr(item, "calendar", "proleptic_gregorian")
+        if calendar in ("standard", "gregorian", "julian"):
+            item = item.change_calendar("proleptic_gregorian")
+        elif calendar != "proleptic_gregorian":
+            return f"{item.isoformat()} in {calendar}"
+        return np.datetime64(item.isoformat())
+
+    return np.array([converted(item) for item in values]) if values.dtype == object else values
+
+
+def _are_same(given: Coordinate, wanted: Coordinate) -> bool:
+    first, second = given.values, wanted.values
+    # Plain numbers that have no units of their own are taken to be in the other's.
+    has_other_units = given.meaning and wanted.meaning and given.meaning != wanted.meaning
+    if has_other_units or first.dtype.kind in "mMO":
+        first, second = _comparable(given.decoded()), _comparable(wanted.decoded())
+    kinds = {first.dtype.kind, second.dtype.kind}
+    if kinds == {"f"}:
+        narrower = min(first.dtype, second.dtype)
+        first, second = first.astype(narrower), second.astype(narrower)
+    elif kinds.isdisjoint("mM"):
+        return bool(first.tolist() == second.tolist())
+    return len(kinds) == 1 and np.array_equal(first, second, equal_nan=True)
+
+
+def check_coordinate(dim: str, given: Coordinate, wanted: Coordinate) -> None:
+    """Raises ValueError unless the two stand for the same places or times."""
+    if not _are_same(given, wanted):
         raise ValueError(
-            f"the values have another coordinate {dim!r} than the elements that they would "
-            f"replace. Select or reorder them to match. {BY_POSITION}"
+            f"the values or the mask have another coordinate {dim!r} than the array's elements. "
+            f"Select or reorder them to match. {BY_POSITION}"
         )

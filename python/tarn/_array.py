@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from tarn import _native
-from tarn._alignment import check_coordinate, lined_up, names_of
+from tarn._alignment import Coordinate, check_coordinate, lined_up, names_of
 from tarn._selection import Selection
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -117,7 +117,7 @@ class Array(Shaped):
         return np.asarray(self[...], dtype)
 
     def __getitem__(self, key: object) -> Any:
-        selection = Selection(key, self.shape, names_of(self))
+        selection = self._selection(key)
         if selection.is_sparse:
             places = selection.places()
             values = np.empty(places.shape, self.dtype)
@@ -135,7 +135,7 @@ class Array(Shaped):
         return values[selection.local]
 
     def __setitem__(self, key: object, value: ArrayLike) -> None:
-        selection = Selection(key, self.shape, names_of(self))
+        selection = self._selection(key)
         given = self._converted(value)
         if names_of(self) and names_of(value):
             given = self._aligned(given, value, selection)
@@ -244,6 +244,12 @@ class Array(Shaped):
             raise IndexError(f"an element is named by {self.ndim} integers, not by {index!r}")
         return selection.first
 
+    def _selection(self, key: object) -> Selection:
+        selection = Selection(key, self.shape, names_of(self))
+        for mask in selection.named_masks:
+            self._check_coordinates(mask, Selection(..., self.shape, self.dims), self.dims)
+        return selection
+
     def _aligned(
         self, values: NDArray[Any], source: Any, selection: Selection, new: str = ""
     ) -> NDArray[Any]:
@@ -252,19 +258,23 @@ class Array(Shaped):
         """
         dims = selection.result_dims()
         values = lined_up(values, names_of(source), dims)
-        coords = getattr(source, "coords", {})
-        shared = [dim for dim in names_of(source) if dim in dims and dim in coords and dim != new]
-        labels = self._handle.field()[1] if shared else {}
-        for dim in shared:
-            if dim in labels and labels[dim][0] == [dim]:
-                _, _, numbers, attributes = labels[dim]
-                wanted = numbers_of(numbers)[selection.along(dim)]
-                check_coordinate(dim, coords[dim], wanted, attributes_of(attributes))
+        self._check_coordinates(source, selection, [dim for dim in dims if dim != new])
         return values
+
+    def _check_coordinates(
+        self, source: Any, selection: Selection, dims: Sequence[str | None]
+    ) -> None:
+        given = {dim: one for dim, one in _coordinates_of(source).items() if dim in dims}
+        own = _coordinates_of(self) if given else {}
+        for dim in sorted(given.keys() & own.keys()):
+            wanted = Coordinate(own[dim].values[selection.along(dim)], own[dim].attributes)
+            check_coordinate(dim, given[dim], wanted)
 
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
         given = unmasked(value)
+        if self.dtype.kind != "f" and _may_be_rounded(value, given):
+            return self._exact_integers(value)
         if given.dtype.kind not in "biuf":
             raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
         if np.can_cast(given.dtype, self.dtype):
@@ -278,6 +288,38 @@ class Array(Shaped):
         if not fits:
             raise ValueError(f"{self.name!r} holds {self.dtype}, which would change these values")
         return converted
+
+    def _exact_integers(self, value: ArrayLike) -> NDArray[Any]:
+        items = np.array(value, object)
+        integers = [int(item) for item in items.flat]
+        limits = np.iinfo(self.dtype)
+        for integer, item in zip(integers, items.flat):
+            if integer != item or not limits.min <= integer <= limits.max:
+                raise ValueError(f"{self.name!r} holds {self.dtype}, which would change {item}")
+        return np.array(integers, self.dtype).reshape(items.shape)
+
+
+def _may_be_rounded(value: object, given: NDArray[Any]) -> bool:
+    """Whether NumPy chose floating point for a list of numbers, which are too large for it."""
+    if hasattr(value, "dtype") or given.dtype.kind != "f":
+        return False
+    return bool(np.isfinite(given).all() and (abs(given) >= 2**53).any())
+
+
+def _coordinates_of(source: Any) -> dict[str, Coordinate]:
+    """Those of its axes."""
+    if isinstance(source, Array):
+        return {
+            name: Coordinate(numbers_of(values), attributes_of(attributes))
+            for name, (dims, _, values, attributes) in source._handle.field()[1].items()
+            if dims == [name] and name in source.dims
+        }
+    coords = getattr(source, "coords", {})
+    return {
+        dim: Coordinate(np.asarray(coords[dim]), getattr(coords[dim], "attrs", {}))
+        for dim in names_of(source)
+        if dim in coords
+    }
 
 
 def create(

@@ -9,10 +9,12 @@ import xarray as xr
 
 import tarn
 from tarn import _native
-from tarn._lazy import LazyArray, lazy
-from tarn._xarray import ENCODING, TarnBackend, members_of
+from tarn._lazy import LazyArray, lazy, read_together
+from tarn._xarray import ENCODING, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
+# The attributes that name other variables.
+NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:
@@ -23,7 +25,7 @@ def open_dataset(name: str, **options: Any) -> xr.Dataset:
     # xarray would give a rolling window's values to these, if they are installed.
     known = xr.get_options()
     xr.set_options(**{key: False for key in ("use_bottleneck", "use_numbagg") if key in known})
-    dataset = TarnBackend().open_dataset(name, **options)
+    dataset = merged(name, **options)
     for member in members_of(name):
         variable = dataset.variables.get(member.rpartition("/")[2])
         if variable is None:
@@ -44,32 +46,52 @@ def load(data: Labelled) -> Labelled:
     """Computes a DataArray or Dataset, and returns a copy whose values are NumPy's arrays."""
     copy = data.copy(deep=False)
     variables = list(copy.coords.variables.values())
-    variables += [copy.variable] if isinstance(copy, xr.DataArray) else copy.variables.values()
-    for variable in variables:
-        if isinstance(variable.data, LazyArray):
-            variable.data = variable.data.read()
+    variables += (
+        [copy.variable] if isinstance(copy, xr.DataArray) else copy.data_vars.variables.values()
+    )
+    computed = [variable for variable in variables if isinstance(variable.data, LazyArray)]
+    for variable, values in zip(computed, read_together([one.data for one in computed])):
+        variable.data = values
     return copy
 
 
 def save(data: Labelled, name: str) -> Labelled:
     """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
 
-    Others see all of the array or nothing. Each variable of a Dataset is saved so, in turn, under
-    the prefix `name`. Raises Error if a name is taken.
+    Others see all of the array or nothing. A Dataset's variables are computed together, and each
+    is then saved so, in turn, under the prefix `name`. Raises Error if a name is taken.
     """
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]
-        _save(data.to_dataset(name=key), key, name)
+        _native.save([_new_array(data.to_dataset(name=key), key, name)])
         return open_dataarray(name)
-    notes: dict[Hashable, set[Hashable]]
-    notes = {key: _notes_on(data[key]) & set(data.variables) for key in data.data_vars}
     folder = name.removesuffix("/") + "/"
-    members = [key for key in notes if not any(key in names for names in notes.values())]
-    for key in members:
-        _check(data[key], f"{folder}{key}")
-    for key in members:
-        _save(data[[key, *notes[key]]], key, f"{folder}{key}")
+    members = _members_of(data)
+    _native.save([_new_array(part, key, f"{folder}{key}") for key, part in members.items()])
     return open_dataset(folder)
+
+
+def _members_of(whole: xr.Dataset) -> dict[Hashable, xr.Dataset]:
+    """The variables that become arrays, each with its labels. Between them they have all."""
+    data = whole.copy(deep=False)
+    for variable in data.variables.values():  # decode_coords="all" moves them to the encoding.
+        moved = {key: variable.encoding[key] for key in NOTES if key in variable.encoding}
+        variable.attrs = {**moved, **variable.attrs}
+    notes = {key: _notes_on(data[key]) & set(data.variables) - {key} for key in data.data_vars}
+    noted = set().union(*notes.values())
+    members: dict[Hashable, xr.Dataset] = {}
+    left = set(data.variables)
+    for key in sorted(notes, key=lambda key: key in noted):
+        if key in left and (key not in noted or data[key].ndim > 0):
+            if "/" in str(key):
+                raise ValueError(f"the variable {key!r} has a slash in its name. Rename it")
+            members[key] = data[[key, *notes[key] - set(members)]]
+            left -= set(members[key].variables)
+    if not members:
+        raise ValueError("the Dataset has no data variable, and only those become arrays")
+    first = next(iter(members))
+    members[first] = data[[*members[first].variables, *left]]
+    return members
 
 
 def _notes_on(values: xr.DataArray) -> set[Hashable]:
@@ -77,7 +99,7 @@ def _notes_on(values: xr.DataArray) -> set[Hashable]:
     return {
         word.rstrip(":")
         for one in (values, *values.coords.values())
-        for key in ("bounds", "climatology", "grid_mapping", "formula_terms")
+        for key in NOTES
         for word in str(one.attrs.get(key, "")).split()
     }
 
@@ -98,20 +120,25 @@ def _check(values: xr.DataArray, name: str) -> None:
         raise tarn.Error(f"{name!r} already exists. Choose another name, or call tarn.remove()")
 
 
-def _save(dataset: xr.Dataset, key: Hashable, name: str) -> None:
+def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArray":
     """The dataset's other variables become the labels of `key`."""
     main = dataset[key]
     _check(main, name)
     values = lazy(main.data)
-    attributes = dict(main.attrs)
-    if values.dtype == bool:
-        attributes["dtype"] = "bool"  # As xarray marks it in a file.
+    attributes = _attributes_of(main.variable)
     if others := [str(one) for one in main.coords if one not in main.dims]:
         attributes["coordinates"] = " ".join(others)
-    encoded = _as_numbers(load(dataset.drop_vars(key)).variables)
-    labels = {str(label): _label_of(str(label), variable) for label, variable in encoded.items()}
+    given = dict(dataset.drop_vars(key).variables)
+    known = {label: one for label, one in given.items() if not isinstance(one.data, LazyArray)}
+    given.update(_as_numbers(known))
+    labels = {str(label): _label_of(str(label), variable) for label, variable in given.items()}
     dims = [str(dim) for dim in main.dims]
-    values.expression.save(name, dims, _typed(attributes), labels, _typed(dataset.attrs))
+    return name, values.expression, dims, _typed(attributes), labels, _typed(dataset.attrs)
+
+
+def _attributes_of(variable: xr.Variable) -> dict[Any, Any]:
+    """Booleans are marked as xarray marks them in a file."""
+    return {**variable.attrs, **({"dtype": "bool"} if variable.dtype == bool else {})}
 
 
 def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
@@ -134,19 +161,22 @@ def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
 
 
 def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
-    values = variable.values
-    stored: Any = values.ravel().tolist()
-    if values.dtype.kind in "iuf":
-        stored = _numbers(values)
-    elif not all(isinstance(item, str) for item in stored):
-        raise TypeError(
-            f"the coordinate {name!r} holds neither numbers, times nor text, so it can't be "
-            f"stored. Convert it, or drop it"
-        )
-    attributes = dict(variable.attrs)
+    stored: Any
+    if isinstance(variable.data, LazyArray):
+        stored = variable.data.expression
+    elif variable.dtype.kind in "iuf":
+        stored = _numbers(variable.values)
+    else:
+        stored = variable.values.ravel().tolist()
+        if not all(isinstance(item, str) for item in stored):
+            raise TypeError(
+                f"the coordinate {name!r} holds neither numbers, times nor text, so it can't be "
+                f"stored. Convert it, or drop it"
+            )
+    attributes = _attributes_of(variable)
     if np.isnan(attributes.get("_FillValue", 0)):
         del attributes["_FillValue"]  # xarray gives one to every variable of floats.
-    return list(map(str, variable.dims)), list(values.shape), stored, _typed(attributes)
+    return list(map(str, variable.dims)), list(variable.shape), stored, _typed(attributes)
 
 
 def _numbers(values: Any) -> "_native.Values":

@@ -96,18 +96,14 @@ class Expression:
         type: str,
         /,
     ) -> Expression: ...
-    def read(self, out: _Buffer, /) -> None: ...
-    # Here an attribute that is neither numbers nor text is the bytes of its JSON.
-    def save(
-        self,
-        name: str,
-        dims: list[str],
-        own: Attributes,
-        labels: dict[str, Label],
-        file: Attributes,
-        /,
-    ) -> None: ...
 
+# A name, values, dimensions, attributes, labels, and the file's attributes. Here a label's values
+# may be an Expression, and an attribute that is neither numbers nor text is the bytes of its JSON.
+NewArray: TypeAlias = tuple[str, Expression, list[str], Attributes, dict[str, Label], Attributes]
+
+# Each computes all that it is given from one snapshot.
+def read(wanted: list[tuple[Expression, _Buffer]], /) -> None: ...
+def save(arrays: list[NewArray], /) -> None: ...
 def create(
     name: str,
     type: str,

@@ -52,6 +52,7 @@ class Selection:
         self._dims = dims
         self.axes: list[range | NDArray[np.int64]] = []
         self._local: list[Any] = []
+        self.named_masks: list[Any] = []  # As they were given.
         parts = _parts_of(key)
         self._spare = len(shape) - sum(map(_axes_taken, parts))
         if self._spare < 0:
@@ -61,6 +62,7 @@ class Selection:
         for given, part in zip(key if isinstance(key, tuple) else (key,), parts, strict=True):
             if dims and _is_mask(part) and names_of(given):
                 self._add(lined_up(part, names_of(given), dims[len(self.axes) :][: part.ndim]))
+                self.named_masks.append(given)
             else:
                 self._add(part)
         self.axes += [range(extent) for extent in shape[len(self.axes) :]]

@@ -1,6 +1,6 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
-import functools
+import uuid
 import warnings
 from collections.abc import Iterable
 from typing import Any
@@ -100,6 +100,37 @@ def members_of(name: str) -> list[str]:
     return [name] if name in found or not members else members
 
 
+def merged(name: str, **options: Any) -> xr.Dataset:
+    # Each is decoded first, as the same numbers may be different times.
+    parts = [
+        xr.decode_cf(dataset_of(tarn.open(one), one.rpartition("/")[2]), **options)
+        for one in members_of(name)
+    ]
+    check_shared_attributes(parts)
+    return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
+
+
+class VariableWithOwnKeys(xr.Variable):
+    """xarray names Dask's tasks after a file's name and time. An array has no time, and its name
+    may pass to another, so Dask would take the two for one.
+    """
+
+    __slots__ = ()
+
+    def chunk(self, *arguments: Any, **options: Any) -> Any:
+        for holder in options, options.get("from_array_kwargs") or {}:
+            if holder.get("name"):
+                holder["name"] += f"-{uuid.uuid4().hex}"
+        return self._plain().chunk(*arguments, **options)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return xr.Variable, (self.dims, self._data, self.attrs, self.encoding)
+
+    def _plain(self) -> xr.Variable:
+        plain, arguments = self.__reduce__()
+        return plain(*arguments)
+
+
 class TarnBackend(BackendEntrypoint):
     """Opens an array, or all the arrays directly under a prefix such as "era5/"."""
 
@@ -117,9 +148,8 @@ class TarnBackend(BackendEntrypoint):
         use_cftime: Any = None,
         decode_timedelta: Any = None,
     ) -> xr.Dataset:
-        # Each is decoded first, as the same numbers may be different times.
-        decode = functools.partial(
-            xr.decode_cf,
+        dataset = merged(
+            str(filename_or_obj),
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
@@ -128,9 +158,7 @@ class TarnBackend(BackendEntrypoint):
             use_cftime=use_cftime,
             decode_timedelta=decode_timedelta,
         )
-        parts = [
-            decode(dataset_of(tarn.open(one), one.rpartition("/")[2]))
-            for one in members_of(str(filename_or_obj))
-        ]
-        check_shared_attributes(parts)
-        return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
+        for name, variable in dataset.variables.items():
+            if name not in dataset.indexes:
+                variable.__class__ = VariableWithOwnKeys
+        return dataset

@@ -9,7 +9,6 @@ from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
 from tarn._array import Array, Shaped, unmasked
-from tarn._errors import Error
 from tarn._lazy import views
 from tarn._native import Expression
 
@@ -97,11 +96,7 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
 
     def read(self) -> NDArray[Any]:
         """Computes the values and brings them into Python, however many there are."""
-        if self.size > 0 and sum(extent > 1 for extent in self.shape) > 4:
-            return np.stack([part.read() for part in self])
-        values = np.empty(self.shape, self.dtype)
-        self.expression.read(values)
-        return values
+        return read_together([self])[0]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
@@ -147,9 +142,11 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(
                 f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
             )
-        dtype = widened(ufunc(*map(sample_of, inputs)).dtype)
+        samples = samples_of(*inputs)
+        with np.errstate(all="ignore"):
+            dtype = widened(ufunc(*samples).dtype)
         name = ufunc.__name__
-        common = np.result_type(*map(sample_of, inputs))
+        common = np.result_type(*samples)
         if common.kind == "f":
             # As in NumPy, a float32 that was made from 0.1 is equal to 0.1.
             given = common if dtype.kind == "b" and common == np.float32 else np.dtype(float)
@@ -193,19 +190,51 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
 
 
 # `a += b` makes a new array, as it does for a number.
-for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor"):
+for _name in (
+    "add",
+    "sub",
+    "mul",
+    "truediv",
+    "floordiv",
+    "mod",
+    "pow",
+    "and",
+    "or",
+    "xor",
+    "lshift",
+    "rshift",
+):
     setattr(LazyArray, f"__i{_name}__", getattr(LazyArray, f"__{_name}__"))
 
 
-def sample_of(value: Any) -> Any:
-    """Stands in for a value, so that NumPy's own rules give the type of a result."""
-    if isinstance(value, LazyArray):
-        return np.empty(0, value.dtype)
-    return value if np.isscalar(value) else np.empty(0, np.asarray(value).dtype)
+def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
+    """Computes them all from one snapshot."""
+    results = [np.empty(array.shape, array.dtype) for array in arrays]
+    _native.read([(array.expression, out) for array, out in zip(arrays, results)])
+    return results
+
+
+def samples_of(*values: Any) -> list[Any]:
+    """They stand in for operands, so that NumPy's own rules give the type of a result.
+
+    Beside an array, NumPy 1 gives a single value the smallest type that holds it. One that is yet
+    to be computed keeps its own type, which is never smaller.
+    """
+    are_single = all(np.ndim(value) == 0 for value in values)
+
+    def sample_of(value: Any) -> Any:
+        if isinstance(value, LazyArray):
+            return np.ones(() if are_single else 0, value.dtype)
+        if np.isscalar(value):
+            return value
+        return unmasked(value) if np.ndim(value) == 0 else np.empty(0, np.asarray(value).dtype)
+
+    return [sample_of(value) for value in values]
 
 
 def _number_as(dtype: np.dtype[Any], value: Any) -> Any:
-    return dtype.type(value) if np.isscalar(value) else value
+    is_number = not isinstance(value, LazyArray) and np.ndim(value) == 0
+    return dtype.type(unmasked(value)) if is_number else value
 
 
 def lazy(value: Any) -> LazyArray:
@@ -217,11 +246,6 @@ def lazy(value: Any) -> LazyArray:
     distinct = given[tuple(slice(None, None if stride else 1) for stride in given.strides)]
     stored = stored_type(given.dtype)
     doubles = np.ascontiguousarray(distinct, np.float64)
-    if given.dtype.kind in "iu" and (abs(doubles) >= INTEGER_LIMIT).any():
-        raise Error(
-            "a computation on the cluster holds integers only below 2^53, and was given a larger "
-            "one. Convert it to float64, or write it to an array from tarn.create()"
-        )
     values = Expression.of_values(stored, distinct.shape, doubles)
     return broadcast_to(LazyArray(values, given.dtype), given.shape)
 

@@ -59,7 +59,8 @@ def gradient(array: Any, places: Any, *, axis: int, edge_order: int = 1) -> Lazy
     if edge_order != 1:
         raise TypeError("the cluster differentiates only with edge_order=1")
     f: Any = moveaxis(lazy(array).astype(float), axis, -1)
-    steps = np.diff(np.asarray(places))
+    places = np.asarray(places)
+    steps = np.diff(places if places.dtype.kind == "f" else places.astype(float))
     if (steps == steps[0]).all():
         inner = (f[..., 2:] - f[..., :-2]) / (2 * steps[0])
     else:

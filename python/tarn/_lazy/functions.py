@@ -1,15 +1,17 @@
 """NumPy's functions of each element that are not ufuncs."""
 
+import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import LazyArray, apply, implements, lazy, sample_of
+from tarn._lazy.array import LazyArray, apply, implements, lazy, samples_of
 
 
 @implements(np.where)
 def where(condition: Any, x: Any, y: Any) -> Any:
-    dtype = np.result_type(sample_of(x), sample_of(y))
+    dtype = np.result_type(*samples_of(x, y))
     if dtype.kind not in "biuf":  # Such as the times that idxmax() has picked.
         return np.where(*map(np.asarray, (condition, x, y)))
     return apply("where", dtype, condition, lazy(x).astype(dtype), lazy(y).astype(dtype))
@@ -54,6 +56,12 @@ def isclose(a: Any, b: Any, rtol: float = 1e-5, atol: float = 1e-8, equal_nan: b
     a, b = (lazy(one).astype(float) for one in (a, b))
     close = (abs(a - b) <= atol + rtol * abs(b)) & np.isfinite(b) | (a == b)
     return close | np.isnan(a) & np.isnan(b) if equal_nan else close
+
+
+@implements(np.unravel_index)
+def unravel_index(indices: Any, shape: Sequence[int]) -> tuple[Any, ...]:
+    """The form that xarray's `argmin` and `argmax` use, whose indices are within the shape."""
+    return tuple(indices // math.prod(shape[a + 1 :]) % extent for a, extent in enumerate(shape))
 
 
 @implements(np.nonzero)

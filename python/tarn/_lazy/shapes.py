@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from tarn._lazy import views
-from tarn._lazy.array import LazyArray, broadcast_to, implements, lazy, sample_of
+from tarn._lazy.array import LazyArray, broadcast_to, implements, lazy, samples_of
 from tarn._native import Expression
 
 
@@ -115,4 +115,6 @@ implements(np.ndim)(lambda array: array.ndim)
 
 @implements(np.result_type)
 def result_type(*values: Any) -> np.dtype[Any]:
-    return np.result_type(*(sample_of(v) if isinstance(v, LazyArray) else v for v in values))
+    arrays = [one for one in values if isinstance(one, LazyArray | np.ndarray)]
+    others = [one for one in values if not isinstance(one, LazyArray | np.ndarray)]
+    return np.result_type(*samples_of(*arrays), *others)

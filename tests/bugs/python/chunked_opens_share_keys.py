@@ -1,14 +1,5 @@
-"""Two arrays that had one name in turn are taken for each other, if both are opened with `chunks=`.
+"""Dask tells two arrays apart that had one name in turn."""
 
-Promise: docs/program/python.md: with `chunks=`, the `tarn` engine "opens an array as xarray does a file".
-Happens: a forecast is opened as tarn://latest, renamed, and replaced by one that is 4 higher, which is opened likewise.
-  Their difference is 0, with no error.
-Expected: 4, as without `chunks=` (the control), or a refusal.
-How often: always. It needs Debian's python3-dask.
-Cause: xarray makes Dask's keys from the name and a file's modification time, and such a name has no time.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,14 +1,5 @@
-"""`differentiate` along a coordinate of integers, such as pressure levels, gives wrong numbers and wrong signs.
+"""`differentiate` along a coordinate of integers has xarray's values."""
 
-Promise: docs/program/xarray.md lists `differentiate`, with xarray's answers to 1e-12.
-Happens: d(level)/d(level), which is 1, comes to -1.38 on int32 levels in Pa, and to -31 on int16 levels in hPa.
-Expected: 1, as in xarray, and as on the same levels in float64 (the control).
-How often: always, where the product of two uneven steps overflows the coordinate's type.
-Cause: python/tarn/_lazy/calculus.py, gradient, does its arithmetic on the steps in the coordinate's own type. NumPy
-  converts integers to float64 first.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,15 +1,5 @@
-"""A DataArray of five axes is computed from many states of its array.
+"""A DataArray of five axes is computed from one snapshot."""
 
-Promise: docs/program/xarray.md: "Each computation starts from the stored arrays, and sees one snapshot of them."
-Happens: while another program fills a (time, level, lat, lon) array with one number at a time, the windows of
-  `rolling(...).construct(...)`, read with `.values`, hold several different numbers.
-Expected: one number, as with four axes (the control), or a refusal.
-How often: nearly every read.
-Cause: python/tarn/_lazy/array.py, LazyArray.read, reads a result of over four axes one index at a time, each with its
-  own snapshot.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,16 +1,5 @@
-"""A formula of 40 rounds never ends on an ensemble of five axes, or on an empty selection, however small the data.
+"""A formula of 40 rounds ends, on five axes and on an empty selection."""
 
-Promise: docs/program/xarray.md: arithmetic, `xr.concat` and reductions run on the cluster, and "a part that would be
-  computed many times over goes to a hidden array".
-Happens: 40 rounds of Newton's method on 48 values, or on none, have not ended after 30 s. Each round doubles the time, and
-  20 rounds take 14 s.
-Expected: the result or a refusal. With four axes it takes 0.06 s (the control).
-How often: always.
-Cause: src/caller/dynamic/expressions/compute.cpp, Plan::stored, silently leaves in place a part that has over four axes or
-  no elements, so kMostNodes bounds nothing. sharing.cpp, find_reductions, and evaluate then walk 2^40 paths.
-"""
-
-# Open bug: expected to fail.
 
 import rig
 

@@ -1,14 +1,5 @@
-"""Operations that the manual lists raise TypeError: the place of a maximum over several axes, and the shift operators.
+"""The place of a maximum over several axes, and the shift operators, have xarray's values."""
 
-Promise: docs/program/xarray.md, "What runs there": "the operators", and `argmin` and `argmax` "along any axes".
-Happens: `tas.argmax(["lat", "lon"])`, and even `tas.argmax(["time"])`, say that numpy.unravel_index does not run on the cluster.
-  With an xarray that has shifts, as 2026.9 does, `flags << 1` says so of left_shift.
-Expected: xarray's values. `argmax("time")` and `flags & 1` are the controls.
-How often: always.
-Cause: python/tarn/_lazy has no unravel_index, and src/caller/dynamic/expressions/operations.cpp has no shifts.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,15 +1,5 @@
-"""`tarn.load` of a Dataset gives variables from different states of the same array.
+"""`tarn.load` gives all of a Dataset's variables from one snapshot."""
 
-Promise: docs/program/xarray.md: `tarn.load(data)` "computes a DataArray or Dataset", and "each computation starts from the
-  stored arrays, and sees one snapshot of them".
-Happens: while another program fills an array with one ever lower number at a time, a Dataset of its least and greatest
-  values is loaded with a least that is above the greatest.
-Expected: they are equal, as their difference in one DataArray is 0 (the control).
-How often: nearly every load.
-Cause: python/tarn/_datasets.py, load, calls read() for each variable, and each takes its own snapshot.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

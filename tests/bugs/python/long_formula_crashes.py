@@ -1,13 +1,5 @@
-"""Python dies of a segmentation fault when a long running total is dropped.
+"""A running total of 350,000 operations can be dropped."""
 
-Promise: docs/program/xarray.md: "An operation only notes what to compute", and `a += b` makes a new `a`. Nothing limits how often.
-Happens: after `total = total + x` for each hour of 40 years, the interpreter crashes as `total` is freed.
-Expected: no crash. An error that says that the formula is too long would do. A year's hours are the control.
-How often: always, from some 200,000 operations with a stack of 8 MiB, and from fewer on a thread with a smaller one.
-Cause: src/caller/dynamic/expressions/expression.hpp, Node, owns its inputs, so its destructor recurses to the formula's depth.
-"""
-
-# Open bug: expected to fail.
 
 import resource
 

@@ -1,16 +1,5 @@
-"""A mask whose latitudes run the other way overwrites the other hemisphere.
+"""A mask whose latitudes run the other way never overwrites the other hemisphere."""
 
-Promise: docs/program/python.md: "a DataArray or tarn.Array is lined up by its own [names], as in xarray, and so is a mask
-  in a key. Other names, or other values of an axis's coordinate, raise ValueError."
-Happens: `a[:, mask] = np.nan`, with a mask of the north on descending latitudes and an array on ascending ones, destroys
-  the south and leaves the north, with no error. `a[:, mask]` reads the south.
-Expected: ValueError and nothing written, as for values (the control), or the cells that the mask names.
-How often: always.
-Cause: python/tarn/_selection.py, Selection.__init__, lines a mask up by its names only. check_coordinate is called only
-  for the values, in Array._aligned.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

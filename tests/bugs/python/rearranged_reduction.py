@@ -1,16 +1,5 @@
-"""A mean that is then differentiated, rolled or joined along its rows has whole rows of wrong numbers.
+"""A mean that is then differentiated, rolled, joined or accumulated has xarray's values."""
 
-Promise: docs/program/xarray.md lists `differentiate`, `roll`, `xr.concat` and `cumsum`, with xarray's answers to 1e-12.
-Happens: on a 1-degree grid, `tas.mean("time").differentiate("lat")`, `.roll(lat=5)` and a `concat` of two regions' means
-  each have one latitude of wrong values, with no error. `tas.mean("time").cumsum("lat")` raises "out of bounds", and a
-  plain `cumsum("time")` of 65 to 72 maps crashes the worker with a segmentation fault.
-Expected: xarray's values. The control saves the mean first.
-How often: always for these shapes. It needs a tile of which exactly one row lies in one part of a join.
-Cause: src/caller/dynamic/expressions/evaluate.cpp, evaluate_join, gives a part of one row `along.down`, where
-  Lanes::Axis::down must be 0. folds.cpp, term_by_term, then uses the rows for terms, so term k is read from latitude + k.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,16 +1,5 @@
-"""`tarn.save` of a Dataset returns as usual, but has left out some of its variables and coordinates.
+"""`tarn.save` of a Dataset stores all its variables and coordinates, or refuses."""
 
-Promise: docs/program/xarray.md: `save` stores data "with its coordinates and attributes", and "a Dataset's variables are saved
-  in turn".
-Happens: a variable is saved nowhere if its own attribute `climatology` has its name as a word. Cell bounds are lost if they are
-  coordinates, as `decode_coords="all"` and `set_coords` make them. There is no error or warning.
-Expected: all of them, or a refusal. Without that attribute, and as variables, they are saved (the control).
-How often: always.
-Cause: python/tarn/_datasets.py, save, takes a variable for a mere note if any variable names it, even itself, and keeps only the
-  coordinates of `data[[key, *notes]]`. Nothing checks that everything has found a place.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

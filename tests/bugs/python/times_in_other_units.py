@@ -1,14 +1,5 @@
-"""One year's array overwrites another's with no error, if their times are the same numbers in other units.
+"""One year's array does not overwrite another's whose times are the same numbers in other units."""
 
-Promise: docs/program/python.md: a "DataArray or tarn.Array is lined up by its own" axes, and "other values of an axis's
-  coordinate raise ValueError".
-Happens: `a[...] = b` is accepted, where a's times are days since 1990 and b's are days since 2000.
-Expected: ValueError, as for the same values given as a DataArray (the control).
-How often: always.
-Cause: python/tarn/_alignment.py, check_coordinate, compares a tarn.Array's plain numbers without their units and calendar.
-"""
-
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -7,7 +7,7 @@
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/loop.hpp"
 #include "caller/dynamic/expressions/sharing.hpp"
-#include "tarn/error.hpp"
+#include "caller/dynamic/expressions/storable.hpp"
 
 namespace tarn::dynamic {
 namespace {
@@ -24,13 +24,6 @@ constexpr std::size_t kMostValuesSent = 4096;
 // A reduction with fewer results has too few iterations to share out costly terms.
 constexpr Index kFewResults = 4096;
 constexpr double kLongIteration = 1 << 20;
-
-// The extents of an array that can hold these, or none if there are too many axes.
-Shape storable(Shape extents) {
-  if (extents.size() > kMaxRank) std::erase(extents, 1);
-  if (extents.size() > kMaxRank) return {};
-  return extents.empty() ? Shape{1} : extents;
-}
 
 // How many times, at least, a view reads each element that it reads.
 double repeats_of(const Node& view) {
@@ -66,31 +59,33 @@ std::optional<std::pair<Array, Region>> box_of(const Node& node) {
 // The loops that compute an expression, and the hidden arrays between them.
 class Plan {
  public:
-  Array add(const Expression& expression, const std::string& name, const Attributes& attributes) {
-    const Shape extents = storable(expression->extents);
-    if (extents.empty()) throw Error("an array has at most 4 axes, and this result has more");
-    const Expression ready = prepared(expression);
-    const std::optional<Array> model = model_for(ready, extents);
-    const Array target = model ? Array::create(name, ready->type, extents, attributes,
-                                               model->distribution(), model->block())
-                               : Array::create(name, ready->type, extents, attributes);
-    stages_.push_back({ready, target});
-    return target;
+  // An array that will hold the values.
+  Array add(const Expression& expression, const std::string& name) {
+    note_arrays(expression);
+    return staged(prepared(expression), name);
   }
 
-  void run(const Expression& expression, const Checkpoint& checkpoint) const {
+  // Has the values read into memory, without an array of their own if they are a box of one.
+  void add(const Reading& reading) {
+    if (count_of(reading.expression->extents) == 0) return;
+    if (const auto box = box_of(*reading.expression)) {
+      note_arrays(reading.expression);
+      stages_.emplace_back([=] { box->first.get(box->second, reading.values); });
+    } else {
+      results_.emplace_back(add(reading.expression, names_.emplace_back().text()), reading.values);
+    }
+  }
+
+  void run(const Checkpoint& checkpoint) const {
     const auto run_all = [&] {
-      for (const auto& [ready, target] : stages_) {
+      for (const auto& stage : stages_) {
         checkpoint();
-        ready->values.size() > 1 ? put(*ready, target)
-                                 : run_loop(with_sharing(ready), weights_.at(ready).cost, target);
+        stage();
       }
     };
-    if (stages_.size() == 1) return run_all();  // A loop that conflicts is run again by itself.
-    std::vector<Array> read;
-    for (const Expression& node : nodes_of(expression))
-      if (node->kind == kArray) read.push_back(node->array);
-    in_one_snapshot(read, run_all);
+    // A single loop that conflicts is run again by itself.
+    stages_.size() <= 1 ? run_all() : in_one_snapshot(read_, run_all);
+    for (const auto& [array, values] : results_) array.get(whole(array.extents()), values);
   }
 
  private:
@@ -107,6 +102,24 @@ class Plan {
     });
   }
 
+  void note_arrays(const Expression& expression) {
+    for (const Expression& node : nodes_of(expression))
+      if (node->kind == kArray) read_.push_back(node->array);
+  }
+
+  Array staged(const Expression& ready, const std::string& name) {
+    require_exact(*ready);
+    const Expression values = storable(ready);
+    const std::optional<Array> model = model_for(values, values->extents);
+    const Array target = model ? Array::create(name, ready->type, values->extents, {},
+                                               model->distribution(), model->block())
+                               : Array::create(name, ready->type, values->extents);
+    stages_.emplace_back([=, cost = weights_.at(ready).cost] {
+      ready->values.size() > 1 ? put(*ready, target) : run_loop(with_sharing(values), cost, target);
+    });
+    return target;
+  }
+
   // Has the same values, and can be computed by one loop once the stages so far have run.
   Expression prepared(const Expression& root) {
     if (!prepared_.contains(root)) {
@@ -118,6 +131,10 @@ class Plan {
 
   // Its inputs have been prepared.
   void prepare(const Expression& node) {
+    if (count_of(node->extents) == 0 && node->kind != kValues) {
+      prepared_[node] = prepared(expression_of(node->type, node->extents, {}));
+      return;
+    }
     if (node->kind == kReduction && is_long(*node)) {
       prepared_[node] = prepared(in_parts(*node, [&](const Expression& e) { return stored(e); }));
       return;
@@ -144,6 +161,7 @@ class Plan {
 
   bool is_worth_storing(const Expression& input, const Node& user) const {
     const Weight& weight = weights_.at(input);
+    if (input->has_rounded_integers && weight.nodes <= kMostNodes) return false;
     // A view may be far larger than its input, so it is better to cut below it.
     const Index most_nodes = user.kind == kView ? kMostNodes / 2 : kMostNodes;
     if (input->values.size() > kMostValuesSent || weight.nodes > most_nodes) return true;
@@ -154,11 +172,10 @@ class Plan {
   }
 
   Expression stored(const Expression& expression) {
-    Expression ready = prepared(expression);
-    if (storable(ready->extents).empty() || count_of(ready->extents) == 0) return ready;
+    const Expression ready = prepared(expression);
     if (!stored_.contains(ready)) {
-      const Array array = add(ready, names_.emplace_back().text(), {});
-      stored_[ready] = prepared(reshaped(expression_of(array), ready->extents));
+      const Array array = staged(ready, names_.emplace_back().text());
+      stored_[ready] = prepared(restored(array, ready->extents));
     }
     return stored_.at(ready);
   }
@@ -167,27 +184,35 @@ class Plan {
   std::map<std::string, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
-  std::vector<std::pair<Expression, Array>> stages_;
+  std::vector<Array> read_;
+  std::vector<std::function<void()>> stages_;
+  std::vector<std::pair<Array, std::span<std::byte>>> results_;
   std::deque<PendingName> names_;
 };
 
 }  // namespace
 
-Array compute_array(const Expression& expression, const std::string& name,
-                    const Attributes& attributes, const Checkpoint& checkpoint) {
+Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
   Plan plan;
-  const Array result = plan.add(expression, name, attributes);
-  plan.run(expression, checkpoint);
-  return result;
+  for (const Expression& expression : expressions)
+    arrays_.push_back(plan.add(expression, names_.emplace_back().text()));
+  plan.run(checkpoint);
 }
 
-void compute_values(const Expression& expression, std::span<std::byte> values,
-                    const Checkpoint& checkpoint) {
-  if (count_of(expression->extents) == 0) return;
-  if (const auto box = box_of(*expression)) return box->first.get(box->second, values);
-  const PendingName name;
-  const Array result = compute_array(expression, name.text(), {}, checkpoint);
-  result.get(whole(result.extents()), values);
+void Results::read(std::size_t which, std::span<std::byte> values) const {
+  if (!values.empty()) arrays_[which].get(whole(arrays_[which].extents()), values);
+}
+
+void Results::hand_over(std::size_t which, const std::string& name,
+                        const Attributes& attributes) const {
+  rename(names_[which].text(), name);
+  set_attributes(name, {attributes.begin(), attributes.end()});
+}
+
+void compute_values(const std::vector<Reading>& readings, const Checkpoint& checkpoint) {
+  Plan plan;
+  for (const Reading& reading : readings) plan.add(reading);
+  plan.run(checkpoint);
 }
 
 }  // namespace tarn::dynamic

@@ -2,6 +2,7 @@
 // many times goes to a hidden array first, which is removed before the call returns.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "caller/dynamic/expressions/expression.hpp"
@@ -11,12 +12,26 @@ namespace tarn::dynamic {
 // It is called between loops, and may throw to give up.
 using Checkpoint = std::function<void()>;
 
-// Makes an array that holds the values.
-Array compute_array(const Expression& expression, const std::string& name,
-                    const Attributes& attributes, const Checkpoint& checkpoint);
+// The values of some expressions, each in a hidden array for as long as this lives.
+class Results {
+ public:
+  Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint);
 
-// Gives the values in row-major order.
-void compute_values(const Expression& expression, std::span<std::byte> values,
-                    const Checkpoint& checkpoint);
+  // In row-major order.
+  void read(std::size_t which, std::span<std::byte> values) const;
+  // Gives the array another hidden name, and attributes. It must have from 1 to 4 axes.
+  void hand_over(std::size_t which, const std::string& name, const Attributes& attributes) const;
+
+ private:
+  std::deque<PendingName> names_;
+  std::vector<Array> arrays_;
+};
+
+struct Reading {
+  Expression expression;
+  std::span<std::byte> values;  // In row-major order.
+};
+
+void compute_values(const std::vector<Reading>& readings, const Checkpoint& checkpoint);
 
 }  // namespace tarn::dynamic

@@ -148,7 +148,7 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
            index_of(last) < *end)
       ++last;
     Lanes part = by_rows ? lanes.some_rows(first, last - first) : lanes.some(first, last - first);
-    part.axes[node.axis] = {index_of(first) - begin, along.step, along.down};
+    part.axes[node.axis] = {index_of(first) - begin, along.step, part.rows > 1 ? along.down : 0};
     evaluate(input, part, out + static_cast<Index>(first) * (by_rows ? lanes.count : 1));
   }
 }

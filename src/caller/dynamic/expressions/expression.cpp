@@ -1,6 +1,7 @@
 #include "caller/dynamic/expressions/expression.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <set>
@@ -32,11 +33,43 @@ int row_axis_of(const Node& node) {
   return axis;
 }
 
+bool is(const Node& node, std::string_view operation, std::size_t inputs = 1) {
+  return node.kind == kOperation && node.operation == operation_named(operation, inputs);
+}
+
+// xarray pads the windows of a least or greatest integer with the limits of its type. Such a
+// reduction fails if it comes to one, and so it alone may read them.
+bool has_rounded_integers(const Node& node) {
+  if (node.kind == kValues) {
+    return node.type < ElementType::float32 &&
+           std::ranges::any_of(node.values, [](double value) { return std::abs(value) >= 0x1p53; });
+  }
+  if (node.kind == kView || node.kind == kJoin || is(node, "where", 3))
+    return std::ranges::any_of(node.inputs, &Node::has_rounded_integers);
+  const Fold fold = node.folding.fold;
+  if (node.kind != kReduction || (fold != Fold::kMin && fold != Fold::kMax))
+    for (const Expression& input : node.inputs) require_exact(*input);
+  return false;
+}
+
+// A formula may be far deeper than the stack, so this does not recurse.
+void destroy(Node* node) {
+  std::vector<Expression> left = std::move(node->inputs);
+  delete node;
+  while (!left.empty()) {
+    const Expression next = std::move(left.back());
+    left.pop_back();
+    // While its inputs are held here, they outlive it.
+    if (next.use_count() == 1) left.insert(left.end(), next->inputs.begin(), next->inputs.end());
+  }
+}
+
 Expression made(Node node) {
   require(node.rank() <= kMaxAxes, "a computation on the cluster may have at most 8 axes");
   count_of(node.extents);
   node.row_axis = row_axis_of(node);
-  return std::make_shared<const Node>(std::move(node));
+  node.has_rounded_integers = has_rounded_integers(node);
+  return {new Node(std::move(node)), destroy};
 }
 
 bool stays_inside(const AxisMap& map, const Shape& extents, Index limit) {
@@ -80,10 +113,6 @@ PackedMaps maps_of(const Node& node) {
   PackedMaps maps;
   for (const AxisMap& map : node.maps) maps.emplace_back(map.offset, map.strides, map.table);
   return maps;
-}
-
-bool is(const Node& node, std::string_view operation) {
-  return node.kind == kOperation && node.operation == operation_named(operation, 1);
 }
 
 }  // namespace
@@ -219,6 +248,12 @@ Expression reshaped(const Expression& input, const Shape& extents) {
 
 Expression filled(const Shape& extents, double value) {
   return arranged(expression_of(ElementType::float64, {}, {value}), extents, {});
+}
+
+void require_exact(const Node& node) {
+  require(!node.has_rounded_integers,
+          "a computation on the cluster holds integers only below 2^53, and was given a larger "
+          "one. Convert it to float64, or write it to an array from tarn.create()");
 }
 
 std::vector<Expression> nodes_of(const Expression& root) {

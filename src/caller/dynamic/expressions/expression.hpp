@@ -74,6 +74,8 @@ struct Node {
   // A reduction's input has its own axes, and then those that it reduces.
   Folding folding;
   int row_axis = -1;  // Along which its values come from side by side in memory, if there is one.
+  // It was given integers that a double can't hold. They may be passed over, but not used.
+  bool has_rounded_integers = false;
 
   int rank() const { return static_cast<int>(extents.size()); }
   // How many values a reduction combines for each result.
@@ -102,6 +104,9 @@ Expression arranged(const Expression& input, const Shape& extents, const std::ve
 // Adds or drops axes of extent 1.
 Expression reshaped(const Expression& input, const Shape& extents);
 Expression filled(const Shape& extents, double value);
+
+// Throws if it may have a value that was rounded on its way in.
+void require_exact(const Node& node);
 
 // Each distinct node once, after its inputs.
 std::vector<Expression> nodes_of(const Expression& root);

@@ -142,6 +142,11 @@ constexpr std::array kOperations{
     operation("bitwise_and", [](double a, double b) { return double(Index(a) & Index(b)); }),
     operation("bitwise_or", [](double a, double b) { return double(Index(a) | Index(b)); }),
     operation("bitwise_xor", [](double a, double b) { return double(Index(a) ^ Index(b)); }),
+    operation("left_shift",
+              [](double a, double b) { return b < 0 || b > 63 ? 0 : std::ldexp(a, int(b)); }),
+    operation(
+        "right_shift",
+        [](double a, double b) { return double(Index(a) >> (b < 0 || b > 63 ? 63 : int(b))); }),
     operation("invert", [](double a) { return -1 - a; }),
     choice("where", [](double is_so, double a, double b) { return is_so != 0 ? a : b; }),
     // The rest are not NumPy's. These do the work of several that often come together,
