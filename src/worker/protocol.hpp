@@ -52,6 +52,9 @@ struct SingleCall {
   TARN_FIELDS(runner)
 };
 
+// For a loop whose body has reached a static's initialiser. See execute/rehearsal.hpp.
+enum class Rehearse : std::uint8_t { kNot, kToInitialiser, kToEnd };
+
 // What to run: all that the caller needs to keep in order to run it again.
 struct Job {
   CodeAddress kernel;
@@ -59,7 +62,7 @@ struct Job {
   Buffer globals;
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
   ambient::Settings ambient;
-  bool rehearsal = false;  // It is to stop once a body has initialised a static. See statics.hpp.
+  Rehearse rehearsal = Rehearse::kNot;
   TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal)
 };
 

@@ -70,6 +70,7 @@ void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
     run(iteration);
     ++dog->warm_iterations;
   }
+  diagnostics::take_output();  // Another segment prints it.
   const double piece_ns = (os::process_cpu_ns() - began_ns) * kPieceIterations / kWarmUpIterations;
   dog->patience_ns = kLeastPatienceNs + 4 * piece_ns;
   const ambient::Left left = ambient.left_so_far();

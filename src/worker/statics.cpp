@@ -7,25 +7,13 @@
 #include "worker/globals/globals.hpp"
 #include "worker/globals/linking.hpp"
 #include "worker/globals/start.hpp"
-#include "worker/globals/system_libraries.hpp"
 #include "worker/segments.hpp"
 
 namespace tarn::worker {
 namespace {
 
 globals::Access access_for(const StartLaunch& message) {
-  return message.serial || message.job.rehearsal ? globals::Access::kWrite : globals::Access::kRead;
-}
-
-Status needs_serial(const void* written) {
-  if (globals::system_library_at(globals::address_of(written)) != nullptr)
-    return fault(Code::kNeedsSerial, "its body writes {}. {}", globals::describe(written),
-                 globals::kCureForLibrary);
-  return fault(Code::kNeedsSerial,
-               "its body writes {}. To keep it parallel, make scratch space local "
-               "(in Fortran, compile with -frecursive), fill tables before the loop, and count "
-               "with reduce",
-               globals::describe(written));
+  return message.serial ? globals::Access::kWrite : globals::Access::kRead;
 }
 
 void check_libraries(Launch& launch) {
@@ -41,50 +29,19 @@ Launch* launch_reaching(const void* guard) {
   return &launch;
 }
 
-// The initialisers that a rehearsal has reached. They may nest.
-class Rehearsal {
- public:
-  void reset() {
-    const std::lock_guard lock(mutex_);
-    guards_.clear();
-    running_ = 0;
-  }
+bool is_rehearsing(const Launch* launch) {
+  return launch != nullptr && launch->message().job.rehearsal == Rehearse::kToInitialiser;
+}
 
-  void enter(const void* guard) {
-    const std::lock_guard lock(mutex_);
-    guards_.push_back(guard);
-    ++running_;
-  }
-
-  // Iterations will run again with the values in place, which is right only if nothing else has
-  // changed.
-  void leave(Launch& launch) {
-    const std::lock_guard lock(mutex_);
-    if (--running_ > 0 || launch.is_over()) return;
-    if (const void* other = globals::first_write_beside(guards_))
-      return launch.give_up(needs_serial(other));
-    if (ambient::capture_thread_locals() != launch.message().job.ambient.thread.thread_locals)
-      return launch.give_up(
-          {Code::kNeedsSerial,
-           "the body writes a thread_local variable. Make it a local variable of the body"});
-    Result<Buffer> values = globals::written();
-    if (!values.ok()) return launch.give_up(values.status());
-    launch.report({.status = {Code::kInitialises}, .statics = std::move(*values)});
-  }
-
- private:
-  std::mutex mutex_;
-  std::vector<const void*> guards_;
-  int running_ = 0;
-};
-Rehearsal& rehearsal = *new Rehearsal;
-
-void leave_initialiser(Launch* launch) {
-  if (launch == nullptr || !launch->message().job.rehearsal) return;
-  if (ThreadScheduler::current().ambient().has_objection())
-    ThreadScheduler::current().fibers().quit();
-  rehearsal.leave(*launch);
-  if (launch->is_over()) ThreadScheduler::current().fibers().quit();
+// A worker never runs these. They are for the caller, which gets the variables that they destroy.
+int call_at_exit(void (*function)(void*), void* argument, void* module) {
+  const ambient::Kept kept;
+  if (globals::leave_exit_call({reinterpret_cast<globals::Address>(function),
+                                globals::address_of(argument), globals::address_of(module)}))
+    return 0;
+  if (ambient::Ambient* ambient = ambient::Ambient::current())
+    ambient->ask_for_serial("its body calls atexit. Call that in main");
+  return 0;
 }
 
 // A library that was opened with dlopen has the worker's state, and not the caller's.
@@ -114,20 +71,19 @@ extern "C" int __wrap___cxa_guard_acquire(std::int64_t* guard) {
     launch->give_up({Code::kInitialises});
     ThreadScheduler::current().fibers().quit();
   }
-  if (launch != nullptr && launch->message().job.rehearsal) rehearsal.enter(guard);
-  const int is_first = abi::__cxa_guard_acquire(guard);
-  if (is_first == 0) leave_initialiser(launch);
-  return is_first;
+  if (is_rehearsing(launch)) ThreadScheduler::current().rehearsal().enter(guard);
+  return abi::__cxa_guard_acquire(guard);
 }
 
 extern "C" void __wrap___cxa_guard_release(std::int64_t* guard) {
   abi::__cxa_guard_release(guard);
-  leave_initialiser(launch_reaching(guard));
+  if (is_rehearsing(launch_reaching(guard))) ThreadScheduler::current().rehearsal().leave(guard);
 }
 
 void statics::hook_own_modules() {
   globals::redirect("__cxa_guard_acquire", __wrap___cxa_guard_acquire);
   globals::redirect("__cxa_guard_release", __wrap___cxa_guard_release);
+  globals::redirect("__cxa_atexit", call_at_exit);
   globals::redirect("dlsym", look_up);
 }
 
@@ -140,7 +96,6 @@ Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   ambient::forget_input_reads();
-  rehearsal.reset();
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
 }
@@ -164,11 +119,6 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
   if (!outcome.status.ok() || outcome.failure || access_for(message) == globals::Access::kRead)
     return;
-  if (!message.serial) {
-    if (const void* written = globals::first_write_beside({}))
-      outcome.status = needs_serial(written);
-    return;
-  }
   const std::optional<ambient::Left> left = ambient::take_left();
   if (!left) return;
   Result<Buffer> written = globals::written(left->places);

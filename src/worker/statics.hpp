@@ -2,7 +2,7 @@
 //
 // Bodies that run in parallel may only read them. One that writes makes its loop serial, and what
 // that writes goes back to the caller. One that reaches a function-local static's initialiser makes
-// the caller rehearse the loop up to there, take the value, and start again.
+// the caller rehearse the loop, as execute/rehearsal.hpp describes.
 #pragma once
 
 #include "worker/launch/launch.hpp"

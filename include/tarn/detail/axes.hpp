@@ -294,6 +294,8 @@ struct AxisReduction {
                     kernel_for<&AxisReduction::run_slice>()};
     all.indices = kernel_for<&AxisReduction::value_at>();
     all.serial = kernel_for<&AxisReduction::run_serially>();
+    all.serial.try_row = kernel_for<&AxisReduction::value_at, Value>().run_row;
+    all.serial.value_size = sizeof(Value);
     if constexpr (!AnyReducer::kOrdered) {
       all.bundles = kernel_for<&AxisReduction::run_bundle, Bundle>();
       all.bundles.value_size = sizeof(Bundle);

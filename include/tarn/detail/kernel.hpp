@@ -77,6 +77,8 @@ struct Kernel {
   const void* (*load)(const std::byte* packed) = nullptr;
   void (*unload)(const void* state) = nullptr;
   void (*run_row)(const void* state, const Row& row) = nullptr;
+  // If run_row keeps the body's values in `state`, this stores them as the row's results instead.
+  void (*try_row)(const void* state, const Row& row) = nullptr;
   // May be null, and then no iteration is shipped.
   void (*run_records)(const void* state, RecordList& list) = nullptr;
   // As dense::run_row. May be null.

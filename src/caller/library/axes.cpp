@@ -82,6 +82,7 @@ struct Ways {
   const AxisKernels& kernels;
   AxisPlan plan;
   const std::vector<std::byte>& rest;
+  Result<catalog::LayoutSpec> indices;  // Of a loop over the domain.
 
   bool must_be_serial() const {
     return Lattice{.count = plan.extents}.size() > 0 &&
@@ -99,9 +100,12 @@ struct Ways {
     return operation;
   }
 
+  loops::Operation serial() const { return loop(library::checked(what, indices), kernels.serial); }
+
   void run(const loops::Operation& operation, const library::Sequel& sequel = {}) const {
     const layout::Layout iterations(std::get<loops::Operation::Loop>(operation.kind).layout);
-    if (iterations.size() > 0) library::run(what, program, {}, operation, &iterations, sequel);
+    if (iterations.size() > 0)
+      library::run(what, program, {}, {operation, sequel, [this] { return serial(); }});
   }
 
   // A loop with a block for each of the domain's, on the same node.
@@ -120,15 +124,18 @@ struct Ways {
   }
 
   // Throws the error of the lowest index at which the body fails, if there is one.
-  void find_failure(const catalog::LayoutSpec& spec) const {
+  void find_failure() const {
     bool passed = false;
-    loops::Operation search = loop(spec, kernels.indices);
-    search.conclude = [&](worker::Outcome& outcome) {
-      passed = true;
-      outcome.failure.emplace();  // So that nothing is saved.
+    const auto search = [&](loops::Operation operation) {
+      operation.conclude = [&](worker::Outcome& outcome) {
+        passed = true;
+        outcome.failure.emplace();  // So that nothing is saved.
+      };
+      return operation;
     };
     try {
-      run(search);
+      library::run(what, program, {},
+                   {search(loop(*indices, kernels.indices)), {}, [&] { return search(serial()); }});
     } catch (const Error&) {
       if (!passed && !must_be_serial()) throw;
     }
@@ -149,7 +156,8 @@ std::exception_ptr attempt(absl::FunctionRef<void()> way) {
   }
 }
 
-void run_best_way(Ways& ways, const Result<catalog::LayoutSpec>& spec, const AnyDomain& results) {
+void run_best_way(Ways& ways, const AnyDomain& results) {
+  const Result<catalog::LayoutSpec>& spec = ways.indices;
   const bool has_indices = spec.ok() && Lattice{.count = ways.plan.extents}.size() > 0;
   if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
       !attempt([&] { ways.by_blocks(*spec); }))
@@ -158,10 +166,10 @@ void run_best_way(Ways& ways, const Result<catalog::LayoutSpec>& spec, const Any
     const auto by_results = library::checked(ways.what, loops::layout_for(ways.program, results));
     const auto error = attempt([&] { ways.run(ways.loop(by_results, ways.kernels.results)); });
     if (!error) return;
-    if (has_indices && !ways.must_be_serial()) ways.find_failure(*spec);
+    if (has_indices && !ways.must_be_serial()) ways.find_failure();
     if (!ways.must_be_serial()) std::rethrow_exception(error);
   }
-  ways.run(ways.loop(library::checked(ways.what, spec), ways.kernels.serial));
+  ways.run(ways.serial());
 }
 
 }  // namespace
@@ -170,17 +178,11 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
                std::span<const int> reduced, Slot into, const AnyDomain& results,
                const std::vector<std::byte>& packed) {
   const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
-  Ways ways{what, library::program(what), kernels, plan_axes(domain, reduced, into, results),
-            packed};
-  const auto spec = loops::layout_for(ways.program, domain);
-  while (true) {
-    try {
-      return run_best_way(ways, spec, results);
-    } catch (const library::NeedsRehearsal&) {
-      const loops::Operation serial = ways.loop(library::checked(what, spec), kernels.serial);
-      if (!library::rehearse(what, ways.program, serial, layout::Layout(*spec))) return;
-    }
-  }
+  loops::Program& program = library::program(what);
+  Ways ways{what,    program,
+            kernels, plan_axes(domain, reduced, into, results),
+            packed,  loops::layout_for(program, domain)};
+  run_best_way(ways, results);
 }
 
 void expect_no_writes() {

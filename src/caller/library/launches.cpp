@@ -5,110 +5,60 @@
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "tarn/error.hpp"
 #include "worker/ambient/exception_flags.hpp"
-#include "worker/diagnostics/backtrace.hpp"
-#include "worker/globals/globals.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
 
 namespace tarn::library {
 namespace {
 
-// Which libraries' thread_local variables travel is settled with the globals, so they come after.
-void set_globals(worker::Job& job, Buffer globals) {
-  job.globals = std::move(globals);
-  if (!job.globals.empty()) job.ambient.thread.thread_locals = ambient::capture_thread_locals();
-}
-
-// Workers are first trusted to have made the program's large constant tables themselves, and bodies
-// to find the statics that they use initialised and to need no system library's state. A rehearsal
-// that was asked for gives kInitialises.
-Result<worker::Outcome> run_with_statics(loops::OpenStep& step, loops::Operation& operation) {
-  worker::Job& job = operation.job;
-  const bool only_rehearses = job.rehearsal;
-  while (true) {
-    Result<worker::Outcome> result = step.run(operation);
-    if (result.code() == Code::kOtherTables) {
-      std::optional<Buffer> more = globals::capture_more_than(job.globals);
-      if (!more) return result;
-      set_globals(job, std::move(*more));
-    } else if (result.code() == Code::kNeedsLibraries) {
-      Result<Buffer> more = globals::capture_with(result.status().message, job.globals);
-      if (!more.ok()) return more.status();
-      set_globals(job, std::move(*more));
-    } else if (result.code() == Code::kInitialises && operation.can_be_serial()) {
-      job.rehearsal = true;
-    } else if (job.rehearsal && result.ok() && result->failure && !result->statics.empty()) {
-      // Another thread's rehearsal may have come first, and then the next try finds its values.
-      static_cast<void>(globals::take_back(result->statics));
-      if (only_rehearses) return Status{Code::kInitialises};
-      set_globals(job, capture_globals());
-      job.rehearsal = false;
-    } else if (result.ok() && result->failure) {
-      std::optional<Buffer> more = globals::capture_more_after(result->failure->cause, job.globals);
-      if (!more) return result;
-      set_globals(job, std::move(*more));
-    } else {
-      return result;
-    }
-  }
-}
+// For a loop whose statics another thread changes meanwhile.
+constexpr int kMostTries = 3;
 
 }  // namespace
 
-std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
-                                 const loops::Reach& reach, loops::Operation operation,
-                                 const layout::Layout* iterations, const Sequel& sequel) {
-  if (operation.job.packed.size() > worker::kMaxPackedBytes) {
-    raise(what,
-          fault(Code::kLimit,
-                "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
-                operation.job.packed.size(), worker::kMaxPackedBytes >> 20));
-  }
-  operation.what = what;
+std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
+                                        const loops::Reach& reach,
+                                        absl::FunctionRef<Status(LoopTry&)> work) {
   const Time start = program.connection->loop().now();
   program.workers.set_activity(describe_activity(what));
   const std::shared_ptr<void> at_end(
       nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
   const ProgressLine progress(program, what);
-  worker::Outcome outcome;
-  in_step(what, runs_bodies_itself() ? loops::Reach{} : reach, [&](loops::OpenStep& step) {
-    Result<worker::Outcome> result = runs_bodies_itself() ? LocalLoop::run(program, step, operation)
-                                                          : run_with_statics(step, operation);
-    if (result.code() == Code::kInitialises) throw NeedsRehearsal{};
-    if (!result.ok()) return result.status();
-    outcome = std::move(*result);
-    diagnostics::print(outcome.output, what);
-    if (!outcome.failure) return sequel ? sequel(step, outcome) : Status{};
-    const std::string where =
-        iterations == nullptr
-            ? ""
-            : fmt::format(
-                  "at index {}, ",
-                  iterations->text_of(detail::Lattice{.count = iterations->spec().extents}.at(
-                      outcome.failure->iteration)));
-    const std::string backtrace = diagnostics::take_backtrace(outcome.failure->cause);
-    return fault(Code::kBodyFailed, "{}{}. It has written nothing{}", where, outcome.failure->cause,
-                 backtrace);
-  });
-  if (!outcome.statics.empty()) {
-    if (Status status = globals::take_back(outcome.statics); !status.ok()) raise(what, status);
+  std::optional<LoopTry> latest;
+  const auto try_in = [&](loops::OpenStep& step) -> Status {
+    if (Status status = step.flush(); !status.ok()) return status;
+    for (int tries = 1;; ++tries) {
+      Result<loops::OpenStep::Mark> mark = step.mark();
+      if (!mark.ok()) return mark.status();
+      latest.emplace(what, program, step);
+      if (tries > 1) latest->take_turn();
+      Status status = work(*latest);
+      if (status.ok()) status = latest->prepare();
+      if (status.ok()) return status;
+      step.roll_back(std::move(*mark));
+      if (!latest->is_outdated() || tries == kMostTries) return status;
+    }
+  };
+  try {
+    // The next try waits for locks, whose holder may be waiting for this one's turn.
+    in_step(what, runs_bodies_itself() ? loops::Reach{} : reach, try_in, [&] { latest.reset(); });
+  } catch (const Error&) {
+    if (latest) diagnostics::print(latest->output(), what);
+    throw;
   }
+  worker::Outcome outcome = latest->finish();
+  diagnostics::print(outcome.output, what);
   note_loop(what, program.connection->loop().now() - start, outcome);
-  if (!operation.job.globals.empty())
-    outcome.thread ? outcome.thread->install() : ambient::note_parallel_loop();
+  if (outcome.thread) outcome.thread->install();
+  if (latest->has_run_in_parallel()) ambient::note_parallel_loop();
   return std::move(outcome.partials);
 }
 
-bool rehearse(const std::string& what, loops::Program& program, loops::Operation operation,
-              const layout::Layout& iterations) {
-  operation.job.rehearsal = true;
-  try {
-    run(what, program, {}, std::move(operation), &iterations);
-    return false;
-  } catch (const NeedsRehearsal&) {
-    return true;
-  }
+std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
+                                 const loops::Reach& reach, const Task& task) {
+  return run_as_one(what, program, reach, [&](LoopTry& loop) { return loop.run(task); });
 }
 
 loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,
@@ -122,15 +72,13 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
   return operation;
 }
 
-worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed) {
-  ambient::Settings settings = capture_settings();
-  worker::Job job{worker::address_of(kernel),
-                  Buffer::adopt(std::move(packed)),
-                  {},
-                  worker::mathematics_fingerprint(),
-                  std::move(settings)};
-  set_globals(job, capture_globals());
-  return job;
+worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed,
+                    ambient::Settings settings) {
+  return {worker::address_of(kernel),
+          Buffer::adopt(std::move(packed)),
+          {},
+          worker::mathematics_fingerprint(),
+          std::move(settings)};
 }
 
 }  // namespace tarn::library

@@ -21,12 +21,12 @@ std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& 
   // What a serial loop prints would show twice after a wrong guess.
   if (!program.serial_kernels.has(loop.first)) reach.groups = program.footprints.guess(loop);
   const Time began = program.connection->loop().now();
-  return run(what, program, reach, operation, &layout,
-             [&](loops::OpenStep&, const worker::Outcome& outcome) {
-               program.footprints.note_run(loop, outcome, program.arrays.census(),
-                                           program.connection->loop().now() - began);
-               return Status{};
-             });
+  const auto note_run = [&](loops::OpenStep&, const worker::Outcome& outcome) {
+    program.footprints.note_run(loop, outcome, program.arrays.census(),
+                                program.connection->loop().now() - began);
+    return Status{};
+  };
+  return run(what, program, reach, {operation, note_run});
 }
 using worker::ThreadScheduler;
 
@@ -40,7 +40,7 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
   if (layout.size() == 0) return {};
   const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
   std::vector<worker::Partial> partials = library::open_step() != nullptr
-                                              ? run(what, program, {}, operation, &layout)
+                                              ? run(what, program, {}, {operation})
                                               : run_alone(what, program, operation, layout);
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }
@@ -55,7 +55,7 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
   const GroupId group = array->layout.group_of(array->layout.place_of(anchor.index).block);
   const loops::Operation operation{loops::Operation::Call{group, array->shape.bytes()},
                                    job_for(kernel, std::move(packed))};
-  return std::move(run(what, program, {.groups = std::set{group}}, operation, nullptr).at(0).bytes);
+  return std::move(run(what, program, {.groups = std::set{group}}, {operation}).at(0).bytes);
 }
 
 std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t packed_size) {

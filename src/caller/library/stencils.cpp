@@ -3,8 +3,6 @@
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
-#include "caller/library/steps.hpp"
-#include "tarn/step.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/stencil/plan.hpp"
 
@@ -45,13 +43,13 @@ Status check(loops::Program& program, const AnyStencil& stencil) {
 
 // One stencil, and the ways to sweep it.
 struct Sweeps {
-  const std::string& what;
   loops::Program& program;
   const Kernel& by_tiles;
   const Kernel& by_elements;
   const AnyStencil& stencil;
   const std::vector<std::byte>& packed;
   const loops::KnownArray& swept;
+  const ambient::Settings settings = library::capture_settings();  // Before the runtime sets errno.
 
   stencil_form::Pass pass() const {
     return {.arrays = stencil.arrays,
@@ -68,45 +66,46 @@ struct Sweeps {
         worker::address_of(by_tiles), pass(), {}, swept.spec.layout.extents, packed};
     for (const Slot slot : stencil.arrays)
       sweep.element_sizes.push_back(library::array_in(program, slot)->element_size);
-    return library::loop_over(swept.spec.layout, by_elements, sweep.packed());
+    return {loops::Operation::Loop{swept.spec.layout},
+            library::job_for(by_elements, sweep.packed(), settings)};
   }
 
-  // False, with nothing written, if the body must be rehearsed first, or be serial.
-  bool try_tiles(Index sweeps) const {
-    if (must_be_serial()) return false;
+  loops::Operation by_tiles_for(Index sweeps) const {
     stencil_form::Pass deep = pass();
     deep.depth = best_depth(swept.layout, deep, swept.element_size, sweeps,
                             program.connection->worker_memory_bytes());
     loops::Operation operation{loops::Operation::Loop{swept.spec.layout, deep, sweeps},
-                               library::job_for(by_tiles, packed)};
+                               library::job_for(by_tiles, packed, settings)};
     operation.serial_substitute = worker::address_of(by_elements);
-    try {
-      library::run(what, program, {}, std::move(operation), &swept.layout);
-      return true;
-    } catch (const library::NeedsRehearsal&) {
-      return false;
-    } catch (const OutcomeUnknown&) {
-      throw;
-    } catch (const Error&) {
-      if (must_be_serial()) return false;
-      throw;
-    }
+    return operation;
   }
 
-  // Only the sweep that first reaches an initialiser is rehearsed.
-  void one_at_a_time() const {
-    for (Index left = stencil.sweeps; left > 0;) {
-      if (try_tiles(1)) {
-        --left;
-      } else if (must_be_serial()) {
-        library::run(what, program, {}, one_by_elements(), &swept.layout);
-        --left;
-      } else if (!library::rehearse(what, program, one_by_elements(), swept.layout)) {
-        --left;
-      } else if (try_tiles(left)) {
-        return;
-      }
+  bool has_become_serial(const Status& status) const {
+    return status.code == Code::kBodyFailed && must_be_serial();
+  }
+
+  Status sweep_once(library::LoopTry& loop) const {
+    if (!must_be_serial()) {
+      Status status = loop.run({by_tiles_for(1), {}, [this] { return one_by_elements(); }});
+      if (!has_become_serial(status)) return status;
     }
+    return loop.run({one_by_elements()});
+  }
+
+  // Only the sweep that first reaches an initialiser is rehearsed. Until then they go one at a
+  // time.
+  Status sweep_all(library::LoopTry& loop) const {
+    bool may_go_deep = true;
+    for (Index left = stencil.sweeps; left > 0; --left) {
+      if (may_go_deep && !must_be_serial()) {
+        Status status = loop.run({by_tiles_for(left)});
+        if (status.code != Code::kInitialises && !has_become_serial(status)) return status;
+      }
+      const int rehearsals = loop.rehearsals();
+      if (Status status = sweep_once(loop); !status.ok()) return status;
+      may_go_deep = loop.rehearsals() > rehearsals;
+    }
+    return {};
   }
 };
 
@@ -120,16 +119,9 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
   const loops::Arrays::Pointer swept = library::array_in(program, stencil.arrays.front());
   if (swept->layout.size() == 0 || stencil.sweeps == 0) return;
 
-  const Sweeps sweeps{what, program, by_tiles, by_elements, stencil, packed, *swept};
-  if (sweeps.try_tiles(stencil.sweeps)) return;
-  while (true) {
-    try {
-      step([&] { sweeps.one_at_a_time(); });
-      return;
-    } catch (const Conflict&) {
-      if (library::open_step() != nullptr) throw;
-    }
-  }
+  const Sweeps sweeps{program, by_tiles, by_elements, stencil, packed, *swept};
+  library::run_as_one(what, program, {},
+                      [&](library::LoopTry& loop) { return sweeps.sweep_all(loop); });
 }
 
 std::byte* lane_space(const LaneKernel& kernel) {

@@ -157,7 +157,8 @@ void finish_saves() {
 }
 
 void in_step(std::string_view what, const loops::Reach& reach,
-             absl::FunctionRef<Status(loops::OpenStep&)> work) {
+             absl::FunctionRef<Status(loops::OpenStep&)> work,
+             const std::function<void()>& after_conflict) {
   if (open_step() != nullptr) return check(what, work(*open_step()));
   finish_saves();
   loops::Chain chain(program(what), reach);
@@ -171,6 +172,7 @@ void in_step(std::string_view what, const loops::Reach& reach,
     } else {
       chain.abandon(*step);
     }
+    if (status.code == Code::kConflict && after_conflict) after_conflict();
   } while (status.code == Code::kConflict);
   check(what, status);
 }

@@ -16,7 +16,9 @@ loops::OpenStep* open_step();
 void finish_saves();
 
 // Runs `work` in the open step, or else in one that is then saved, and run again after a conflict.
+// `after_conflict` is then called first.
 void in_step(std::string_view what, const loops::Reach& reach,
-             absl::FunctionRef<Status(loops::OpenStep&)> work);
+             absl::FunctionRef<Status(loops::OpenStep&)> work,
+             const std::function<void()>& after_conflict = {});
 
 }  // namespace tarn::library

@@ -167,10 +167,12 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   if (serial && may_divide(operation)) return run_in_segments(operation, step);
   if (serial) program_.serial_kernels.announce(operation, false);
   Outcome outcome =
-      run_job(operation, step, serial || (operation.job.rehearsal && operation.can_be_serial()));
+      run_job(operation, step, serial || operation.job.rehearsal != worker::Rehearse::kNot);
   // A rehearsal that has got its values ends as a failure does, with nothing written.
   if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
-    return {.failure = worker::Failure{}, .statics = std::move(outcome.statics)};
+    return {.failure = worker::Failure{},
+            .read = std::move(outcome.read),
+            .statics = std::move(outcome.statics)};
   // Bodies have gone on with a library in the wrong state, and may have done anything.
   if (outcome.status.code == Code::kNeedsLibraries) program_.workers.stop();
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
@@ -300,7 +302,8 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
       job,
       stand_ins_,
       serial};
-  if (serial && program_.serial_kernels.has(job.kernel)) message.job.rehearsal = false;
+  if (serial && program_.serial_kernels.has(job.kernel))
+    message.job.rehearsal = worker::Rehearse::kNot;
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome =

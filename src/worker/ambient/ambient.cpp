@@ -67,7 +67,7 @@ Left Ambient::left_so_far() const {
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
   std::fesetenv(FE_DFL_ENV);
-  return {std::move(state), thread_local_places(), has_unseen_state_};
+  return {std::move(state), thread_local_places(), has_unseen_state_, has_own_files_};
 }
 
 // A launch is reported in a later turn than its last iteration's.
@@ -188,10 +188,11 @@ void Ambient::hold(Held more) {
 void Ambient::note_file_use(const char* path) {
   has_unseen_state_ = true;
   const Kept kept;
-  if (path != nullptr && is_in_workers_folder(path))
-    ask_for_serial(
-        "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
-        "memory");
+  if (path == nullptr || !is_in_workers_folder(path)) return;
+  has_own_files_ = true;
+  ask_for_serial(
+      "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
+      "memory");
 }
 
 void Ambient::ask_for_serial(const char* cause) {

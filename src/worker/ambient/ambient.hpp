@@ -62,6 +62,7 @@ struct Left {
   ThreadState state;
   std::vector<globals::Range> places;  // Of the thread's variables, which still hold those values.
   bool has_unseen_state = false;       // Bodies have used files or threads.
+  bool has_own_files = false;          // In $TMPDIR.
 };
 
 // One thread's, for one launch. It must be made on that thread.
@@ -172,6 +173,7 @@ class Ambient {
   int left_error_number_ = callers_.error_number;
   bool has_run_in_turn_ = false;
   bool has_unseen_state_ = false;
+  bool has_own_files_ = false;
   absl::flat_hash_set<int> opened_;
 };
 

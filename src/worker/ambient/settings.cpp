@@ -20,6 +20,13 @@ ThreadState ThreadState::capture() {
           flag_knowledge.unknown};
 }
 
+void ThreadState::go_on_from(const ThreadState& left) {
+  modes = left.modes;
+  exception_flags = left.exception_flags;
+  error_number = left.error_number;
+  thread_locals = left.thread_locals;
+}
+
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
   const int traps = fegetexcept();

@@ -24,6 +24,8 @@ struct ThreadState {
 
   // The calling thread's.
   static ThreadState capture();
+  // Takes on what a serial launch has left.
+  void go_on_from(const ThreadState& left);
   // Makes it the calling thread's, but for which operations trap.
   void install() const;
 };

@@ -143,6 +143,11 @@ void BodyFibers::run_fold() {
   launch_.kernel().fold(launch_.state(), piece.results.data(), piece.piece.iterations,
                         partial.bytes);
   thread_.partials().add(std::move(partial));
+  // The operator may write statics too, so the caller must be left nothing to merge.
+  const detail::Stretch& iterations = piece.piece.iterations;
+  if (launch_.is_serial() && !segments::divide(launch_.message()) &&
+      iterations.begin + iterations.count == launch_.pieces()->layout().size())
+    thread_.partials().add({.bytes = thread_.partials().total()});
 }
 
 void BodyFibers::run_tile() {
@@ -157,7 +162,7 @@ void BodyFibers::end_iteration() {
   thread_.ambient().end_iteration();
   if (thread_.ambient().has_objection()) [[unlikely]]
     fibers_.finish();
-  if (state_.writes != nullptr && !is_warming_up_) {
+  if (state_.writes != nullptr && !is_warming_up_ && !thread_.rehearsal().is_on_trial()) {
     const InRuntime in_runtime;
     thread_.writes().pass_on(launch_.pieces()->layout().position_of(context.index));
   }
@@ -254,6 +259,7 @@ void BodyFibers::end_fiber() {
 }
 
 void BodyFibers::fail(std::string cause, bool crashed) {
+  if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kCall)
     return state_.batch->fail(state_.position, {0, std::move(cause), crashed});

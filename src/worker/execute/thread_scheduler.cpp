@@ -62,6 +62,11 @@ std::size_t ThreadScheduler::concurrency() const {
                                                         launch_->exchange().queues().iterations());
 }
 
+void ThreadScheduler::report_reads(Outcome& outcome) {
+  for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
+    outcome.read[launch_->view(slot)->array->spec.id].add(block);
+}
+
 bool ThreadScheduler::waits_for_row() const {
   return launch_->kernel().works_by_rows && fibers_.suspended() > 0;
 }
@@ -124,8 +129,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   // Records may have been passed over for want of credit.
   if (sweeper_.advance()) return true;
 
-  for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
-    outcome_.read[launch_->view(slot)->array->spec.id].add(block);
+  report_reads(outcome_);
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
   calls_.report(outcome_);
   if (!std::exchange(rested_at_, epoch))

@@ -14,6 +14,7 @@
 #include "worker/execute/parts.hpp"
 #include "worker/execute/reads.hpp"
 #include "worker/execute/record_runner.hpp"
+#include "worker/execute/rehearsal.hpp"
 #include "worker/execute/replies.hpp"
 #include "worker/execute/scout.hpp"
 #include "worker/execute/served_calls.hpp"
@@ -45,6 +46,8 @@ class ThreadScheduler {
   Launch& launch() const { return *launch_; }
   Outcome& outcome() { return outcome_; }  // Since it last had nothing to do.
   Moved& moved(const View& view) { return outcome_.traffic.arrays[view.array->spec.name]; }
+  // Adds the blocks that it has read, and has not reported yet.
+  void report_reads(Outcome& outcome);
   // How many iterations can share the wait for a reply.
   std::size_t concurrency() const;
 
@@ -67,6 +70,7 @@ class ThreadScheduler {
   RecordRunner& records() { return records_; }
   OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
+  Rehearsal& rehearsal() { return rehearsal_; }
 
  private:
   bool waits_for_row() const;
@@ -106,6 +110,7 @@ class ThreadScheduler {
   Scout scout_{*this};
   Sweeper sweeper_{*this};
   ServedCalls served_calls_{*this};
+  Rehearsal rehearsal_{*this};
 };
 
 }  // namespace tarn::worker

@@ -161,16 +161,17 @@ class Installation {
 struct Worker {
   std::optional<Installation> installation;
   std::optional<Buffer> read_only;  // What is installed, if bodies can't have changed it.
+  std::vector<ExitCall> exit_calls;
 };
 Worker& worker = *new Worker;
 
 Result<Writes> find_writes(const heap::Lock& lock, std::span<const Range> thread_locals) {
   if (!worker.installation) return Writes{};
-  return collect_writes(lock, worker.installation->installed(), thread_locals);
+  return collect_writes(lock, worker.installation->installed(), thread_locals, worker.exit_calls);
 }
 
 Buffer encoded(const Writes& writes) {
-  return writes.runs.places.empty() && writes.freed.empty() ? Buffer() : wire::encode_flat(writes);
+  return writes.empty() ? Buffer() : wire::encode_flat(writes);
 }
 
 }  // namespace
@@ -187,6 +188,7 @@ Status apply(const Buffer& captured, Access access) {
   if (captured.empty()) return {};
   const heap::Lock lock;
   worker.read_only.reset();
+  worker.exit_calls.clear();
   Installation& installation = worker.installation.emplace();
   const auto changes = wire::decode<Changes>(captured);
   if (!changes) return malformed();
@@ -205,7 +207,7 @@ Result<Buffer> written(std::span<const Range> thread_locals) {
   const heap::Lock lock;
   const Result<Writes> writes = find_writes(lock, thread_locals);
   if (!writes.ok()) return writes.status();
-  for (const Range& block : writes->allocated) lock.arena().pin(block.begin);
+  for (const Range& block : writes->allocated.places) lock.arena().pin(block.begin);
   return encoded(*writes);
 }
 
@@ -214,6 +216,14 @@ Result<Buffer> written_so_far(std::span<const Range> thread_locals) {
   const Result<Writes> writes = find_writes(lock, thread_locals);
   if (!writes.ok()) return writes.status();
   return encoded(*writes);
+}
+
+bool leave_exit_call(const ExitCall& call) {
+  const heap::Lock lock;
+  if (heap::phase() != heap::Phase::kInBodies) return false;
+  // Any other function is one of another build of the C++ library, and only frees memory.
+  if (is_callers({call.function, call.function + 1})) worker.exit_calls.push_back(call);
+  return true;
 }
 
 const void* first_write_beside(std::span<const void* const> guards) {

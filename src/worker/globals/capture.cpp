@@ -186,30 +186,4 @@ Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent) {
   return capture();
 }
 
-Status take_back(const Buffer& written) {
-  const std::optional<Writes> writes = wire::decode<Writes>(written);
-  const heap::Lock lock;
-  Arena& arena = lock.arena();
-  const auto is_programs = [&](const Range& place) {
-    if (arena.holds(place.begin)) return arena.find(place.begin) && arena.find(place.end - 1);
-    const auto covers_it = [&](const Snapshot& loaded) {
-      return std::ranges::any_of(loaded.parts(), [&](const Snapshot::Part& part) {
-        return range_of(part.live).covers(place);
-      });
-    };
-    return covers_it(start().loaded) ||
-           std::ranges::any_of(system_libraries(), covers_it, &SystemLibrary::loaded);
-  };
-  if (!writes ||
-      !std::ranges::all_of(writes->allocated,
-                           [&](const Range& block) { return arena.claim(block); }) ||
-      !writes->runs.write(is_programs)) {
-    return fault(Code::kInvalid,
-                 "its arrays were written, but not the static variables that its body changed, as "
-                 "another thread changed them meanwhile. Run such loops from one thread");
-  }
-  for (const Address block : writes->freed) arena.release(block);
-  return {};
-}
-
 }  // namespace tarn::globals

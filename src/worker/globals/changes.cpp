@@ -3,7 +3,6 @@
 namespace tarn::globals {
 
 void Runs::add(Area area) {
-  if (area.empty()) return;
   places.push_back(range_of(area));
   const std::size_t before = words.size();
   words.resize(before + area.size());
@@ -16,15 +15,17 @@ void Runs::add_differences(const Snapshot::Part& part) {
   });
 }
 
-bool Runs::write(absl::FunctionRef<bool(const Range&)> is_allowed) const {
+bool Runs::is_well_formed() const {
   std::size_t count = 0;
   for (const Range& place : places) {
-    if (place.begin >= place.end || (place.begin | place.end) % sizeof(Word) != 0 ||
-        !is_allowed(place))
-      return false;
+    if (place.begin > place.end || (place.begin | place.end) % sizeof(Word) != 0) return false;
     count += place.area().size();
   }
-  if (count != words.size()) return false;
+  return count == words.size();
+}
+
+bool Runs::write(absl::FunctionRef<bool(const Range&)> is_allowed) const {
+  if (!is_well_formed() || !std::ranges::all_of(places, is_allowed)) return false;
   const Word* next = words.data();
   for (const Range& place : places) {
     copy_words({next, place.area().size()}, place.area().data());

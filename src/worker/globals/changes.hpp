@@ -25,6 +25,8 @@ struct Runs {
 
   void add(Area area);
   void add_differences(const Snapshot::Part& part);
+  // Whether the places are whole words, and as many as there are.
+  bool is_well_formed() const;
   // Puts the words in their places. False if `is_allowed` refuses one, or they are malformed.
   bool write(absl::FunctionRef<bool(const Range&)> is_allowed) const;
 };
@@ -48,12 +50,26 @@ struct Changes {
               taken, foreign, withheld, runs)
 };
 
+// What __cxa_atexit was given, as for the destructor of a static.
+struct ExitCall {
+  Address function = 0;
+  Address argument = 0;
+  Address module = 0;
+  TARN_FIELDS(function, argument, module)
+};
+
 // What bodies changed, for the caller.
 struct Writes {
-  std::vector<Range> allocated;
   Runs runs;
+  std::vector<Word> before;  // For each word of `runs`.
+  Runs allocated;            // Each place is a new heap block.
   std::vector<Address> freed;
-  TARN_FIELDS(allocated, runs, freed)
+  std::vector<ExitCall> exit_calls;
+  TARN_FIELDS(runs, before, allocated, freed, exit_calls)
+
+  bool empty() const {
+    return runs.places.empty() && allocated.places.empty() && freed.empty() && exit_calls.empty();
+  }
 };
 
 }  // namespace tarn::globals

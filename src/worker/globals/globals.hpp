@@ -10,7 +10,7 @@
 
 #include "base/buffer.hpp"
 #include "base/status.hpp"
-#include "worker/globals/address_space.hpp"
+#include "worker/globals/changes.hpp"
 
 namespace tarn::globals {
 
@@ -41,9 +41,6 @@ std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& s
 // again.
 Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent);
 
-// Makes the changes that written() found in a worker.
-Status take_back(const Buffer& written);
-
 // In a worker.
 
 enum class Access : std::uint8_t { kRead, kWrite };
@@ -70,11 +67,14 @@ Status check_libraries();
 // With Access::kRead: a place that something has tried to write since apply(), or null. Quick.
 const void* first_write();
 
-// With Access::kWrite: what has changed since apply(), which is empty if nothing has.
+// With Access::kWrite: what has changed since apply(), for PendingWrites. Empty if nothing has.
 // It takes in the heap blocks that these thread_local variables lead to.
 Result<Buffer> written(std::span<const Range> thread_locals = {});
 // The same, but bodies go on, and the blocks stay theirs.
 Result<Buffer> written_so_far(std::span<const Range> thread_locals);
+
+// With Access::kWrite, makes the call part of what has been written. Otherwise returns false.
+bool leave_exit_call(const ExitCall& call);
 
 // With Access::kWrite: a place that has changed, other than these guards' function-local statics,
 // or null.

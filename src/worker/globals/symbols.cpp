@@ -64,10 +64,11 @@ std::optional<Symbol> variable_at(const std::vector<Symbol>& variables, Address 
   return std::nullopt;
 }
 
-// Compilers number a function's statics, as in work.3.
+// Compilers number a function's statics, as in work.3. A guard has its variable's name.
 std::optional<std::string> name_of(const std::optional<Symbol>& variable) {
   if (!variable) return std::nullopt;
-  const std::string name = variable->name.substr(0, variable->name.find('.', 1));
+  std::string name = variable->name.substr(0, variable->name.find('.', 1));
+  if (name.starts_with("_ZGV")) name.erase(2, 2);
   return name.starts_with("_Z") ? boost::core::demangle(name.c_str()) : name;
 }
 
@@ -102,8 +103,7 @@ std::string describe_variable(Address address) {
 }
 
 std::optional<std::string> name_thread_local(const Object& object, std::size_t offset) {
-  std::optional<Symbol> variable = variable_at(variables_of(object, STT_TLS), offset);
-  if (variable && variable->name.starts_with("_ZGV")) variable->name.erase(2, 2);
+  const std::optional<Symbol> variable = variable_at(variables_of(object, STT_TLS), offset);
   return variable && variable->name == "__tls_guard" ? std::nullopt : name_of(variable);
 }
 

@@ -19,14 +19,21 @@ bool points_into_worker(Word word, std::vector<Range>& mapped) {
 }  // namespace
 
 Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
-                              std::span<const Range> thread_locals) {
+                              std::span<const Range> thread_locals,
+                              const std::vector<ExitCall>& exit_calls) {
   Arena& arena = lock.arena();
-  Writes writes{.freed = lock.freed()};
-  for (const Snapshot::Part& part : before.parts()) writes.runs.add_differences(part);
+  Writes writes{.freed = lock.freed(), .exit_calls = exit_calls};
+  for (const Snapshot::Part& part : before.parts()) {
+    for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
+      writes.runs.add(part.live.subspan(begin, end - begin));
+      std::ranges::copy(part.saved.subspan(begin, end - begin), std::back_inserter(writes.before));
+    });
+  }
   const auto is_thread_local = [&](Address address) {
     return std::ranges::any_of(thread_locals, [=](const Range& in) { return in.holds(address); });
   };
   std::vector<Range> unscanned = writes.runs.places;
+  for (ExitCall& call : writes.exit_calls) unscanned.push_back(range_of({&call.argument, 1}));
   for (const Range& place : thread_locals)
     unscanned.push_back({round_up(place.begin), std::max(round_up(place.begin), place.end)});
 
@@ -53,15 +60,15 @@ Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
       if (!block || arena.zone_of(word) != Zone::kBodies || arena.is_pinned(block->begin) ||
           !seen.insert(block->begin).second)
         continue;
-      writes.allocated.push_back(*block);
-      writes.runs.add(block->area());
+      writes.allocated.add(block->area());
       unscanned.push_back(*block);
     }
-    if (writes.runs.words.size() * sizeof(Word) > kMaxCopiedTableBytes) {
+    const std::size_t words = writes.runs.words.size() + writes.allocated.words.size();
+    if (words * sizeof(Word) > kMaxCopiedTableBytes) {
       return fault(Code::kBodyFailed,
                    "the body wrote more than {} MiB of static data, such as {}, which is too much "
                    "to bring back. Make a constant table a global, and scratch space a std::vector",
-                   kMaxCopiedTableBytes >> 20, describe_variable(writes.runs.places.back().begin));
+                   kMaxCopiedTableBytes >> 20, describe_variable(unscanned.back().begin));
     }
   }
   return writes;

@@ -1,16 +1,4 @@
-"""A function-local static that a body initialises is never destroyed in the program.
-
-Promise: docs/program/loops.md, "A `static` constant is initialised by the first iteration to reach it", and `main`
-"sees the changes"; docs/guarantees.md, a body "computes what it would in a serial loop ... or fails its loop".
-What happens: a routine keeps a static tally, whose destructor reports how many values were clipped. The tally and its
-guard come back to main, but its registration with __cxa_atexit stays in the worker. The report never appears, even
-though main goes on to use the same object.
-Expected: the destructor runs at exit, or the loop fails.
-How often: always.
-Cause: worker/statics.cpp and worker/globals/writes.cpp bring back memory only. __cxa_atexit and atexit are not redirected.
-"""
-
-# Open bug: expected to fail.
+"""A static that a body initialises is destroyed when the program ends."""
 
 from _serial import check
 

@@ -1,17 +1,4 @@
-"""A static constant keeps the value that it got in a try of the loop which conflicted, and was thrown away.
-
-Promise: docs/program/loops.md, reads "see one snapshot", other programs "come wholly before or wholly after the loop",
-and a `static` constant "is initialised by the first iteration to reach it".
-What happens: the body keeps `static const double datum = level(0)` and stores level(0) - datum, which is 0 on any one
-snapshot. Another thread raises level(0) meanwhile. The loop conflicts and is run again on a new snapshot, but with the
-old datum, and saves a difference that no serial order explains.
-Expected: 0 everywhere.
-How often: in nearly every run.
-Cause: caller/library/launches.cpp, run_with_statics, calls globals::take_back for a rehearsal at once, and nothing
-undoes that when the step is tried again.
-"""
-
-# Open bug: expected to fail.
+"""A static constant has its value from the try of its loop that is saved."""
 
 from _serial import check
 

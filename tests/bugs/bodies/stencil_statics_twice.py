@@ -1,16 +1,4 @@
-"""A serial stencil that conflicts and is run again makes its changes to statics twice.
-
-Promise: docs/program/loops.md, `main` sees a body's changes to statics "if the loop succeeds", and other programs "come
-wholly before or wholly after the loop"; docs/program/stencils.md, "All the sweeps are one loop".
-What happens: the body counts its calls in a global, while another thread changes an input. The count is a multiple
-of the right one. A forall in the same position (the control) counts once.
-Expected: elements times sweeps.
-How often: in nearly every run.
-Cause: caller/library/stencils.cpp, run_stencil, runs the sweeps as a step that it repeats on Conflict, and each sweep's
-statics have been taken back by then. A failure in a later sweep leaves them too.
-"""
-
-# Open bug: expected to fail.
+"""A serial stencil changes its statics once, however often an input's writer makes it conflict."""
 
 from _serial import check
 

@@ -1,20 +1,4 @@
-"""A loop throws a plain Error after its writes have been saved, if two threads run serial loops.
-
-Promise (docs/guarantees.md): "Any Error but OutcomeUnknown means that nothing was written". docs/program/loops.md lets
-a body write a static, and any thread run loops.
-
-What happens: each of two threads has its own array and its own static vector, which its body appends to. They share
-nothing. Now and then a loop throws a plain Error ("its arrays were written, but not the static variables"), and its
-increments have been saved. A program that tries again counts them twice.
-
-Expected: each array counts just the loops that returned, and each vector holds just their items, as with one thread (the
-control). About one loop in 30 shows it.
-
-Cause: src/caller/library/launches.cpp, run(): globals::take_back() comes after the commit, and outside the turn that
-Workers::wait_for_globals() gives, so both workers' allocations may claim one address.
-"""
-
-# Open bug: expected to fail.
+"""A loop that throws a plain Error has saved nothing, also if two threads run serial loops."""
 
 import rig
 

@@ -1,18 +1,4 @@
-"""A serial stencil that conflicts leaves its body's static changed by the try that was dropped too.
-
-Promise (docs/program/loops.md): "A loop that conflicts is run again", and a body that writes a static runs serially, "and main sees the
-changes if the loop succeeds". docs/program/stencils.md: "All the sweeps are one loop".
-
-What happens: a stencil of two sweeps over 100 elements counts its updates in a static. Another thread writes one element while it
-runs. The count is 400.
-
-Expected: 200, as for a forall that meets the same conflict (the control), or an error. Shows every time.
-
-Cause: src/caller/library/stencils.cpp, Sweeps::one_at_a_time(): each sweep is a loop of its own, whose statics go to main at
-once, and run_stencil() repeats the step after a Conflict.
-"""
-
-# Open bug: expected to fail.
+"""A serial stencil's statics come back only from the try that is saved."""
 
 import rig
 

@@ -1,19 +1,4 @@
-"""What the initialiser of a body's `static` constant reads from arrays is left out of the read set, so another write is lost.
-
-Promise (docs/program/steps.md, docs/guarantees.md): loops, steps and element operations are strictly serializable, and a step
-throws Conflict if another program changes a block that it read. docs/program/loops.md: a body may have a static constant, which "is
-initialised by the first iteration to reach it".
-
-What happens: a step runs `static const int base = count(0); count(0) = base + 1;`. Meanwhile another thread's
-`count(0) += 10` is acknowledged. The step is saved, and the count is 1: the 10 is gone.
-
-Expected: Conflict and 10, as without `static` (the control); or 11; or the loop refuses the initialiser. Shows every time.
-
-Cause: src/worker/statics.cpp, Rehearsal::leave(), and src/caller/loops/worker_group.cpp, WorkerGroup::run(): the
-rehearsal that works out the value is given up, and its reads go with it. The real run then uses the value without reading.
-"""
-
-# Open bug: expected to fail.
+"""What a static's initialiser reads is in its step's read set."""
 
 import rig
 

@@ -1,19 +1,4 @@
-"""A stencil whose body has a `static` constant never ends while another program keeps writing its array.
-
-Promise (docs/program/loops.md, docs/guarantees.md): "A loop that conflicts is run again, and can't starve". All of a
-stencil's sweeps are one loop (docs/program/stencils.md), and a body may have a static constant.
-
-What happens: another program adds to one element every few milliseconds. The plain stencil (the control) takes a
-fraction of a second. The same stencil with `static const double weight = ...` runs again and again, and ends only when the
-writer stops. So does any stencil that runs serially.
-
-Expected: it ends while the writer is still going. Shows every time.
-
-Cause: src/caller/library/stencils.cpp, run_stencil(): the fallback repeats an ordinary step after each Conflict, in a new
-chain, so it never takes the locks that a lone loop takes for its second try.
-"""
-
-# Open bug: expected to fail.
+"""A stencil with a static constant ends while another program keeps writing its array."""
 
 import time
 

@@ -1,0 +1,147 @@
+#include "caller/library/loop_try.hpp"
+
+#include "caller/library/local_loop.hpp"
+#include "caller/library/runtime.hpp"
+#include "worker/diagnostics/backtrace.hpp"
+#include "worker/globals/globals.hpp"
+
+namespace tarn::library {
+namespace {
+
+using loops::Operation;
+using worker::Outcome;
+using worker::Rehearse;
+
+constinit std::mutex turns;
+constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
+
+Status failure_of(const Operation& operation, worker::Failure failure) {
+  std::string where;
+  if (const auto* loop = std::get_if<Operation::Loop>(&operation.kind)) {
+    const detail::Point4 index =
+        detail::Lattice{.count = loop->layout.extents}.at(failure.iteration);
+    where = fmt::format("at index {}, ", layout::Layout(loop->layout).text_of(index));
+  }
+  const std::string backtrace = diagnostics::take_backtrace(failure.cause);
+  return fault(Code::kBodyFailed, "{}{}. It has written nothing{}", where, failure.cause,
+               backtrace);
+}
+
+// A rehearsal that has got its values ends as a failure does.
+bool has_values(const Operation& operation, const Result<Outcome>& result) {
+  return operation.job.rehearsal == Rehearse::kToInitialiser && result.ok() && result->failure &&
+         !result->statics.empty();
+}
+
+}  // namespace
+
+Status LoopTry::run(Task task) {
+  Operation& operation = task.operation;
+  while (true) {
+    Result<Outcome> result = launch(operation);
+    if (result.ok()) return keep(operation, std::move(*result), task.sequel);
+    if (result.code() != Code::kInitialises || !(operation.can_be_serial() || task.serial_form))
+      return result.status();
+    ++rehearsals_;
+    if (!has_latest_statics()) continue;  // Another thread's loop may have initialised it.
+    const Operation serial = operation.can_be_serial() ? operation : task.serial_form();
+    if (std::optional<Result<Outcome>> ended = rehearse(serial)) {
+      if (!ended->ok()) return ended->status();
+      return keep(serial, std::move(**ended), operation.can_be_serial() ? task.sequel : Sequel{});
+    }
+  }
+}
+
+std::optional<Result<Outcome>> LoopTry::rehearse(Operation serial) {
+  if (!std::holds_alternative<Operation::Call>(serial.kind)) {
+    serial.job.rehearsal = Rehearse::kToInitialiser;
+    Result<Outcome> result = launch(serial);
+    if (has_values(serial, result)) {
+      if (Status status = statics_.add(result->statics); !status.ok()) return status;
+      has_changed_statics_ = true;
+      return std::nullopt;
+    }
+    if (result.code() != Code::kInitialises) return result;
+    if (result.status().message.empty()) return std::nullopt;  // It was heard at second hand.
+    fmt::print(stderr, "tarn: {} runs serially, on one thread, this time: {}\n", what_,
+               result.status().message);
+  }
+  serial.job.rehearsal = Rehearse::kToEnd;
+  return launch(serial);
+}
+
+// Workers are first trusted to have made the program's large constant tables themselves, and bodies
+// to need no system library's state.
+Result<Outcome> LoopTry::launch(Operation& operation) {
+  worker::Job& job = operation.job;
+  if (job.packed.size() > worker::kMaxPackedBytes) {
+    return fault(
+        Code::kLimit,
+        "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
+        job.packed.size(), worker::kMaxPackedBytes >> 20);
+  }
+  operation.what = what_;
+  if (runs_bodies_itself()) return LocalLoop::run(program_, step_, operation);
+  if (program_.serial_kernels.has(job.kernel)) take_turn();
+  captured_at_ = loops_that_changed_statics;
+  for (Buffer captured = capture_globals();;) {
+    job.globals = statics_.over(captured);
+    ambient::ThreadState& thread = job.ambient.thread;
+    // Which libraries' thread_local variables travel is settled with the globals.
+    if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
+    if (total_.thread) thread.go_on_from(*total_.thread);
+
+    Result<Outcome> result = step_.run(operation);
+    std::optional<Buffer> more;
+    if (result.code() == Code::kOtherTables) {
+      more = globals::capture_more_than(captured);
+    } else if (result.code() == Code::kNeedsLibraries) {
+      Result<Buffer> with = globals::capture_with(result.status().message, captured);
+      if (!with.ok()) return with.status();
+      more = std::move(*with);
+    } else if (result.ok() && result->failure) {
+      more = globals::capture_more_after(result->failure->cause, captured);
+    }
+    if (!more) return result;
+    captured = std::move(*more);
+  }
+}
+
+Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
+  total_.output.add(std::exchange(outcome.output, {}));
+  if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
+  if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
+    is_outdated_ = !has_latest_statics();
+    if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");
+    if (Status status = statics_.add(written); !status.ok()) return status;
+    has_changed_statics_ = true;
+  }
+  if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
+  has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
+  total_.add(std::move(outcome));
+  return {};
+}
+
+void LoopTry::take_turn() {
+  if (!turn_) turn_ = std::unique_lock(turns);
+}
+
+bool LoopTry::has_latest_statics() {
+  take_turn();
+  return captured_at_ == loops_that_changed_statics;
+}
+
+Status LoopTry::prepare() {
+  Status status = statics_.prepare();
+  is_outdated_ = status.code == Code::kBusy;
+  return status;
+}
+
+Outcome LoopTry::finish() {
+  statics_.make();
+  if (has_changed_statics_) ++loops_that_changed_statics;
+  turn_ = {};
+  return std::move(total_);
+}
+
+}  // namespace tarn::library

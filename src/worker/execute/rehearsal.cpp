@@ -1,0 +1,139 @@
+#include "worker/execute/rehearsal.hpp"
+
+#include "worker/execute/thread_scheduler.hpp"
+#include "worker/globals/globals.hpp"
+#include "worker/globals/system_libraries.hpp"
+
+namespace tarn::worker {
+namespace {
+
+using detail::Bits;
+using detail::context;
+using Kind = FiberState::Kind;
+
+Status must_go_on(const void* guard) {
+  return fault(Code::kInitialises,
+               "the iteration that initialises {} also prints, or does something else that it "
+               "would not do with the value in place. To keep it parallel, initialise that before "
+               "the loop",
+               globals::describe(guard));
+}
+
+}  // namespace
+
+Status needs_serial(const void* written) {
+  if (globals::system_library_at(globals::address_of(written)) != nullptr)
+    return fault(Code::kNeedsSerial, "its body writes {}. {}", globals::describe(written),
+                 globals::kCureForLibrary);
+  return fault(Code::kNeedsSerial,
+               "its body writes {}. To keep it parallel, make scratch space local "
+               "(in Fortran, compile with -frecursive), fill tables before the loop, and count "
+               "with reduce",
+               globals::describe(written));
+}
+
+void Rehearsal::enter(const void* guard) {
+  ++entries_;
+  if (is_on_trial()) return;
+  Launch& launch = thread_.launch();
+  if (Status status = try_twice(guard); !status.ok()) {
+    launch.give_up(std::move(status));
+  } else if (Result<Buffer> values = globals::written(); !values.ok()) {
+    launch.give_up(values.status());
+  } else {
+    Outcome outcome{.status = {Code::kInitialises},
+                    .read = launch.why_over().read,
+                    .statics = std::move(*values)};
+    thread_.report_reads(outcome);
+    launch.report(std::move(outcome));
+  }
+  thread_.fibers().quit();
+}
+
+void Rehearsal::leave(const void* guard) { guards_.push_back(guard); }
+
+void Rehearsal::note_failure() {
+  thread_.launch().give_up(
+      fault(Code::kInitialises, "the iteration that initialises a static variable may fail"));
+}
+
+// The iteration that has come here is never resumed. The trials run on top of it.
+Status Rehearsal::try_twice(const void* guard) {
+  if (const void* written = globals::first_write_beside({})) return needs_serial(written);
+  if (ambient::current_modes() != thread_.launch().message().job.ambient.thread.modes)
+    return must_go_on(guard);
+  index_ = context.index;
+  no_targets_.resize(thread_.launch().message().slots);
+  thread_.writes().drop_all();
+  diagnostics::take_output();
+
+  const std::optional<Effects> first = try_once();
+  if (const void* written = globals::first_write_beside(guards_)) return needs_serial(written);
+  if (!first || guards_.empty()) return must_go_on(guard);
+  const Result<Buffer> values = globals::written_so_far({});
+  if (!values.ok()) return values.status();
+
+  const std::size_t entries = entries_;
+  if (try_once() != first || entries_ != entries) return must_go_on(guard);
+  const Result<Buffer> later = globals::written_so_far({});
+  if (!later.ok() || *later != *values) return needs_serial(guard);
+  return globals::check_libraries();  // The values might rest on one.
+}
+
+// Gives nothing if it has an effect that can't be compared.
+std::optional<Rehearsal::Effects> Rehearsal::try_once() {
+  Effects effects;
+  try {
+    thread_.ambient().begin();
+    run(effects);
+    thread_.ambient().end();
+  } catch (...) {
+    return std::nullopt;
+  }
+  thread_.writes().take_back_logged();
+  if (const HeldWrites* writes = thread_.fibers().state().writes) {
+    for (const auto& [slot, place, assigned, terms] : writes->entries()) {
+      effects.insert(effects.end(), {slot, place.block, place.offset, Bits{assigned.has_value()},
+                                     assigned.value_or(0), terms.size()});
+      effects.insert(effects.end(), terms.begin(), terms.end());
+    }
+  }
+  thread_.writes().drop_all();
+  if (!diagnostics::take_output().empty() || !has_callers_state()) return std::nullopt;
+  return effects;
+}
+
+// Begins `effects` with the iteration's value, or the operator's.
+void Rehearsal::run(Effects& effects) {
+  const Launch& launch = thread_.launch();
+  const detail::Kernel& kernel = launch.kernel();
+  FiberState& fiber = thread_.fibers().state();
+  std::vector<std::byte> value;
+  if (fiber.kind == Kind::kFold) {
+    kernel.fold(launch.state(), fiber.piece->results.data(), fiber.piece->piece.iterations, value);
+  } else {
+    // With no piece it writes nothing in place, and within a call it does no scouting.
+    fiber = {.depth = 1, .targets = no_targets_.data()};
+    context.targets = fiber.targets;
+    context.index = index_;
+    const std::size_t alignment = std::bit_floor(kernel.value_size);
+    value.resize(kernel.value_size + alignment);
+    const std::size_t gap =
+        -globals::address_of(value.data()) % std::max<std::size_t>(alignment, 1);
+    const auto run_row = kernel.try_row != nullptr ? kernel.try_row : kernel.run_row;
+    run_row(launch.state(), {index_[kMaxRank - 1], 1, 1, value.data() + gap});
+    value.erase(value.begin(), value.begin() + static_cast<std::ptrdiff_t>(gap));
+    value.resize(kernel.value_size);
+  }
+  for (const std::byte byte : value) effects.push_back(static_cast<Bits>(byte));
+}
+
+bool Rehearsal::has_callers_state() const {
+  const ambient::ThreadState& callers = thread_.launch().message().job.ambient.thread;
+  const ambient::Left left = thread_.ambient().left_so_far();
+  return !thread_.ambient().has_objection() && !left.has_own_files &&
+         left.state.modes == callers.modes && left.state.thread_locals == callers.thread_locals &&
+         (left.state.exception_flags & callers.watched_flags()) == 0;
+}
+
+}  // namespace tarn::worker

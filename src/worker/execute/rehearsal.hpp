@@ -1,0 +1,52 @@
+// Finds the values of function-local statics, so that the loop which first reaches them can still
+// run in parallel.
+//
+// A rehearsal runs the loop serially until an iteration reaches an initialiser. That iteration is
+// then *tried* twice: with the initialiser, and with its value in place. If both do the same, the
+// loop may start again with the value. If not, the initialiser does more than give a value, and the
+// loop must be rehearsed to its end, which then counts as its run.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/status.hpp"
+#include "tarn/detail/context.hpp"
+
+namespace tarn::worker {
+
+class ThreadScheduler;
+
+// Why a loop is serial whose body has written there.
+Status needs_serial(const void* written);
+
+class Rehearsal {
+ public:
+  explicit Rehearsal(ThreadScheduler& thread) : thread_(thread) {}
+
+  // From a fiber, before and after an initialiser. Outside a trial, the first ends the launch. Its
+  // outcome is then kNeedsSerial, or kInitialises with either the values and all that has been
+  // read, or a message that says why the rehearsal must go to its end.
+  void enter(const void* guard);
+  void leave(const void* guard);
+
+  bool is_on_trial() const { return !no_targets_.empty(); }
+  // A trial has failed, and only the loop's own run can tell whether that is the body's fault.
+  void note_failure();
+
+ private:
+  using Effects = std::vector<detail::Bits>;
+
+  Status try_twice(const void* guard);
+  std::optional<Effects> try_once();
+  void run(Effects& effects);
+  bool has_callers_state() const;
+
+  ThreadScheduler& thread_;
+  std::vector<detail::Target> no_targets_;
+  detail::Point4 index_{};
+  std::size_t entries_ = 0;
+  std::vector<const void*> guards_;  // Of the initialisers that have ended.
+};
+
+}  // namespace tarn::worker
