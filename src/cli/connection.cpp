@@ -30,8 +30,8 @@ std::vector<NodeId> Connection::node_ids() const {
 }
 
 void Connection::set_nodes(std::vector<config::Node> nodes) {
-  cluster_.nodes = nodes;
-  transport_->set_nodes(std::move(nodes));
+  cluster_.nodes = config::with_local_ports(cluster_, std::move(nodes));
+  transport_->set_nodes(cluster_.nodes);
 }
 
 void Connection::sleep(Duration length) {

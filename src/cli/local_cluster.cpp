@@ -1,7 +1,9 @@
 #include "cli/local_cluster.hpp"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -16,6 +18,8 @@
 #include <thread>
 
 #include "base/os/process.hpp"
+#include "node/folder.hpp"
+#include "store/storage/tenancy.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -54,24 +58,34 @@ bool reserve(const os::Descriptor& socket, std::uint16_t port) {
 }  // namespace
 
 LocalCluster::LocalCluster(const os::Path& folder)
-    : folder_((std::filesystem::current_path() / folder / "x").lexically_normal().parent_path()) {}
+    : folder_((os::absolute(folder) / "x").lexically_normal().parent_path()) {}
 
 os::Path LocalCluster::node_folder(NodeId node) const {
-  return folder_ / fmt::format("{}{}", kNodePrefix, number(node));
+  return folder_ / config::local_folder_of(node);
 }
 
 os::Path LocalCluster::pid_file(NodeId node) const { return node_folder(node) += ".pid"; }
 
 Result<os::Descriptor> LocalCluster::lock() const {
-  auto file = os::open(folder_ / "lock", O_RDWR | O_CREAT);
+  auto file = os::open(folder_ / config::kLocalLock, O_RDWR | O_CREAT);
   if (!file.ok()) return file;
   if (Status locked = os::await_lock(*file, os::Lock::kExclusive); !locked.ok()) return locked;
   return file;
 }
 
 std::optional<pid_t> LocalCluster::process_of(NodeId node) const {
-  const auto file = os::open(pid_file(node), O_RDONLY);
-  return file.ok() ? os::lock_holder(*file) : std::nullopt;
+  const auto holder_of = [](const os::Path& path) {
+    const auto file = os::open(path, O_RDONLY);
+    return file.ok() ? os::lock_holder(*file) : std::nullopt;
+  };
+  if (const auto process = holder_of(pid_file(node))) return process;
+  const auto mark = node::find_mark(node_folder(node));
+  if (const auto process = mark ? holder_of(*mark) : std::nullopt) return process;
+  const auto store =
+      os::open(node_folder(node) / node::kStoreFolder / storage::Tenancy::kLockName, O_RDONLY);
+  const bool is_in_use =
+      store.ok() && ::flock(store->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  return is_in_use ? std::optional(0) : std::nullopt;
 }
 
 std::vector<NodeId> LocalCluster::nodes_present() const {
@@ -96,7 +110,7 @@ Status LocalCluster::set_while_used(bool while_used) const {
 }
 
 Result<pid_t> LocalCluster::start(NodeId node) const {
-  if (Status made = os::make_folder(node_folder(node)); !made.ok()) return made;
+  if (Status made = make_node_folder(node); !made.ok()) return made;
   const auto log = os::open(log_file(node), O_WRONLY | O_CREAT | O_APPEND);
   if (!log.ok()) return log.status();
   std::vector<std::string> arguments = {os::install_prefix() / "bin/tarn-node", "--one-user",
@@ -106,13 +120,14 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   };
   add("--cluster", config_file());
   add("--id", std::to_string(number(node)));
-  add("--dir", node_folder(node));
+  // It runs in the cluster's folder, and so finds these also after that is renamed.
+  add("--dir", node_folder(node).filename());
+  add("--log", log_file(node).lexically_relative(folder_));
   add("--pid-file", pid_file(node));
-  add("--log", log_file(node));
   if (std::filesystem::exists(idle_file())) add("--idle-file", idle_file());
   return os::spawn({.arguments = arguments,
                     .descriptors = {os::kNullDevice, log->get(), log->get()},
-                    .folder = "/",
+                    .folder = folder_,
                     .own_session = true});
 }
 
@@ -129,14 +144,19 @@ Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
       const pid_t process = process_of(node).value_or(0);
       if (process > 0 && ::kill(process, signal) == 0) ::kill(process, SIGCONT);
     }
-    const auto deadline = std::chrono::steady_clock::now() + patience;
+    // A process that has no name got no signal, and is awaited only in case it was ending.
+    const bool is_hopeless = signal == SIGKILL && std::ranges::all_of(running, [&](NodeId node) {
+                               return process_of(node) == 0;
+                             });
+    const auto deadline = std::chrono::steady_clock::now() + (is_hopeless ? 5s : patience);
     while (!all_gone() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
     }
   }
   if (!running.empty()) {
     return fault(Code::kBusy,
-                 "node {} does not end: it is another user's or another container's, or waits for "
+                 "node {} does not end: it is another user's or another container's, has lost its "
+                 "pid file, or waits for "
                  "a disk",
                  number(running.front()));
   }
@@ -153,6 +173,17 @@ Result<std::vector<ReservedPort>> reserve_ports(std::size_t count) {
     if (reserve(socket, port)) reserved.push_back({port, std::move(socket)});
   }
   return fault(Code::kIo, "this machine has no {} free ports on 127.0.0.1", count);
+}
+
+bool is_port_taken(const config::Node& node) {
+  sockaddr_in address{AF_INET, htons(node.port), {htonl(INADDR_LOOPBACK)}};
+  if (node.host != "localhost" && ::inet_pton(AF_INET, node.host.c_str(), &address.sin_addr) != 1)
+    return false;
+  const os::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+         errno == EADDRINUSE;
 }
 
 }  // namespace tarn::cli

@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/os/file.hpp"
+#include "net/config/cluster.hpp"
 
 namespace tarn::cli {
 
@@ -26,8 +27,8 @@ class LocalCluster {
   // Waits until no other command is starting or stopping nodes, and keeps it so while it is held.
   Result<os::Descriptor> lock() const;
 
-  // A node locks its pid file, and the kernel names the holder. So a stale file names nobody,
-  // whatever number it holds.
+  // A node locks its pid file and its folder's mark, and the kernel names the holder. So a stale
+  // file names nobody, whatever number it holds. It is 0 for a process that can't be named.
   std::optional<pid_t> process_of(NodeId node) const;
   // The nodes that have a pid file or a folder here. This doesn't need cluster.toml.
   std::vector<NodeId> nodes_present() const;
@@ -36,6 +37,7 @@ class LocalCluster {
   // running ones stay.
   Status set_while_used(bool while_used) const;
 
+  Status make_node_folder(NodeId node) const { return os::make_folder(node_folder(node)); }
   // Starts a node as a child that is detached from this process's terminal and pipes.
   Result<pid_t> start(NodeId node) const;
   // Returns once the nodes are gone, and gives how many were running.
@@ -58,5 +60,8 @@ struct ReservedPort {
 // The ports are outside the range that the system gives to outgoing connections, which would
 // otherwise take a node's port while it is down.
 Result<std::vector<ReservedPort>> reserve_ports(std::size_t count);
+
+// Whether some process listens where the node would.
+bool is_port_taken(const config::Node& node);
 
 }  // namespace tarn::cli

@@ -65,7 +65,7 @@ Status Membership::change(const std::optional<catalog::Member>& added,
 Status Membership::refresh() {
   const auto refreshed = store_->ask(&store::Client::refresh_map);
   if (!refreshed.ok()) return refreshed.status();
-  std::vector<config::Node> members = node::nodes_of(map());
+  std::vector<config::Node> members = config::with_local_ports(file_, node::nodes_of(map()));
   if (members == file_.nodes) return {};
   if (file_.founders.empty()) file_.founders = file_.nodes;
   file_.nodes = std::move(members);
@@ -73,6 +73,7 @@ Status Membership::refresh() {
 }
 
 Status Membership::stop_former_members() const {
+  if (file_.home == 0) return {};
   const LocalCluster local = LocalCluster::around(store_->connection().cluster_file());
   std::vector<NodeId> former = local.nodes_present();
   std::erase_if(former, [&](NodeId node) { return catalog::find_member(map(), node) != nullptr; });

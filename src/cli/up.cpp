@@ -5,6 +5,7 @@
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
+#include "cli/ports.hpp"
 #include "cli/startup.hpp"
 #include "cli/survey.hpp"
 #include "node/size_option.hpp"
@@ -107,6 +108,46 @@ Status start(const LocalCluster& local, const UpOptions& options) {
   return {};
 }
 
+// A connection is tied to this folder only once that has a node's folder in it.
+Status make_node_folders(const LocalCluster& local, const config::Cluster& cluster,
+                         const UpOptions& options) {
+  for (const config::Node& node : cluster.nodes) {
+    if (!options.only.empty() && std::ranges::count(options.only, node.id) == 0) continue;
+    if (Status made = local.make_node_folder(node.id); !made.ok()) return made;
+  }
+  return {};
+}
+
+// Nobody has been told the ports of a cluster that a program starts for itself, so they can change.
+Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, bool is_running) {
+  const auto cluster = config::read_cluster(local.config_file());
+  if (!cluster.ok()) return cluster.status();
+  if (Status made = make_node_folders(local, *cluster, options); !made.ok()) return made;
+  std::vector<config::Node> blocked = nodes_locked_out(local, *cluster, options.only);
+  const bool may_change = options.while_used && !is_running;
+  if (blocked.empty()) {
+    Status status = start(local, options);
+    // A copy of this folder may have been started at the same moment.
+    if (status.code != Code::kIo && status.code != Code::kDenied) return status;
+    if (!may_change || nodes_locked_out(local, *cluster, options.only).empty()) return status;
+    if (const auto stopped = local.stop(local.nodes_present()); !stopped.ok()) return status;
+  } else if (!may_change) {
+    return locked_out(local, blocked.front());
+  }
+  const auto ports = change_ports(local, *cluster);
+  return ports.ok() ? start(local, options) : ports.status();
+}
+
+// The nodes that run on a store which has since been deleted or replaced end, and don't count.
+bool is_any_running(const LocalCluster& local) {
+  const auto is_down = [&](NodeId node) { return !local.process_of(node); };
+  std::vector<NodeId> running = local.nodes_present();
+  std::erase_if(running, is_down);
+  if (const auto connection = Connection::open(local.config_file()); connection.ok())
+    (*connection)->ask_each(running, node::CheckFolder{});
+  return !std::ranges::all_of(running, is_down);
+}
+
 Status up(const UpOptions& options) {
   const LocalCluster local(options.folder);
   const auto exists = [&] { return std::filesystem::exists(local.config_file()); };
@@ -119,14 +160,13 @@ Status up(const UpOptions& options) {
 
   const auto ports = exists() ? std::vector<ReservedPort>{} : create(local, options);
   if (!ports.ok()) return ports.status();
-  const bool is_running = std::ranges::any_of(
-      local.nodes_present(), [&](NodeId node) { return local.process_of(node).has_value(); });
+  const bool is_running = is_any_running(local);
   Status status = reconfigure(local, options, is_running);
   // A program doesn't make a cluster temporary that was started to stay.
   if (status.ok() && !(options.while_used && is_running)) {
     status = local.set_while_used(options.while_used);
   }
-  return status.ok() ? start(local, options) : status;
+  return status.ok() ? start_on_free_ports(local, options, is_running) : status;
 }
 
 }  // namespace

@@ -74,7 +74,8 @@ std::unique_ptr<ClientTransport> make_client_transport(EventLoop& loop,
                                                        ConnectionOptions options) {
   const Caller self{.role = Caller::Role::kClient, .user = key.user, .client = loop.random() | 1U};
   auto client = std::make_unique<ClientEndpoint>(
-      loop, Credentials{cluster.id, self, key.generation, key.secret, std::move(options)});
+      loop,
+      Credentials{cluster.id, self, key.generation, key.secret, std::move(options), cluster.home});
   client->set_nodes(cluster.nodes);
   return client;
 }

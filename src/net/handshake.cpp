@@ -45,7 +45,8 @@ struct Hello {
   bool encrypt = false;
   Secret nonce{};
   Shortcut shortcut;
-  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut)
+  std::uint64_t home = 0;
+  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut, home)
 };
 
 struct Proof {
@@ -79,7 +80,7 @@ struct SessionKeys {
 Status not_tarn() { return {Code::kUnreachable, "it does not speak Tarn's protocol"}; }
 
 Status wrong_key() {
-  return {Code::kDenied, "wrong key; use the key file that was made for this cluster"};
+  return {Code::kInvalid, "wrong key; use the key file that was made for this cluster"};
 }
 
 bool must_encrypt(const Credentials& own, Stream& stream) {
@@ -194,7 +195,8 @@ class Dialling final : public Exchange {
               .generation = credentials_.generation,
               .lane = lane,
               .nonce = make_nonce(),
-              .shortcut = std::move(shortcut)};
+              .shortcut = std::move(shortcut),
+              .home = credentials_.home};
     connector_ = connect_to(
         loop, node, weakly(weak_from_this(), [this](Result<std::unique_ptr<Stream>> stream) {
           if (!stream.ok()) return report(stream.status());
@@ -209,12 +211,12 @@ class Dialling final : public Exchange {
     const Greeting greeting{credentials_.options.version, wire::encode_flat(hello_)};
     say(greeting);
     expect<Answer>([this, greeting](const Answer& answer) {
-      if (!answer.refusal.ok()) {
-        const bool denied = answer.refusal.code == Code::kDenied;
-        return fail({denied ? Code::kDenied : Code::kUnreachable, answer.refusal.message});
-      }
       const SessionKeys keys(credentials_.secret, greeting, answer.nonce);
-      if (!same(answer.proof, keys.listener_proof)) return fail(wrong_key());
+      const bool is_proved = same(answer.proof, keys.listener_proof);
+      if (answer.refusal.code == Code::kDenied)
+        return fail({is_proved ? Code::kDenied : Code::kInvalid, answer.refusal.message});
+      if (!answer.refusal.ok()) return fail({Code::kUnreachable, answer.refusal.message});
+      if (!is_proved) return fail(wrong_key());
       say(Proof{keys.dialler_proof});
       const auto& [program, user] = hello_.shortcut;
       succeed(connection_for(peer_at({hello_.to, program}, user, hello_.lane), Side::kDialler,
@@ -248,7 +250,11 @@ class Admitting final : public Exchange {
     }
     const Secret nonce = make_nonce();
     const SessionKeys keys(*key, greeting, nonce);
-    say(Answer{.nonce = nonce, .proof = keys.listener_proof});
+    const Status valid = hello_.from.role == Caller::Role::kNode
+                             ? Status{}
+                             : admission_.check_key(hello_.from.user, hello_.generation);
+    say(Answer{valid, nonce, keys.listener_proof});
+    if (!valid.ok()) return fail(valid);
     expect<Proof>([this, keys](const Proof& reply) {
       if (!same(reply.proof, keys.dialler_proof)) return fail(wrong_key());
       succeed(connection_for(dialler_in(hello_), Side::kListener, hello_, keys));
@@ -271,6 +277,11 @@ class Admitting final : public Exchange {
       return Status{Code::kDenied,
                     "it belongs to another cluster; check that cluster.toml is the right one"};
     }
+    if (hello_.home != 0 && own.home != 0 && hello_.home != own.home) {
+      return Status{Code::kDenied,
+                    "it serves another copy of this cluster's folder; start this copy's own nodes "
+                    "with `tarn up`"};
+    }
     if (hello_.to != own.self.address.node) {
       return fault(Code::kUnreachable, "node {} answers there; check cluster.toml",
                    number(own.self.address.node));
@@ -289,7 +300,6 @@ class Admitting final : public Exchange {
     const auto key =
         config::make_client_key({credentials_.secret}, hello_.from.user, hello_.generation);
     if (!key.ok()) return Status{Code::kDenied, key.status().message};
-    if (Status valid = admission_.check_key(key->user, key->generation); !valid.ok()) return valid;
     return key->secret;
   }
 

@@ -23,6 +23,7 @@ struct Credentials {
   std::uint32_t generation = 0;  // Of a client's key.
   config::Secret secret{};
   ConnectionOptions options;
+  std::uint64_t home = 0;  // As in config::Cluster.
 };
 
 // The worker to which a connection is to be handed. A node that dials for a worker of its own
@@ -53,6 +54,8 @@ struct Admission {
 
 // Destroying the object that either returns gives up. Their faults give only the cause.
 
+// kDenied if a node of this cluster refuses the key. kInvalid if the two ends don't belong
+// together, for which either may be to blame.
 std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
                            const config::Node& node, Lane lane, Shortcut shortcut,
                            Done<Connection> done);

@@ -334,7 +334,8 @@ Result<std::unique_ptr<NodeTransport>> make_node_transport(EventLoop& loop,
   const Credentials credentials{.cluster = cluster.id,
                                 .self = {.role = Caller::Role::kNode, .address = {self}},
                                 .secret = key.secret,
-                                .options = std::move(options)};
+                                .options = std::move(options),
+                                .home = cluster.home};
   std::unique_ptr<NodeTransport> node =
       std::make_unique<NodeEndpoint>(loop, credentials, std::move(*socket), cluster.memory_bytes);
   node->set_nodes(cluster.nodes);

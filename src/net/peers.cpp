@@ -43,11 +43,11 @@ Result<Link*> Peers::link_to(NodeId node, Lane lane) {
                                         .lane = lane,
                                         .name = describe(nodes_[*rank])});
   slot_for(node, lane) = {link, true};
-  link->await(dial(loop_, credentials_, nodes_[*rank], lane, {},
-                   [this, link = link.get()](Result<Connection> connection) {
-                     connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
-                                     : link->close(connection.status());
-                   }));
+  link->await(
+      dial(nodes_[*rank], lane, {}, [this, link = link.get()](Result<Connection> connection) {
+        connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
+                        : link->close(connection.status());
+      }));
   return link.get();
 }
 
@@ -55,14 +55,27 @@ void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connec
   const auto rank = rank_of(node);
   if (!rank) return done(fault(Code::kUnreachable, "the cluster has no node {}", number(node)));
   const auto attempt = dialling_.emplace(dialling_.end());
-  *attempt = dial(loop_, credentials_, nodes_[*rank], lane, std::move(shortcut),
+  *attempt = dial(nodes_[*rank], lane, std::move(shortcut),
                   [this, attempt, done = std::move(done)](Result<Connection> connection) {
                     dialling_.erase(attempt);
                     done(std::move(connection));
                   });
 }
 
+// Once any node has taken this end's key, one that doesn't belong with it is as good as down.
+std::shared_ptr<void> Peers::dial(const config::Node& node, Lane lane, Shortcut shortcut,
+                                  Done<Connection> done) {
+  return net::dial(loop_, credentials_, node, lane, std::move(shortcut),
+                   [this, done = std::move(done)](Result<Connection> connection) {
+                     was_admitted_ = was_admitted_ || connection.ok();
+                     if (connection.code() != Code::kInvalid) return done(std::move(connection));
+                     done(Status{was_admitted_ ? Code::kUnreachable : Code::kDenied,
+                                 connection.status().message});
+                   });
+}
+
 void Peers::offer(const std::shared_ptr<Link>& link) {
+  was_admitted_ = true;
   const NodeId node = link->peer().caller.address.node;
   Slot& slot = slot_for(node, link->peer().lane);
   if (const auto present = slot.link.lock(); present && present->usable()) {

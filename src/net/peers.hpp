@@ -41,6 +41,8 @@ class Peers {
     bool dialled = false;
   };
 
+  std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,
+                             Done<Connection> done);
   Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
 
   EventLoop& loop_;
@@ -49,6 +51,7 @@ class Peers {
   std::vector<config::Node> nodes_;
   absl::flat_hash_map<NodeId, std::array<Slot, 2>> slots_;
   std::list<std::shared_ptr<void>> dialling_;
+  bool was_admitted_ = false;  // By any node.
 };
 
 }  // namespace tarn::net

@@ -66,4 +66,13 @@ struct CancelProgram {
   using Reply = Nothing;
 };
 
+// A node whose store has been deleted or replaced ends instead of answering. It would notice by
+// itself within a second.
+struct CheckFolder {
+  static constexpr net::Method kMethod = 513;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  TARN_FIELDS()
+  using Reply = Nothing;
+};
+
 }  // namespace tarn::node

@@ -5,6 +5,8 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "node/folder.hpp"
+
 namespace tarn::node {
 namespace {
 
@@ -49,7 +51,8 @@ void ExecutableCache::get(const std::string& user, const Digest& digest, Buffer 
 
   // A name is never reused, so a late deletion can't hit a new copy.
   ++uses_;
-  const auto file = std::make_shared<const os::Path>(folder_ / fmt::format("program-{}", uses_));
+  const auto file =
+      std::make_shared<const os::Path>(folder_ / fmt::format("{}{}", kExecutablePrefix, uses_));
   entries_[key] = {file, contents.size(), uses_, {std::move(done)}};
   const auto written = std::make_shared<Status>();
   scheduler_.offload([=, path = *file] { *written = write_verified(path, digest, contents); },

@@ -18,10 +18,11 @@ class ExecutableCache {
   // The file stays for as long as a copy of this is held.
   using Executable = std::shared_ptr<const os::Path>;
 
-  // `folder` is empty and is the cache's alone. Beyond `limit_bytes`, the executables that nobody
-  // holds are deleted, least recently used first.
-  ExecutableCache(Scheduler& scheduler, os::Path folder, std::uint64_t limit_bytes)
-      : scheduler_(scheduler), folder_(std::move(folder)), limit_bytes_(limit_bytes) {}
+  // Its files in `folder` get numbers above `used`. Beyond `limit_bytes`, the executables that
+  // nobody holds are deleted, least recently used first.
+  ExecutableCache(Scheduler& scheduler, os::Path folder, std::uint64_t limit_bytes,
+                  std::uint64_t used = 0)
+      : scheduler_(scheduler), folder_(std::move(folder)), limit_bytes_(limit_bytes), uses_(used) {}
 
   // Users don't share entries, so that knowing a digest doesn't let one run another's program.
   //   kNotFound: it is not cached, and `contents` is empty.
@@ -44,7 +45,7 @@ class ExecutableCache {
   os::Path folder_;
   std::uint64_t limit_bytes_;
   std::map<Key, Entry> entries_;
-  std::uint64_t uses_ = 0;
+  std::uint64_t uses_;
 };
 
 Digest digest_of(Bytes contents);

@@ -16,6 +16,7 @@
 #include "net/sockets.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
+#include "node/folder.hpp"
 #include "node/health/service.hpp"
 #include "node/identity.hpp"
 #include "node/idle_exit.hpp"
@@ -30,6 +31,7 @@ namespace {
 
 // Enough that a sync of the log never queues behind the blob store's calls.
 constexpr unsigned kOffloadThreads = 12;
+constexpr Duration kFolderCheckInterval = std::chrono::milliseconds(500);
 
 // A killed node lets go of its pid file, its folder and its port at slightly different moments.
 template <class Function>
@@ -69,9 +71,9 @@ class Node {
       : options_(std::move(options)), cluster_(std::move(cluster)) {}
 
   Status run() {
-    for (const auto step :
-         {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_use,
-          &Node::start_store, &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
+    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
+                            &Node::watch_folder, &Node::watch_use, &Node::start_store,
+                            &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -100,17 +102,47 @@ class Node {
     auto first = first_map_of(cluster_);
     if (!first.ok()) return first.status();
     first_map_ = std::move(*first);
+    if (Status own = check_not_foreign(options_.folder); !own.ok()) return own;
     if (!options_.pid_file.empty()) {
       auto claimed = claim_pid_file(options_.pid_file);
       if (!claimed.ok()) return claimed.status();
       pid_file_ = std::move(*claimed);
     }
     if (Status made = os::make_folder(options_.folder); !made.ok()) return made;
-    auto disk =
-        despite_predecessor([&] { return storage::open_posix_disk(options_.folder / "store"); });
+    auto disk = despite_predecessor(
+        [&] { return storage::open_posix_disk(options_.folder / kStoreFolder); });
     if (!disk.ok()) return disk.status();
     disk_ = std::move(*disk);
-    return claim_folder(options_.folder, cluster_.id, options_.id, first_map_);
+    auto mark = despite_predecessor(
+        [&] { return claim_folder(options_.folder, cluster_.id, options_.id, first_map_); });
+    if (mark.ok()) mark_ = std::move(*mark);
+    return mark.status();
+  }
+
+  Status watch_folder() {
+    net::serve<CheckFolder>(
+        *transport_, [this](const net::Caller& caller, CheckFolder, Done<> done) {
+          if (!caller.user.empty())
+            return done(fault(Code::kDenied, "only the operator's key may ask for this"));
+          check_folder([done = std::move(done)] { done(Nothing{}); });
+        });
+    check_folder_later();
+    return {};
+  }
+
+  void check_folder_later() {
+    loop_.after(kFolderCheckInterval, [this] { check_folder([this] { check_folder_later(); }); });
+  }
+
+  // Without its store a node could only serve what is gone, and keep others from its port.
+  void check_folder(Task then) {
+    const auto tenancy = std::make_shared<Status>();
+    loop_.offload([this, tenancy] { *tenancy = disk_->check_tenancy(); },
+                  [this, tenancy, then = std::move(then)] {
+                    if (tenancy->ok()) return then();
+                    failure_ = *tenancy;
+                    loop_.stop();
+                  });
   }
 
   Status listen() {
@@ -165,6 +197,7 @@ class Node {
   // A node that replays its log passes through maps that are older than its cluster.toml.
   void follow(const catalog::ClusterMap& map) {
     std::vector<config::Node> nodes = nodes_of(map);
+    if (cluster_.home != 0) nodes = config::with_local_ports(cluster_, std::move(nodes));
     for (const config::Node& listed : cluster_.nodes) {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }
@@ -179,26 +212,19 @@ class Node {
   }
 
   Status start_supervisor() {
-    const os::Path folder = options_.folder / "workers";
+    const os::Path folder = options_.folder / kWorkersFolder;
     if (Status made = os::make_folder(folder); !made.ok()) return made;
-    // The folder itself stays, as a full disk would have no room for a new one.
-    std::error_code error;
-    std::filesystem::directory_iterator entry(folder, error);
-    while (!error && entry != end(entry)) {
-      std::filesystem::remove_all(*entry, error);
-      if (!error) entry.increment(error);
-    }
-    if (error) return os::system_fault(error.value(), "empty " + folder.string());
-    supervisor_.emplace(
-        loop_, *transport_, options_.id, folder,
-        WorkerOptions{.threads = cluster_.threads,
-                      .memory_bytes = cluster_.memory_bytes,
-                      .disk_bytes = cluster_.disk_bytes,
-                      .one_user = options_.one_user,
-                      .prefix = os::install_prefix(),
-                      .readable = options_.readable,
-                      .hidden = {options_.folder, cluster_.node_key, cluster_.client_key,
-                                 options_.cluster_file.parent_path()}});
+    std::vector<os::Path> hidden{options_.folder, cluster_.node_key, cluster_.client_key,
+                                 options_.cluster_file.parent_path() / "."};
+    if (options_.own_cores) hidden.emplace_back(".");  // The cluster's folder, by any name.
+    supervisor_.emplace(loop_, *transport_, options_.id, folder,
+                        WorkerOptions{.threads = cluster_.threads,
+                                      .memory_bytes = cluster_.memory_bytes,
+                                      .disk_bytes = cluster_.disk_bytes,
+                                      .one_user = options_.one_user,
+                                      .prefix = os::install_prefix(),
+                                      .readable = options_.readable,
+                                      .hidden = std::move(hidden)});
     return {};
   }
 
@@ -241,7 +267,8 @@ class Node {
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;
-  std::unique_ptr<storage::Disk> disk_;
+  os::Descriptor mark_;
+  std::unique_ptr<storage::RealDisk> disk_;
   net::EventLoop loop_{kOffloadThreads, cluster_.threads};
   Time started_ = loop_.now();
   asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};

@@ -9,6 +9,7 @@
 
 namespace tarn::node {
 
+// A relative path moves along with the working folder, if that is renamed.
 struct NodeOptions {
   os::Path cluster_file;
   NodeId id{};
@@ -26,7 +27,7 @@ struct NodeOptions {
 };
 
 // Serves until SIGTERM or SIGINT, and then ends the process: to a node's data, stopping is the same
-// as crashing. Returns only if the node can't start.
+// as crashing. Returns only if the node can't start, or has lost its store.
 Status run_node(const NodeOptions& options);
 
 }  // namespace tarn::node

@@ -7,6 +7,8 @@
 #include <csignal>
 
 #include "net/frame.hpp"
+#include "node/folder.hpp"
+#include "node/workers_folder.hpp"
 
 namespace tarn::node {
 namespace {
@@ -46,7 +48,8 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       self_(self),
       folder_(folder),
       options_(std::move(options)),
-      executables_(loop, folder, kExecutableCacheBytes) {
+      launches_(clear_workers_folder(folder)),
+      executables_(loop, folder, kExecutableCacheBytes, launches_) {
   using net::Caller;
   net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
     start(caller, std::move(message), std::move(done));
@@ -177,7 +180,7 @@ std::vector<Supervisor::WorkerHandle> Supervisor::all() const {
 
 // A busy file system can hold up even a new folder for long, so the loop doesn't make it.
 void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable executable) {
-  const os::Path scratch = folder_ / fmt::format("scratch-{}", ++launches_);
+  const os::Path scratch = folder_ / fmt::format("{}{}", kScratchPrefix, ++launches_);
   const auto made = std::make_shared<Status>();
   loop_.offload([scratch, made] { *made = os::make_folder(scratch); },
                 [this, worker, executable = std::move(executable), scratch, made] {
@@ -189,8 +192,8 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
 void Supervisor::clean_up(const os::Path& scratch) {
   loop_.offload(
       [scratch] {
-        std::error_code ignored;  // What stays is removed when the node next starts.
-        std::filesystem::remove_all(scratch, ignored);
+        if (const Status removed = remove_tree(scratch); !removed.ok())
+          spdlog::warn("{}", removed.message);
       },
       [] {});
 }
@@ -215,6 +218,7 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   }
   worker->pid = started->pid;
   worker->scratch = scratch;
+  worker->scratch_as_told = os::absolute(scratch);
   worker->executable = std::move(executable);
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
@@ -242,6 +246,8 @@ void Supervisor::tick() {
     if (options_.memory_bytes != 0) worker->memory.resident = os::private_memory(worker->pid);
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
+    } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
+      end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
     } else {
       enforce_limits(worker);
     }

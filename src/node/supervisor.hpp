@@ -20,7 +20,7 @@ namespace tarn::node {
 // last task.
 class Supervisor {
  public:
-  // `folder` is empty and is the supervisor's alone.
+  // It deletes what an earlier one left in `folder`.
   Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
              const os::Path& folder, WorkerOptions options);
 
@@ -44,6 +44,7 @@ class Supervisor {
     int silent_ticks = 0;
     MemoryUse memory;
     os::Path scratch;
+    os::Path scratch_as_told;  // Its absolute path when the worker started.
     WorkerUse use;
     bool is_being_measured = false;
     bool is_pinged = false;
@@ -85,11 +86,11 @@ class Supervisor {
   NodeId self_;
   os::Path folder_;
   WorkerOptions options_;
+  std::uint64_t launches_;
   ExecutableCache executables_;
   std::map<ProgramId, WorkerHandle> workers_;
   std::deque<std::pair<ProgramId, Status>> endings_;  // The most recent, newest first.
-  std::uint64_t launches_ = 0;
-  std::uint64_t own_memory_ = 0;  // The node's recent peak.
+  std::uint64_t own_memory_ = 0;                      // The node's recent peak.
   bool ticking_ = false;
 };
 

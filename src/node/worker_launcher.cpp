@@ -18,7 +18,7 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
                                                const WorkerLaunch& worker) {
   std::vector<std::string> arguments;
   const auto add = [&](const char* flag, const os::Path& path) {
-    arguments.insert(arguments.end(), {flag, path});
+    arguments.insert(arguments.end(), {flag, os::absolute(path)});
   };
   if (worker.trusted) add("--read", "/");
   for (const char* path : kSystemPaths) add("--read", path);
@@ -41,7 +41,8 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   const Buffer encoded = wire::encode_flat(setup);
   std::vector<std::string> environment{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
-      "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(), "TMPDIR=" + worker.scratch.string()};
+      "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(),
+      "TMPDIR=" + os::absolute(worker.scratch).string()};
   if (worker.addresses.empty()) return environment;
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.
@@ -67,7 +68,7 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
     return fault(Code::kDenied, "node {} runs only the operator's programs, as {}",
                  number(worker.address.node), confinable.message);
   }
-  launch.arguments.push_back(worker.executable);
+  launch.arguments.push_back(os::absolute(worker.executable));
 
   auto sockets = net::make_worker_sockets();
   if (!sockets.ok()) return sockets.status();

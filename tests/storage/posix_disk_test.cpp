@@ -108,7 +108,9 @@ TEST_P(PosixDiskTest, HoldsABlobStore) {
   }
   world.run_for(std::chrono::seconds(20));
   for (const auto& file : std::filesystem::directory_iterator(folder()))
-    EXPECT_TRUE(file.file_size() == 0 || file.path().filename() == "disk.reserve") << file.path();
+    EXPECT_TRUE(file.file_size() == (file.path().filename() == "disk.lock" ? 8 : 0) ||
+                file.path().filename() == "disk.reserve")
+        << file.path();
 }
 
 INSTANTIATE_TEST_SUITE_P(On, PosixDiskTest, ::testing::Values(::testing::TempDir(), "/dev/shm"),

@@ -65,6 +65,11 @@ Status write_all(const Descriptor& file, std::string_view contents) {
   return {};
 }
 
+Path absolute(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::current_path(ignored) / path;
+}
+
 Status make_folder(const Path& folder) {
   std::error_code error;
   if (std::filesystem::create_directories(folder, error)) {

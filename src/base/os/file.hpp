@@ -46,6 +46,9 @@ Result<std::string> read_tail(const Path& file, std::size_t limit);
 
 Status write_all(const Descriptor& file, std::string_view contents);
 
+// The path from the root. A relative one stays as it is if the working folder has been deleted.
+Path absolute(const Path& path);
+
 // Makes the folder and its parents. A new folder is private to its owner.
 Status make_folder(const Path& folder);
 

@@ -19,7 +19,8 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
 }
 
 Connection::Connection(const config::Cluster& cluster, const config::ClientKey& key)
-    : worker_memory_bytes_(cluster.memory_bytes),
+    : file_(cluster),
+      worker_memory_bytes_(cluster.memory_bytes),
       user_(key.user),
       transport_(net::make_client_transport(loop_, cluster, key)) {
   std::vector<NodeId> seeds;
@@ -33,7 +34,7 @@ void Connection::learn(const catalog::ClusterMap& map) {
   std::vector<config::Node> nodes;
   for (const catalog::Member& member : map.members)
     nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
-  transport_->set_nodes(std::move(nodes));
+  transport_->set_nodes(config::with_local_ports(file_, std::move(nodes)));
   const std::lock_guard lock(mutex_);
   map_ = std::make_shared<catalog::ClusterMap>(map);
 }

@@ -38,6 +38,7 @@ class Connection {
   Connection(const config::Cluster& cluster, const config::ClientKey& key);
   void learn(const catalog::ClusterMap& map);
 
+  const config::Cluster file_;
   const std::size_t worker_memory_bytes_;
   const std::string user_;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};

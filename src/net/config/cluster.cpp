@@ -1,5 +1,8 @@
 #include "net/config/cluster.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <bit>
 #include <cctype>
@@ -175,12 +178,61 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
   return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 
+std::uint64_t home_of(const fs::path& folder, const Cluster& cluster) {
+  std::error_code ignored;
+  const auto is_loopback = [](const Node& node) {
+    return node.host.starts_with("127.") || node.host == "localhost";
+  };
+  const auto is_here = [&](const Node& node) {
+    return fs::is_directory(folder / local_folder_of(node.id), ignored);
+  };
+  struct statx facts {};
+  if (!std::ranges::all_of(cluster.nodes, is_loopback) ||
+      !fs::exists(folder / kLocalLock, ignored) || std::ranges::none_of(cluster.nodes, is_here) ||
+      ::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
+    return 0;
+  }
+  // The time of birth tells it from an earlier folder with the same inode.
+  const Secret digest =
+      derive({}, "home",
+             fmt::format("{} {} {} {} {}", facts.stx_dev_major, facts.stx_dev_minor, facts.stx_ino,
+                         facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec));
+  return std::bit_cast<std::array<std::uint64_t, 4>>(digest).front() | 1U;
+}
+
+// An interrupted creation may have left keys, but a file of another program is not ours to replace.
+Status check_keys_are_ours(const Cluster& cluster) {
+  for (const auto& [file, code] :
+       {std::pair(cluster.node_key, read_node_key(cluster.node_key).code()),
+        std::pair(cluster.client_key, read_client_key(cluster.client_key).code())}) {
+    if (code != Code::kInvalid) continue;
+    return fault(Code::kExists,
+                 "{} exists, and is not a key of Tarn's. Nothing changed; choose another folder",
+                 file.string());
+  }
+  return {};
+}
+
 }  // namespace
+
+std::string local_folder_of(NodeId node) { return fmt::format("node-{}", number(node)); }
+
+std::vector<Node> with_local_ports(const Cluster& cluster, std::vector<Node> members) {
+  const auto is_local = [](const Node& node) { return node.host == "127.0.0.1"; };
+  if (cluster.home == 0 && !std::ranges::all_of(cluster.nodes, is_local)) return members;
+  for (Node& member : members) {
+    const auto listed = std::ranges::lower_bound(cluster.nodes, member.id, {}, &Node::id);
+    if (listed != cluster.nodes.end() && listed->id == member.id) member.port = listed->port;
+  }
+  return members;
+}
 
 Result<Cluster> read_cluster(const fs::path& file) {
   const auto text = read_text(file);
   if (!text.ok()) return text.status();
-  return parse_cluster(file, *text);
+  auto cluster = parse_cluster(file, *text);
+  if (cluster.ok()) cluster->home = home_of(folder_of(file), *cluster);
+  return cluster;
 }
 
 Status write_cluster(const fs::path& file, const Cluster& cluster) {
@@ -199,6 +251,7 @@ Result<Cluster> create_cluster(const fs::path& file, Cluster cluster) {
   cluster.id = std::bit_cast<std::uint64_t>(id) | 1U;
   auto made = parse_cluster(file, format_cluster(file, cluster));
   if (!made.ok()) return made;
+  if (Status ours = check_keys_are_ours(*made); !ours.ok()) return ours;
 
   const NodeKey node_key = make_node_key();
   Status status = write_key(made->node_key, node_key);

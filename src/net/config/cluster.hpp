@@ -34,6 +34,10 @@ struct Cluster {
   std::vector<Node> founders;  // The nodes with which it began, or empty if those are `nodes`.
   std::uint32_t repair_after_s = 600;  // How long a node may be away before it is replaced.
 
+  // Not in the file. If that lies in the folder of a cluster that `tarn up` runs, this tells the
+  // folder from its copies, and stays when it is renamed. Otherwise it is 0.
+  std::uint64_t home = 0;
+
   bool operator==(const Cluster&) const = default;
 };
 
@@ -46,6 +50,14 @@ Status write_cluster(const std::filesystem::path& file, const Cluster& cluster);
 // Gives `cluster` a new id, then writes a new node key, the operator's client key and, last,
 // `file`, whose folder must exist. Fails with kExists if `file` does. Returns it as read back.
 Result<Cluster> create_cluster(const std::filesystem::path& file, Cluster cluster);
+
+// The names, in the folder of a cluster that `tarn up` runs, of its lock file and a node's folder.
+inline constexpr const char* kLocalLock = "lock";
+std::string local_folder_of(NodeId node);
+
+// `members` as the catalog lists them, which is with the ports that they had at first. A local
+// cluster's ports may have changed since, so there those of `cluster` take their place.
+std::vector<Node> with_local_ports(const Cluster& cluster, std::vector<Node> members);
 
 // Parses a size such as "512M", "4GiB" or "1000000". Every unit is a power of 1024.
 Result<std::uint64_t> parse_size(std::string_view text);

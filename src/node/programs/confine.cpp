@@ -26,7 +26,10 @@ void yield_to_node() {
 
 Status confine(FileRules rules) {
   for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable}) {
-    for (os::Path& path : *paths) path = std::filesystem::weakly_canonical(path);
+    for (os::Path& path : *paths) {
+      path = std::filesystem::weakly_canonical(path);
+      if (!path.has_filename()) path = path.parent_path();
+    }
   }
   const Status files = restrict_files(rules);
   return files.ok() ? restrict_system_calls() : files;

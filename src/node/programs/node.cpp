@@ -63,12 +63,6 @@ int run(int argc, char** argv) {
   describe(app, options, log_file);
   CLI11_PARSE(app, argc, argv);
 
-  // Workers run in other folders.
-  for (os::Path* path : {&options.cluster_file, &options.folder}) {
-    *path = std::filesystem::current_path() / *path;
-  }
-  for (os::Path& path : options.readable) path = std::filesystem::absolute(path);
-
   Status status = start_log(log_file);
   if (status.ok()) status = run_node(options);
   fmt::print(stderr, "tarn node: {}\n", status.message);

@@ -19,6 +19,7 @@
 #include "base/os/file.hpp"
 #include "store/storage/reserve.hpp"
 #include "store/storage/right_of_way.hpp"
+#include "store/storage/tenancy.hpp"
 
 namespace tarn::storage {
 namespace {
@@ -62,8 +63,9 @@ class Health {
   }
 
   template <class Call>
-  Status sync(const std::string& path, Call call) {
+  Status sync(const std::string& path, Tenancy& tenancy, Call call) {
     Status status = change("sync", path, call);
+    if (status.ok()) status = tenancy.confirm(os::Path(path).filename());
     if (status.ok()) return status;
     sync_failed_ = true;
     return {Code::kIo, status.message};
@@ -89,9 +91,11 @@ std::vector<iovec> vectors_for(std::span<const Bytes> pieces, std::size_t from, 
 
 // What a folder and its files share.
 struct Device {
-  explicit Device(int folder) : reserve(folder) {}
+  Device(int folder, const std::string& path, Descriptor lock)
+      : reserve(folder), tenancy(path, std::move(lock)) {}
 
   Reserve reserve;
+  Tenancy tenancy;
   Health health;
   RightOfWay right_of_way;
 };
@@ -133,7 +137,8 @@ class PosixFile final : public File {
   Status sync() override {
     // One at a time, since only one of two concurrent syncs would hear of a lost page.
     const std::lock_guard lock(syncing_);
-    Status status = device_->health.sync(path_, [&] { return ::fdatasync(file_.get()); });
+    Status status =
+        device_->health.sync(path_, device_->tenancy, [&] { return ::fdatasync(file_.get()); });
     if (traffic_ == Traffic::kUrgent) device_->right_of_way.end_urgent();
     if (traffic_ == Traffic::kUrgent) device_->reserve.refill();
     return status;
@@ -201,10 +206,16 @@ class PosixFile final : public File {
   std::mutex syncing_;
 };
 
-class PosixDisk final : public Disk {
+class PosixDisk final : public RealDisk {
  public:
   PosixDisk(Descriptor folder, Descriptor lock, std::string path)
-      : folder_(std::move(folder)), lock_(std::move(lock)), path_(std::move(path)) {}
+      : folder_(std::move(folder)),
+        lock_(lock.get()),
+        path_(std::move(path)),
+        device_(std::make_shared<Device>(folder_.get(), path_, std::move(lock))) {}
+  ~PosixDisk() override { ::flock(lock_, LOCK_UN); }
+
+  Status check_tenancy() override { return device_->tenancy.check(); }
 
   std::string path() const override { return path_; }
 
@@ -214,7 +225,7 @@ class PosixDisk final : public Disk {
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
       std::string name = entry->path().filename();
-      if (name.starts_with(prefix) && name != kLockName && name != Reserve::kName)
+      if (name.starts_with(prefix) && name != Tenancy::kLockName && name != Reserve::kName)
         names.push_back(std::move(name));
     }
     if (error) return system_fault("list", path_, error.value());
@@ -227,6 +238,7 @@ class PosixDisk final : public Disk {
     Descriptor file(
         uninterrupted([&] { return ::openat(folder_.get(), name.c_str(), flags, 0600); }));
     if (!file) return system_fault("open", path_of(name));
+    device_->tenancy.note(name, file);
     // EINVAL means that the file system has no direct I/O, and the page cache will have to do.
     if (options.direct && ::fcntl(file.get(), F_SETFL, O_DIRECT) < 0 && errno != EINVAL)
       return system_fault("open", path_of(name));
@@ -238,13 +250,16 @@ class PosixDisk final : public Disk {
   }
 
   Status rename(const std::string& from, const std::string& to) override {
-    Status status = device_->health.change("rename", path_of(from), [&] {
-      return ::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str());
+    Status status = device_->tenancy.rename(from, to, [&] {
+      return device_->health.change("rename", path_of(from), [&] {
+        return ::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str());
+      });
     });
     return status.ok() ? sync_names() : status;
   }
 
   Status remove(const std::string& name) override {
+    device_->tenancy.forget(name);
     Status status = device_->health.change(
         "remove", path_of(name), [&] { return ::unlinkat(folder_.get(), name.c_str(), 0); });
     return status.ok() || status.code == Code::kNotFound ? sync_names() : status;
@@ -257,19 +272,17 @@ class PosixDisk final : public Disk {
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
-  static constexpr const char* kLockName = "disk.lock";
-
  private:
   std::string path_of(const std::string& name) const { return path_ + "/" + name; }
 
   Status sync_names() {
-    return device_->health.sync(path_, [&] { return ::fsync(folder_.get()); });
+    return device_->health.sync(path_, device_->tenancy, [&] { return ::fsync(folder_.get()); });
   }
 
   Descriptor folder_;
-  Descriptor lock_;
+  int lock_;  // The device owns it, and may outlive this.
   std::string path_;
-  std::shared_ptr<Device> device_ = std::make_shared<Device>(folder_.get());
+  std::shared_ptr<Device> device_;
 };
 
 // Makes `folder` and its missing parents, durably.
@@ -287,13 +300,13 @@ Status make_folder(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
+Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder) {
   if (Status status = make_folder(folder); !status.ok()) return status;
   Descriptor opened = open_folder(folder);
   if (!opened) return system_fault("open", folder);
   // NFS locks only files that are open for writing, so the folder itself will not do.
   Descriptor lock(uninterrupted([&] {
-    return ::openat(opened.get(), PosixDisk::kLockName, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+    return ::openat(opened.get(), Tenancy::kLockName, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
   }));
   if (!lock) return system_fault("lock", folder);
   if (uninterrupted([&] { return ::flock(lock.get(), LOCK_EX | LOCK_NB); }) < 0) {
@@ -308,7 +321,7 @@ Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder) {
   const Descriptor parent = open_folder(folder + "/..");
   if (::fsync(opened.get()) < 0) return system_fault("sync", folder);
   if (parent) ::fsync(parent.get());
-  return std::unique_ptr<Disk>(
+  return std::unique_ptr<RealDisk>(
       std::make_unique<PosixDisk>(std::move(opened), std::move(lock), folder));
 }
 

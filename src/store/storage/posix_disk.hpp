@@ -5,8 +5,14 @@
 
 namespace tarn::storage {
 
+class RealDisk : public Disk {
+ public:
+  // Fails once the folder or one of its files has been deleted or replaced. Syncs then fail too.
+  virtual Status check_tenancy() = 0;
+};
+
 // Makes the folder if it is missing, and locks it for as long as the Disk lives. kBusy if another
 // Disk, in any process, has it.
-Result<std::unique_ptr<Disk>> open_posix_disk(const std::string& folder);
+Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder);
 
 }  // namespace tarn::storage

@@ -1,17 +1,4 @@
-"""If ./tarn-data is put back from a copy just after a run, the next runs read the old data, and what they save is lost.
-
-Promise: README.md, the nodes in ./tarn-data "keep its arrays between runs", and promise 1 of docs/guarantees.md.
-What happens: a script runs `./model; rm -rf tarn-data; cp -a saved tarn-data; ./model; ./model`, as one does to go back to a
-known state. The first run's nodes stay for 2 s, or for as long as any program is connected, with their deleted files. `tarn up` finds
-no lock on the new pid files and starts nodes, which can't listen, but the old ones answer and it reports success. The later runs
-read the deleted data (2, not 1), save 3 and 4 into deleted files, and exit with 0. Once those nodes stop, the array holds 1.
-Expected: the runs use the folder that is there, or fail. With a pause of 3 s before the copy they do (the control).
-How often: every time.
-Cause: src/cli/startup.cpp, Startup::check_serving, takes any answer on the ports for one from this folder's nodes. Here the
-path, ID and keys are all the same, so only the pid can tell. And a node goes on acknowledging writes after its folder has gone.
-"""
-
-# Open bug: expected to fail.
+"""Runs just after ./tarn-data was put back from a copy read and write that copy."""
 
 import shutil
 

@@ -1,17 +1,4 @@
-"""If another process has taken one of the ports that ./tarn-data once picked, no program can reach its arrays.
-
-Promise: README.md, the nodes in ./tarn-data "keep its arrays between runs". docs/program/errors.md: a message names "the cause
-and what to do".
-What happens: the nodes stop 2 s after each run, so nothing holds their three ports, which the user never chose. Once any other
-server listens on one, every run fails. The tarn::Error says "Run from a folder that you can write, or set TARN_CLUSTER". Only stderr
-names the port, and neither it nor the manual says how to change it. (Editing cluster.toml does work.)
-Expected: the program reads its array, or its error says how to give the cluster another port.
-How often: every time.
-Cause: src/cli/up.cpp picks ports only in create(). src/caller/library/runtime.cpp, start_own_cluster, has one message for all
-failures of `tarn up`.
-"""
-
-# Open bug: expected to fail.
+"""A program reaches ./tarn-data although another process has taken one of its ports."""
 
 import re
 import socket

@@ -1,18 +1,4 @@
-"""`tarn up` on a copy of a cluster's folder reports success while the original runs, and the copy's users change the original.
-
-Promise: "`up` returns once every group serves and the nodes that it started have caught up", and a command that fails exits with a
-code other than 0 (docs/operate/commands.md).
-What happens: a stopped cluster's folder is copied, to try something out or to test a backup, and the original is started again.
-`tarn up --dir copy` prints "Started 3 of 3 nodes. To use them: export TARN_CLUSTER=copy/cluster.toml" and exits with 0. Its nodes
-can't bind their ports and exit a second later: those that answered were the original's. `tarn rm --dir copy` then removes the
-original's array.
-Expected: `tarn up` fails, or starts a cluster that is really the copy. The original keeps its array.
-How often: always.
-Cause: src/cli/startup.cpp, Startup::check_serving and check_answering, accept an answer from any process on the port, though
-NodeStatus::pid would show that it isn't the one that holds this folder's pid file.
-"""
-
-# Open bug: expected to fail.
+"""Commands on a copy of a cluster's folder never change the original."""
 
 import atexit
 

@@ -1,16 +1,4 @@
-"""One user's body makes a temporary folder with a wrong mode, and then no node can start again.
-
-Promise: a worker's temporary folder "is deleted when it ends" (docs/operate/confinement.md); `workers/` is "emptied at each
-start", and killing a node is safe (docs/operate/commands.md); the cluster survives a power cut of all (docs/guarantees.md).
-What happens: a body makes a folder in $TMPDIR with mkdir(path, 755), in decimal, which gives its owner no right to list the folder. A node that isn't
-root, as under the systemd unit, can't delete it. The loop succeeds and nothing is logged. At the next restart, even weeks later,
-every node exits with "cannot empty .../workers: Permission denied", and does so again each time.
-Expected: nothing that a worker leaves behind keeps a node from starting, and it is deleted.
-How often: always. The control is the same program with 0755.
-Cause: src/node/node.cpp, start_supervisor, treats a failed remove_all as fatal; Supervisor::clean_up ignores the same failure.
-"""
-
-# Open bug: expected to fail.
+"""A body's temporary folders are deleted whatever their modes, and nodes start again."""
 
 from _lab import Lab, until
 from rig import program, undecided, verdict

@@ -1,15 +1,4 @@
-"""`tarn node` on a folder that was never Tarn's deletes whatever is in its `workers` subfolder.
-
-Promise: a node refuses a folder that holds another's data (docs/operate/commands.md); what it empties at each start is its own
-"programs' executables and temporary files".
-What happens: `tarn node --dir .` is run by mistake in a project that has a folder called `workers`. The node claims the project's folder,
-and deletes the files in that one without a word.
-Expected: the files stay. The node may refuse the folder.
-How often: always.
-Cause: src/node/node.cpp: open_folder claims any folder without another node's mark, and start_supervisor empties `workers`.
-"""
-
-# Open bug: expected to fail.
+"""A node deletes nothing in a folder that was never Tarn's."""
 
 import random
 

@@ -1,17 +1,4 @@
-"""One node that is started with another cluster's files makes programs and commands fail, though all groups serve.
-
-Promise: "while every block has a caught-up majority, a connected program gets no error from a fault but Conflict", and nodes can be
-replaced and restarted "with no error to any program" (docs/guarantees.md).
-What happens: a rebuilt host is given the wrong node.key. Its peers treat it as down, and `tarn status` says that all groups serve. But
-a client that tries it first, as the preferred leader, takes its refusal for final and asks no other replica. A running program's `open`
-and element operations fail, and so do `tarn ls`, `tarn user` and `tarn drain`.
-Expected: it counts as a node that is down, which is the control.
-How often: always.
-Cause: src/store/blocks/router.cpp, Router::on_reply, passes on any kDenied, and net/handshake.cpp gives that code also when the node
-fails to prove the key or belongs to another cluster.
-"""
-
-# Open bug: expected to fail.
+"""A node with another cluster's key counts as down, and programs and commands go on."""
 
 import shutil
 import time
