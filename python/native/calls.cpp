@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <set>
 #include <thread>
 
 #include "tarn/error.hpp"
@@ -18,6 +19,7 @@ struct Call {
   std::function<void()> work;
   std::shared_future<void> done;
   std::atomic<bool> is_abandoned = false;
+  std::optional<CallName> unknown;  // If it ended in OutcomeUnknown.
 };
 
 thread_local const Call* current = nullptr;
@@ -26,6 +28,12 @@ thread_local const Call* current = nullptr;
 std::vector<std::unique_ptr<Call>>& abandoned() {
   static auto* const kCalls = new std::vector<std::unique_ptr<Call>>;
   return *kCalls;
+}
+
+// Likewise.
+std::set<CallName>& unsettled() {
+  static auto* const kIds = new std::set<CallName>;
+  return *kIds;
 }
 
 void await(const std::shared_future<void>& done) {
@@ -40,18 +48,33 @@ void await(const std::shared_future<void>& done) {
   }
 }
 
-void await_abandoned_writes() {
+// Forgets the abandoned calls that have ended, but for the IDs of writes that may yet be applied.
+void collect_abandoned() {
   std::vector<std::unique_ptr<Call>> finished;  // Destroying them may run Python code.
-  std::vector<std::shared_future<void>> writes;
   for (std::unique_ptr<Call>& call : abandoned()) {
-    if (call->done.wait_for(0s) == std::future_status::ready) {
-      finished.push_back(std::move(call));
-    } else if (call->effect == Effect::kWrites) {
-      writes.push_back(call->done);
-    }
+    if (call->done.wait_for(0s) != std::future_status::ready) continue;
+    if (call->unknown) unsettled().insert(*call->unknown);
+    finished.push_back(std::move(call));
   }
   std::erase(abandoned(), nullptr);
+}
+
+void await_abandoned_writes() {
+  std::vector<std::shared_future<void>> writes;
+  for (const std::unique_ptr<Call>& call : abandoned())
+    if (call->effect == Effect::kWrites) writes.push_back(call->done);
   for (const auto& write : writes) await(write);
+  collect_abandoned();
+}
+
+void settle_interrupted(const CallName& id) {
+  try {
+    settle(id);
+  } catch (const Error& error) {
+    throw Error(
+        std::string("this call was not made, as an interrupted write may yet be applied: ") +
+        error.what());
+  }
 }
 
 void refuse_after_fork() {
@@ -60,6 +83,34 @@ void refuse_after_fork() {
     throw Error(
         "Tarn can't be used after a fork, as its connection stays with the parent. Use "
         "multiprocessing's \"spawn\" method");
+}
+
+void run_on_a_thread(Effect effect, std::function<void()> work) {
+  auto call = std::make_unique<Call>();
+  call->effect = effect;
+  call->work = std::move(work);
+  std::packaged_task<void()> task([running = call.get()] {
+    current = running;
+    try {
+      running->work();
+    } catch (const OutcomeUnknown& error) {
+      running->unknown = error.id();
+      throw;
+    }
+  });
+  call->done = task.get_future();
+  std::thread(std::move(task)).detach();
+  try {
+    await(call->done);
+  } catch (const py::error_already_set&) {
+    call->is_abandoned = true;
+    abandoned().push_back(std::move(call));
+    throw;
+  } catch (...) {
+    static_cast<void>(call.release());  // This thread is being ended, and the work goes on.
+    throw;
+  }
+  call->done.get();
 }
 
 }  // namespace
@@ -79,26 +130,12 @@ Memory::Memory(const py::buffer& buffer, bool writable) {
 void run(Effect effect, std::function<void()> work) {
   refuse_after_fork();
   await_abandoned_writes();
-  auto call = std::make_unique<Call>();
-  call->effect = effect;
-  call->work = std::move(work);
-  std::packaged_task<void()> task([running = call.get()] {
-    current = running;
-    running->work();
-  });
-  call->done = task.get_future();
-  std::thread(std::move(task)).detach();
-  try {
-    await(call->done);
-  } catch (const py::error_already_set&) {
-    call->is_abandoned = true;
-    abandoned().push_back(std::move(call));
-    throw;
-  } catch (...) {
-    static_cast<void>(call.release());  // This thread is being ended, and the work goes on.
-    throw;
+  while (!unsettled().empty()) {
+    const CallName id = *unsettled().begin();
+    run_on_a_thread(Effect::kReads, [id] { settle_interrupted(id); });
+    unsettled().erase(id);
   }
-  call->done.get();
+  run_on_a_thread(effect, std::move(work));
 }
 
 void stop_if_abandoned() {

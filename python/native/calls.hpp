@@ -27,7 +27,8 @@ enum class Effect : std::uint8_t { kReads, kWrites };
 
 // Runs `work` on another thread, and throws what it throws. If a signal handler raises meanwhile,
 // so does this, at once, and `work` goes on alone: so it must own all that it uses. It is destroyed
-// with the GIL held. Later calls wait for abandoned work that writes, so writes stay in order.
+// with the GIL held. Later calls wait for abandoned work that writes, and settle it if its outcome
+// is unknown, so writes stay in order.
 void run(Effect effect, std::function<void()> work);
 
 // For work to call between its parts. Throws if it has been abandoned.

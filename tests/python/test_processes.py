@@ -43,6 +43,18 @@ def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
     assert array.sum() == 1e6
 
 
+def test_no_call_is_made_until_an_interrupted_write_is_settled(cluster: Path) -> None:
+    array = tarn.create(new_name(), 1)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with paused(cluster):
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+            array[0] = 1
+        with pytest.raises(tarn.Error, match="an interrupted write may yet be applied"):
+            array[0] = 2
+    assert array[0] in (0, 1)
+
+
 def test_sigterm_ends_a_stalled_export(cluster: Path, tmp_path: Path) -> None:
     array = tarn.create(new_name(), (10**4, 1000, 1000), "f4")  # Far too large to finish.
     command = [str(TARN), "export", array.name, str(tmp_path / "out.nc"), "--compress=1"]
