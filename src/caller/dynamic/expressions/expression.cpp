@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "caller/dynamic/expressions/memory_order.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
 #include "tarn/detail/pack.hpp"
 #include "tarn/error.hpp"
@@ -17,20 +18,6 @@ using enum Node::Kind;
 
 void require(bool condition, const char* message) {
   if (!condition) throw Error(message);
-}
-
-int row_axis_of(const Node& node) {
-  if (node.kind == kView) {
-    const int inner = node.inputs.front()->row_axis;
-    for (int a = 0; inner >= 0 && node.maps[inner].table.empty() && a < node.rank(); ++a)
-      if (node.maps[inner].strides[a] == 1 && node.extents[a] > 1) return a;
-    return -1;
-  }
-  if (node.kind == kArray || node.kind == kReduction || node.values.size() > 1)
-    return node.rank() - 1;
-  int axis = -1;
-  for (const Expression& input : node.inputs) axis = std::max(axis, input->row_axis);
-  return axis;
 }
 
 bool is(const Node& node, std::string_view operation, std::size_t inputs = 1) {
@@ -67,7 +54,7 @@ void destroy(Node* node) {
 Expression made(Node node) {
   require(node.rank() <= kMaxAxes, "a computation on the cluster may have at most 8 axes");
   count_of(node.extents);
-  node.row_axis = row_axis_of(node);
+  node.order = memory_order_of(node);
   node.has_rounded_integers = has_rounded_integers(node);
   return {new Node(std::move(node)), destroy};
 }
@@ -104,7 +91,7 @@ template <class AnyNode>
 auto plain_fields(AnyNode& node) {
   auto& [fold, skips_nan, parameter, between] = node.folding;
   return std::tie(node.kind, node.type, node.extents, node.values, node.operation, node.axis,
-                  node.ends, fold, skips_nan, parameter, between);
+                  node.ends, node.row_terms, fold, skips_nan, parameter, between);
 }
 
 using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
@@ -204,6 +191,16 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
   require(std::ssize(order) == input->rank(), "an axis to reduce is repeated, or does not exist");
   require(folding.fold != Fold::kQuantile || (folding.parameter >= 0 && folding.parameter <= 1),
           "a quantile must be from 0 to 1");
+  if (folding.fold == Fold::kSum || folding.fold == Fold::kMean ||
+      folding.fold == Fold::kVariance) {
+    std::ranges::stable_sort(order.begin() + kept, order.end(), std::greater(), [&](int a) {
+      return std::find(input->order.rbegin(), input->order.rend(), a) - input->order.rbegin();
+    });
+  }
+  Index row_terms = 1;
+  for (auto [a, inner] = std::pair(order.rbegin(), input->order.rbegin());
+       a != order.rend() - kept && inner != input->order.rend() && *a == *inner; ++a, ++inner)
+    row_terms *= input->extents[*a];
   Shape extents;
   std::vector<int> places(order.size());
   for (const int a : order) {
@@ -214,7 +211,8 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
                .type = type,
                .extents = {extents.begin(), extents.begin() + kept},
                .inputs = {arranged(input, extents, places)},
-               .folding = folding});
+               .folding = folding,
+               .row_terms = row_terms});
 }
 
 Expression sharing(const Expression& part, const Expression& user) {

@@ -73,7 +73,8 @@ struct Node {
   Shape ends;    // and where each input ends along it.
   // A reduction's input has its own axes, and then those that it reduces.
   Folding folding;
-  int row_axis = -1;  // Along which its values come from side by side in memory, if there is one.
+  Index row_terms = 1;     // How many of its terms at a time NumPy would find side by side.
+  std::vector<int> order;  // See memory_order.hpp.
   // It was given integers that a double can't hold. They may be passed over, but not used.
   bool has_rounded_integers = false;
 
@@ -88,7 +89,7 @@ Expression view(const Expression& input, Shape extents, std::vector<AxisMap> map
 // One of operation_names(), on inputs of equal extents.
 Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs);
 Expression join(std::vector<Expression> inputs, int axis);
-// The terms of a result are combined in row-major order of `axes`.
+// The terms of a result are combined in row-major order of `axes`, but added in NumPy's order.
 Expression reduction(const Expression& input, const std::vector<int>& axes, const Folding& folding,
                      ElementType type);
 

@@ -28,11 +28,7 @@ void advance(const Node& node, Lanes& at, Index by) {
   }
 }
 
-bool is_along_rows(const Node& node) {
-  const Node& input = *node.inputs.front();
-  return input.rank() > node.rank() && input.row_axis == input.rank() - 1 &&
-         node.terms() >= kPartialSums;
-}
+bool is_along_rows(const Node& node) { return node.row_terms > 1 && node.terms() >= kPartialSums; }
 
 // Calls `take(lane, term, value)` for `count` terms from `first`, a stretch of one lane's at a
 // time. Every lane has its turn before the next stretch, so the blocks that the terms lie in need
@@ -113,8 +109,9 @@ void add_pairwise(const Node& node, const Lanes& lanes, Index first, Index count
   const Index whole = count / kPartialSums * kPartialSums;
   with_space<kPartialSums>(size, [&](double* partial) {
     std::fill_n(partial, size * kPartialSums, 0);
-    by_stretches(node, lanes, first, whole, [=](int lane, std::size_t place, double value) {
-      partial[lane * kPartialSums + place % kPartialSums] += term(lane, value);
+    by_stretches(node, lanes, first, whole, [=](int lane, Index place, double value) {
+      partial[lane * kPartialSums + static_cast<std::size_t>(place - first) % kPartialSums] +=
+          term(lane, value);
     });
     for (int lane = 0; lane < size; ++lane) {
       const double* p = partial + lane * kPartialSums;
@@ -129,16 +126,21 @@ void add_pairwise(const Node& node, const Lanes& lanes, Index first, Index count
 template <class Term>
 [[gnu::noinline]] void add_up(const Node& node, const Lanes& lanes, double* __restrict sums,
                               double* __restrict counts, Term term) {
-  if (is_along_rows(node)) {
-    std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
-    return add_pairwise(node, lanes, 0, node.terms(), sums,
-                        [=, skips_nan = node.folding.skips_nan](int lane, double value) {
-                          if (!skips_nan || !std::isnan(value)) return term(lane, value);
-                          --counts[lane];
-                          return 0.0;
-                        });
-  }
   std::fill_n(sums, lanes.size(), 0);
+  if (node.row_terms > 1 && node.terms() > std::min(node.row_terms, kPartialSums - 1)) {
+    std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
+    const auto counted = [=, skips_nan = node.folding.skips_nan](int lane, double value) {
+      if (!skips_nan || !std::isnan(value)) return term(lane, value);
+      --counts[lane];
+      return 0.0;
+    };
+    return with_space(lanes.size(), [&](double* row) {
+      for (Index first = 0; first < node.terms(); first += node.row_terms) {
+        add_pairwise(node, lanes, first, node.row_terms, row, counted);
+        std::transform(sums, sums + lanes.size(), row, sums, std::plus());
+      }
+    });
+  }
   if (!node.folding.skips_nan) {
     std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
     return for_each_term(node, lanes, [=](int lane, Index /*term*/, double value) {

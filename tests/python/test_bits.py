@@ -1,0 +1,46 @@
+"""Sums have NumPy's very bits, along any axes of any slice."""
+
+import itertools
+from typing import Any
+
+import numpy as np
+import pytest
+import tarn
+import xarray as xr
+from conftest import new_name
+
+
+@pytest.fixture(scope="module")
+def fields() -> tuple[xr.DataArray, xr.DataArray]:
+    values = np.random.default_rng(1).normal(size=(150, 3, 9, 21))
+    values[values > 2] = np.nan
+    plain = xr.DataArray(values, {"t": np.arange(150) % 4}, ["t", "z", "y", "x"])
+    return tarn.save(plain, new_name()), plain
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a[:13]",
+        "a[:, 1, 4, 7]",
+        "a[:, 1:2, 4:5, 7:8]",
+        "a[:, :, :, 7]",
+        "a[::-7, :, 1:, 2:7]",
+        "a[:13].transpose('x', 'z', 't', 'y') * 3",
+        "a[:13] - a.mean('t')",
+        "a[[5, 90, 7, 11, 8, 3, 2, 1, 60]]",
+    ],
+)
+def test_sums_along_any_axes(fields: tuple[Any, Any], text: str) -> None:
+    stored, plain = (eval(text, {"a": a}) for a in fields)
+    for count in range(1, plain.ndim + 1):
+        for dims in itertools.combinations(plain.dims, count):
+            for fold in "sum", "mean":
+                found, expected = (getattr(a, fold)(dims) for a in (stored, plain))
+                np.testing.assert_array_equal(found, expected, f"{fold} of {dims}")
+
+
+def test_the_climatology_of_a_point(fields: tuple[Any, Any]) -> None:
+    found, expected = (a[:, 0, 2, 3].groupby("t").mean() for a in fields)
+    np.testing.assert_array_equal(found, expected)
