@@ -54,7 +54,8 @@ class Saving {
   Saving() = default;
   explicit Saving(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
-  // Waits for the save, and returns or throws what step() would have. Any thread may call it.
+  // Waits for the save and those before it, and returns or throws what step() would have, which
+  // may be an earlier step's failure. Any thread may call it.
   bool wait() const;
   bool is_done() const;
 
@@ -67,8 +68,8 @@ class Saving {
 // This thread's next step starts at once from the unsaved state, and fails if this one does. Steps
 // that overlap like this share the first one's snapshot, so a change by another program since then
 // is a conflict. Anything else that the thread does with arrays waits for the saves first, and
-// throws if one failed and wait() has not said so. If the thread ends instead, the fault is printed
-// and the program's exit code becomes 1.
+// throws if one failed and wait() has not said so. If the thread or the program ends instead, it
+// waits too, the fault is printed, and the program's exit code becomes 1.
 Saving step_async(const StepOptions& options, const std::function<void()>& closure);
 inline Saving step_async(const std::function<void()>& closure) { return step_async({}, closure); }
 

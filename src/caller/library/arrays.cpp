@@ -65,6 +65,7 @@ namespace detail {
 AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
                 const Attributes& attributes) {
   loops::Program& program = library::program("tarn::create");
+  library::finish_saves();
   const std::string what = fmt::format("creating \"{}\"", name);
   const auto map = program.connection->map();
   const catalog::ArrayInfo info{
@@ -81,13 +82,12 @@ AnyArray create(const std::string& name, ElementType type, const AnyDomain& doma
 
 AnyArray open(const std::string& name, ElementType type, int rank) {
   loops::Program& program = library::program("tarn::open");
+  library::finish_saves_unless_in_step();
   const std::string what = fmt::format("opening \"{}\"", name);
   const catalog::ArrayInfo info = library::record_of(what, program, name, type, rank);
   // If it has grown, its handles are replaced, but not under a step that may have used them.
-  if (const auto known = program.arrays.find(info.id); known && known->spec.layout != info.layout) {
-    if (library::open_step() != nullptr) return library::handle_for(*known);
-    library::finish_saves();
-  }
+  const auto known = program.arrays.find(info.id);
+  if (known && library::open_step() != nullptr) return library::handle_for(*known);
   return library::handle_for(*program.arrays.add(info));
 }
 
@@ -187,27 +187,30 @@ void share(const std::string& name, const std::string& user, Right right) {
 }
 
 Description describe(const std::string& name) {
-  return description_of(checked(fmt::format("opening \"{}\"", name),
-                                look_up(library::program("tarn::describe"), name)));
+  loops::Program& program = library::program("tarn::describe");
+  library::finish_saves_unless_in_step();
+  return description_of(checked(fmt::format("opening \"{}\"", name), look_up(program, name)));
 }
 
 std::vector<Description> list(const std::string& prefix) {
-  const auto infos = checked(
-      "listing arrays",
-      library::program("tarn::list")
-          .connection->ask<std::vector<catalog::ArrayInfo>>(
-              [&](store::Client& store, auto done) { store.list(prefix, std::move(done)); }));
+  loops::Program& program = library::program("tarn::list");
+  library::finish_saves_unless_in_step();
+  const auto infos =
+      checked("listing arrays",
+              program.connection->ask<std::vector<catalog::ArrayInfo>>(
+                  [&](store::Client& store, auto done) { store.list(prefix, std::move(done)); }));
   std::vector<Description> descriptions;
   std::ranges::transform(infos, std::back_inserter(descriptions), description_of);
   return descriptions;
 }
 
 bool settle(const CallName& id) {
-  return checked(
-      fmt::format("settling {}", id),
-      library::program("tarn::settle").connection->ask<bool>([&](store::Client& store, auto done) {
-        store.settle(id, std::move(done));
-      }));
+  loops::Program& program = library::program("tarn::settle");
+  // The answer may be what the program needs in order to deal with their failure.
+  library::await_saves();
+  return checked(fmt::format("settling {}", id),
+                 program.connection->ask<bool>(
+                     [&](store::Client& store, auto done) { store.settle(id, std::move(done)); }));
 }
 
 }  // namespace tarn

@@ -2,7 +2,7 @@
 #include "caller/library/axis_plans.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
-#include "caller/loops/open_step.hpp"
+#include "caller/library/steps.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
@@ -179,6 +179,7 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
                const std::vector<std::byte>& packed) {
   const std::string what = fmt::format("reduce at {}:{}", source.file, source.line);
   loops::Program& program = library::program(what);
+  library::finish_saves_unless_in_step();
   Ways ways{what,    program,
             kernels, plan_axes(domain, reduced, into, results),
             packed,  loops::layout_for(program, domain)};

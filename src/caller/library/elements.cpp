@@ -32,7 +32,7 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
   if (!array->layout.contains(index)) throw Error(array->out_of_bounds(index));
   const layout::Place place = array->layout.place_of(index);
   op = {op.kind, array->spec.id, array->shape, place.block, place.offset, op.operand, op.expected};
-  library::finish_saves();
+  library::finish_saves_unless_in_step();
   loops::OpenStep* step = library::open_step();
   const Result<Bits> before =
       step != nullptr ? in_step(*step, array, place, op, needs_value)

@@ -36,6 +36,7 @@ std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kerne
                                 const AnyDomain& domain, std::vector<std::byte> packed) {
   const std::string what = fmt::format("{} at {}:{}", verb, source.file, source.line);
   loops::Program& program = library::program(what);
+  library::finish_saves_unless_in_step();
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return {};
   const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));

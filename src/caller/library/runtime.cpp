@@ -1,6 +1,7 @@
 #include "caller/library/runtime.hpp"
 
 #include <dlfcn.h>
+#include <malloc.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -8,9 +9,11 @@
 #include <future>
 
 #include "base/os/process.hpp"
+#include "base/os/signals.hpp"
 #include "base/version/version.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
+#include "caller/library/saves.hpp"
 #include "tarn/error.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
@@ -23,7 +26,6 @@ namespace {
 
 bool has_own_executable = false;
 bool is_forked = false;  // From a connected process, whose threads it lacks.
-std::atomic<bool> lost_a_save = false;
 
 // Halts the event loop as the process ends: after the program's own destructors, which may still
 // use Tarn, and before those of the libraries that were loaded earlier. In Python, those include
@@ -79,6 +81,30 @@ void start_netcdf_if_linked() {
   if (start != nullptr && start() == 0 && convert != nullptr) std::free(convert("/"));
 }
 
+// A signal that finds its thread in the library often finds it holding the lock of the heap or of
+// the event loop. exit() would then wait for ever.
+void end_now_if_stuck(int code) {
+  if (halt_at_exit.loop == nullptr || is_forked || !os::is_in_signal_handler()) return;
+  static int wanted_code = 0;
+  wanted_code = code;
+  os::watch_for_deadlock(
+      [] {
+        mallinfo2();  // It takes every lock of the heap.
+        halt_at_exit.loop.load()->post([] {});
+      },
+      [](int) {
+        const bool all_are_saved = abandon_all_saves();
+        if (ftrylockfile(stdout) == 0) std::fflush(stdout);
+        std::_Exit(all_are_saved ? wanted_code : EXIT_FAILURE);
+      });
+}
+
+void leave_cluster(loops::Program& ending) {
+  ending.workers.stop();
+  static_cast<void>(ending.connection->ask(
+      [](store::Client& store, auto done) { store.drain(std::move(done)); }));
+}
+
 // It is never destroyed, because other threads may use it until the process ends.
 loops::Program* connect() {
   constexpr std::string_view kWhat = "connecting to the cluster";
@@ -96,12 +122,14 @@ loops::Program* connect() {
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
     if (is_forked || LocalLoop::current != nullptr) return;
+    const bool all_are_saved = finish_all_saves();
     if (report_level() > 0) print_report();
-    loops::Program& ending = program("exit");
-    ending.workers.stop();
-    static_cast<void>(ending.connection->ask(
-        [](store::Client& store, auto done) { store.drain(std::move(done)); }));
-    if (lost_a_save) std::exit(EXIT_FAILURE);  // glibc goes on with the other handlers.
+    // What a signal has interrupted may hold what this needs. The cluster then lets go by itself.
+    if (!os::is_in_signal_handler()) leave_cluster(program("exit"));
+    if (!all_are_saved) std::exit(EXIT_FAILURE);  // glibc goes on with the other handlers.
+  });
+  std::at_quick_exit([] {
+    if (!is_forked && !finish_all_saves()) std::quick_exit(EXIT_FAILURE);
   });
   return connected;
 }
@@ -155,11 +183,6 @@ loops::Program& program(std::string_view what) {
 
 bool is_forked_child() { return is_forked; }
 
-void fail_at_exit(const std::string& message) {
-  fmt::print(stderr, "tarn: {}\n", message);
-  lost_a_save = true;
-}
-
 Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
 
 ambient::Settings capture_settings() {
@@ -191,5 +214,6 @@ loops::Arrays::Pointer array_in(loops::Program& program, detail::Slot slot) {
 extern "C" [[noreturn]] void __wrap_exit(int code) {
   if (tarn::ambient::Ambient::current() != nullptr || tarn::ambient::is_bodys_thread())
     tarn::diagnostics::stop(fmt::format("the body called exit({})", code));
+  tarn::library::end_now_if_stuck(code);
   std::exit(code);
 }

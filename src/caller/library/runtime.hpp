@@ -20,9 +20,6 @@ loops::Program& program(std::string_view what);
 // Such a process can't use the connection, or wait for its parent's saves.
 bool is_forked_child();
 
-// Prints a fault that the program can no longer be told of, and makes its exit code 1.
-void fail_at_exit(const std::string& message);
-
 // The program's globals, for its workers.
 Buffer capture_globals();
 ambient::Settings capture_settings();

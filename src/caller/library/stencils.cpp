@@ -3,6 +3,7 @@
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/stencil/plan.hpp"
 
@@ -115,6 +116,7 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
                  const AnyStencil& stencil, const std::vector<std::byte>& packed) {
   const std::string what = fmt::format("stencil at {}:{}", source.file, source.line);
   loops::Program& program = library::program(what);
+  library::finish_saves_unless_in_step();
   library::check(what, check(program, stencil));
   const loops::Arrays::Pointer swept = library::array_in(program, stencil.arrays.front());
   if (swept->layout.size() == 0 || stencil.sweeps == 0) return;

@@ -1,87 +1,52 @@
 #include "caller/library/steps.hpp"
 
-#include <atomic>
-#include <future>
-
+#include "base/os/signals.hpp"
 #include "caller/library/runtime.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn {
-
-struct Saving::State {
-  std::shared_future<Status> status;
-  std::atomic<bool> told = false;
-
-  bool is_done() const { return status.wait_for(Duration::zero()) == std::future_status::ready; }
-};
-
 namespace library {
 namespace {
 
 using blocks::NameUse;
 
-constexpr std::string_view kStep = "a step";
-
-// A step waits to begin while more than this many are being saved, which bounds their memory.
-constexpr int kMostSaving = 2;
 // A chain holds on to its snapshot, and lists all its commits in each later one.
-constexpr std::size_t kLongestChain = 64;
+constexpr std::uint32_t kLongestChain = 64;
 
-// Throws unless the step was saved, or one of its name had been.
-bool was_saved(const Status& status) {
-  if (status.code == Code::kExists) return false;
-  check(kStep, status);
-  return true;
-}
-
-struct ThreadState {
-  loops::OpenStep* step = nullptr;
-  std::weak_ptr<loops::Chain> chain;  // Kept alive by its saves.
-  std::shared_ptr<Saving::State> last_save;
-  std::vector<std::weak_ptr<Saving::State>> saves;  // The chain's, oldest first.
-
-  ~ThreadState() {
-    // In a forked child, destroying the save would join a thread that is not there.
-    if (is_forked_child()) static_cast<void>(new (std::nothrow) auto(std::move(last_save)));
-    try {
-      finish_saves();
-    } catch (const Error& error) {
-      fail_at_exit(error.what());
-    }
-  }
-
-  void finish_saves() {
-    const std::shared_ptr<Saving::State> save = std::exchange(last_save, nullptr);
-    if (!save) return;
-    const Status status = save->status.get();
-    chain.reset();
-    if (!save->told.exchange(true)) was_saved(status);
-  }
-};
-
-thread_local ThreadState this_thread;
-
-struct Ran {
+struct Begun {
   std::shared_ptr<loops::Chain> chain;  // Null if there is nothing to save.
   std::shared_ptr<loops::Step> step;
 };
 
-std::shared_ptr<loops::Chain> chain_for(loops::Program& program, const StepOptions& options) {
-  std::shared_ptr<loops::Chain> chain = this_thread.chain.lock();
-  auto& saves = this_thread.saves;
-  if (chain && options.locked.empty() && saves.size() < kLongestChain &&
-      !this_thread.last_save->is_done()) {
-    if (const auto oldest =
-            saves.size() > kMostSaving ? saves.end()[-1 - kMostSaving].lock() : nullptr)
-      oldest->status.wait();
-    return chain;
+// These have no destructors, as steps may still run after those of a thread's objects.
+thread_local loops::OpenStep* current_step = nullptr;
+thread_local const Begun* current_begun = nullptr;
+thread_local bool has_thread_ended = false;
+
+struct ThreadState {
+  std::weak_ptr<loops::Chain> chain;  // That the next step may join. Its saves keep it alive.
+
+  // A closure that calls exit() never returns, and what runs afterwards is no part of its step.
+  ~ThreadState() {
+    has_thread_ended = true;
+    if (std::exchange(current_step, nullptr) == nullptr) return;
+    if (!is_forked_child() && !os::is_in_signal_handler())
+      current_begun->chain->abandon(*current_begun->step);
+  }
+};
+thread_local ThreadState this_thread;
+
+Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step) {
+  std::shared_ptr<loops::Chain> chain = has_thread_ended ? nullptr : this_thread.chain.lock();
+  if (chain && options.locked.empty() && may_overlap()) {
+    if (const auto follower = chain->begin(step); follower.ok()) return {chain, *follower};
   }
   chain = nullptr;
-  saves.clear();
   finish_saves();
   std::set<ArrayId> locked;
   for (const detail::Slot slot : options.locked) locked.insert(array_in(program, slot)->spec.id);
-  return std::make_shared<loops::Chain>(program, loops::Reach{}, std::move(locked));
+  chain = std::make_shared<loops::Chain>(program, loops::Reach{}, std::move(locked));
+  return {chain, checked(kStep, chain->begin(step))};
 }
 
 // A job that is run again would go on as if the new array held the step's results.
@@ -115,27 +80,34 @@ NameUse use_of(loops::Program& program, const std::string& name) {
   return use;
 }
 
-Ran run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
-                const std::function<void()>& closure) {
+Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
+                  const std::function<void()>& closure) {
   const NameUse use = options.name.empty() ? NameUse::kFree : use_of(program, options.name);
   if (use == NameUse::kApplied) return {};
 
-  const std::shared_ptr<loops::Chain> chain = chain_for(program, options);
-  Result<std::shared_ptr<loops::Step>> step = chain->begin(
+  Begun begun = begin_step(
+      program, options,
       {.name = options.name, .overlapped = overlapped, .name_has_lapsed = use == NameUse::kLapsed});
-  if (!step.ok() && this_thread.last_save) this_thread.last_save->told = true;
-  loops::OpenStep open(*chain, *checked(kStep, step));
-  this_thread.step = &open;
+  loops::OpenStep open(*begun.chain, *begun.step);
+  const auto give_up = [&] {
+    current_step = nullptr;
+    return begun.chain->abandon(*begun.step);
+  };
+  current_step = &open;
+  current_begun = &begun;
   try {
     closure();
     check(kStep, open.flush());
+  } catch (const Error&) {
+    // The earlier step's own error says more, such as that its outcome is unknown.
+    if (give_up()) finish_saves();
+    throw;
   } catch (...) {
-    this_thread.step = nullptr;
-    chain->abandon(**step);
+    give_up();
     throw;
   }
-  this_thread.step = nullptr;
-  return {chain, *step};
+  current_step = nullptr;
+  return begun;
 }
 
 void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
@@ -150,10 +122,10 @@ void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
 
 }  // namespace
 
-loops::OpenStep* open_step() { return this_thread.step; }
+loops::OpenStep* open_step() { return current_step; }
 
-void finish_saves() {
-  if (open_step() == nullptr) this_thread.finish_saves();
+void finish_saves_unless_in_step() {
+  if (open_step() == nullptr) finish_saves();
 }
 
 void in_step(std::string_view what, const loops::Reach& reach,
@@ -179,49 +151,28 @@ void in_step(std::string_view what, const loops::Reach& reach,
 
 }  // namespace library
 
-bool Saving::wait() const {
-  if (!state_) return false;
-  const Status status = state_->status.get();
-  state_->told = true;
-  return library::was_saved(status);
-}
-
-bool Saving::is_done() const { return !state_ || state_->is_done(); }
-
 bool step(const StepOptions& options, const std::function<void()>& closure) {
-  using library::this_thread;
   loops::Program& program = library::program("tarn::step");
-  if (this_thread.step != nullptr) {
+  if (loops::OpenStep* outer = library::open_step()) {
     if (!options.locked.empty() || !options.name.empty())
       throw Error(
           "a step inside a step can't be exclusive or named. Give the options to the outer one");
-    library::run_within(*this_thread.step, closure);
+    library::run_within(*outer, closure);
     return true;
   }
-  const library::Ran ran = library::run_closure(program, options, false, closure);
-  if (ran.chain && this_thread.last_save)
-    this_thread.last_save->told = true;  // This step shares its fate.
-  this_thread.finish_saves();
+  const library::Begun ran = library::run_closure(program, options, false, closure);
+  library::finish_saves();
   return ran.chain && library::was_saved(ran.chain->save(*ran.step));
 }
 
 Saving step_async(const StepOptions& options, const std::function<void()>& closure) {
-  using library::this_thread;
   loops::Program& program = library::program("tarn::step_async");
-  if (this_thread.step != nullptr) throw Error("tarn::step_async can't be used inside a step");
-  library::Ran ran = library::run_closure(program, options, true, closure);
-  if (!ran.chain) return {};
-  this_thread.chain = options.locked.empty() ? ran.chain : nullptr;
-  const auto save = std::make_shared<Saving::State>();
-  save->status = std::async(std::launch::async, [ran = std::move(ran),
-                                                 earlier = this_thread.last_save]() mutable {
-    if (earlier) std::exchange(earlier, nullptr)->status.wait();
-    const library::Ran saving = std::move(ran);  // Lets go of the chain before the future is ready.
-    return saving.chain->save(*saving.step);
-  });
-  this_thread.last_save = save;
-  this_thread.saves.push_back(save);
-  return Saving(save);
+  if (library::open_step() != nullptr) throw Error("tarn::step_async can't be used inside a step");
+  library::Begun ran = library::run_closure(program, options, true, closure);
+  if (!ran.chain) return library::skipped_save();
+  const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
+  if (!library::has_thread_ended) library::this_thread.chain = may_grow ? ran.chain : nullptr;
+  return library::start_save([ran = std::move(ran)] { return ran.chain->save(*ran.step); });
 }
 
 }  // namespace tarn

@@ -5,6 +5,7 @@
 
 #include <string_view>
 
+#include "caller/library/saves.hpp"
 #include "caller/loops/open_step.hpp"
 
 namespace tarn::library {
@@ -12,8 +13,8 @@ namespace tarn::library {
 // Null outside a step.
 loops::OpenStep* open_step();
 
-// Waits for this thread's overlapped saves. Throws if one failed and the program has not been told.
-void finish_saves();
+// For what a step may do on top of the unsaved ones before it.
+void finish_saves_unless_in_step();
 
 // Runs `work` in the open step, or else in one that is then saved, and run again after a conflict.
 // `after_conflict` is then called first.

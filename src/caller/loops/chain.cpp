@@ -231,18 +231,24 @@ Status Chain::save(Step& step) {
   if (committed != CallId{}) basis_->own.push_back(committed);
   unsaved_.pop_front();
   idle_.notify_all();
-  if (status.ok() && !exclusive_ && basis_) {
-    basis_->locks.reset();
-    locked_.clear();
-  }
+  // A rerunnable step that has conflicted needs its locks for its next run.
+  if (!step.rerunnable || status.code != Code::kConflict) drop_locks();
   return status;
 }
 
-void Chain::abandon(Step& step) {
+bool Chain::abandon(Step& step) {
   const Lock lock(mutex_);
   if (!step.operations.empty()) worker_group_ = nullptr;
   basis_is_stale_ |= step.rerunnable;
   unsaved_.pop_back();
+  if (!step.rerunnable && unsaved_.empty()) drop_locks();
+  return first_doomed_ < step.number;
+}
+
+// The chain may last much longer, while a later step's closure runs.
+void Chain::drop_locks() {
+  if (basis_) basis_->locks.reset();
+  locked_.clear();
 }
 
 Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& committed) {
@@ -500,6 +506,7 @@ void Chain::doom_from(const Step& first, const Status& cause) {
   for (const std::shared_ptr<Step>& step : unsaved_)
     if (step->number >= first.number && step->fate.ok())
       step->fate = step.get() == &first ? cause : inherited;
+  first_doomed_ = std::min(first_doomed_, first.number);
   if (first.overlapped) broken_ = inherited;
   if (first.rerunnable) basis_is_stale_ = true;
   worker_group_ = nullptr;

@@ -64,7 +64,8 @@ class Chain {
 
   // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
   Status save(Step& step);
-  void abandon(Step& step);
+  // Returns whether an earlier step had failed.
+  bool abandon(Step& step);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -85,6 +86,7 @@ class Chain {
   bool has_lost_locks(const Step& step) const;
   Status explain_conflict(const Step& step) const;
   worker::Outcome commit(WorkerGroup& worker_group, const Step& step, CallId& committed);
+  void drop_locks();
   void doom_from(const Step& first, const Status& cause);
   static void record(Step& step, const worker::Outcome& outcome);
 
@@ -112,6 +114,7 @@ class Chain {
   std::deque<std::shared_ptr<Step>> unsaved_;
   std::uint32_t steps_ = 0;
   Status broken_;  // Why an overlapped step was not saved.
+  std::uint32_t first_doomed_ = UINT32_MAX;
 };
 
 }  // namespace tarn::loops

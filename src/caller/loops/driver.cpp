@@ -1,11 +1,11 @@
 #include "caller/loops/driver.hpp"
 
-#include <pthread.h>
 #include <semaphore.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <csignal>
+
+#include "base/os/signals.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -33,12 +33,8 @@ struct Driver::Waiter {
 
 Driver::Driver(net::EventLoop& loop) : loop_(loop) {
   const Lock lock(mutex_);
-  thread_ = std::thread([this] {
-    sigset_t all;  // The program's signals are for its own threads.
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    stand_by();
-  });
+  const os::SignalsBlocked blocked;  // The program's signals are for its own threads.
+  thread_ = std::thread([this] { stand_by(); });
 }
 
 Driver::~Driver() {

@@ -50,8 +50,10 @@ Status check_call_name(const std::string& name) {
 }
 
 Status outcome_unknown(const std::string& call, const std::string& cause) {
+  // A fault speaks for one copy of the request, and another may have been applied.
+  const std::string_view trouble = std::string_view(cause).substr(0, cause.find(". Nothing "));
   std::ostringstream text;
-  text << kUnknownPrefix << std::quoted(call) << " is unknown: " << cause
+  text << kUnknownPrefix << std::quoted(call) << " is unknown: " << trouble
        << ". It may still take effect, in whole or not at all; settle that call ID to find out";
   return {Code::kOutcomeUnknown, text.str()};
 }

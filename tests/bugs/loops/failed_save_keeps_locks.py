@@ -1,19 +1,4 @@
-"""After a step_async fails with Conflict, its arrays stay locked while the next step's closure runs, and other writers hang.
-
-Promise (docs/program/steps.md): only an exclusive step makes other writers wait, and "a step covers only its own thread".
-docs/program/arrays.md: an element behaves like a durable std::atomic, from any thread or program.
-
-What happens: no step is exclusive. One step_async conflicts, and the next step has begun on top of it. That one's closure waits for a
-thread that writes one element. The write never returns, so the program hangs for good. Every other program's writes to those arrays
-wait as well, for as long as such a closure computes or sleeps.
-
-Expected: the write returns, as it does if the first step is saved (the control), and the second step throws Conflict. Shows every time.
-
-Cause: src/caller/loops/chain.cpp: recover() locks the arrays for another try, renew_basis() then dooms the step, and save()
-lets go of the locks only on success. They last as long as the chain, which the next step keeps alive.
-"""
-
-# Open bug: expected to fail.
+"""A step_async that fails leaves no array locked while the next step runs."""
 
 import rig
 

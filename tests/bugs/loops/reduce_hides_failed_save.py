@@ -1,21 +1,4 @@
-"""A reduction along axes swallows the failure of an earlier step_async, so a lost step is never reported.
-
-Promise (docs/program/steps.md, "Overlapping the saves"): "Anything else that the thread does with arrays waits for the
-saves, and throws if one failed and wait() has not said so. If the program ends instead, it prints the error and exits
-with code 1."
-
-What happens: a step_async writes two arrays. Its save fails with a plain Error, here because the smaller array was
-removed meanwhile; a full disk, a quota or lost locks do the same. The thread's next call is reduce(..., along(...)).
-That waits for the save, catches its error, marks it as told, and reduces the old values in another way. The program
-gets a result for data that it never saved, prints nothing, and exits with code 0.
-
-Expected: the reduction throws, as a forall in its place does (the control). Shows every time.
-
-Cause: src/caller/library/axes.cpp, attempt(): it takes any plain Error for "this way failed, try the next", and
-in_step() calls finish_saves() inside it.
-"""
-
-# Open bug: expected to fail.
+"""A reduction along axes reports the failure of an earlier step_async."""
 
 import rig
 

@@ -1,18 +1,4 @@
-"""A step in a global object's destructor crashes if the program has ever used step_async, and its writes are lost.
-
-Promise: docs/program/errors.md rules out Tarn only before main and after a fork, and src/caller/library/runtime.cpp
-says that the program's own destructors may still use it. docs/program/steps.md: a step saves its writes as one.
-
-What happens: a global object writes a last record in its destructor, with tarn::step. If main has called step_async,
-even one that it waited for, the program ends with SIGSEGV and the record is not written.
-
-Expected: the record is saved, as it is if main used tarn::step (the control), or the step throws. Shows every time.
-
-Cause: src/caller/library/steps.cpp: the thread_local ThreadState is destroyed before globals are, and chain_for() then
-clears its freed vector `saves`. Handlers of atexit and destructors of earlier thread_local objects are in the same place.
-"""
-
-# Open bug: expected to fail.
+"""A step in a global's destructor is saved, also after step_async."""
 
 import rig
 

@@ -1,15 +1,4 @@
-"""create, open, describe and list neither wait for the thread's overlapped saves nor report that one failed.
-
-Promise: docs/program/steps.md, "Anything else that the thread does with arrays waits for the saves, and throws if one failed and
-`wait()` has not said so".
-What happens: a step_async conflicts, and so writes nothing. The program then creates the array "done" to tell others that its
-results are ready. That succeeds. rename, in the same place, throws (the control).
-Expected: each of them throws.
-How often: every time.
-Cause: src/caller/library/arrays.cpp: create, open, describe, list and settle don't call finish_saves().
-"""
-
-# Open bug: expected to fail.
+"""create, open, describe and list report that an overlapped save has failed."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""A step_async made on an OpenMP thread is silently dropped when the program ends, and the exit code is 0.
-
-Promise: docs/program/steps.md, "Overlapping the saves": the save goes on, and if one failed and "the program ends instead, it
-prints the error and exits with code 1". So a program that exits with 0 has saved all its steps.
-What happens: `#pragma omp parallel` runs one ensemble member on each thread, each in a step_async, and main returns. The main
-thread's save is awaited. Those of the pool's threads, which never end, are cut off: nothing is printed, and the members are zeros.
-Expected: all are saved, as they are with std::thread and join (the control), or the program says so and exits with 1.
-How often: every time.
-Cause: src/caller/library/steps.cpp waits for saves only in the destructor of a thread_local, so only for threads that end and for
-the one that calls exit(). The atexit handler in runtime.cpp knows nothing of the others.
-"""
-
-# Open bug: expected to fail.
+"""A program that exits with 0 has saved the steps of its OpenMP threads."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,15 +1,4 @@
-"""The manual's loop over step_async ends with earlier days unsaved, if its last step is a named one that is skipped.
-
-Promise: docs/program/steps.md, "Overlapping the saves": `saving = tarn::step_async(...)` in a loop, then `saving.wait()`, which
-"returns or throws what step() would have"; "Steps are saved in order". A skipped step() does wait for the saves before it.
-What happens: day 2 was saved by an earlier run, and the job now fills in days 0 to 2. wait() returns at once, while day 1 is still
-being saved, and could not report its failure. The program says that all is saved, and is killed. Day 1 is lost.
-Expected: wait() returns once the steps before it are saved, as it does when day 2 is new (the control).
-How often: every time.
-Cause: src/caller/library/steps.cpp, step_async, returns an empty Saving for a name that is applied, with no link to last_save.
-"""
-
-# Open bug: expected to fail.
+"""wait() covers the steps before its own, also if that one was skipped."""
 
 from rig import Cluster, program, undecided, verdict
 
