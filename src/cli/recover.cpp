@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/commands.hpp"
+#include "cli/missing_blocks.hpp"
 #include "cli/survey.hpp"
 
 namespace tarn::cli {
@@ -95,7 +96,10 @@ Action define_recover(CLI::App& command) {
           "--accept-loss", options->accept_loss,
           "If two replicas are damaged or empty, resume on the third, which may lack saved writes")
       ->needs(yes);
-  return [options] { return recover(*options); };
+  return [options] {
+    const Status status = recover(*options);
+    return status.ok() && options->accept_loss ? salvage_blocks(options->cluster_file) : status;
+  };
 }
 
 }  // namespace tarn::cli

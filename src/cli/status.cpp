@@ -35,17 +35,11 @@ std::size_t count_role(const node::NodeStatus& status, Role role) {
   return std::ranges::count(status.store.replicas, role, &ReplicaStatus::role);
 }
 
-std::uint64_t blobs_missing(const node::NodeStatus& status) {
-  std::uint64_t total = 0;
-  for (const auto& [group, count] : status.store.blobs.missing) total += count;
-  return total;
-}
-
 const char* state_of(const Result<node::NodeStatus>& status) {
   if (!status.ok()) return status.code() == Code::kBusy ? "starting" : "down";
   if (!status->store.log_health.ok()) return "failing";
   if (status->cut_off) return "cut off";
-  return count_role(*status, Role::kRecovering) > 0 ? "recovering" : "up";
+  return status->store.incomplete.empty() ? "up" : "recovering";
 }
 
 Status problem_of(const Result<node::NodeStatus>& status) {
@@ -68,7 +62,7 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
                {"bytes_written", blobs.bytes_written},
                {"blobs_held", blobs.blobs_held},
                {"blobs_pending", blobs.copies_pending},
-               {"blobs_missing", blobs_missing(*status)},
+               {"blobs_missing", status->store.blobs.total_missing()},
                {"blobs_found_corrupt", blobs.corrupt_found},
                {"unreachable", Json::array()},
                {"workers", Json::array()}});
@@ -87,10 +81,17 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
   return json;
 }
 
-Json json_of(const GroupSurvey& group) {
+// Whether the node's replica has its log and its blocks.
+bool is_complete(const Survey& survey, const GroupSurvey& group, NodeId node) {
+  return group.replicas.at(node) && !survey.nodes.at(node)->store.incomplete.contains(group.id);
+}
+
+Json json_of(const Survey& survey, const GroupSurvey& group) {
   Json replicas = Json::array();
   for (const auto& [node, report] : group.replicas) {
-    Json replica = {{"node", node}, {"role", report ? name_of(report->role) : "silent"}};
+    Json replica = {{"node", node},
+                    {"role", report ? name_of(report->role) : "silent"},
+                    {"complete", is_complete(survey, group, node)}};
     if (report) replica.update({{"term", report->term}, {"applied", report->applied_index}});
     replicas.push_back(replica);
   }
@@ -117,7 +118,7 @@ void print_json(const Survey& survey) {
                       {"set_aside", slow->second.is_set_aside()}};
     }
   }
-  for (const GroupSurvey& group : survey.groups) json["groups"].push_back(json_of(group));
+  for (const GroupSurvey& group : survey.groups) json["groups"].push_back(json_of(survey, group));
   for (const auto& [id, program] : survey.programs) {
     json["programs"].push_back({{"id", cli::name_of(id)},
                                 {"name", program.label},
@@ -139,7 +140,7 @@ void print_nodes(const Survey& survey) {
       details = fmt::format("{:>8} {:>5} {:>10}", status->store.replicas.size(),
                             count_role(*status, Role::kLeader),
                             format_bytes(status->store.blobs.bytes_held));
-      if (const auto missing = blobs_missing(*status); missing > 0) {
+      if (const auto missing = status->store.blobs.total_missing(); missing > 0) {
         details += fmt::format("  {} blocks to copy", missing);
       }
       if (!status->confines_workers) details += "  workers are not confined";
@@ -153,8 +154,10 @@ void print_nodes(const Survey& survey) {
 
 void print_groups(const Survey& survey) {
   const std::string outage = describe_outage(survey);
-  const auto degraded = std::ranges::count_if(survey.groups, [](const GroupSurvey& group) {
-    return !group.silent().empty() || !group.recovering().empty();
+  const auto degraded = std::ranges::count_if(survey.groups, [&](const GroupSurvey& group) {
+    return !std::ranges::all_of(group.replicas, [&](const auto& replica) {
+      return is_complete(survey, group, replica.first);
+    });
   });
   if (!outage.empty()) {
     fmt::print("\n{}.\n", outage);

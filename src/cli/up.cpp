@@ -5,6 +5,7 @@
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
+#include "cli/missing_blocks.hpp"
 #include "cli/ports.hpp"
 #include "cli/startup.hpp"
 #include "cli/survey.hpp"
@@ -188,7 +189,12 @@ Action define_up(CLI::App& command) {
       ->type_name("K");
   command.add_flag("--while-used", options->while_used,
                    "Stop by itself two seconds after the last client leaves");
-  return [options] { return up(*options); };
+  return [options] {
+    Status status = up(*options);
+    // A program needs only that the groups serve. The wait may be long, so it holds no lock.
+    if (!status.ok() || options->while_used || !options->only.empty()) return status;
+    return await_blocks(LocalCluster(options->folder).config_file());
+  };
 }
 
 }  // namespace tarn::cli

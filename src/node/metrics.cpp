@@ -51,14 +51,14 @@ void add_store(Figures& figures, const server::NodeStatus& store) {
   const auto count = [&](Role role) {
     return std::ranges::count(store.replicas, role, &replication::ReplicaStatus::role);
   };
-  std::uint64_t missing = 0;
-  for (const auto& [group, blobs] : store.blobs.missing) missing += blobs;
   figures.gauge("tarn_log_writable", "Whether the node can write its log", store.log_health.ok());
   figures.gauge("tarn_replicas", "Replicas held", store.replicas.size());
   figures.gauge("tarn_replicas_leading", "Groups led", count(Role::kLeader));
-  figures.gauge("tarn_replicas_recovering", "Replicas not caught up", count(Role::kRecovering));
+  figures.gauge("tarn_replicas_recovering", "Replicas that lack their log or their blocks",
+                store.incomplete.size());
   figures.gauge("tarn_held_bytes", "Block data on the disk", store.blobs.bytes_held);
-  figures.gauge("tarn_blobs_missing", "Blocks still to be copied from other nodes", missing);
+  figures.gauge("tarn_blobs_missing", "Blocks still to be copied from other nodes",
+                store.blobs.total_missing());
   figures.counter("tarn_written_bytes_total", "Block data written", store.blobs.bytes_written);
   figures.counter("tarn_blobs_corrupt_total", "Blocks found damaged", store.blobs.corrupt_found);
 }

@@ -195,6 +195,35 @@ TEST(Upload, DoesNotCountALearnerOrAVoterThatHasBeenRemoved) {
   EXPECT_TRUE(cluster.holds(kD, 2));
 }
 
+TEST(Upload, NeedsThreeOfFourVotersAsAnyMayLeave) {
+  Cluster cluster;
+  for (auto& [id, node] : cluster.nodes) node.members = {{kA, kB, kC, kD}};
+  cluster.cut_power(kB);
+  EXPECT_TRUE(cluster.upload(kA, 1).ok());
+  cluster.cut_power(kD);
+  EXPECT_EQ(cluster.upload(kA, 2).code, Code::kUnreachable);
+}
+
+TEST(Upload, IsNotAcknowledgedByReplicasThatMayNoLongerBeMembers) {
+  bool caught_up = false;
+  Cluster cluster({.caught_up = [&](GroupId) { return caught_up; }});
+  EXPECT_EQ(cluster.upload(kA, 1).code, Code::kUnreachable);
+  caught_up = true;
+  EXPECT_TRUE(cluster.upload(kA, 1).ok());
+}
+
+TEST(Repair, ANewReplicaLooksForUploadsAgainOnceItVotes) {
+  Cluster cluster;
+  for (auto& [id, node] : cluster.nodes) node.members = {{kA, kB, kC}, {kD}};
+  ASSERT_TRUE(cluster.completes(kD));
+  for (const NodeId id : {kB, kD}) cluster.nodes[id].disk->set_capacity(0);
+  ASSERT_TRUE(cluster.upload(kA, 1).ok());
+  cluster.nodes[kD].disk->unlimit_capacity();
+  for (auto& [id, node] : cluster.nodes) node.members = {{kA, kB, kC, kD}};
+  ASSERT_TRUE(cluster.completes(kD));
+  EXPECT_TRUE(cluster.holds(kD, 1));
+}
+
 TEST(Upload, ReachesEveryLiveMemberWhileTheyChange) {
   Cluster cluster;
   for (auto& [id, node] : cluster.nodes) node.members = {{kA, kB, kC}, {kD}};

@@ -26,6 +26,8 @@ struct ServiceOptions {
   // 16 times `scrub_rest`.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{1} << 20;
   Duration scrub_rest = std::chrono::minutes(1);
+  // Host::caught_up. Until then a replica may have an old idea of its group's members.
+  std::function<bool(GroupId)> caught_up = [](GroupId) { return true; };
 };
 
 }  // namespace tarn::blobs

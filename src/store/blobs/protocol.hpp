@@ -16,7 +16,7 @@ using storage::Sequel;
 
 // To any replica of the group, best the sender's own node, as in
 //   Upload{{group, id}, Blob::of(encoded)}.
-// Succeeds once two voters hold the blob durably. The reply is held back while a third lags too
+// Succeeds once most voters hold the blob durably. The reply is held back while another lags too
 // far, so keep a bounded number of bytes in flight (32 MiB is plenty), and set no short timeout.
 //   kNotLeader: this node is not a replica of the group. Ask another.
 //   kUnreachable, kBusy, kCorrupt (damaged on the way): try again, at any replica.
@@ -44,6 +44,12 @@ struct NodeStatus {
   std::map<GroupId, std::uint64_t> missing;
   TARN_FIELDS(bytes_written, bytes_held, blobs_held, copies_pending, blobs_copied_in, corrupt_found,
               missing)
+
+  std::uint64_t total_missing() const {
+    std::uint64_t total = 0;
+    for (const auto& [group, count] : missing) total += count;
+    return total;
+  }
 };
 
 struct GetStatus {
@@ -66,7 +72,8 @@ struct CountMissing {
 
 // The rest are between nodes only.
 
-// Stores a blob. The reply is the group's membership as the receiver then knows it.
+// Stores a blob. The reply is the group's membership as the receiver then knows it, or kBusy if it
+// has not caught up.
 struct Copy {
   static constexpr net::Method kMethod = 210;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -89,14 +96,26 @@ struct Fetch {
 };
 
 // Lists the blobs that the receiver holds or is writing, and that its state doesn't refer to.
-// kBusy until it knows that the sender is a member.
+// kBusy unless the group's members, as it knows them, are `members`.
 struct ListUnreferenced {
   static constexpr net::Method kMethod = 212;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = std::vector<BlobId>;
 
   GroupId group{};
-  TARN_FIELDS(group)
+  replication::Membership members;
+  TARN_FIELDS(group, members)
+};
+
+// Gives those of `blobs` of which the receiver has no good copy. It reads no disk.
+struct ListLacking {
+  static constexpr net::Method kMethod = 213;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<BlobId>;
+
+  GroupId group{};
+  std::vector<BlobId> blobs;
+  TARN_FIELDS(group, blobs)
 };
 
 }  // namespace tarn::blobs

@@ -43,9 +43,11 @@ void References::review(const BlobKey& key) {
   }
 
   if (presence != Presence::kHeld && (referenced || group.adopted.contains(key.id))) {
+    if (presence == Presence::kDamaged) group.owed.insert(key.id);
     if (group.missing.insert(key.id).second) on_missing_(key);
   } else {
     group.missing.erase(key.id);
+    group.owed.erase(key.id);
   }
 
   if (group.counts.empty() && group.missing.empty() && group.unreferenced.empty())
@@ -60,6 +62,10 @@ void References::adopt(const BlobKey& key) {
 void References::disown(const BlobKey& key) {
   groups_[key.group].adopted.erase(key.id);
   review(key);
+}
+
+void References::owe(const BlobKey& key) {
+  if (is_missing(key)) groups_[key.group].owed.insert(key.id);
 }
 
 const References::Group& References::find(GroupId group) const {

@@ -30,6 +30,11 @@ class References {
   void adopt(const storage::BlobKey& key);
   void disown(const storage::BlobKey& key);
 
+  // A missing blob is *owed* if it is damaged, or has been named here: the replica is then known to
+  // have lost it, and is not merely behind.
+  void owe(const storage::BlobKey& key);
+  std::uint64_t count_owed(GroupId group) const { return find(group).owed.size(); }
+
   bool is_referenced(const storage::BlobKey& key) const;
   bool is_missing(const storage::BlobKey& key) const;
   std::uint64_t count_missing(GroupId group) const;
@@ -41,6 +46,7 @@ class References {
     absl::btree_map<BlobId, std::uint32_t> counts;
     absl::btree_set<BlobId> adopted;
     absl::btree_set<BlobId> missing;
+    absl::btree_set<BlobId> owed;
     absl::btree_set<BlobId> unreferenced;
   };
 

@@ -14,10 +14,19 @@ constexpr std::uint64_t kFailureCost = std::uint64_t{512} << 10;
 
 void Repair::want(const BlobKey& key) {
   wanted_.push_back({replica_.scheduler().now() + replica_.options.repair_delay, key});
-  // Only the timer starts copies here, since the caller may be in the middle of a change.
-  if (std::exchange(timer_set_, true)) return;
+  advance_soon();
+}
+
+void Repair::hurry(const BlobKey& key) {
+  wanted_.push_front({replica_.scheduler().now(), key});
+  advance_soon();
+}
+
+// No copy starts on the spot, since the caller may be in the middle of a change.
+void Repair::advance_soon() {
+  if (std::exchange(advance_posted_, true)) return;
   replica_.scheduler().post([this] {
-    timer_set_ = false;
+    advance_posted_ = false;
     advance();
   });
 }
@@ -32,9 +41,11 @@ void Repair::advance() {
       wanted_.pop_front();
       replica_.store.is_writing(next.key) ? want(next.key) : copy(next.key);
     } else {
-      if (std::exchange(timer_set_, true)) return;
-      return replica_.scheduler().after(start - now, [this] {
-        timer_set_ = false;
+      if (timer_ <= start) return;
+      timer_ = start;
+      return replica_.scheduler().after(start - now, [this, start] {
+        if (timer_ != start) return;
+        timer_ = Time::max();
         advance();
       });
     }
@@ -71,29 +82,31 @@ bool Repair::has_searched(GroupId group) {
     forget(group);
     return true;
   }
-  std::vector<NodeId> members = everyone_in(membership);
-  std::ranges::sort(members);
   std::shared_ptr<Search>& search = searches_[group];
-  if (!search || search->members != members || (!search->done && search->unanswered == 0)) {
-    search = std::make_shared<Search>(Search{std::move(members)});
+  if (!search || search->members != membership || (!search->done && search->unanswered == 0)) {
+    search = std::make_shared<Search>(Search{membership});
     start_search(group, search);
   }
   return search->done;
 }
 
-// Each acknowledged blob is on two voters, so all of the other voters but one must answer.
+// Each acknowledged blob is on most voters, so most of them must answer. One that knows of these
+// members has no part in a later upload that doesn't reach most of them.
 void Repair::start_search(GroupId group, const std::shared_ptr<Search>& search) {
-  std::vector<NodeId> voters = replica_.members_of(group).voters;
-  std::erase(voters, replica_.self);
-  search->unanswered = voters.size();
-  for (const NodeId voter : voters) {
-    net::call(replica_.transport, {voter}, ListUnreferenced{group}, kBlobCall,
-              [this, group, search, asked = voters.size()](Result<std::vector<BlobId>> ids) {
+  const std::vector<NodeId> peers = replica_.peers_in(group);
+  search->unanswered = peers.size();
+  search->listed = {replica_.self};
+  for (const NodeId peer : peers) {
+    net::call(replica_.transport, {peer}, ListUnreferenced{group, search->members}, kBlobCall,
+              [this, group, search, peer](Result<std::vector<BlobId>> ids) {
                 if (ids.ok() && replica_.check_member(group).ok()) {
-                  ++search->listed;
+                  search->listed.push_back(peer);
                   for (const BlobId& id : *ids) references_.adopt({group, id});
                 }
-                search->done = --search->unanswered == 0 && search->listed + 1 >= asked;
+                search->done = --search->unanswered == 0 &&
+                               replication::most_voters(search->members, [&](NodeId voter) {
+                                 return replication::contains(search->listed, voter);
+                               });
               });
   }
 }

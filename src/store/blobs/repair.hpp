@@ -17,9 +17,11 @@ class Repair {
 
   // Keeps trying for as long as the blob is missing, starting after the repair delay.
   void want(const BlobKey& key);
+  // Spares a missing blob the delay.
+  void hurry(const BlobKey& key);
 
   // A blob that was uploaded before a replica joined may be named in the log after one of its two
-  // holders has left. So while a group's members change, its replicas adopt the unreferenced blobs
+  // holders has left. So at each step of a change of members, replicas adopt the unreferenced blobs
   // of their peers. Gives whether that search is over, and starts it if need be.
   bool has_searched(GroupId group);
   void forget(GroupId group) { searches_.erase(group); }
@@ -32,12 +34,13 @@ class Repair {
     BlobKey key;
   };
   struct Search {
-    std::vector<NodeId> members;  // Sorted.
+    replication::Membership members;
     std::size_t unanswered = 0;
-    std::size_t listed = 0;
+    std::vector<NodeId> listed;
     bool done = false;
   };
 
+  void advance_soon();
   void advance();
   void copy(const BlobKey& key);
   void finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded);
@@ -48,8 +51,9 @@ class Repair {
   Fetcher& fetcher_;
   std::deque<Wanted> wanted_;
   int copying_ = 0;
-  Time rested_;  // The throttle lets no copy start before this.
-  bool timer_set_ = false;
+  Time rested_;               // The throttle lets no copy start before this.
+  Time timer_ = Time::max();  // When the earliest timer is due.
+  bool advance_posted_ = false;
   std::uint64_t blobs_copied_in_ = 0;
   std::map<GroupId, std::shared_ptr<Search>> searches_;
 };

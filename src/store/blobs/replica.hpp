@@ -6,6 +6,7 @@
 
 #include "store/blobs/options.hpp"
 #include "store/blobs/protocol.hpp"
+#include "store/replication/membership.hpp"
 #include "store/storage/blob_store.hpp"
 
 namespace tarn::blobs {
@@ -45,6 +46,12 @@ struct Replica {
   // Stores a blob of a group that this node holds, and gives the membership once it is durable.
   void keep(const BlobKey& key, Blob blob, Done<replication::Membership> done,
             Sequel sequel = Sequel::kNone) const;
+  // The same for a copy that is to count towards an upload: see Copy.
+  void keep_upload(const BlobKey& key, Blob blob, Done<replication::Membership> done,
+                   Sequel sequel) const;
+  bool holds(const BlobKey& key) const {
+    return store.presence(key) == storage::BlobStore::Presence::kHeld;
+  }
 };
 
 // For calls that carry a blob. The timeout frees their memory if a live peer's disk hangs.

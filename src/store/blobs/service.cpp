@@ -1,11 +1,15 @@
 #include "store/blobs/service.hpp"
 
 #include "store/blobs/repair.hpp"
+#include "store/blobs/roll_call.hpp"
 #include "store/blobs/scrub.hpp"
 #include "store/blobs/uploads.hpp"
+#include "store/catalog/gather.hpp"
 
 namespace tarn::blobs {
 namespace {
+
+constexpr std::size_t kSecuredAtOnce = 4;
 
 // `handler(sender, message, done)` answers nodes. Anybody else is refused.
 template <class Message, class Function>
@@ -28,7 +32,12 @@ struct Service::Parts {
         replica{self, transport, store, std::move(members_of), options} {}
 
   void serve_peers();
-  Result<std::vector<BlobId>> list_unreferenced(GroupId group, NodeId asker) const;
+  Result<std::vector<BlobId>> list_unreferenced(const ListUnreferenced& request) const;
+  void get(const BlobKey& key, Done<Blob> done);
+  // Gives the blobs that too few voters hold.
+  void find_too_few(GroupId group, std::vector<BlobId> blobs,
+                    std::function<void(std::vector<BlobId>)> done) const;
+  void upload_again(GroupId group, std::shared_ptr<std::vector<BlobId>> blobs, Done<> done);
 
   storage::BlobStore store;
   Replica replica;
@@ -41,26 +50,76 @@ struct Service::Parts {
 
 void Service::Parts::serve_peers() {
   serve_nodes<Copy>(replica.transport, [this](NodeId, Copy copy, Done<Copy::Reply> done) {
-    replica.keep(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
+    replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     store.get(fetch.key, std::move(done));
   });
-  serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId asker, ListUnreferenced list,
+  serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId, const ListUnreferenced& list,
                                                           const Done<std::vector<BlobId>>& done) {
-    done(list_unreferenced(list.group, asker));
+    done(list_unreferenced(list));
   });
+  serve_nodes<ListLacking>(replica.transport,
+                           [this](NodeId, ListLacking list, const Done<std::vector<BlobId>>& done) {
+                             done(lacking_of(replica, list.group, std::move(list.blobs)));
+                           });
 }
 
-// Once this node knows of the asker, each upload that it takes part in is sent there too.
-Result<std::vector<BlobId>> Service::Parts::list_unreferenced(GroupId group, NodeId asker) const {
-  if (!includes(replica.members_of(group), asker)) {
-    return fault(Code::kBusy, "node{} has not heard that node{} is in group {}",
-                 number(replica.self), number(asker), number(group));
+Result<std::vector<BlobId>> Service::Parts::list_unreferenced(
+    const ListUnreferenced& request) const {
+  const GroupId group = request.group;
+  if (replica.members_of(group) != request.members) {
+    return fault(Code::kBusy, "node{} knows of other members of group {}", number(replica.self),
+                 number(group));
   }
   std::vector<BlobId> ids = references.unreferenced(group);
   for (const BlobId& id : store.writing_in(group)) ids.push_back(id);
   return ids;
+}
+
+void Service::Parts::get(const BlobKey& key, Done<Blob> done) {
+  store.get(key, [this, key, done = std::move(done)](const Result<Blob>& own) {
+    if (own.ok()) return done(own);
+    fetcher.fetch(key, [this, key, done, own = own.status()](const Result<Blob>& other, int) {
+      if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
+        return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
+                          other.status().message, own.message));
+      }
+      // If this fails, the blob stays missing and is repaired in the usual way.
+      if (other.ok() && references.is_missing(key))
+        replica.keep(key, *other, [](const Result<replication::Membership>&) {});
+      done(other);
+    });
+  });
+}
+
+void Service::Parts::find_too_few(GroupId group, std::vector<BlobId> blobs,
+                                  std::function<void(std::vector<BlobId>)> done) const {
+  const auto too_few = [this, group](const RollCall& roll) {
+    return roll.too_few(replica.members_of(group));
+  };
+  call_roll(
+      replica, group, std::move(blobs),
+      [too_few](const RollCall& roll) { return too_few(roll).empty(); },
+      [too_few, done = std::move(done)](const RollCall& roll) { done(too_few(roll)); });
+}
+
+void Service::Parts::upload_again(GroupId group, std::shared_ptr<std::vector<BlobId>> blobs,
+                                  Done<> done) {
+  if (blobs->empty()) return done(Nothing{});
+  const std::size_t count = std::min(blobs->size(), kSecuredAtOnce);
+  const auto one_done = catalog::gather(count, [=, this](const Status& status) {
+    status.ok() ? upload_again(group, blobs, done) : done(status);
+  });
+  for (std::size_t started = 0; started < count; ++started) {
+    const BlobKey key{group, blobs->back()};
+    blobs->pop_back();
+    get(key, [this, key, one_done](const Result<Blob>& blob) {
+      if (!blob.ok()) return one_done(blob.status());
+      uploads.start({key, *blob},
+                    [one_done](const Result<Nothing>& stored) { one_done(stored.status()); });
+    });
+  }
 }
 
 Service::Service(NodeId self, net::Transport& transport, storage::Disk& disk, MembersOf members_of,
@@ -91,22 +150,40 @@ void Service::upload(GroupId group, BlobId blob, const Buffer& bytes, Done<> don
   parts_->uploads.start({{group, blob}, Blob::of(bytes)}, std::move(done));
 }
 
+void Service::secure(GroupId group, std::vector<BlobId> blobs, Done<> done) {
+  const auto conclude = [group, done](const std::vector<BlobId>& too_few) {
+    if (too_few.empty()) return done(Nothing{});
+    done(fault(Code::kUnreachable, "too few replicas of group {} hold a block", number(group)));
+  };
+  parts_->find_too_few(group, blobs, [=, this](std::vector<BlobId> too_few) {
+    if (too_few.empty()) return done(Nothing{});
+    parts_->upload_again(group, std::make_shared<std::vector<BlobId>>(std::move(too_few)),
+                         [=, this](const Result<Nothing>& uploaded) {
+                           uploaded.ok() ? parts_->find_too_few(group, blobs, conclude)
+                                         : done(uploaded);
+                         });
+  });
+}
+
+void Service::find_lost(GroupId group, std::vector<BlobId> blobs, Done<std::vector<BlobId>> done) {
+  call_roll(
+      parts_->replica, group, std::move(blobs),
+      [](const RollCall& roll) { return roll.nowhere().empty(); },
+      [this, group, done = std::move(done)](const RollCall& roll) {
+        std::vector<BlobId> lost = roll.nowhere();
+        for (const NodeId peer : parts_->replica.peers_in(group)) {
+          if (lost.empty() || roll.lacking.contains(peer)) continue;
+          return done(fault(Code::kUnreachable,
+                            "node {} doesn't answer, and may hold blocks that the others lack",
+                            number(peer)));
+        }
+        done(std::move(lost));
+      });
+}
+
 void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {
-  const BlobKey key{group, blob};
-  parts_->store.get(key, [this, key, done = std::move(done)](const Result<Blob>& own) {
-    if (own.ok()) return done(own->bytes);
-    parts_->fetcher.fetch(
-        key, [this, key, done, own = own.status()](const Result<Blob>& other, int) {
-          if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
-            return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
-                              other.status().message, own.message));
-          }
-          if (!other.ok()) return done(other.status());
-          // If this fails, the blob stays missing and is repaired in the usual way.
-          if (parts_->references.is_missing(key))
-            parts_->replica.keep(key, *other, [](const Result<replication::Membership>&) {});
-          done(other->bytes);
-        });
+  parts_->get({group, blob}, [done = std::move(done)](const Result<Blob>& found) {
+    found.ok() ? done(found->bytes) : done(found.status());
   });
 }
 
@@ -140,6 +217,18 @@ std::uint64_t Service::missing(GroupId group) {
 bool Service::is_missing(GroupId group, BlobId blob) const {
   return parts_->references.is_missing({group, blob});
 }
+
+bool Service::holds(GroupId group, BlobId blob) const {
+  return parts_->replica.holds({group, blob});
+}
+
+void Service::owe(GroupId group, BlobId blob) {
+  if (!is_missing(group, blob)) return;
+  parts_->references.owe({group, blob});
+  parts_->repair.hurry({group, blob});
+}
+
+std::uint64_t Service::owed(GroupId group) const { return parts_->references.count_owed(group); }
 
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;

@@ -27,6 +27,14 @@ class Service {
   // Does what an Upload message to this node does.
   void upload(GroupId group, BlobId blob, const Buffer& bytes, Done<> done);
 
+  // Succeeds at a moment when most of the group's voters, as this node then knows them, hold each
+  // of the blobs. A leader may name them in its log at that moment: the members may have changed,
+  // or a disk been emptied, since they were uploaded. Those that too few hold are first uploaded
+  // again. Fails as get() and upload() do.
+  void secure(GroupId group, std::vector<BlobId> blobs, Done<> done);
+  // Gives those of `blobs` that no member holds. kUnreachable if one doesn't say.
+  void find_lost(GroupId group, std::vector<BlobId> blobs, Done<std::vector<BlobId>> done);
+
   // Gives the verified bytes of this node's copy, or else of a peer's. kNotFound if every replica
   // says that it has none, kCorrupt if all copies are damaged, and otherwise kUnreachable.
   void get(GroupId group, BlobId blob, Done<Buffer> done);
@@ -54,6 +62,12 @@ class Service {
   std::uint64_t missing(GroupId group);
   // Whether a blob that is referenced has yet to be copied here.
   bool is_missing(GroupId group, BlobId blob) const;
+  // Whether a good copy is here, referenced or not.
+  bool holds(GroupId group, BlobId blob) const;
+  // If the blob is missing, it is copied without delay, and counts in owed() until then.
+  void owe(GroupId group, BlobId blob);
+  // How many missing blobs are damaged, or were given to owe().
+  std::uint64_t owed(GroupId group) const;
   // How many blobs have found no room here since the node started.
   std::uint64_t refused_for_space() const;
   NodeStatus status();

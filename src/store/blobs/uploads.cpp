@@ -19,9 +19,8 @@ bool is_lasting(Code code) {
 
 bool Uploads::Spread::is_durable() const {
   return std::ranges::all_of(views, [&](const replication::Membership& view) {
-    return std::ranges::count_if(view.voters, [&](NodeId voter) {
-             return targets.at(voter).state == Target::State::kDurable;
-           }) >= 2;
+    return replication::most_voters(
+        view, [&](NodeId voter) { return targets.at(voter).state == Target::State::kDurable; });
   });
 }
 
@@ -36,20 +35,17 @@ Status Uploads::Spread::explain_failure() const {
     if (target.state == Target::State::kFailed)
       causes += fmt::format(" node{}: {}.", number(node), target.fault.message);
   }
-  int hopeful = 0;
   Code lasting = Code::kUnreachable;
   bool damaged = false;
-  for (const NodeId voter : views.front().voters) {
-    const Code code = targets.at(voter).fault.code;
+  for (const auto& [node, target] : targets) {
+    const Code code = target.fault.code;
     damaged = damaged || code == Code::kCorrupt;
-    if (!is_lasting(code)) {
-      ++hopeful;
-    } else if (lasting != Code::kNoSpace) {
-      lasting = code;
-    }
+    if (is_lasting(code) && lasting != Code::kNoSpace) lasting = code;
   }
+  const bool hopeful = replication::most_voters(
+      views.front(), [&](NodeId voter) { return !is_lasting(targets.at(voter).fault.code); });
   const Code passing = damaged ? Code::kCorrupt : Code::kUnreachable;
-  const Code code = hopeful >= 2 ? passing : lasting;
+  const Code code = hopeful ? passing : lasting;
   return fault(
       code, "cannot store a block on two replicas of group {}.{} Nothing was saved{}",
       number(key.group), causes,
@@ -102,7 +98,7 @@ void Uploads::send(const SharedSpread& spread, NodeId node) {
     on_copied(spread, node, reply);
   };
   if (node == replica_.self)
-    return replica_.keep(spread->key, spread->blob, std::move(done), spread->sequel);
+    return replica_.keep_upload(spread->key, spread->blob, std::move(done), spread->sequel);
   net::call(replica_.transport, {node}, Copy{spread->key, spread->blob, spread->sequel}, kBlobCall,
             std::move(done));
 }
@@ -170,7 +166,7 @@ bool Uploads::can_spare(NodeId node, const replication::Membership& members) con
 }
 
 bool Uploads::must_wait(const Spread& spread) const {
-  // Either of two holders may be the one about to leave, so then every live member needs a copy.
+  // A member that lacks blobs holds up a change, so then every live one gets its copy first.
   const bool changing = std::ranges::any_of(spread.views, is_changing);
   const CallId& call = spread.key.id.call;
   return std::ranges::any_of(spread.targets, [&](const auto& target) {

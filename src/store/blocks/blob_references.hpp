@@ -5,12 +5,14 @@
 
 namespace tarn::blocks {
 
-// References are counted. Neither call may do I/O or call back.
+// References are counted. No call may do I/O or call back.
 class BlobReferences {
  public:
   virtual ~BlobReferences() = default;
   virtual void reference(const BlobId& blob) = 0;
   virtual void release(const BlobId& blob) = 0;
+  // Whether this node has a good copy. Nothing that is replicated may depend on it.
+  virtual bool holds(const BlobId& blob) const = 0;
 };
 
 }  // namespace tarn::blocks

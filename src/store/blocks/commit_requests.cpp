@@ -6,16 +6,33 @@
 namespace tarn::blocks {
 namespace {
 
+// `blobs` are those that the entry names.
 void write(Replica& replica, Access access, std::optional<Duration> patience, const Entry& entry,
-           Done<> done) {
-  replica.node().leases.renew(*access.call);
+           std::vector<BlobId> blobs, Done<> done) {
+  const CallId call = *access.call;
+  replica.node().leases.renew(call);
   replica.write(
       std::move(access), patience,
-      [bytes = encode_versioned(entry)](const Done<Buffer>& made) { made(bytes); },
+      [&replica, call, blobs = std::move(blobs),
+       bytes = encode_versioned(entry)](const Done<Buffer>& made) {
+        replica.secure(call, blobs, [made, bytes](const Result<Nothing>& secured) {
+          secured.ok() ? made(bytes) : made(secured.status());
+        });
+      },
       replying(std::move(done)));
 }
 
 }  // namespace
+
+void answer(Replica& replica, Stage request, Done<> done) {
+  const CallId call = request.transaction;
+  std::vector<BlobId> blobs = blobs_of(request.writes);
+  replica.secure(call, std::move(blobs),
+                 [self = replica.shared_from_this(), entry = Entry(std::move(request)),
+                  done = std::move(done)](const Result<Nothing>& secured) {
+                   secured.ok() ? self->propose(entry, replying(done)) : done(secured);
+                 });
+}
 
 void answer(Replica& replica, Prepare request, Done<> done) {
   // If its caller died, nobody could be asked to end it.
@@ -26,20 +43,22 @@ void answer(Replica& replica, Prepare request, Done<> done) {
   Access access = replica.state().access_of(request.part);
   access.prepares = true;
   access.own = request.part.reads.own;
+  std::vector<BlobId> blobs = blobs_of(request.part.writes);
   write(replica, std::move(access), replica.node().options.prepare_patience, std::move(request),
-        std::move(done));
+        std::move(blobs), std::move(done));
 }
 
 void answer(Replica& replica, CommitAlone request, Done<> done) {
   Access access = replica.state().access_of(request.part);
+  std::vector<BlobId> blobs = blobs_of(request.part.writes);
   write(replica, std::move(access), replica.node().options.prepare_patience, std::move(request),
-        std::move(done));
+        std::move(blobs), std::move(done));
 }
 
 void answer(Replica& replica, Lock request, Done<> done) {
   std::ranges::sort(request.arrays);
   Access access{.call = request.id, .to_lock = request.arrays};
-  write(replica, std::move(access), std::nullopt, std::move(request), std::move(done));
+  write(replica, std::move(access), std::nullopt, std::move(request), {}, std::move(done));
 }
 
 void answer(Replica& replica, Abandon request, Done<> done) {

@@ -17,8 +17,21 @@ void Folder::run() {
   if (!replica_->leading()) return;
   const std::size_t budget = replica_->node().options.patch_budget;
   for (const BlockKey key : replica_->state().versions().to_fold(2 * kMaxRunning, budget)) {
-    if (running_.size() < kMaxRunning && !running_.contains(key)) load(key);
+    if (running_.size() >= kMaxRunning || running_.contains(key)) continue;
+    const Version version = replica_->state().versions().current(key);
+    load({key.array, key.block, version.blob, version.since, {next_call()}}, version,
+         [this, key](const Result<Nothing>& folded) {
+           if (folded.ok()) return run();
+           spdlog::debug("group {} could not fold block {} of array {}: {}",
+                         number(replica_->group()), key.block, number(key.array),
+                         folded.status().message);
+         });
   }
+}
+
+void Folder::put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done) {
+  earlier.shape = replica_->state().versions().current(key).shape;
+  load({key.array, key.block, lost, 0, {next_call()}}, earlier, std::move(done));
 }
 
 CallId Folder::next_call() {
@@ -32,10 +45,8 @@ CallId Folder::next_call() {
   return last_call_;
 }
 
-void Folder::load(BlockKey key) {
-  const Version version = replica_->state().versions().current(key);
-  const Fold fold{key.array, key.block, version.blob, version.since, {next_call()}};
-  running_[key] = fold.folded.call.sequence;
+void Folder::load(const Fold& fold, const Version& version, Done<> done) {
+  running_[{fold.array, fold.block}] = {fold.folded.call.sequence, std::move(done)};
   if (!version.blob) return encode(fold, version, {});
   replica_->node().cache.get(
       replica_->group(), *version.blob, version.shape,
@@ -59,22 +70,27 @@ void Folder::encode(Fold fold, const Version& version, const Buffer& base) {
 void Folder::upload(Fold fold, const Buffer& encoded) {
   if (!replica_->leading()) return finish(fold, replica_->not_leader());
   fold.oldest = fold.folded.call.sequence;
-  for (const auto& [key, sequence] : running_) fold.oldest = std::min(fold.oldest, sequence);
+  for (const auto& [key, other] : running_) fold.oldest = std::min(fold.oldest, other.sequence);
   replica_->node().blobs.upload(replica_->group(), fold.folded, encoded,
                                 [self = shared_from_this(), fold](const Result<Nothing>& uploaded) {
-                                  if (!uploaded.ok()) return self->finish(fold, uploaded.status());
-                                  self->replica_->propose(fold,
-                                                          [self, fold](const Result<Bits>& logged) {
-                                                            self->finish(fold, logged.status());
-                                                          });
+                                  uploaded.ok() ? self->propose(fold)
+                                                : self->finish(fold, uploaded.status());
                                 });
 }
 
+void Folder::propose(const Fold& fold) {
+  replica_->secure(fold.folded.call, {fold.folded},
+                   [self = shared_from_this(), fold](const Result<Nothing>& secured) {
+                     if (!secured.ok()) return self->finish(fold, secured.status());
+                     self->replica_->propose(fold, [self, fold](const Result<Bits>& logged) {
+                       self->finish(fold, logged.status());
+                     });
+                   });
+}
+
 void Folder::finish(const Fold& fold, const Status& status) {
-  running_.erase({fold.array, fold.block});
-  if (status.ok()) return run();
-  spdlog::debug("group {} could not fold block {} of array {}: {}", number(replica_->group()),
-                fold.block, number(fold.array), status.message);
+  const Done<> done = std::move(running_.extract({fold.array, fold.block}).mapped().done);
+  status.ok() ? done(Nothing{}) : done(status);
 }
 
 }  // namespace tarn::blocks

@@ -15,17 +15,26 @@ class Folder : public std::enable_shared_from_this<Folder> {
 
   // Starts the folds that are due, a few at a time, if the replica leads.
   void run();
+  // Gives a block whose blob is `lost` a new one with the contents of `earlier`, beneath its patch.
+  // No fold of the block may be running.
+  void put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done);
 
  private:
+  struct Running {
+    std::uint64_t sequence = 0;  // Of its call.
+    Done<> done;
+  };
+
   CallId next_call();
-  void load(BlockKey key);
+  void load(const Fold& fold, const Version& version, Done<> done);
   void encode(Fold fold, const Version& version, const Buffer& base);
   void upload(Fold fold, const Buffer& encoded);
+  void propose(const Fold& fold);
   void finish(const Fold& fold, const Status& status);
 
   std::shared_ptr<Replica> replica_;
   CallId last_call_;
-  std::map<BlockKey, std::uint64_t> running_;  // With their calls' sequence numbers.
+  std::map<BlockKey, Running> running_;
 };
 
 }  // namespace tarn::blocks

@@ -285,7 +285,7 @@ Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& sa
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
            written_under_) = std::move(*parts);
   std::vector<BlobId> blobs;
-  versions_.restore(versions, superseded, blobs);
+  versions_.restore(versions, superseded, applied_, blobs);
   transactions_.restore(std::move(transactions), blobs);
   applied_ = index;
   return blobs;

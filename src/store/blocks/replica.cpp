@@ -136,6 +136,22 @@ void Replica::submit(const std::shared_ptr<Write>& write, Buffer entry) {
   });
 }
 
+void Replica::secure(const CallId& call, std::vector<BlobId> blobs, Done<> then) {
+  if (blobs.empty() || !leading_ || state_.is_closed(call) ||
+      state_.transactions().is_prepared(call)) {
+    return leading_ ? then(Nothing{}) : then(not_leader());
+  }
+  node_.blobs.secure(
+      group_, std::move(blobs),
+      [self = shared_from_this(), call, then = std::move(then)](const Result<Nothing>& secured) {
+        if (secured.ok()) return then(secured);
+        // Only the log can say that no other copy of the request has taken effect.
+        self->propose(Abandon{self->group_, {call}}, [then](const Result<Bits>& logged) {
+          logged.ok() ? then(Nothing{}) : then(logged.status());
+        });
+      });
+}
+
 void Replica::read(BlockSets blocks, Waiters::Resume resume) {
   if (!leading_) return resume(not_leader());
   node_.host.read_index(group_,
@@ -159,6 +175,16 @@ void Replica::collect(LogIndex horizon) {
   if (!node_.leases.knows_holders()) return;
   state_.collect(horizon, leased(),
                  [this](const BlobId& blob) { return node_.blobs.is_missing(group_, blob); });
+}
+
+// What is written later is on two other replicas, if it is not here.
+void Replica::take_stock(const replication::ReplicaStatus& status) {
+  if (took_stock_ || status.role == replication::Role::kRecovering) return;
+  stock_due_at_ = std::min(stock_due_at_.value_or(status.last_index), status.last_index);
+  if (status.applied_index < *stock_due_at_) return;
+  for (const auto& [blob, key] : state_.versions().lacking()) node_.blobs.owe(group_, blob);
+  for (const BlobId& blob : state_.transactions().blobs()) node_.blobs.owe(group_, blob);
+  took_stock_ = true;
 }
 
 Versions::Wanted Replica::leased() const {

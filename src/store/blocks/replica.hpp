@@ -17,6 +17,7 @@ namespace tarn::blocks {
 // What the replicas on a node share.
 struct Surroundings {
   ServiceOptions options;
+  net::Transport& transport;
   Scheduler& scheduler;
   replication::Host& host;
   blobs::Service& blobs;
@@ -56,6 +57,10 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // that takes longer than `patience`.
   void write(Access access, std::optional<Duration> patience, MakeEntry make_entry,
              Done<Bits> done);
+  // Calls `then` at a moment when an entry that names these blobs of `call` may be proposed: most
+  // voters hold them, or else the call is closed or prepared, and the entry will name nothing new.
+  // A call whose blobs can't be secured is aborted.
+  void secure(const CallId& call, std::vector<BlobId> blobs, Done<> then);
   // Calls `resume` at a moment when the state holds everything that was saved before this call, and
   // no prepared transaction writes `blocks`.
   void read(BlockSets blocks, Waiters::Resume resume);
@@ -63,6 +68,13 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   void read_unconfirmed(BlockSets blocks, Waiters::Resume resume);
   // Forgets the versions superseded at or before `horizon` that no leased snapshot sees.
   void collect(LogIndex horizon);
+
+  // Notes the blobs that it lacks, once it has caught up with the log for the first time. Call it
+  // from time to time until has_taken_stock().
+  void take_stock(const replication::ReplicaStatus& status);
+  bool has_taken_stock() const { return took_stock_; }
+  // Whether it has copied those, and any that have been found damaged.
+  bool is_complete() const { return took_stock_ && node_.blobs.owed(group_) == 0; }
 
  private:
   struct Write;
@@ -74,12 +86,15 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   void append(Buffer entry, Done<Outcome> done);
   void reference(const BlobId& blob) override { node_.blobs.reference(group_, blob); }
   void release(const BlobId& blob) override { node_.blobs.release(group_, blob); }
+  bool holds(const BlobId& blob) const override { return node_.blobs.holds(group_, blob); }
 
   GroupId group_;
   Surroundings& node_;
   GroupState state_;
   Waiters waiters_;
   LogIndex restored_at_ = 0;
+  std::optional<LogIndex> stock_due_at_;  // Where its log ended when it had recovered.
+  bool took_stock_ = false;
   bool leading_ = false;
   bool retired_ = false;
 };

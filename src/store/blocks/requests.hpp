@@ -17,6 +17,7 @@ void answer(Replica& replica, Validate request, Done<> done);
 void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
 
 // In commit_requests.cpp.
+void answer(Replica& replica, Stage request, Done<> done);
 void answer(Replica& replica, Prepare request, Done<> done);
 void answer(Replica& replica, CommitAlone request, Done<> done);
 void answer(Replica& replica, Lock request, Done<> done);

@@ -7,6 +7,7 @@
 #include "store/blocks/folder.hpp"
 #include "store/blocks/request_checks.hpp"
 #include "store/blocks/requests.hpp"
+#include "store/blocks/salvage.hpp"
 
 namespace tarn::blocks {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kDeadline = std::chrono::seconds(3);
 
 template <class Message>
 constexpr bool kOnlyFromNodes =
-    std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon>;
+    std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon> ||
+    std::is_same_v<Message, ListLastWhole>;
 
 class ReplicaMachine final : public replication::StateMachine {
  public:
@@ -116,6 +118,15 @@ struct Service::Parts {
     });
   }
 
+  void take_stock() {
+    const auto is_due = [](const auto& item) { return !item.second.replica->has_taken_stock(); };
+    if (std::ranges::none_of(members, is_due)) return;
+    for (const replication::ReplicaStatus& status : node.host.status()) {
+      const auto member = members.find(status.group);
+      if (member != members.end()) member->second.replica->take_stock(status);
+    }
+  }
+
   void tick() {
     node.leases.tick();
     // A program that was killed must not keep others from saving.
@@ -124,6 +135,7 @@ struct Service::Parts {
     node.cache.tick();
     hot.tick(node.scheduler.now());
     remove_retired();
+    take_stock();
     for (const auto& [group, member] : members) {
       member.collector->tick();
       member.finisher->tick();
@@ -135,11 +147,11 @@ struct Service::Parts {
 
 Service::Service(NodeId /*self*/, net::Transport& transport, replication::Host& host,
                  blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options)
-    : parts_(new Parts{{options, transport.scheduler(), host, blobs,
+    : parts_(new Parts{{options, transport, transport.scheduler(), host, blobs,
                         Router(transport, std::move(replicas_of), kDeadline)}}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
-                Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon>(
-      transport);
+                Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
+                Salvage, ListLastWhole>(transport);
   parts_->tick();
 }
 
@@ -150,6 +162,15 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine(GroupId g
   const auto replica = std::make_shared<Replica>(group, parts_->node);
   parts_->members.emplace(group, Member{replica});
   return std::make_unique<ReplicaMachine>(replica);
+}
+
+std::set<GroupId> Service::incomplete() {
+  parts_->take_stock();
+  std::set<GroupId> groups;
+  for (const auto& [group, member] : parts_->members) {
+    if (!member.replica->is_complete()) groups.insert(group);
+  }
+  return groups;
 }
 
 const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }

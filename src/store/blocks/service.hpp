@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "net/transport.hpp"
 #include "store/blocks/hot_blocks.hpp"
@@ -31,6 +32,10 @@ class Service {
 
   // What the host's StateMachineFactory gives for a data group.
   std::unique_ptr<replication::StateMachine> make_state_machine(GroupId group);
+
+  // The groups whose replicas here have yet to apply the log with which they recovered, or to copy
+  // the blobs that they then lacked or have found damaged since.
+  std::set<GroupId> incomplete();
 
   const std::vector<HotBlock>& hot_blocks() const;
 

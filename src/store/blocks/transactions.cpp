@@ -3,16 +3,14 @@
 #include <algorithm>
 
 namespace tarn::blocks {
-namespace {
 
-template <class Function>
-void for_each_blob(const std::vector<ArrayWrites>& writes, Function function) {
+std::vector<BlobId> blobs_of(const std::vector<ArrayWrites>& writes) {
+  std::vector<BlobId> blobs;
   for (const ArrayWrites& array : writes) {
-    for (const auto& [block, blob] : array.replaced) function(blob);
+    for (const auto& [block, blob] : array.replaced) blobs.push_back(blob);
   }
+  return blobs;
 }
-
-}  // namespace
 
 std::size_t bytes_of(const std::vector<ArrayWrites>& writes) {
   constexpr std::size_t kArrayBytes = 41;
@@ -44,7 +42,7 @@ Status Transactions::stage(const CallId& id, std::uint32_t batch, std::vector<Ar
 
 void Transactions::add_batch(const CallId& id, std::uint32_t batch,
                              std::vector<ArrayWrites> writes) {
-  for_each_blob(writes, [this](const BlobId& blob) { references_.reference(blob); });
+  for (const BlobId& blob : blobs_of(writes)) references_.reference(blob);
   Writes& staged = state_.writes[id];
   staged.bytes += bytes_of(writes);
   staged.batches[batch] = std::move(writes);
@@ -93,7 +91,7 @@ void Transactions::erase(const CallId& id) {
   const auto staged = state_.writes.extract(id);
   if (staged.empty()) return;
   for (const auto& [batch, writes] : staged.mapped().batches) {
-    for_each_blob(writes, [this](const BlobId& blob) { references_.release(blob); });
+    for (const BlobId& blob : blobs_of(writes)) references_.release(blob);
   }
 }
 
@@ -102,13 +100,18 @@ bool Transactions::hold_any_of(const Footprint& footprint) const {
       state_.prepared, [&](const auto& item) { return collide(item.second.footprint, footprint); });
 }
 
+std::vector<BlobId> Transactions::blobs() const {
+  std::vector<BlobId> named;
+  for (const auto& [id, staged] : state_.writes) {
+    for (const auto& [batch, writes] : staged.batches)
+      std::ranges::copy(blobs_of(writes), std::back_inserter(named));
+  }
+  return named;
+}
+
 void Transactions::restore(Saved saved, std::vector<BlobId>& blobs) {
   state_ = std::move(saved);
-  for (const auto& [id, staged] : state_.writes) {
-    for (const auto& [batch, writes] : staged.batches) {
-      for_each_blob(writes, [&](const BlobId& blob) { blobs.push_back(blob); });
-    }
-  }
+  std::ranges::copy(this->blobs(), std::back_inserter(blobs));
 }
 
 }  // namespace tarn::blocks

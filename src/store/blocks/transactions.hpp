@@ -17,6 +17,9 @@ inline constexpr std::size_t kMaxStagedBytes = std::size_t{512} << 20;
 // About what `writes` come to, encoded.
 std::size_t bytes_of(const std::vector<ArrayWrites>& writes);
 
+// The blobs that `writes` name.
+std::vector<BlobId> blobs_of(const std::vector<ArrayWrites>& writes);
+
 class Transactions {
  public:
   struct Writes {
@@ -53,6 +56,8 @@ class Transactions {
   bool hold_any_of(const Footprint& footprint) const;
   const std::map<CallId, Writes>& writes() const { return state_.writes; }
   const std::map<CallId, Prepared>& prepared() const { return state_.prepared; }
+  // The blobs that they name.
+  std::vector<BlobId> blobs() const;
 
   const Saved& save() const { return state_; }
   // Reports no references: it adds the blobs that it now refers to to `blobs` instead.

@@ -44,6 +44,10 @@ struct Change {
 // Current versions are replicated state. Superseded ones are not: each replica collects its own,
 // and saves only those that a snapshot needs. Time and memory are spent only on blocks that have
 // been written.
+//
+// While a replica lacks the blob of a block's current version, it also keeps the last version that
+// it had *whole*. No read sees that: it is for an operator who accepts the loss of the other
+// copies.
 class Versions {
  public:
   struct Header {
@@ -60,12 +64,14 @@ class Versions {
   struct Old {
     BlockKey key;
     LogIndex since = 0;
-    LogIndex until = 0;
+    LogIndex until = 0;  // 0 for a last whole version.
     Stamp stamp;
     codec::BlockShape shape;
     std::optional<BlobId> blob;
     std::vector<Cell> patch;
     TARN_FIELDS(key, since, until, stamp, shape, blob, patch)
+
+    Version version() const { return {since, stamp, shape, blob, PatchLog(patch).view()}; }
   };
   // Whether a snapshot of the array needs a version that was current for indices [since, until).
   using Wanted = std::function<bool(ArrayId, LogIndex since, LogIndex until)>;
@@ -97,11 +103,16 @@ class Versions {
   // Up to `count` blocks that are due for folding, the fullest first.
   std::vector<BlockKey> to_fold(std::size_t count, std::size_t patch_budget) const;
   std::size_t superseded_count() const { return superseded_.size(); }
+  // The blocks whose current blobs this node lacks. Takes time for every block.
+  std::map<BlobId, BlockKey> lacking() const;
+  std::vector<Old> last_whole() const;
 
   Saved save() const;
   std::vector<Old> save_superseded(const Wanted& wanted) const;
-  // Reports no references: it adds the blobs that it now refers to to `blobs` instead.
-  void restore(const Saved& saved, const std::vector<Old>& superseded, std::vector<BlobId>& blobs);
+  // Reports no references: it adds the blobs that it now refers to to `blobs` instead. The
+  // state that it replaces was as of `applied`.
+  void restore(const Saved& saved, const std::vector<Old>& superseded, LogIndex applied,
+               std::vector<BlobId>& blobs);
 
  private:
   struct Block : Header {
@@ -121,6 +132,12 @@ class Versions {
   const Block* find(BlockKey key) const;
   Block& begin_change(BlockKey key, const Change& change);
   void set_blob(Block& block, const std::optional<BlobId>& blob);
+  bool is_whole(const std::optional<BlobId>& blob) const {
+    return !blob || references_.holds(*blob);
+  }
+  // Whether the block lacks its blob, and `version` is whole and no older than the one kept.
+  bool is_last_whole(BlockKey key, const Version& version) const;
+  void keep_if_last_whole(BlockKey key, const Version& version);
   // A block is taken off the patch accounts before its shape or patch changes, and put back after.
   void count_patch(BlockKey key, const Block& block);
   void discount_patch(BlockKey key, const Block& block);
@@ -130,6 +147,7 @@ class Versions {
   std::size_t fold_after_;
   std::map<ArrayId, Array> arrays_;
   absl::btree_map<std::pair<BlockKey, LogIndex>, Superseded> superseded_;  // By block and `since`.
+  absl::btree_map<BlockKey, Version> last_whole_;
   // The blocks that have patches, the fullest first.
   absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
   std::size_t patched_elements_ = 0;

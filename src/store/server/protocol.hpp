@@ -1,6 +1,7 @@
 // What an operator asks of a node's store: methods 590 to 599.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "net/transport.hpp"
@@ -17,7 +18,11 @@ struct NodeStatus {
   std::vector<replication::ReplicaStatus> replicas;
   blobs::NodeStatus blobs;
   std::vector<blocks::HotBlock> hot_blocks;
-  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks)
+  // The groups of which the node should hold a replica, and lacks the log or the blocks that were
+  // saved before it started, or has found some damaged. The catalog is among them until the node
+  // has heard which groups are its own. While there are any, the node is not `up`.
+  std::set<GroupId> incomplete;
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete)
 };
 
 // kBusy while the node is still reading its disk.

@@ -7,6 +7,7 @@
 #include "store/catalog/placement.hpp"
 #include "store/catalog/rights.hpp"
 #include "store/server/gate.hpp"
+#include "store/server/readiness.hpp"
 
 namespace tarn::server {
 
@@ -18,7 +19,7 @@ struct Server::Parts {
         first(first),
         blobs(
             self, transport, disk, [this](GroupId group) { return host->members(group); },
-            options.blobs),
+            with_recovery(std::move(options.blobs))),
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
@@ -27,6 +28,11 @@ struct Server::Parts {
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks) {}
+
+  blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
+    options.caught_up = [this](GroupId group) { return host->caught_up(group); };
+    return options;
+  }
 
   catalog::ServiceOptions with_blob_cleanup(catalog::ServiceOptions options) {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
@@ -69,6 +75,7 @@ struct Server::Parts {
   std::unique_ptr<replication::Host> host;
   catalog::Service catalog;
   blocks::Service blocks;
+  Readiness readiness{self, transport.scheduler(), *host, catalog, blocks};
   bool started = false;
 };
 
@@ -99,6 +106,7 @@ void Server::start(Done<> done) {
   parts.bootstrap_first_groups();
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.started = started.ok();
+    if (parts.started) parts.readiness.confirm_map();
     done(std::move(started));
   });
 }
@@ -110,8 +118,13 @@ Status Server::check_key(const std::string& user, std::uint32_t generation) {
 }
 
 NodeStatus Server::status() {
-  return {parts_->self,    map().version,          host().log_health(),
-          host().status(), parts_->blobs.status(), parts_->blocks.hot_blocks()};
+  return {parts_->self,
+          map().version,
+          host().log_health(),
+          host().status(),
+          parts_->blobs.status(),
+          parts_->blocks.hot_blocks(),
+          parts_->readiness.incomplete()};
 }
 
 const replication::Host& Server::host() const { return *parts_->host; }

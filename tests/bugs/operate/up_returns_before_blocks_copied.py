@@ -1,18 +1,4 @@
-"""Replacing the nodes' disks one at a time, as the manual allows, loses the data: "caught up" is said before any block is copied.
-
-Promise: "a node with an empty, old or damaged disk catches up by itself. One of a block's three at a time" (docs/guarantees.md); `tarn up`
-restarts a node whose folder was emptied, and "returns once every group serves and the nodes that it started have caught up"; the
-state `up` means that "its replicas have caught up" (docs/operate/commands.md).
-What happens: for each node in turn, the operator stops it, empties its folder, and waits for `tarn up`. That returns in under a second,
-with the node holding 0 bytes. `tarn status` calls it `up` and says "All 7 groups serve, with all their replicas", beside a note of
-"blocks to copy". Copying begins 2 s later, at 128 MiB/s, so for the lab's data the gap is half an hour. After the third node the array is
-gone; status still says the same, and reads hang, or fail with "this replica no longer has the old version".
-Expected: `tarn up` returns, and a node is `up`, only once it holds its blocks. The control also waits for blobs_missing to be 0.
-How often: always.
-Cause: src/cli/startup.cpp, check_serving, and src/cli/status.cpp, state_of and print_groups, look at Raft's roles and not at blobs.missing.
-"""
-
-# Open bug: expected to fail.
+"""`tarn up` returns only once an emptied node holds its blocks, so disks can be replaced in turn."""
 
 import json
 import shutil

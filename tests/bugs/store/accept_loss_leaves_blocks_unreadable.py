@@ -1,17 +1,4 @@
-"""After `tarn recover --accept-loss` an array has neither its old values nor its new ones, though the survivor had a whole old copy.
-
-Promise: the group "resumes from the one that is left, which may lack the last saved writes" (docs/operate/commands.md).
-What happens: node 2 is down while an array is overwritten. It returns, and gets the log. Nodes 0 and 1 then
-lose their disks. Node 2 has the log, so it deletes its old blocks, though it has none of the new ones. `tarn recover` says "Every
-group serves again", and every read of the array fails for good. The missing blobs also make every later `tarn drain`,
-`tarn add --replace` and repair of those groups wait for ever. A node that is set aside, or whose disk is full, lags in the same way.
-Expected: the array has its old values or its new ones.
-How often: every time.
-Cause: Versions::collect (store/blocks/versions.cpp) frees a superseded blob whether or not this replica holds its successor, and a
-replica is caught up without its blobs (Raft::end_recovery).
-"""
-
-# Open bug: expected to fail.
+"""After `tarn recover --accept-loss`, each element has its old value or its new one."""
 
 from _nodes import applied, client, kill, lose_disk, prepare, settle, start, status, until
 from rig import Cluster, must, undecided, verdict

@@ -1,0 +1,220 @@
+// Blocks stay on two voters, and a node that lacks its own says so.
+#include "store/blocks/router.hpp"
+#include "store/blocks/salvage.hpp"
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr GroupId kGroup{0};
+
+class Custody : public StoreTest {
+ protected:
+  void begin(const std::vector<int>& machines) {
+    found(machines);
+    admin.emplace(connect(""));
+    user.emplace(connect());
+    array = create(*user, "a");
+    replicas = first.groups[number(kGroup)];
+  }
+
+  bool is_up(NodeId node) { return servers.at(node)->status().incomplete.empty(); }
+  void await_up(NodeId node) {
+    ASSERT_TRUE(world.run_until([&] { return is_up(node); }, 60s));
+  }
+  void replace_disk(NodeId node) {
+    crash(node);
+    disk(node).wipe();
+    start_node(node);
+  }
+  // The node's log stays whole.
+  void lose_blobs(NodeId node) {
+    crash(node);
+    ASSERT_THAT(disk(node).remove("blobs.index"), IsOk());
+    start_node(node);
+  }
+  // There is still room for the log.
+  void refuse_blobs(NodeId node) { disk(node).set_capacity(disk(node).bytes_stored() + (8 << 20)); }
+
+  // Uploads a block that is `value` throughout, and gives the commit that would name it.
+  Commit upload(blocks::Bits value) {
+    Commit commit{user->client.begin(kGroup)};
+    const BlobId blob{commit.transaction.id, 0};
+    const std::vector<blocks::Bits> values(kShape.elements(), value);
+    const Buffer encoded = codec::encode(kShape, std::as_bytes(std::span(values)));
+    EXPECT_THAT(run(*user, &Client::upload, kGroup, blob, encoded, storage::Sequel::kNone), IsOk());
+    commit.staged[kGroup].writes.push_back({array, kShape, {{number(kGroup), blob}}});
+    return commit;
+  }
+
+  Result<blocks::Salvage::Reply> salvage(const Caller& caller) {
+    blocks::Router router(
+        caller.process, [this](GroupId) { return replicas; }, kDeadline);
+    return world.await<blocks::Salvage::Reply>(
+        [&](auto done) { router.call(blocks::Salvage{kGroup}, done); });
+  }
+  // Only the last replica is left with any blobs.
+  blocks::Loss lose_two_and_salvage() {
+    crash(replicas[1]);
+    EXPECT_THAT(disk(replicas[1]).remove("blobs.index"), IsOk());
+    lose_blobs(replicas[0]);
+    start_node(replicas[1]);
+    disk(replicas[2]).unlimit_capacity();
+    world.run_for(20s);
+    EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
+    EXPECT_FALSE(is_up(replicas[0]));
+    auto reply = salvage(*admin);
+    EXPECT_THAT(reply, IsOk());
+    if (!reply.ok()) return {};
+    EXPECT_THAT(reply->hindrance, IsOk());
+    return reply->arrays[array];
+  }
+
+  std::optional<Caller> admin;
+  std::optional<Caller> user;
+  ArrayId array{};
+  std::vector<NodeId> replicas;
+};
+
+TEST_F(Custody, DisksAreReplacedInTurnAsSoonAsEachNodeIsUp) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  for (const NodeId node : replicas) {
+    replace_disk(node);
+    await_up(node);
+  }
+  EXPECT_THAT(get(connect(), array, kGroup), Gives(7));
+}
+
+TEST_F(Custody, ANodeThatCannotCopyItsBlocksIsNotUp) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  refuse_blobs(replicas[2]);
+  replace_disk(replicas[2]);
+  world.run_for(20s);
+  EXPECT_THAT(servers.at(replicas[2])->status().incomplete, testing::ElementsAre(kGroup));
+  disk(replicas[2]).unlimit_capacity();
+  await_up(replicas[2]);
+}
+
+TEST_F(Custody, AnEmptiedNodeThatJoinedLaterIsNotUpBeforeItKnowsItsGroups) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  const catalog::Member heir = start_new_node(3);
+  ASSERT_THAT(run(*admin, &Client::change_members, heir, replicas[2]), IsOk());
+  world.run_for(30s);
+  replace_disk(heir.id);
+  await_up(heir.id);
+  EXPECT_EQ(servers.at(heir.id)->status().blobs.blobs_held, 1);
+}
+
+TEST_F(Custody, ACommitCopiesAnUploadThatHasLostAHolder) {
+  begin({0, 1, 2});
+  Commit commit = upload(7);
+  world.run_for(1s);
+  for (const NodeId node : {replicas[1], replicas[2]}) {
+    replace_disk(node);
+    await_up(node);
+  }
+  ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
+  replace_disk(replicas[0]);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+}
+
+TEST_F(Custody, ACommitWhoseUploadIsGoneWritesNothing) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  Commit commit = upload(7);
+  world.run_for(1s);
+  for (const NodeId node : replicas) {
+    replace_disk(node);
+    await_up(node);
+  }
+  EXPECT_EQ(run(*user, &Client::commit, std::move(commit)).code(), Code::kConflict);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+}
+
+TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {
+  begin({0, 1, 2});
+  const catalog::Member heir = start_new_node(3);
+  const auto members = [&] { return servers.at(replicas[0])->host().members(kGroup); };
+  ASSERT_THAT(run(*admin, &Client::change_members, heir, replicas[2]), IsOk());
+  // It has looked for uploads, and is about to be promoted.
+  ASSERT_TRUE(world.run_until([&] { return members().voters.size() == 4; }, 60s));
+  refuse_blobs(replicas[1]);
+  Commit commit = upload(7);
+  disk(replicas[1]).unlimit_capacity();
+  ASSERT_TRUE(
+      world.run_until([&] { return !catalog::contains(members().voters, replicas[2]); }, 60s));
+  ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
+  crash(replicas[2]);
+  replace_disk(replicas[0]);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+}
+
+TEST_F(Custody, AnAcceptedLossGoesBackToTheLastWholeVersion) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  refuse_blobs(replicas[2]);
+  for (const blocks::Bits value : {7, 8}) ASSERT_THAT(fill(*user, array, kGroup, value), IsOk());
+  world.run_for(20s);
+  crash(replicas[2]);
+  start_node(replicas[2]);
+  EXPECT_EQ(salvage(*user).code(), Code::kDenied);
+  EXPECT_EQ(lose_two_and_salvage().went_back, 1);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+  for (const NodeId node : replicas) await_up(node);
+}
+
+TEST_F(Custody, ABlockWhoseFirstWriteIsLostGoesBackToZeros) {
+  begin({0, 1, 2});
+  refuse_blobs(replicas[2]);
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  EXPECT_EQ(lose_two_and_salvage().zeroed, 1);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(0));
+}
+
+TEST_F(Custody, ABlockWithNoEarlierVersionIsReportedAndStaysUnreadable) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  for (const NodeId node : replicas) {
+    const auto file = disk(node).open("blobs.data", {});
+    ASSERT_THAT((*file)->write(0, std::vector<std::byte>(storage::kPageSize)), IsOk());
+  }
+  world.run_for(2 * blobs::ServiceOptions{}.scrub_rest);
+  for (const NodeId node : replicas) EXPECT_FALSE(is_up(node));
+  auto reply = salvage(*admin);
+  ASSERT_THAT(reply, IsOk());
+  EXPECT_EQ(reply->arrays[array].unreadable, 1);
+  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
+}
+
+TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  refuse_blobs(replicas[0]);
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  world.run_for(1s);
+  refuse_blobs(replicas[1]);
+  lose_blobs(replicas[1]);
+  world.run_for(5s);
+  crash(replicas[2]);
+  const auto without = salvage(*admin);
+  ASSERT_THAT(without, IsOk());
+  EXPECT_EQ(without->hindrance.code, Code::kUnreachable);
+  start_node(replicas[2]);
+  const auto with = salvage(*admin);
+  ASSERT_THAT(with, IsOk());
+  EXPECT_THAT(with->arrays, IsEmpty());
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+}
+
+}  // namespace
+}  // namespace tarn::store
