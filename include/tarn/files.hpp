@@ -23,7 +23,7 @@ using Progress = std::function<void(Index done, Index total)>;
 struct Readings {
   // Of the format's fill for unwritten cells, where no attribute says whether it is missing.
   enum class Fill : std::uint8_t { unknown, missing, data } fill = Fill::unknown;
-  // Of float limits on packed integers, where they could be in either units.
+  // Of the valid limits of packed values. A choice wins over what their type suggests.
   enum class Limits : std::uint8_t { unknown, stored, unpacked } limits = Limits::unknown;
 };
 

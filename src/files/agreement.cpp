@@ -4,12 +4,11 @@
 
 #include "files/calendar.hpp"
 #include "files/labels/references.hpp"
+#include "files/meaning.hpp"
 #include "files/units.hpp"
 
 namespace tarn::files {
 namespace {
-
-using labels::text_of;
 
 // As in "time, lat=90, lon=180".
 std::string shape_text(const Variable& variable, const std::string& time) {
@@ -19,47 +18,12 @@ std::string shape_text(const Variable& variable, const std::string& time) {
   return fmt::format("{}", fmt::join(axes, ", "));
 }
 
-// One file may hold as doubles what another holds as floats.
-bool have_same_values(const Values& a, const Values& b) {
-  if (a.type == b.type && a.bytes == b.bytes) return true;
-  const bool as_floats = is_float(a.type) && is_float(b.type) && a.type != b.type;
-  return std::ranges::equal(a.numbers(), b.numbers(), [&](Number x, Number y) {
-    return (std::isnan(x) && std::isnan(y)) ||
-           (as_floats ? static_cast<float>(x) == static_cast<float>(y) : x == y);
-  });
-}
-
 bool have_same_elements(const Label& a, const Label& b) {
   return a.text == b.text && have_same_values(a.values, b.values);
 }
 
-void require_same(const std::string& what, const std::string& a, const std::string& b) {
-  if (a != b) fail(R"(they have the {} "{}" and "{}")", what, a, b);
-}
-
-void require_same(const Variable& a, const Variable& b, const std::string& key) {
-  const auto numbers_in = [&](const Variable& variable) {
-    const auto found = variable.attributes.find(key);
-    return found == variable.attributes.end() ? nullptr : std::get_if<Values>(&found->second);
-  };
-  const Values* x = numbers_in(a);
-  const Values* y = numbers_in(b);
-  if (x == nullptr || y == nullptr || !have_same_values(*x, *y))
-    require_same(a.name + " " + key, text_of(a.attributes, key), text_of(b.attributes, key));
-}
-
 void require_same_units(const std::string& what, const std::string& a, const std::string& b) {
   if (has_origin(a) || !are_same_units(a, b)) require_same(what, a, b);
-}
-
-// These change what the same numbers mean. A file may leave them unsaid.
-void require_same_meaning(const Variable& a, const Variable& b) {
-  const auto says = [](const Variable& variable, const char* key) {
-    return variable.attributes.contains(key) && text_of(variable.attributes, key) != "unknown";
-  };
-  for (const char* key :
-       {"standard_name", "positive", "flag_values", "flag_masks", "flag_meanings", "compress"})
-    if (says(a, key) && says(b, key)) require_same(a, b, key);
 }
 
 std::vector<const Variable*> mappings_of(const Field& field) {
@@ -70,24 +34,6 @@ std::vector<const Variable*> mappings_of(const Field& field) {
       mappings.push_back(&found->second.variable);
   }
   return mappings;
-}
-
-// A grid mapping is its attributes. Each library words the same projection's WKT differently, so
-// that is compared only where nothing else defines it.
-void require_same_projection(const Variable& a, const Variable& b) {
-  const bool has_parameters =
-      a.attributes.contains("grid_mapping_name") && b.attributes.contains("grid_mapping_name");
-  for (const Variable* one : {&a, &b}) {
-    for (const auto& [key, value] : one->attributes) {
-      const bool is_prose = key == "long_name" || key == "comment" || key == "history" ||
-                            key == "description" || key == "units" || key == "coordinates";
-      const bool is_wording = key == "crs_wkt" || key == "spatial_ref" ||
-                              (key.ends_with("_name") && key != "grid_mapping_name");
-      const bool is_in_both = a.attributes.contains(key) && b.attributes.contains(key);
-      if (is_prose || (has_parameters && is_wording)) continue;
-      if (is_in_both || std::holds_alternative<Values>(value)) require_same(a, b, key);
-    }
-  }
 }
 
 // Such as the time at which each file's forecast began, or ERA5's edition of each month.

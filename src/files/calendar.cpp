@@ -56,6 +56,18 @@ Date months_after(const Date& date, int months) {
   return {(total - month) / 12, month + 1, date.day};
 }
 
+// UDUNITS also reads "20000102T0630" and a zone without its sign.
+std::string in_usual_form(std::string units) {
+  static const std::array<std::pair<std::regex, const char*>, 4> kRewritings = {{
+      {std::regex(R"((since +\d{4})(\d\d)(\d\d)(?!\d))"), "$1-$2-$3"},
+      {std::regex(R"((-\d\d?[ t]+\d\d)(\d\d)(\d\d)(?!\d))"), "$1:$2:$3"},
+      {std::regex(R"((-\d\d?[ t]+\d\d)(\d\d)(?!\d))"), "$1:$2"},
+      {std::regex(R"((:[\d.]+ +)(\d))"), "$1+$2"},
+  }};
+  for (const auto& [form, usual] : kRewritings) units = std::regex_replace(units, form, usual);
+  return units;
+}
+
 }  // namespace
 
 std::string calendar_of(const TypedAttributes& attributes) {
@@ -140,11 +152,12 @@ TimeUnits::TimeUnits(const std::string& text, std::string calendar)
   static const std::regex kForm(
       R"( *([a-z_]+) +since +(-?\d{1,6})(?:-(0?[1-9]|1[0-2])(?:-(\d\d?))?)?)"
       R"((?:[ t]+(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
-      R"( *(?:z|utc|gmt|([+-])(\d\d?)(?::?(\d\d))?)? *)");
+      R"( *(?:z|utc|gmt)? *(?:([+-])(\d\d?)(?::?(\d\d))?)? *)");
   constexpr std::size_t kLongest = 100;
-  const std::string lower = absl::AsciiStrToLower(text);
+  const std::string lower =
+      text.size() > kLongest ? "" : in_usual_form(absl::AsciiStrToLower(text));
   std::smatch parts;
-  if (lower.size() > kLongest || !std::regex_match(lower, parts, kForm))
+  if (!std::regex_match(lower, parts, kForm))
     fail(R"(the time units "{}" are not of the form "days since 1850-01-01 00:00:00")", text);
   const auto part = [&](int k) { return parts[k].matched ? std::stold(parts[k]) : 0; };
   const auto ordinal = [&](int k) { return parts[k].matched ? std::stoi(parts[k]) : 1; };

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "files/encoding.hpp"
+#include "files/meaning.hpp"
 #include "files/time_axis.hpp"
+#include "files/utf8.hpp"
 
 namespace tarn::files {
 namespace {
@@ -32,19 +34,23 @@ void add_dimensions(const Variable& variable, Lengths& lengths) {
   }
 }
 
-bool are_same(const Label& a, const Label& b) {
+// Other programs see only the first one's attributes, so they must mean the same.
+bool can_share(const Label& a, const Label& b, bool is_mapping) {
   const auto says_same = [&](const char* key) {
     return labels::text_of(a.variable.attributes, key) ==
            labels::text_of(b.variable.attributes, key);
   };
-  const auto same = [](Number x, Number y) { return x == y || (std::isnan(x) && std::isnan(y)); };
-  // A scalar may be a grid mapping, which is its attributes.
-  const auto is_shared = [&](const auto& entry) { return says_same(entry.first.c_str()); };
+  const bool have_formulas = a.variable.attributes.contains("formula_terms") &&
+                             b.variable.attributes.contains("formula_terms");
+  try {
+    require_same_meaning(a.variable, b.variable);
+    if (is_mapping) require_same_projection(a.variable, b.variable);
+  } catch (const Error&) {
+    return false;
+  }
   return a.variable.dimensions == b.variable.dimensions && a.text == b.text &&
-         std::ranges::equal(a.values.numbers(), b.values.numbers(), same) && says_same("units") &&
-         says_same("calendar") && says_same("positive") &&
-         (!a.variable.attributes.contains("grid_mapping_name") ||
-          std::ranges::all_of(a.variable.attributes, is_shared));
+         are_equal(a.values, b.values) && says_same("units") && says_same("calendar") &&
+         says_same("positive") && (!have_formulas || says_same("formula_terms"));
 }
 
 }  // namespace
@@ -54,12 +60,15 @@ Contents contents_of(std::vector<Field> fields) {
   Lengths lengths;
   std::set<std::string> disputed;
   for (Field& field : fields) {
+    for (auto& [name, label] : field.labels)
+      if (label.text) convert_to_utf8(*label.text, "");
+    Field original = field;
     separate_unnamed_axes(field, lengths);
     add_dimensions(field.variable, lengths);
     for (const auto& [name, label] : field.labels) {
       add_dimensions(label.variable, lengths);
       const auto [known, is_new] = contents.labels.try_emplace(name, label);
-      if (!is_new && !are_same(known->second, label)) {
+      if (!is_new && !can_share(known->second, label, is_mapping(field, name))) {
         fail(R"("{}" has another coordinate "{}" than an array before it. Export it by itself)",
              field.variable.name, name);
       }
@@ -70,7 +79,7 @@ Contents contents_of(std::vector<Field> fields) {
     }
     // A reader would apply an attribute such as scale_factor to values that are already decoded.
     field.variable.attributes = without_encoding(std::move(field.variable.attributes));
-    contents.variables.push_back({std::move(field.variable)});
+    contents.variables.push_back({std::move(field.variable), {}, std::move(original)});
   }
   for (const std::string& key : disputed) contents.attributes.erase(key);
   std::set<std::string> names;

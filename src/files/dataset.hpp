@@ -25,7 +25,8 @@ using Path = std::filesystem::path;
 // What a format puts in cells that were never written, where no attribute gives that value.
 struct DefaultFill {
   Values value;
-  bool means_missing = false;  // By the format's conventions.
+  // What the format's conventions take it for.
+  enum class Means : std::uint8_t { unknown, missing, data } means = Means::unknown;
 };
 
 // A variable as it is stored, before any decoding. Its name is its path, as in "group/name".
@@ -35,12 +36,17 @@ struct Stored : Variable {
   // They tell apart dimensions of one name in different groups. Empty if the format has only names.
   std::vector<int> dimension_ids;
   std::optional<DefaultFill> default_fill;
+  std::optional<Shape> written;   // Its own extents, if it ends before its dimensions do.
+  bool has_typed_limits = true;   // JSON doesn't tell a number's type.
+  bool has_implied_fill = false;  // Its _FillValue may be only a library's default.
+  bool is_exported = false;       // By Tarn, which leaves nothing out.
 };
 
 // The elements of a variable of text, such as the names of stations.
 struct Text {
   std::vector<std::string> dimensions;   // Without one that only runs along each line.
   std::optional<labels::Strings> lines;  // None if they can't be read.
+  bool is_utf8 = false;                  // Otherwise _Encoding may tell.
 };
 
 class Reader {
@@ -53,14 +59,16 @@ class Reader {
   virtual std::optional<Stored> find(const std::string& name) const = 0;
   // In row-major order, and in this machine's byte order.
   virtual Values read(const Stored& variable, const Region& region) const = 0;
-  // For a variable that is not numbers.
-  virtual Text read_text(const Stored& variable) const = 0;
+  // For a variable that is not numbers. The last axis of one of characters runs along each line,
+  // unless `is_one_letter_each`.
+  virtual Text read_text(const Stored& variable, bool is_one_letter_each) const = 0;
 };
 
 // What an export puts in one file.
 struct Contents {
   struct Main : Variable {
     Shape chunk;
+    Field original;  // What an import must give.
   };
   std::vector<Main> variables;
   std::map<std::string, Label> labels;
@@ -78,6 +86,9 @@ class Writer {
   virtual void write(const Contents::Main& variable, const Region& region,
                      const Values& values) = 0;
   virtual void close() = 0;
+  // For a main variable, after close().
+  virtual void add_attribute(const std::string& variable, const std::string& key,
+                             const std::string& text) = 0;
 
  protected:
   // Calls `visit(position in the grid, region, bytes)` for each chunk, padded at the edge.

@@ -3,6 +3,8 @@
 namespace tarn::files {
 namespace {
 
+constexpr std::size_t kMostEvidence = 1024;
+
 // Calls `convert(stored elements, results)`.
 template <class Convert>
 Values as_floats(const Values& stored, ElementType type, const Convert& convert) {
@@ -61,6 +63,46 @@ void Decoder::unpack(std::span<const Raw> stored, Decoded* decoded) const {
     for (std::size_t k = 0; k < count; ++k) decoded[k] += offset;
 }
 
+void Decoder::ask_about(Number stored) const {
+  fail(
+      "the valid range of \"{}\" may be in stored or in unpacked units, and the two readings "
+      "differ "
+      "for the value {:g} (stored as {}). Say which with --limits stored or --limits unpacked",
+      name_, encoding_.unpacked(stored), stored);
+}
+
+template <class Raw, class Decoded>
+void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) const {
+  const std::lock_guard lock(evidence_->mutex);
+  const auto add = [](std::set<Number>& values, Number value) {
+    if (values.size() < kMostEvidence) values.insert(value);
+  };
+  for (std::size_t k = 0; k < stored.size(); ++k) {
+    if (std::isnan(decoded[k]) || (k > 0 && stored[k] == stored[k - 1])) continue;
+    if (const Number other = static_cast<std::make_signed_t<Raw>>(stored[k]);
+        encoding_.range_if_signed && other < 0 &&
+        !encoding_.range_if_signed->excludes(encoding_.unpacked(other)))
+      ask_about(other);
+    if (encoding_.ranges == Encoding::Ranges::settled) continue;
+    const bool as_stored = !encoding_.stored_range.excludes(stored[k]);
+    if (as_stored) add(evidence_->within_stored, stored[k]);
+    if (as_stored != encoding_.unpacked_range.excludes(decoded[k])) continue;
+    if (encoding_.ranges == Encoding::Ranges::either) ask_about(stored[k]);
+    if (!as_stored) add(evidence_->only_within_unpacked, stored[k]);
+    evidence_->disputed = stored[k];
+  }
+}
+
+// Stored limits shut out a few codes, such as those for land. Unpacked ones, taken as stored, would
+// shut out more values than they let in.
+void Decoder::check_whole() const {
+  const std::lock_guard lock(evidence_->mutex);
+  const std::size_t shut_out = evidence_->only_within_unpacked.size();
+  const bool look_stored = shut_out <= evidence_->within_stored.size() && shut_out < kMostEvidence;
+  if (evidence_->disputed && look_stored != (encoding_.ranges == Encoding::Ranges::likely_stored))
+    ask_about(*evidence_->disputed);
+}
+
 template <class Raw, class Decoded>
 void Decoder::mask(std::span<const Raw> stored, Decoded* decoded) const {
   constexpr Decoded kNan = std::numeric_limits<Decoded>::quiet_NaN();
@@ -74,28 +116,37 @@ void Decoder::mask(std::span<const Raw> stored, Decoded* decoded) const {
     for (std::size_t k = 0; k < count; ++k)
       if (range.excludes(values[k])) decoded[k] = kNan;
   };
-  if (!encoding_.range_is_ambiguous) {
-    mask_outside(encoding_.stored_range, stored.data());
-    mask_outside(encoding_.unpacked_range, decoded);
-  } else {
-    for (std::size_t k = 0; k < count; ++k) {
-      const bool as_stored = encoding_.stored_range.excludes(stored[k]);
-      if (as_stored != encoding_.unpacked_range.excludes(decoded[k]) && !std::isnan(decoded[k])) {
-        fail(
-            "the valid range of \"{}\" may be in stored or in unpacked units, and only one reading "
-            "excludes the value {} (stored as {}). Say which with --limits stored or --limits "
-            "unpacked",
-            name_, decoded[k], stored[k]);
-      }
-      if (as_stored) decoded[k] = kNan;
-    }
+  if constexpr (std::is_integral_v<Raw>) {
+    if (encoding_.doubts_limits()) weigh_limits(stored, decoded);
   }
+  if (encoding_.ranges != Encoding::Ranges::likely_unpacked)
+    mask_outside(encoding_.stored_range, stored.data());
+  if (encoding_.ranges != Encoding::Ranges::likely_stored)
+    mask_outside(encoding_.unpacked_range, decoded);
   if (std::is_integral_v<Raw> && sizeof(Raw) == 8 && encoding_.scale.value_or(1) == 1 &&
       encoding_.offset.value_or(0) == 0) {
     for (std::size_t k = 0; k < count; ++k)
       if (!std::isnan(decoded[k]) && !can_hold<Decoded>(stored[k]))
         inexact(stored[k], encoding_.type);
   }
+}
+
+Values Decoder::decode(Values stored, const Region& region) const {
+  if (!written_) return decode(std::move(stored));
+  const Region written = dynamic::intersection(region, dynamic::whole(*written_));
+  const Values missing = Values::of(encoding_.type, {std::numeric_limits<Number>::quiet_NaN()});
+  Values all = Values::zeros(encoding_.type, dynamic::count_of(region.extents));
+  if (all.bytes.empty()) return all;
+  dynamic::copy_shared(missing.bytes.data(), region, Shape(region.extents.size()), all.bytes.data(),
+                       region, size_of(all.type));
+  Values part = Values::zeros(stored.type, dynamic::count_of(written.extents));
+  if (part.bytes.empty()) return all;
+  dynamic::copy_shared(stored.bytes.data(), region, dynamic::strides_of(region.extents),
+                       part.bytes.data(), written, size_of(part.type));
+  dynamic::copy_shared(decode(std::move(part)).bytes.data(), written,
+                       dynamic::strides_of(written.extents), all.bytes.data(), region,
+                       size_of(all.type));
+  return all;
 }
 
 Values Decoder::decode(Values stored) const {

@@ -1,6 +1,9 @@
 // Turns stored values into what they mean.
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "files/encoding.hpp"
 
 namespace tarn::files {
@@ -10,7 +13,9 @@ class Decoder {
  public:
   // Throws if an attribute that decoding needs is not a number.
   explicit Decoder(const Stored& variable, const Readings& readings = {})
-      : name_(variable.name), encoding_(encoding_of(variable, readings)) {}
+      : name_(variable.name),
+        written_(variable.written),
+        encoding_(encoding_of(variable, readings)) {}
 
   const Encoding& encoding() const { return encoding_; }
 
@@ -18,17 +23,33 @@ class Decoder {
   Variable describe(const Stored& variable) const;
 
   // Missing values become NaN. Throws for a value that the file leaves open to two readings, and
-  // for an integer that the decoded type can't hold exactly.
-  Values decode(Values stored) const;
+  // for an integer that the decoded type can't hold exactly. Any thread may call this.
+  Values decode(Values stored, const Region& region) const;
+  // For when every value has been decoded. Throws if they speak against the reading of the limits.
+  void check_whole() const;
 
  private:
+  // The first different stored values of two sorts.
+  struct Evidence {
+    std::mutex mutex;
+    std::set<Number> within_stored;
+    std::set<Number> only_within_unpacked;
+    std::optional<Number> disputed;  // One that only one reading excludes.
+  };
+
+  Values decode(Values stored) const;
+  [[noreturn]] void ask_about(Number stored) const;
+  template <class Raw, class Decoded>
+  void weigh_limits(std::span<const Raw> stored, const Decoded* decoded) const;
   template <class Raw, class Decoded>
   void unpack(std::span<const Raw> stored, Decoded* decoded) const;
   template <class Raw, class Decoded>
   void mask(std::span<const Raw> stored, Decoded* decoded) const;
 
   std::string name_;
+  std::optional<Shape> written_;
   Encoding encoding_;
+  std::shared_ptr<Evidence> evidence_ = std::make_shared<Evidence>();
 };
 
 // `values` in another type. Throws unless it holds each of them exactly.

@@ -25,15 +25,25 @@ struct Encoding {
   std::vector<Number> missing;
   Range stored_range;
   Range unpacked_range;
-  // The two ranges are two readings of the same limits, and the file does not tell which is meant.
-  bool range_is_ambiguous = false;
+  // Unless they are settled, the two ranges are two readings of the same limits. A likely one is
+  // applied, and must be borne out by the values.
+  enum class Ranges : std::uint8_t { settled, either, likely_stored, likely_unpacked };
+  Ranges ranges = Ranges::settled;
+  // The limits make the values unsigned, but may instead be these, on unpacked signed values.
+  std::optional<Range> range_if_signed;
   // A stored value that may be data or a cell never written, and so can't be decoded.
   std::optional<Number> ambiguous_fill;
 
   bool is_packed() const { return scale || offset; }
+  bool doubts_limits() const { return ranges != Ranges::settled || range_if_signed; }
+  Number unpacked(Number stored) const { return stored * scale.value_or(1) + offset.value_or(0); }
   // The stored values that an attribute's numbers stand for.
   std::vector<Number> as_stored(const Values& values, ElementType declared_type) const;
 };
+
+// An attribute's numbers. Some files give them as text, which has no type: whole ones are taken as
+// integers. Throws for other text.
+std::optional<Values> values_of(const Variable& variable, const char* name);
 
 // Throws if an attribute that decoding needs is not a number.
 Encoding encoding_of(const Stored& variable, const Readings& readings = {});
@@ -54,5 +64,8 @@ bool can_hold(Number number) {
 }
 
 bool holds_exactly(ElementType type, Number number);
+Range range_of(ElementType type);
+// As numbers, whatever their types. NaN equals NaN.
+bool are_equal(const Values& a, const Values& b);
 
 }  // namespace tarn::files

@@ -1,6 +1,7 @@
 #include <deque>
 #include <future>
 
+#include "files/backup_note.hpp"
 #include "files/contents.hpp"
 #include "files/drafts.hpp"
 #include "files/labels/stored.hpp"
@@ -123,6 +124,7 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
                               : files::create_netcdf(draft.path(), contents);
   const Index total = copy_out(arrays, contents, *writer, options.progress);
   writer->close();
+  files::make_restorable(draft.path(), contents, *writer);
   draft.publish([&] {
     const Index all = std::max<Index>(total, 1);  // A caller may divide by it.
     if (options.progress) options.progress(all, all);

@@ -3,6 +3,8 @@
 #include "files/calendar.hpp"
 #include "files/decoder.hpp"
 #include "files/labels/references.hpp"
+#include "files/limits.hpp"
+#include "files/utf8.hpp"
 
 namespace tarn::files {
 namespace {
@@ -27,7 +29,7 @@ bool is_monotonic(const std::vector<Number>& numbers) {
 bool has_missing(const Values& stored, const Encoding& encoding) {
   return with_element_type(stored.type, [&]<class T>(T) {
     return std::ranges::any_of(stored.elements<T>(), [&](Number number) {
-      return encoding.stored_range.excludes(number) ||
+      return encoding.stored_range.excludes(number) || number == encoding.ambiguous_fill ||
              std::ranges::count(encoding.missing, number) > 0;
     });
   });
@@ -40,16 +42,43 @@ struct Masking {
   bool by_zero = true;
 };
 
-Label decoded(Stored stored, Values values, const Masking& masking, const Readings& readings) {
-  TypedAttributes& attributes = stored.attributes;
-  if (!masking.by_limits) {
-    // The limits may be all that says that the values are unsigned.
-    if (encoding_of(stored).stored_type > stored.type) attributes["_Unsigned"] = "true";
-    for (const char* name : {"valid_min", "valid_max", "valid_range"}) attributes.erase(name);
+// A label is read without limits that make no sense, such as a date in text.
+Encoding usable_encoding_of(Stored& stored) {
+  try {
+    return encoding_of(stored);
+  } catch (const Error&) {
+    for (const char* name : kLimitAttributes) stored.attributes.erase(name);
+    return encoding_of(stored);
   }
-  if (const auto fill = std::exchange(stored.default_fill, std::nullopt);
-      fill && fill->means_missing)
-    attributes.try_emplace("_FillValue", fill->value);
+}
+
+// The default fill is far from any real label, unless it is the last of the unsigned numbers, or an
+// axis may count up from it.
+void settle_default_fill(Stored& stored, ElementType type, bool is_axis, Readings::Fill chosen) {
+  const std::optional<DefaultFill> fill = std::exchange(stored.default_fill, std::nullopt);
+  if (!fill || fill->means == DefaultFill::Means::data) return;
+  const bool may_be_real =
+      range_of(type).least == 0 || type != stored.type || (is_axis && size_of(type) == 2);
+  if (chosen != Readings::Fill::unknown ||
+      (fill->means == DefaultFill::Means::missing && may_be_real)) {
+    stored.default_fill = fill;
+  } else if (fill->means == DefaultFill::Means::missing) {
+    stored.attributes.try_emplace("_FillValue", fill->value);
+  }
+}
+
+Label decoded(Stored stored, Values values, const Masking& masking, Readings readings) {
+  TypedAttributes& attributes = stored.attributes;
+  const Encoding unchosen = usable_encoding_of(stored);
+  // The choice was made for the main variable, so here it only answers questions.
+  if (!unchosen.doubts_limits()) readings.limits = Readings::Limits::unknown;
+  if (!masking.by_limits && !unchosen.range_if_signed) {
+    // The limits may be all that says that the values are unsigned.
+    if (unchosen.stored_type > stored.type) attributes["_Unsigned"] = "true";
+    for (const char* name : kLimitAttributes) attributes.erase(name);
+  }
+  if (!masking.by_fill) stored.default_fill.reset();
+  settle_default_fill(stored, unchosen.stored_type, !masking.by_limits, readings.fill);
   for (const char* name : {"_FillValue", "missing_value"}) {
     if (!masking.by_fill || (!masking.by_zero && labels::text_of(attributes, name) == "0"))
       attributes.erase(name);
@@ -59,8 +88,10 @@ Label decoded(Stored stored, Values values, const Masking& masking, const Readin
   Variable variable = decoder.describe(stored);
   // All the values are at hand, so integers stay integers unless one is missing.
   values.type = encoding.stored_type;
-  if (is_float(stored.type) || encoding.is_packed() || has_missing(values, encoding))
-    values = decoder.decode(std::move(values));
+  if (is_float(stored.type) || encoding.is_packed() || stored.written ||
+      has_missing(values, encoding))
+    values = decoder.decode(std::move(values), dynamic::whole(stored.extents));
+  decoder.check_whole();
   variable.type = values.type;
   return {std::move(variable), std::move(values)};
 }
@@ -157,6 +188,7 @@ class LabelReader {
       try {
         return follow_reference(path, variable, key, reference, masking);
       } catch (const Error& error) {
+        if (main_.is_exported) throw;
         // The values can be placed without these.
         if (key != "ancillary_variables" && key != "cell_measures" && key != "formula_terms") throw;
         warnings_.add("the variable \"{}\" was not kept: {}", reference, error.what());
@@ -227,7 +259,7 @@ class LabelReader {
     std::string reason = misfit(stored, key);
     Text text;
     if (reason.empty() && !stored.holds.empty()) {
-      text = reader_.read_text(stored);
+      text = read_text(stored);
       if (!text.lines) reason = "it holds " + stored.holds;
       if (!text.lines && key != "ancillary_variables") result_.unread[name] = text.dimensions;
     }
@@ -242,6 +274,20 @@ class LabelReader {
     follow_references(stored.name, label.variable, masking);
     result_.field.labels.emplace(name, std::move(label));
     return name;
+  }
+
+  Text read_text(const Stored& stored) const {
+    const bool is_one_letter_each =
+        !stored.dimensions.empty() &&
+        std::ranges::count(main_.dimensions, stored.dimensions.back()) > 0;
+    Text text = reader_.read_text(stored, is_one_letter_each);
+    if (text.lines && !text.is_utf8 &&
+        !convert_to_utf8(*text.lines, labels::text_of(stored.attributes, "_Encoding")))
+      warnings_.add(
+          "the text of \"{}\" was read as Latin-1, as it is not UTF-8, and no _Encoding says what "
+          "it is",
+          stored.name);
+    return text;
   }
 
   Label read_numbers(const Stored& stored, const std::string& key, Masking& masking) const {

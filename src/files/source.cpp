@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 #include <sys/stat.h>
 
+#include "files/backup_note.hpp"
 #include "files/layout_note.hpp"
 #include "files/zarr/store.hpp"
 
@@ -15,9 +16,7 @@ template <class Work>
 auto with_reader(const Path& path, Work work) {
   return in_context(path.string(), [&] {
     try {
-      if (std::filesystem::is_directory(path) || zarr::is_zip(path)) return work(*open_zarr(path));
-      if (!std::filesystem::is_regular_file(path)) fail("there is no such file");
-      return work(*open_netcdf(path));
+      return work(*open_reader(path));
     } catch (const std::filesystem::filesystem_error& error) {
       fail("{}", error.what());
     }
@@ -49,6 +48,12 @@ std::uint64_t stamp_of(const Path& path, const std::string& variable) {
 
 }  // namespace
 
+std::unique_ptr<Reader> open_reader(const Path& path) {
+  if (std::filesystem::is_directory(path) || zarr::is_zip(path)) return open_zarr(path);
+  if (!std::filesystem::is_regular_file(path)) fail("there is no such file");
+  return open_netcdf(path);
+}
+
 Source::Source(Path path, Stored stored, const Readings& readings)
     : path_(std::move(path)),
       stored_(std::move(stored)),
@@ -69,6 +74,10 @@ std::pair<Source, Described> Source::open(const Path& path, const std::string& v
     if (stored->extents.empty()) fail("\"{}\" is a single value, with no dimensions", variable);
     Source source(path, *stored, readings);
     source.stamp_ = stamp;
+    if (std::optional<Field> noted = field_as_noted(reader, *stored, warnings)) {
+      noted->variable.type = source.type();
+      return std::pair(std::move(source), Described{std::move(*noted)});
+    }
     Described described =
         read_labels(reader, *stored, source.decoder_.describe(*stored), readings, warnings);
     return std::pair(std::move(source), std::move(described));
@@ -79,13 +88,14 @@ Values Source::read(const Region& region) const {
   return with_reader(path_, [&](const Reader& reader) {
     const std::optional<Stored> now = reader.find(stored_.name);
     if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
-    return decoder_.decode(reader.read(*now, region));
+    return decoder_.decode(reader.read(*now, region), region);
   });
 }
 
 void Source::check_whole() const {
   in_context(path_.string(), [&] {
     if (stamp_of(path_, stored_.name) != stamp_) changed();
+    decoder_.check_whole();
   });
 }
 

@@ -6,6 +6,9 @@
 
 namespace tarn::files {
 
+// Of whichever format the file has.
+std::unique_ptr<Reader> open_reader(const Path& path);
+
 // It holds no file open, so there can be thousands. Its faults name the file.
 class Source {
  public:
@@ -22,7 +25,8 @@ class Source {
 
   // Any thread may call this.
   Values read(const Region& region) const;
-  // For when every value has been read. Throws if the file has changed since it was opened.
+  // For when every value has been read. Throws if the file has changed since it was opened, or if
+  // the values leave its limits in doubt.
   void check_whole() const;
 
  private:

@@ -71,7 +71,6 @@ def i2(*values: int) -> Any:
         (i2(2, -9999), {"scale_factor": 0.1, "missing_value": f4(-999.9)}, f8(0.2, NAN)),
         (i2(-32767), {"scale_factor": 1.0, "_FillValue": 0}, f8(-32767)),
         (i2(2, -32767), {"scale_factor": 0.5}, f8(1, NAN)),
-        (i2(-32767), {"_Unsigned": "true"}, np.array([32769], "u2")),
         (i2(-1, 50), {"scale_factor": 0.5, "valid_range": f4(0, 17000)}, f8(NAN, 25)),
     ],
 )
@@ -105,6 +104,11 @@ def test_refusals(tmp_path: Path, stored: Any, attributes: dict[str, Any], messa
     ("stored", "attributes", "readings"),
     [
         (i2(2, -32767), {}, {"--fill missing": f4(2, NAN), "--fill data": i2(2, -32767)}),
+        (
+            i2(-32767),
+            {"_Unsigned": "true"},
+            {"--fill missing": f4(NAN), "--fill data": np.array([32769], "u2")},
+        ),
         (
             i2(-32768, -32767),
             {"scale_factor": 2.0, "missing_value": i2(-32768)},

@@ -38,6 +38,10 @@ inline std::vector<std::size_t> sizes_of(const Shape& shape) {
   return sizes;
 }
 
+// HDF5 keeps a file that it failed to write as it closed it, and would crash on that when the
+// process ends. After this call it doesn't try. The caller holds a Lock.
+void note_failed_close();
+
 // An HDF5 identifier, which is closed on destruction.
 struct Hdf5Id {
   hid_t id;
@@ -47,7 +51,13 @@ struct Hdf5Id {
   }
   Hdf5Id(const Hdf5Id&) = delete;
   Hdf5Id& operator=(const Hdf5Id&) = delete;
-  ~Hdf5Id() { H5Idec_ref(id); }
+  ~Hdf5Id() { close(); }
+
+  herr_t close() {
+    if (id < 0 || H5Idec_ref(std::exchange(id, -1)) >= 0) return 0;
+    note_failed_close();
+    return -1;
+  }
 };
 
 // A variable that has a dimension's name, but is not its coordinate, is stored under another.
@@ -70,7 +80,14 @@ struct File {
   File& operator=(const File&) = delete;
   ~File() {
     const Lock lock;
-    if (id >= 0) nc_close(id);
+    close();
+  }
+
+  // The caller holds a Lock.
+  int close() {
+    const int code = id < 0 ? NC_NOERR : nc_close(std::exchange(id, -1));
+    if (code != NC_NOERR) note_failed_close();
+    return code;
   }
 };
 

@@ -104,14 +104,30 @@ Values fill_of(const Variable& variable) {
   return Values::of(variable.type, {kDefaultFills.at(static_cast<std::size_t>(variable.type))});
 }
 
-// The last axis of an array of characters runs along each line, which is padded.
-labels::Strings lines_of(const Values& characters, std::size_t width) {
-  labels::Strings lines;
-  for (std::size_t at = 0; at < characters.bytes.size(); at += width) {
-    const std::string line(reinterpret_cast<const char*>(&characters.bytes[at]), width);
-    lines.push_back(line.substr(0, line.find_last_not_of(std::string_view(" \0", 2)) + 1));
+// Each line is padded.
+labels::Strings lines_of(const Values& characters, Index count) {
+  labels::Strings lines(count);
+  if (characters.bytes.empty()) return lines;
+  const std::size_t width = characters.bytes.size() / lines.size();
+  for (std::size_t k = 0; k < lines.size(); ++k) {
+    const auto* start = reinterpret_cast<const char*>(&characters.bytes[k * width]);
+    lines[k].assign(start, std::find(start, start + width, '\0'));
+    lines[k].erase(lines[k].find_last_not_of(' ') + 1);
   }
   return lines;
+}
+
+// netcdf-c 4.9.0 enlarges a cache of the default size for a chunk that doesn't fit, and then opens
+// the wrong dataset if the variable has a dimension's name. It leaves one of another size alone.
+int open_with_fixed_cache(const Path& path, int& id) {
+  std::size_t size = 0;
+  std::size_t slots = 0;
+  float preemption = 0;
+  check(nc_get_chunk_cache(&size, &slots, &preemption));
+  check(nc_set_chunk_cache(size + 1, slots, preemption));
+  const int code = nc_open(path.c_str(), NC_NOWRITE, &id);
+  check(nc_set_chunk_cache(size, slots, preemption));
+  return code;
 }
 
 // In NetCDF-4 a variable may end before an unlimited dimension does. netcdf-c does not tell where,
@@ -138,7 +154,7 @@ class NetcdfReader : public Reader {
     check_classic_length(path);
     const netcdf::Lock lock;
     netcdf::register_filters();
-    const int code = nc_open(path_.c_str(), NC_NOWRITE, &file_.id);
+    const int code = open_with_fixed_cache(path_, file_.id);
     if (code == NC_EHDFERR) fail("it is truncated or damaged, or is still being written");
     if (code == NC_ENOTNC) fail("it is not a NetCDF file, or is truncated at its very start");
     check(code);
@@ -175,15 +191,16 @@ class NetcdfReader : public Reader {
     variable.chunk = chunk_of(found->second, variable.extents);
     if (!element) variable.holds = "text or records, not numbers";
     if (type == NC_CHAR) variable.attributes.erase("_FillValue");
-    if (!element || is_float(*element) || variable.attributes.contains("_FillValue"))
-      return variable;
+    if (!element) return variable;
+    if (Shape written = written_extents(path_, found->second, variable);
+        written != variable.extents)
+      variable.written = std::move(written);
+    if (is_float(*element) || variable.attributes.contains("_FillValue")) return variable;
     int is_unfilled = 0;
     check(nc_inq_var_fill(group, id, &is_unfilled, nullptr));
-    if (written_extents(path_, found->second, variable) != variable.extents) {
-      variable.attributes["_FillValue"] = fill_of(variable);
-    } else if (is_unfilled == 0 && size_of(*element) > 1) {  // Every value of a byte is valid.
-      variable.default_fill = DefaultFill{fill_of(variable), true};
-    }
+    const bool is_data = is_unfilled != 0 || size_of(*element) == 1;  // Any byte is valid.
+    variable.default_fill = DefaultFill{
+        fill_of(variable), is_data ? DefaultFill::Means::data : DefaultFill::Means::missing};
     return variable;
   }
 
@@ -205,7 +222,7 @@ class NetcdfReader : public Reader {
     return values;
   }
 
-  Text read_text(const Stored& variable) const override {
+  Text read_text(const Stored& variable, bool is_one_letter_each) const override {
     constexpr Index kMostElements = Index{1} << 26;
     const Address address = addresses_.at(variable.name);
     Text text{variable.dimensions};
@@ -221,9 +238,12 @@ class NetcdfReader : public Reader {
       }
     }
     if (type == NC_CHAR) {
-      text.dimensions.pop_back();
+      Shape extents = variable.extents;
+      if (!is_one_letter_each) extents.pop_back();
+      if (dynamic::count_of(extents) > kMostElements) return text;
+      text.dimensions.resize(extents.size());
       text.lines =
-          lines_of(read(variable, dynamic::whole(variable.extents)), variable.extents.back());
+          lines_of(read(variable, dynamic::whole(variable.extents)), dynamic::count_of(extents));
     }
     return text;
   }

@@ -8,7 +8,14 @@
 namespace tarn::files {
 namespace {
 
-using netcdf::check;
+void check_written(herr_t code) {
+  if (code < 0) fail("HDF5 cannot write to it. The disk may be full");
+}
+
+void check(int code) {
+  if (code == NC_EHDFERR) check_written(-1);
+  netcdf::check(code);
+}
 
 nc_type type_for(ElementType type) { return netcdf::kTypes.at(static_cast<std::size_t>(type)); }
 
@@ -31,10 +38,14 @@ std::string other_name(std::string name, const TypedAttributes& taken) {
 
 class NetcdfWriter : public Writer {
  public:
-  NetcdfWriter(const Path& path, const Contents& contents) : level_(contents.compression) {
+  NetcdfWriter(const Path& path, const Contents& contents)
+      : path_(std::filesystem::absolute(path)), level_(contents.compression) {
     const netcdf::Lock lock;
-    const Path absolute = std::filesystem::absolute(path);
-    check(nc_create(absolute.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_.id));
+    // netcdf-c reports any fault of HDF5's as a lack of permission.
+    if (nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_.id) != NC_NOERR) {
+      netcdf::note_failed_close();
+      check_written(-1);
+    }
     check(nc_set_fill(file_.id, NC_NOFILL, nullptr));  // Every value is about to be written.
     put_attributes(NC_GLOBAL, contents.attributes);
     for (const Contents::Main& variable : contents.variables)
@@ -52,8 +63,8 @@ class NetcdfWriter : public Writer {
     }
     if (level_ == 0) return;
     // netcdf-c would compress under the lock, on one core. HDF5 takes chunks that are ready.
-    check(nc_close(std::exchange(file_.id, -1)));
-    hdf5_.emplace(H5Fopen(absolute.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    check(file_.close());
+    hdf5_.emplace(H5Fopen(path_.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
   }
   NetcdfWriter(const NetcdfWriter&) = delete;
   NetcdfWriter& operator=(const NetcdfWriter&) = delete;
@@ -71,27 +82,35 @@ class NetcdfWriter : public Writer {
 
   void close() override {
     const netcdf::Lock lock;
-    if (!hdf5_) return check(nc_close(std::exchange(file_.id, -1)));
+    if (!hdf5_) return check(file_.close());
     check_written(H5Fflush(hdf5_->id, H5F_SCOPE_GLOBAL));
-    hdf5_.reset();
+    check_written(hdf5_->close());
+  }
+
+  void add_attribute(const std::string& variable, const std::string& key,
+                     const std::string& text) override {
+    const netcdf::Lock lock;
+    check(nc_open(path_.c_str(), NC_WRITE, &file_.id));
+    int id = 0;
+    check(nc_inq_varid(file_.id, variable.c_str(), &id));
+    put_attributes(id, {{key, text}});
+    check(file_.close());
   }
 
  private:
-  static void check_written(herr_t code) {
-    if (code < 0) fail("HDF5 cannot write to it. The disk may be full");
-  }
-
   void write_compressed(const Contents::Main& variable, const Region& region,
                         const Values& values) const {
-    for_each_chunk(
-        region, values, variable.chunk,
-        [&](const Shape& /*position*/, const Region& cell, const zarr::Data& bytes) {
-          const zarr::Data packed = zarr::shuffle_and_deflate(bytes, size_of(values.type), level_);
-          const std::vector<hsize_t> first(cell.first.begin(), cell.first.end());
-          const netcdf::Lock lock;
-          check_written(H5Dwrite_chunk(netcdf::open_dataset(*hdf5_, variable.name).id, H5P_DEFAULT,
-                                       0, first.data(), packed.size(), packed.data()));
-        });
+    for_each_chunk(region, values, variable.chunk,
+                   [&](const Shape& /*position*/, const Region& cell, const zarr::Data& bytes) {
+                     const zarr::Data packed =
+                         zarr::shuffle_and_deflate(bytes, size_of(values.type), level_);
+                     const std::vector<hsize_t> first(cell.first.begin(), cell.first.end());
+                     const netcdf::Lock lock;
+                     netcdf::Hdf5Id dataset = netcdf::open_dataset(*hdf5_, variable.name);
+                     check_written(H5Dwrite_chunk(dataset.id, H5P_DEFAULT, 0, first.data(),
+                                                  packed.size(), packed.data()));
+                     check_written(dataset.close());
+                   });
   }
 
   void define_main(const Contents::Main& variable, bool wants_chunks) {
@@ -141,6 +160,7 @@ class NetcdfWriter : public Writer {
     }
   }
 
+  Path path_;
   int level_;
   netcdf::File file_;
   std::optional<netcdf::Hdf5Id> hdf5_;  // The same file, once it is defined, if it is compressed.

@@ -6,7 +6,7 @@
 #include <cstring>
 #include <numeric>
 
-#include "files/encoding.hpp"
+#include "files/limits.hpp"
 
 namespace tarn::files::zarr {
 namespace {
@@ -97,6 +97,27 @@ void name_dimensions(Variable& variable, const Json& names) {
   }
 }
 
+// netcdf-c notes the types of attributes beside them.
+void give_limits_their_types(Stored& variable, const Json& attributes) {
+  const Json noted = attributes.value("_NCZARR_ATTR", attributes.value("_nczarr_attr", Json()));
+  const Json types = noted.contains("types") ? noted.at("types") : Json();
+  variable.has_typed_limits = true;
+  for (const char* key : kLimitAttributes) {
+    const auto found = variable.attributes.find(key);
+    auto* values =
+        found == variable.attributes.end() ? nullptr : std::get_if<Values>(&found->second);
+    if (values == nullptr) continue;
+    const std::string name = types.contains(key) && types.at(key).is_string() ? types.at(key) : "";
+    const std::optional<ElementType> type = type_named(name.substr(name.empty() ? 0 : 1));
+    const auto fits = [&](Number limit) { return holds_exactly(*type, limit); };
+    if (type && std::ranges::all_of(values->numbers(), fits)) {
+      *values = Values::of(*type, values->numbers());
+    } else {
+      variable.has_typed_limits = false;
+    }
+  }
+}
+
 // In one nested initialiser, g++ 12 destroys the base twice if a later part throws.
 Array array_of(const std::string& name, const std::string& type, const Json& shape,
                const Json& chunk, const Json& attributes) {
@@ -109,6 +130,8 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
   array.variable.extents = shape_of(shape);
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
+  give_limits_their_types(array.variable, attributes);
+  array.variable.is_exported = attributes.value(kWholeKey, Json()) == Json::array({shape, chunk});
   if (!time_units) return array;
   array.variable.attributes["units"] = *time_units;
   array.variable.attributes["_FillValue"] = Values::of(ElementType::int64, {kNotATime});
@@ -152,8 +175,10 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   set_fill(array, fill);
   if (!array.variable.holds.empty()) array.text = text_type_named(type.substr(1));
   // For xarray, fill_value marks missing values. Elsewhere a 0 is only the library's default.
-  if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill != 0))
-    array.variable.attributes.try_emplace("_FillValue", array.fill);
+  if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill != 0)) {
+    const bool is_implied = array.variable.attributes.try_emplace("_FillValue", array.fill).second;
+    array.variable.has_implied_fill = is_implied && fill == 0;
+  }
 
   array.pipeline = {row_major(array.variable.extents.size()), type.front() == '>'};
   if (choice_of(metadata, "order", {"C", "F"}) == "F")
@@ -193,39 +218,49 @@ std::string type_in(const Json& type) {
                      configuration.at("unit").get<std::string>());
 }
 
-Pipeline pipeline_of(const Json& codecs, ElementType type, std::size_t rank, bool is_text = false) {
-  Pipeline pipeline{row_major(rank)};
+// A filter works on the numbers in the order in which they come to it, and in this machine's byte
+// order. So after one, transposing and swapping bytes are undone as codecs are.
+Pipeline pipeline_of(const Json& codecs, ElementType type, Shape extents, bool is_text = false) {
+  Pipeline pipeline{row_major(extents.size())};
   for (const Json& codec : codecs) {
     const std::string name = name_in(codec);
     const Json configuration = configuration_in(codec);
+    const bool is_filtered = std::ranges::any_of(pipeline.codecs, &Codec::reads_numbers);
     if (name == "transpose") {
       auto order = configuration.at("order").get<std::vector<std::size_t>>();
-      if (!std::ranges::is_permutation(order, row_major(rank))) fail("its transpose is malformed");
+      if (!std::ranges::is_permutation(order, row_major(extents.size())))
+        fail("its transpose is malformed");
+      if (is_filtered) pipeline.codecs.push_back(transpose_codec(extents, order));
+      std::ranges::transform(order, extents.begin(),
+                             [before = extents](std::size_t axis) { return before[axis]; });
       for (std::size_t& axis : order) axis = pipeline.axis_order[axis];
-      pipeline.axis_order = order;
+      if (!is_filtered) pipeline.axis_order = order;
     } else if (name == "bytes") {
-      pipeline.big_endian = choice_of(configuration, "endian", {"little", "big"}) == "big";
+      const bool is_big = choice_of(configuration, "endian", {"little", "big"}) == "big";
+      if (is_big && is_filtered) pipeline.codecs.push_back(big_endian_codec(extents));
+      pipeline.big_endian = is_big && !is_filtered;
     } else if (name != "vlen-utf8" || !is_text) {
       pipeline.codecs.push_back(codec_for(name, configuration, type));
     }
   }
-  if (std::ranges::any_of(pipeline.codecs, &Codec::reads_numbers) &&
-      (pipeline.big_endian || !std::ranges::is_sorted(pipeline.axis_order)))
-    fail("it has a filter as well as a transpose or big-endian bytes, which is unsupported");
+  if (pipeline.big_endian && std::ranges::any_of(pipeline.codecs, &Codec::reads_numbers))
+    fail("it has a filter after its big-endian bytes, which is unsupported");
   return pipeline;
 }
 
 void read_codecs(Array& array, const Json& codecs) {
-  const std::size_t rank = array.variable.extents.size();
+  Shape& chunk = array.variable.chunk;
   if (codecs.size() != 1 || name_in(codecs.at(0)) != "sharding_indexed") {
-    array.pipeline = pipeline_of(codecs, array.variable.type, rank, array.text.has_value());
+    array.pipeline = pipeline_of(codecs, array.variable.type, chunk, array.text.has_value());
     return;
   }
   const Json sharding = configuration_in(codecs.at(0));
-  array.pipeline = pipeline_of(sharding.at("codecs"), array.variable.type, rank);
-  array.shards = {std::exchange(array.variable.chunk, shape_of(sharding.at("chunk_shape"))),
-                  pipeline_of(sharding.at("index_codecs"), ElementType::uint64, rank + 1),
-                  choice_of(sharding, "index_location", {"end", "start"}) == "end"};
+  Shape shard = std::exchange(chunk, shape_of(sharding.at("chunk_shape")));
+  array.pipeline = pipeline_of(sharding.at("codecs"), array.variable.type, chunk);
+  array.shards = {
+      std::move(shard),
+      pipeline_of(sharding.at("index_codecs"), ElementType::uint64, Shape(chunk.size() + 1, 1)),
+      choice_of(sharding, "index_location", {"end", "start"}) == "end"};
 }
 
 // xarray writes a float's _FillValue as the base 64 of a double.
@@ -272,6 +307,8 @@ Array read_version_3(const Json& metadata, const std::string& name) {
   if (name_in(type) == "fixed_length_utf32")
     array.text = TextType{configuration_in(type).at("length_bytes").get<std::uint16_t>(), true};
   decode_fill_attribute(array.variable);
+  if (array.variable.is_exported && is_float(array.variable.type))
+    array.variable.attributes.try_emplace("_FillValue", array.fill);  // And no other value.
   read_layout(array, [&] { read_codecs(array, metadata.at("codecs")); });
 
   const Json& keys = metadata.at("chunk_key_encoding");
@@ -333,6 +370,12 @@ std::optional<Path> chunk_file(const Store& store, const Path& folder, const Arr
     if (is_usual || !array.has_separator) return folder / key;
     fail(R"(it is stored as {}, though the metadata gives the separator "{}")", key,
          array.separator);
+  }
+  if (array.variable.is_exported) {
+    fail(
+        "it is absent, but an export has every chunk. If another program left it out on purpose, "
+        "remove the variable's attribute {}",
+        kWholeKey);
   }
   return std::nullopt;
 }

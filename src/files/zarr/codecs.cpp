@@ -9,6 +9,7 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include <bit>
 #include <boost/crc.hpp>
 #include <cstring>
 
@@ -78,17 +79,28 @@ Data undo_bzip2(Data input, std::size_t limit) {
   return output;
 }
 
-Data undo_xz(Data input, std::size_t limit) {
+// In the container of xz, or the older one.
+Data undo_lzma(Data input, std::size_t limit) {
+  constexpr std::uint64_t kMostMemory = std::uint64_t{1} << 30;
   Data output(limit);
-  std::uint64_t memory = std::uint64_t{1} << 30;
-  std::size_t read = 0;
-  std::size_t size = 0;
-  if (lzma_stream_buffer_decode(&memory, 0, nullptr, reinterpret_cast<std::uint8_t*>(input.data()),
-                                &read, input.size(), reinterpret_cast<std::uint8_t*>(output.data()),
-                                &size, limit) != LZMA_OK)
-    damaged("lzma");
-  output.resize(size);
+  lzma_stream stream{.next_in = reinterpret_cast<std::uint8_t*>(input.data()),
+                     .avail_in = input.size(),
+                     .next_out = reinterpret_cast<std::uint8_t*>(output.data()),
+                     .avail_out = limit};
+  const bool is_whole = lzma_auto_decoder(&stream, kMostMemory, 0) == LZMA_OK &&
+                        lzma_code(&stream, LZMA_FINISH) == LZMA_STREAM_END;
+  output.resize(stream.total_out);
+  lzma_end(&stream);
+  if (!is_whole) damaged("lzma");
   return output;
+}
+
+std::size_t element_size_in(const Data& chunk, const Shape& extents) {
+  const auto count = static_cast<std::size_t>(dynamic::count_of(extents));
+  const std::size_t size = chunk.size() / count;
+  if (size * count != chunk.size() || !std::has_single_bit(size) || size > sizeof(double))
+    damaged("its filter");
+  return size;
 }
 
 using Checksum = std::uint32_t (*)(const Data&);
@@ -167,7 +179,7 @@ Codec codec_for(const std::string& name, const Json& configuration, ElementType 
   if (id == "blosc") return {undo_blosc};
   if (id == "lz4") return {undo_lz4};
   if (id == "bz2") return {undo_bzip2};
-  if (id == "lzma" && configuration.value("format", 1) == 1) return {undo_xz};
+  if (id == "lzma" && configuration.value("format", 1) <= 2) return {undo_lzma};
   if (id == "crc32c") return checksum_codec(id, crc32c_of, is_last("end"));
   if (id == "crc32") return checksum_codec(id, crc32_of, is_last("start"));
   if (id == "adler32") return checksum_codec(id, adler32_of, is_last("start"));
@@ -177,6 +189,33 @@ Codec codec_for(const std::string& name, const Json& configuration, ElementType 
   if (std::optional<Codec> filter = filter_for(id, configuration, type)) return std::move(*filter);
   fail("it uses the unsupported codec \"{}\". Rewrite it with zstd, blosc, gzip, zlib or lz4",
        name);
+}
+
+Codec transpose_codec(const Shape& extents, const std::vector<std::size_t>& order) {
+  return {[=](const Data& input, std::size_t /*limit*/) {
+    const std::size_t size = element_size_in(input, extents);
+    Data output(input.size());
+    dynamic::copy_shared(input.data(), dynamic::whole(extents), strides_in(order, extents),
+                         output.data(), dynamic::whole(extents), size);
+    return output;
+  }};
+}
+
+Codec big_endian_codec(const Shape& extents) {
+  return {[=](Data input, std::size_t /*limit*/) {
+    swap_bytes(input, element_size_in(input, extents));
+    return input;
+  }};
+}
+
+Shape strides_in(const std::vector<std::size_t>& order, const Shape& extents) {
+  Shape strides(extents.size());
+  Index stride = 1;
+  for (std::size_t left = extents.size(); left > 0; --left) {
+    const std::size_t axis = order[left - 1];
+    strides[axis] = std::exchange(stride, stride * extents[axis]);
+  }
+  return strides;
 }
 
 Data undo(const std::vector<Codec>& codecs, Data data, std::size_t size) {

@@ -17,6 +17,13 @@ struct Codec {
 // `name` is that of Zarr 2 or Zarr 3, and `type` is the array's. Throws for an unsupported one.
 Codec codec_for(const std::string& name, const Json& configuration, ElementType type);
 
+// For a chunk of these extents, whose elements may have any size.
+Codec transpose_codec(const Shape& extents, const std::vector<std::size_t>& order);
+Codec big_endian_codec(const Shape& extents);
+
+// The strides of elements whose axes are stored in this order, slowest first.
+Shape strides_in(const std::vector<std::size_t>& order, const Shape& extents);
+
 // Undoes codecs that were applied in this order, to about `size` bytes or fewer.
 Data undo(const std::vector<Codec>& codecs, Data data, std::size_t size);
 

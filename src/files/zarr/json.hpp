@@ -9,6 +9,10 @@ namespace tarn::files::zarr {
 
 using Json = nlohmann::json;
 
+// An export's arrays have this attribute, which says that every chunk has a file. It holds their
+// shape and chunk shape, so that it lapses if another program changes those. xarray hides it.
+inline constexpr const char* kWholeKey = "_NC_tarn_all_chunks";
+
 // Null if there is no such file. A bare NaN or Infinity, which Python writes, becomes a string.
 Json read_json(const Store& store, const Path& file);
 void write_json(const Path& file, const Json& json);

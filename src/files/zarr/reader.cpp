@@ -18,16 +18,6 @@ Data decode(const zarr::Pipeline& pipeline, Data data, Index count, std::size_t 
   return data;
 }
 
-Shape strides_in(const zarr::Pipeline& pipeline, const Shape& extents) {
-  Shape strides(extents.size());
-  Index stride = 1;
-  for (std::size_t left = extents.size(); left > 0; --left) {
-    const std::size_t axis = pipeline.axis_order[left - 1];
-    strides[axis] = std::exchange(stride, stride * extents[axis]);
-  }
-  return strides;
-}
-
 // Reads one region of one array.
 class RegionReader {
  public:
@@ -61,7 +51,8 @@ class RegionReader {
     const std::size_t element_size = size_of(values_.type);
     const Data data =
         decode(array_.pipeline, std::move(encoded), dynamic::count_of(chunk.extents), element_size);
-    dynamic::copy_shared(data.data(), chunk, strides_in(array_.pipeline, chunk.extents),
+    dynamic::copy_shared(data.data(), chunk,
+                         zarr::strides_in(array_.pipeline.axis_order, chunk.extents),
                          values_.bytes.data(), region_, element_size);
   }
 
@@ -79,7 +70,7 @@ class RegionReader {
     const Data index =
         decode(shards.index, store_.read(file, start, size), count, sizeof(std::uint64_t));
     const auto* entries = reinterpret_cast<const std::uint64_t*>(index.data());
-    const Shape strides = strides_in(shards.index, index_extents);
+    const Shape strides = zarr::strides_in(shards.index.axis_order, index_extents);
 
     const auto read_chunk = [&](const Shape& position, const Region& chunk) {
       Index at = 0;
@@ -138,6 +129,7 @@ class ZarrReader : public Reader {
 
   TypedAttributes attributes(const std::string& group) const override {
     if (root_.empty()) return {};
+    if (group.empty()) check_not_lost(".zattrs");
     const Json metadata = zarr::read_json(*store_, root_ / group / "zarr.json");
     return zarr::attributes_of(metadata.is_null()
                                    ? zarr::read_json(*store_, root_ / group / ".zattrs")
@@ -148,9 +140,12 @@ class ZarrReader : public Reader {
     const Path path(name);
     const bool is_inside = !name.empty() && path.is_relative() &&
                            std::find(path.begin(), path.end(), "..") == path.end();
-    if (name != only_name_ &&
-        (root_.empty() || !is_inside || !zarr::is_array(*store_, folder_of(name))))
-      return std::nullopt;
+    if (name != only_name_ && (root_.empty() || !is_inside)) return std::nullopt;
+    if (!root_.empty() && !store_->contains(folder_of(name) / "zarr.json")) {
+      for (const char* file : {"zarr.json", ".zarray", ".zattrs"})
+        check_not_lost((folder_of(name) / file).lexically_relative(root_));
+    }
+    if (!zarr::is_array(*store_, folder_of(name))) return std::nullopt;
     return zarr::read_array(*store_, folder_of(name), name).variable;
   }
 
@@ -162,17 +157,38 @@ class ZarrReader : public Reader {
     return RegionReader(*store_, array, region).read(folder);
   }
 
-  Text read_text(const Stored& variable) const override {
+  Text read_text(const Stored& variable, bool /*is_one_letter_each*/) const override {
     const Path folder = folder_of(variable.name);
     const zarr::Array array = zarr::read_array(*store_, folder, variable.name);
     try {
       return zarr::read_text(*store_, folder, array);
     } catch (const Error&) {
+      if (variable.is_exported) throw;
       return {variable.dimensions};  // The values can do without it, unless they are joined.
     }
   }
 
  private:
+  // Throws if a file of metadata is absent, though the store is an export that lists it.
+  void check_not_lost(const Path& file) const {
+    const bool is_3 = file.filename() == "zarr.json";
+    if (store_->contains(root_ / file) || is_3 != store_->contains(root_ / "zarr.json")) return;
+    Json all;
+    try {
+      all = zarr::read_json(*store_, root_ / (is_3 ? "zarr.json" : ".zmetadata"))
+                .at(Json::json_pointer(is_3 ? "/consolidated_metadata/metadata" : "/metadata"));
+    } catch (const std::exception&) {
+      return;  // A store needs no such list.
+    }
+    const auto is_exported = [&](const Json& entry) {
+      return (entry.contains("attributes") && is_3 ? entry.at("attributes") : entry)
+          .contains(zarr::kWholeKey);
+    };
+    if (all.contains((is_3 ? file.parent_path() : file).string()) &&
+        std::ranges::any_of(all, is_exported))
+      fail("it is an export that has lost its file {}", file.string());
+  }
+
   bool is_node(const Path& folder) const {
     return std::ranges::any_of(std::array{"zarr.json", ".zgroup", ".zarray"},
                                [&](const char* name) { return store_->contains(folder / name); });

@@ -13,7 +13,13 @@ class FolderStore : public Store {
  public:
   // A broken link is a file that should be there, so it goes on to fail.
   bool contains(const Path& file) const override {
-    return std::filesystem::exists(std::filesystem::symlink_status(file));
+    Path found = file;
+    while (!std::filesystem::exists(std::filesystem::symlink_status(found)) &&
+           found.has_relative_path())
+      found = found.parent_path();
+    if (found != file && !std::filesystem::exists(found))
+      fail("{} is a link that leads to nothing", found.string());
+    return found == file;
   }
 
   std::vector<Path> folders_in(const Path& folder) const override {
@@ -49,7 +55,9 @@ class ZipStore : public Store {
       zip_stat_t entry;
       if (zip_stat_index(archive_.get(), k, 0, &entry) != 0)
         fail("{}", zip_strerror(archive_.get()));
-      entries_[path.string() + "/" + entry.name] = entry;
+      std::string name = entry.name;
+      std::ranges::replace(name, '\\', '/');  // As some programs on Windows write them.
+      entries_[(path / Path(name).relative_path()).lexically_normal()] = entry;
     }
   }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Index kMostLines = Index{1} << 22;
 constexpr std::size_t kMostChunkBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostBytesPerLine = 1024;  // On average, where lengths vary.
+constexpr std::size_t kSpareLines = 64;          // So that a single line may be long.
 
 // A count, and then each line after its length.
 std::vector<std::string> split_by_lengths(std::string_view data) {
@@ -41,7 +42,7 @@ std::string utf8_of(std::string_view utf32, bool big_endian) {
 
 std::vector<std::string> lines_in(const Array& array, const TextType& type, Data data) {
   const auto count = static_cast<std::size_t>(dynamic::count_of(array.variable.chunk));
-  const std::size_t limit = (count + 1) * std::max(type.width, kMostBytesPerLine);
+  const std::size_t limit = (count + kSpareLines) * std::max(type.width, kMostBytesPerLine);
   data = undo(array.pipeline.codecs, std::move(data), std::min(limit, kMostChunkBytes));
   const std::string_view bytes(reinterpret_cast<const char*>(data.data()), data.size());
   std::vector<std::string> lines;
@@ -65,6 +66,7 @@ Text read_text(const Store& store, const Path& folder, const Array& array) {
       dynamic::count_of(all.extents) > kMostLines || dynamic::count_of(variable.chunk) > kMostLines)
     return text;
   const TextType& type = *array.text;
+  text.is_utf8 = type.width == 0 || type.is_utf32;
   std::vector<std::string> lines(dynamic::count_of(all.extents));
   dynamic::for_each_cell(all, variable.chunk, [&](const Shape& position, const Region& cell) {
     const std::optional<Path> file = chunk_file(store, folder, array, position);

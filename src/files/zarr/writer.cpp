@@ -32,8 +32,7 @@ Json metadata_3(const Variable& variable, const Shape& chunk, int level) {
           {"chunk_key_encoding", extension("default", {{"separator", "/"}})},
           {"fill_value", is_float(variable.type) ? Json("NaN") : Json(0)},
           {"codecs", codecs},
-          {"dimension_names", variable.dimensions},
-          {"attributes", zarr::json_of(variable.attributes)}};
+          {"dimension_names", variable.dimensions}};
 }
 
 void make_textual(Json& metadata) {
@@ -64,7 +63,10 @@ zarr::Data joined_with_lengths(const labels::Strings& lines) {
 class ZarrWriter : public Writer {
  public:
   ZarrWriter(Path folder, const Contents& contents, int version)
-      : root_(std::move(folder)), version_(version), level_(contents.compression) {
+      : root_(std::move(folder)),
+        version_(version),
+        level_(contents.compression),
+        attributes_(zarr::json_of(contents.attributes)) {
     for (const Contents::Main& variable : contents.variables) describe(variable, variable.chunk);
     for (const auto& [name, label] : contents.labels) {
       Shape whole = label.variable.extents;
@@ -74,7 +76,7 @@ class ZarrWriter : public Writer {
       write_chunk(name, Shape(whole.size()),
                   label.text ? joined_with_lengths(*label.text) : label.values.bytes);
     }
-    describe_group(zarr::json_of(contents.attributes));
+    describe_group();
   }
 
   void write(const Contents::Main& variable, const Region& region, const Values& values) override {
@@ -84,6 +86,15 @@ class ZarrWriter : public Writer {
                    });
   }
   void close() override {}
+
+  void add_attribute(const std::string& variable, const std::string& key,
+                     const std::string& text) override {
+    const std::string file = variable + (version_ == 2 ? "/.zattrs" : "/zarr.json");
+    Json json = consolidated_.at(version_ == 2 ? file : variable);
+    (version_ == 2 ? json : json.at("attributes"))[key] = text;
+    add(file, json);
+    describe_group();
+  }
 
  private:
   void add(const std::string& key, const Json& json) {
@@ -98,24 +109,28 @@ class ZarrWriter : public Writer {
       fail("Zarr does not allow a variable named \"{}\"", name);
     Json metadata = (version_ == 2 ? metadata_2 : metadata_3)(variable, chunk, level_);
     if (is_text) make_textual(metadata);
-    if (version_ == 3) return add(name + "/zarr.json", metadata);
     Json attributes = zarr::json_of(variable.attributes);
+    attributes[zarr::kWholeKey] = Json::array({variable.extents, chunk});
+    if (version_ == 3) {
+      metadata["attributes"] = attributes;
+      return add(name + "/zarr.json", metadata);
+    }
     attributes["_ARRAY_DIMENSIONS"] = variable.dimensions;
     add(name + "/.zarray", metadata);
     add(name + "/.zattrs", attributes);
   }
 
-  void describe_group(const Json& attributes) {
+  void describe_group() {
     if (version_ == 3) {
       const Json children = {
           {"kind", "inline"}, {"must_understand", false}, {"metadata", consolidated_}};
       return zarr::write_json(root_ / "zarr.json", {{"zarr_format", 3},
                                                     {"node_type", "group"},
-                                                    {"attributes", attributes},
+                                                    {"attributes", attributes_},
                                                     {"consolidated_metadata", children}});
     }
     add(".zgroup", {{"zarr_format", 2}});
-    add(".zattrs", attributes);
+    add(".zattrs", attributes_);
     zarr::write_json(root_ / ".zmetadata",
                      {{"zarr_consolidated_format", 1}, {"metadata", consolidated_}});
   }
@@ -130,6 +145,7 @@ class ZarrWriter : public Writer {
   Path root_;
   int version_;
   int level_;
+  Json attributes_;  // Of the group.
   Json consolidated_ = Json::object();
 };
 

@@ -1,15 +1,7 @@
-"""A backup of two arrays gives the second the first's projection, and loses its time bounds and its file's attributes, silently.
-
-Promise: "Arrays in one file must agree ... in each coordinate", and an import restores an export (program/files.md).
-Happens: coordinates of one name count as the same if their values, units, calendar and `positive` are, and only the first is written.
-So a map in UTM zone 33 is restored in zone 32; daily means lose their bounds; an array with no times gains another's. File attributes
-that differ, such as `source`, are dropped, and those of one array alone, such as `license`, go to both.
-Expected: each array is restored as it was, or the export refuses or warns.
-How often: always.
-Cause: files/contents.cpp: are_same() and contents_of().
+"""Promised: "Arrays in one file must agree ... in each coordinate", and an import restores an
+export (program/files.md).
 """
 
-# Open bug: expected to fail.
 import numpy as np
 from _files import Lab, days, nc
 from rig import verdict

@@ -1,16 +1,5 @@
-"""An array that is exported by itself and imported again is not what it was.
+"""Export and import are the manual's way to back up and restore (program/files.md)."""
 
-Promise: export and import are the manual's way to back up and restore (program/files.md).
-Happens: (a) an ancillary variable that appends have grown past 16 MiB is exported, and the restore leaves it out. (b) A coordinate that
-the attribute `coordinates` no longer names is exported, and silently left out. (c) In Zarr 3, the value 9.96921e36 comes back as NaN, as
-no _FillValue is written. (d) In Zarr, an attribute whose text is "NaN" or "Infinity" comes back as another.
-Expected: the same array, or an export that refuses or warns.
-How often: always.
-Cause: an import applies to Tarn's own files the rules for strangers': files/label_reader.cpp misfit() and follow_references(),
-encoding.cpp read_missing(), zarr/json.cpp attribute_of().
-"""
-
-# Open bug: expected to fail.
 import numpy as np
 from _files import Lab, days, nc
 from rig import verdict

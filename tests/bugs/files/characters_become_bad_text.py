@@ -1,17 +1,5 @@
-"""Variables of characters are misread, so that an export can't be read, can't be made, or has flags in the wrong places.
+"""Promised: "Text, such as the names of stations, stays text" (program/files.md)."""
 
-Promise: "Text, such as the names of stations, stays text" (program/files.md).
-Happens: (a) names in Latin-1, with `_Encoding` saying so, are exported as they are in a UTF-8 type. netCDF4-python and zarr, and so xarray,
-read the original and fail on the export. (b) One flag for each time, as Argo's files have, becomes one word with no dimension. A join of
-two such files has six times and three flags. (c) Names along a string dimension of length 0 import, and then the array can never be exported:
-"tarn:field is damaged".
-Expected: the text as netCDF4-python reads it, or a refusal, or a warning that it was left out.
-How often: always.
-Cause: files/netcdf/reader.cpp: read_text() and lines_of() always take the last axis for a line, and bytes for UTF-8. labels::store()
-doesn't check what unpack() will.
-"""
-
-# Open bug: expected to fail.
 import netCDF4
 import numpy as np
 from _files import Lab, days, nc

@@ -1,17 +1,7 @@
-"""Real values become missing, and unwritten cells become data, where NetCDF's default fill is taken one way with no question.
-
-Promise: only "records that a variable lacks" are missing; where the default fill occurs in integers with no _FillValue, "the import fails and
-names the option that settles it" (program/files.md).
-Happens: (a) a byte variable is one record shorter than its unlimited dimension. Every 255 that was written becomes NaN, even with `--fill data`;
-with _Unsigned, every 129. (b) A coordinate of unsigned shorts loses its 65535, even with `--fill data`. (c) Packed shorts with _Unsigned have
-cells that were never written. They import as 327.69.
-Expected: (a) and (b) keep the values; (c) gives NaN. A refusal without `--fill` is right too.
-How often: always.
-Cause: files/netcdf/reader.cpp: find() invents a _FillValue in place of masking the absent records; label_reader.cpp: decoded() ignores
-Readings::fill; encoding.cpp: read_default_fill() returns early for the other sign.
+"""Only "records that a variable lacks" are missing; where the default fill occurs in integers with
+no _FillValue, "the import fails and names the option that settles it" (program/files.md).
 """
 
-# Open bug: expected to fail.
 import netCDF4
 import numpy as np
 from _files import Lab, NAN, close, nc

@@ -1,15 +1,5 @@
-"""An export to NetCDF that runs out of room ends its program with a segmentation fault.
+"""The functions of <tarn/files.hpp> throw tarn::Error (program/files.md, program/errors.md)."""
 
-Promise: the functions of <tarn/files.hpp> throw tarn::Error (program/files.md, program/errors.md).
-Happens: the error is reported, and the process then crashes in exit(), inside HDF5, which still has the file that it could not close. So does a
-C++ program that caught the Error and carried on: its exit status is 139, and what it had buffered for its own files is lost.
-Expected: exit status 1.
-How often: always on a file system with no room at the start; also later with `--compress`, when closing the file fails. The case uses a limit
-on a file's size, which needs no privileges.
-Cause: files/netcdf/file.hpp: ~File() and ~Hdf5Id() leave a failed close to HDF5's exit handler.
-"""
-
-# Open bug: expected to fail.
 import resource
 import signal
 

@@ -1,16 +1,7 @@
-"""A packed variable whose valid range is in unpacked units, and is whole numbers, imports as wrong numbers or as nothing, silently.
-
-Promise: values are decoded by the conventions, and one that has two readings stops the import (program/files.md).
-Happens: (a) heights of 120 to 31000 m in shorts, with the int range 0 to 50000, are taken for unsigned: 120 becomes 65656, and
-5500 is missing. netCDF4-python and xarray both read them rightly. (b) A NetCDF file with the float range 150 to 450 imports rightly.
-The Zarr store that `nccopy` makes of it has [150,450] in its JSON, with the type noted beside it, and imports as all missing.
-(c) So does a NetCDF file whose writer gave integers for the limits.
-Expected: the values, a refusal, or a warning. CF wants limits of the variable's own type, so those of another are not surely as stored.
-How often: always.
-Cause: files/encoding.cpp: stored_type_of() and read_ranges() consider unpacked units only if Limits::are_floats().
+"""Values are decoded by the conventions, and one that has two readings stops the import
+(program/files.md).
 """
 
-# Open bug: expected to fail.
 import os
 
 import json

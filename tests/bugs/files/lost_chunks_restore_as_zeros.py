@@ -1,16 +1,5 @@
-"""A Zarr export that has lost chunks is restored with zeros in their place, without a word.
+"""A Zarr export that has lost chunks is refused, and never restored with zeros."""
 
-Promise: export and import are the manual's way to back up, and a truncated file is refused. The manual excuses an absent chunk, as other
-writers omit some (program/files.md), but Tarn's own exports have every one.
-Happens: (a) a copy of a backup was cut short, and lacks a chunk. (b) A folder of chunks is a link to a disk that isn't mounted; a single
-chunk's broken link is an error. (c) An array was zipped on Windows, with backslashes in its entries' names. Each imports with exit status 0,
-and integers read 0.
-Expected: the values, a refusal or a warning. An export could note that it is complete, as it notes its layout.
-How often: always.
-Cause: files/zarr/array.cpp: chunk_file(); zarr/store.cpp: FolderStore::contains() and ZipStore's names.
-"""
-
-# Open bug: expected to fail.
 import os
 import shutil
 import zipfile

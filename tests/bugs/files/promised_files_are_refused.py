@@ -1,17 +1,5 @@
-"""Files that the manual says are taken are refused.
+"""Files that the manual says are taken are imported (program/files.md)."""
 
-Promise (program/files.md): "The valid range of a dimension's own coordinate is ignored"; joined files "may differ in ... time units"; Zarr is read in
-"either byte order; any axis order", with lzma and with delta.
-Happens: (a) a latitude that runs from north to south has the range 90, -90, or a time has a date as its valid_min. (b) Daily files whose units end in the
-zone `0:00`, as ARM's do, or that give the date as 20000102. UDUNITS reads both. (c) Zarr 3 with delta beside a transpose, or big-endian. (d) lzma in its
-older container.
-Expected: the values.
-How often: always.
-Cause: files/label_reader.cpp: decoded() calls encoding_of() before it erases the limits; calendar.cpp: TimeUnits' pattern; zarr/array.cpp: pipeline_of();
-zarr/codecs.cpp: codec_for().
-"""
-
-# Open bug: expected to fail.
 import lzma
 import os
 

@@ -1,10 +1,5 @@
-"""Packed shorts whose valid_range has the unpacked integer type come in wholly missing, without a word. Every time.
+"""Limits of the unpacked integer type give the values, or a refusal that names --limits."""
 
-docs/program/files.md settles limits with two readings only when they are floats. Expected: the values, or a refusal
-that names --limits.
-"""
-
-# Open bug: expected to fail.
 import numpy as np
 from _netcdf import exported, write
 from rig import Cluster, verdict

@@ -1,10 +1,5 @@
-"""A time coordinate whose valid_min is a date in text, as in public sea-ice stores, stops the import. Every time.
+"""A coordinate's limit that is not a number, such as a date, is not applied."""
 
-a653020 imported such a store, and the changelog has no upgrade step for it. Expected: a limit that is not a number is
-not applied, and the data and its times come in.
-"""
-
-# Open bug: expected to fail.
 from _netcdf import exported, write
 from rig import Cluster, verdict
 

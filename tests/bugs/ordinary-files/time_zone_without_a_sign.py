@@ -1,9 +1,5 @@
-"""Daily files whose time units end in the zone "0:00" are not joined, though UDUNITS and cftime read them. Every time.
+"""Files whose time units end in the zone "0:00" are joined, as UDUNITS reads them."""
 
-docs/program/files.md promises joins of files with different time origins. Expected: the times 60 and 86460.
-"""
-
-# Open bug: expected to fail.
 from _netcdf import exported, write
 from rig import Cluster, verdict
 

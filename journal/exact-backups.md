@@ -1,0 +1,12 @@
+# How an export restores exactly
+
+An import applies rules that are meant for strangers' files, and one file has room for only one set of global attributes and one
+coordinate of a name. So an export reads its draft back with the importer. Where that gives another description than the array's, it adds
+a note that holds the description, and checks again. A checksum ties the note to the file's metadata, so later edits are not overruled.
+
+Options that lost:
+
+- **Refuse or warn.** Two arrays from files with different `history` could not share a backup.
+- **A mark that turns the importer's rules off.** It doesn't tell two arrays' coordinates and attributes apart.
+- **A note in every export.** xarray shows and copies NetCDF attributes, so every file would carry one for nothing.
+- **A group for each array.** Other programs would no longer see one dataset.
