@@ -12,6 +12,7 @@
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/mathematics.hpp"
+#include "worker/openmp.hpp"
 #include "worker/service.hpp"
 #include "worker/statics.hpp"
 
@@ -35,6 +36,7 @@ void tune_heap(const node::WorkerSetup& setup) {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   mathematics_fingerprint();      // It writes signgam, which may soon be among the watched globals.
   statics::hook_own_modules();
+  openmp::hook_own_modules();
   ambient::redirect_own_modules();
   diagnostics::redirect_stops();
   diagnostics::capture_output();

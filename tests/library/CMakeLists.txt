@@ -26,7 +26,7 @@ target_compile_definitions(library_test PRIVATE
 add_dependencies(library_test first-program library-scenarios)
 
 foreach(name tables mathematics library_state statics system_libraries linear_algebra mutable_member
-             initialisers)
+             initialisers disguised)
   add_executable(guarded-${name} programs/${name}.cpp)
   target_link_libraries(guarded-${name} PRIVATE tarn::tarn)
   set_target_properties(guarded-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -52,7 +52,10 @@ bool is_bodys(const void* code) {
 
 int start_thread(const void* code, ThreadMain main, void* argument,
                  absl::FunctionRef<int(ThreadMain, void*)> create) {
-  if (is_tarns(code) || !(detail::context.in_body || starter()) || is_for_tarn(code))
+  // The runtime passes on the call that starts an OpenMP team.
+  const bool is_for_team = Ambient::current() != nullptr && Ambient::is_in_team();
+  if (is_tarns(code) || !(detail::context.in_body || starter()) ||
+      (!is_for_team && is_for_tarn(code)))
     return create(main, argument);
   if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
   return start_bodys_thread(main, argument, create);

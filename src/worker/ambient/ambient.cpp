@@ -7,6 +7,8 @@
 // Null unless the program uses OpenMP.
 extern "C" {
 [[gnu::weak]] int omp_get_level();
+[[gnu::weak]] int omp_in_parallel();
+[[gnu::weak]] int omp_pause_resource_all(int kind);
 [[gnu::weak]] void omp_set_max_active_levels(int levels);
 [[gnu::weak]] void omp_set_num_threads(int threads);
 }
@@ -21,6 +23,10 @@ namespace {
 // The one whose values the thread_local variables have.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Ambient* loaded = nullptr;
 
+constexpr int kHardPause = 2;  // omp_pause_hard
+
+bool is_in_region() { return omp_get_level != nullptr && omp_get_level() > 0; }
+
 // No other launch runs beside a serial one.
 std::mutex left_mutex;
 std::optional<Left> left;
@@ -30,13 +36,11 @@ std::optional<Left> left;
 Ambient::Ambient(const Settings& settings, bool is_serial)
     : callers_(settings.thread),
       is_serial_(is_serial),
+      openmp_threads_(settings.openmp_threads),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr) {
   note_runs_bodies();
   if (is_serial) take_left();
-  // Every core has a body to run already, and only this thread can use arrays.
-  if (omp_set_max_active_levels != nullptr) omp_set_max_active_levels(0);
-  if (settings.openmp_threads > 0) omp_set_num_threads(settings.openmp_threads);
 }
 
 Ambient::~Ambient() {
@@ -46,8 +50,14 @@ Ambient::~Ambient() {
 Ambient* Ambient::current() { return turn_taker; }
 
 Ambient::Turn::Turn(Ambient& ambient) {
-  if (std::exchange(loaded, &ambient) != &ambient)
+  if (std::exchange(loaded, &ambient) != &ambient) {
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
+    if (ambient.openmp_threads_ > 0) {
+      // Every core has a body to run already, and only this thread can use arrays.
+      omp_set_max_active_levels(ambient.has_teams_ ? 1 : 0);
+      omp_set_num_threads(ambient.openmp_threads_);
+    }
+  }
   if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);
   if (ambient.watched_flags_ != 0) std::feclearexcept(FE_ALL_EXCEPT);
   held = {.environment = ambient.is_serial_, .known_flags = 0};
@@ -67,7 +77,7 @@ Left Ambient::left_so_far() const {
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
   std::fesetenv(FE_DFL_ENV);
-  return {std::move(state), thread_local_places(), has_unseen_state_, has_own_files_};
+  return {std::move(state), {thread_local_places(), stack_}, has_unseen_state_, has_own_files_};
 }
 
 // A launch is reported in a later turn than its last iteration's.
@@ -95,10 +105,13 @@ void Ambient::begin_watchfully() {
   }
   detail::context.attention |= callers_.traps != 0;
   errno = left_error_number_;
+  stack_ = globals::address_of(__builtin_frame_address(0));
+  globals::heap::is_in_bodys_code = notes_blocks_;
 }
 
 void Ambient::end_watchfully() {
   if (!is_serial_) return end_iteration_watchfully();
+  globals::heap::is_in_bodys_code = false;
   left_error_number_ = errno;
   look_for_traps();
   std::fegetenv(&left_environment_.emplace());
@@ -122,7 +135,8 @@ void Ambient::end_iteration_watchfully() {
 }
 
 bool Ambient::is_as_it_began() const {
-  return held.is_empty() && !has_news && thread_locals_.find_change() == nullptr &&
+  return held.is_empty() && !has_news && !is_in_region() &&
+         thread_locals_.find_change() == nullptr &&
          (!sets_modes_inline_ || current_modes() == callers_.modes);
 }
 
@@ -135,7 +149,8 @@ void Ambient::note_move() {
 
 bool Ambient::check_stack_is_private() {
   has_news |= thread_locals_.find_change() != nullptr;
-  if (held.thread || (omp_get_level != nullptr && omp_get_level() > 0))
+  held.thread |= is_in_team();
+  if (held.thread || is_in_region())
     ask_for_serial(
         "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
         "elements first, or let the loop supply the parallelism");
@@ -185,6 +200,14 @@ void Ambient::hold(Held more) {
   detail::context.attention = true;
 }
 
+void Ambient::allow_teams() {
+  if (is_in_region()) return;
+  has_teams_ = true;
+  omp_set_max_active_levels(1);
+}
+
+bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_parallel() != 0; }
+
 void Ambient::note_file_use(const char* path) {
   has_unseen_state_ = true;
   const Kept kept;
@@ -208,6 +231,9 @@ void Ambient::object(Objection objection) {
 
 bool Ambient::leave_threads() {
   look_for_refusals();  // One of them may have crashed the iteration.
+  // The threads of a team that has ended only wait for the next.
+  if (has_teams_ && !is_in_region() && omp_pause_resource_all != nullptr)
+    omp_pause_resource_all(kHardPause);
   if (!strand_threads() || is_serial_) return false;
   if (objection_ && !objection_->allows_serial) objection_.reset();
   ask_for_serial("an iteration has stopped while a thread that it started still runs");

@@ -15,6 +15,8 @@
 #include "tarn/detail/context.hpp"
 #include "worker/ambient/settings.hpp"
 #include "worker/ambient/threads.hpp"
+#include "worker/globals/globals.hpp"
+#include "worker/globals/heap.hpp"
 
 namespace tarn::ambient {
 
@@ -43,11 +45,13 @@ class Kept {
       held = held_;
     }
     errno = error_number_;
+    globals::heap::is_in_bodys_code = was_in_bodys_code_;
   }
 
  private:
   const int error_number_ = errno;
   const Held held_ = held;
+  const bool was_in_bodys_code_ = std::exchange(globals::heap::is_in_bodys_code, false);
   std::fexcept_t flags_{};
 };
 
@@ -60,9 +64,9 @@ struct Objection {
 // What the latest iteration of a serial launch has left.
 struct Left {
   ThreadState state;
-  std::vector<globals::Range> places;  // Of the thread's variables, which still hold those values.
-  bool has_unseen_state = false;       // Bodies have used files or threads.
-  bool has_own_files = false;          // In $TMPDIR.
+  globals::Context places;        // The thread's variables still hold those values.
+  bool has_unseen_state = false;  // Bodies have used files or threads.
+  bool has_own_files = false;     // In $TMPDIR.
 };
 
 // One thread's, for one launch. It must be made on that thread.
@@ -121,10 +125,13 @@ class Ambient {
   }
   // Its fiber has been suspended, or has ended in any way.
   void note_stop() {
-    if (held.thread) leave_threads();
+    globals::heap::is_in_bodys_code = false;
+    if (held.thread || (has_teams_ && is_in_team())) leave_threads();
     if (!is_serial_) held = {};
   }
 
+  // In a serial launch: whether blocks that bodies allocate go back even if nothing points to them.
+  void note_blocks(bool does) { notes_blocks_ = does; }
   // In a serial launch, after end().
   Left left_so_far() const;
 
@@ -138,6 +145,10 @@ class Ambient {
   void note_flags_tested(int flags);
   void ask_for_serial(const char* cause);
   void refuse(std::string cause);
+  // From now on an OpenMP region has the team that it would have in main, and not one thread.
+  void allow_teams();
+  bool has_teams() const { return has_teams_; }
+  static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path);
   void note_opened(int descriptor) { opened_.insert(descriptor); }
   bool has_opened(int descriptor) const { return opened_.contains(descriptor); }
@@ -164,6 +175,7 @@ class Ambient {
   const ThreadState& callers_;
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
+  const int openmp_threads_;
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();
   const bool is_watchful_;  // Some changes would make no call and no fault.
@@ -171,7 +183,10 @@ class Ambient {
   // What the latest iteration of a serial launch left.
   std::optional<std::fenv_t> left_environment_;
   int left_error_number_ = callers_.error_number;
+  globals::Address stack_ = 0;
   bool has_run_in_turn_ = false;
+  bool has_teams_ = false;
+  bool notes_blocks_ = true;
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
   absl::flat_hash_set<int> opened_;

@@ -11,6 +11,8 @@ using detail::Bits;
 using detail::context;
 using Kind = FiberState::Kind;
 
+globals::Context places() { return {.stack = globals::address_of(__builtin_frame_address(0))}; }
+
 Status must_go_on(const void* guard) {
   return fault(Code::kInitialises,
                "the iteration that initialises {} also prints, or does something else that it "
@@ -35,10 +37,11 @@ Status needs_serial(const void* written) {
 void Rehearsal::enter(const void* guard) {
   ++entries_;
   if (is_on_trial()) return;
+  const ambient::Kept kept;
   Launch& launch = thread_.launch();
   if (Status status = try_twice(guard); !status.ok()) {
     launch.give_up(std::move(status));
-  } else if (Result<Buffer> values = globals::written(); !values.ok()) {
+  } else if (Result<Buffer> values = globals::written(places()); !values.ok()) {
     launch.give_up(values.status());
   } else {
     Outcome outcome{.status = {Code::kInitialises},
@@ -66,16 +69,19 @@ Status Rehearsal::try_twice(const void* guard) {
   no_targets_.resize(thread_.launch().message().slots);
   thread_.writes().drop_all();
   diagnostics::take_output();
+  globals::heap::Lock().held().clear();
+  thread_.ambient().note_blocks(true);
 
   const std::optional<Effects> first = try_once();
   if (const void* written = globals::first_write_beside(guards_)) return needs_serial(written);
   if (!first || guards_.empty()) return must_go_on(guard);
-  const Result<Buffer> values = globals::written_so_far({});
+  const Result<Buffer> values = globals::written_so_far(places());
   if (!values.ok()) return values.status();
 
   const std::size_t entries = entries_;
+  thread_.ambient().note_blocks(false);
   if (try_once() != first || entries_ != entries) return must_go_on(guard);
-  const Result<Buffer> later = globals::written_so_far({});
+  const Result<Buffer> later = globals::written_so_far(places());
   if (!later.ok() || *later != *values) return needs_serial(guard);
   return globals::check_libraries();  // The values might rest on one.
 }
@@ -84,9 +90,7 @@ Status Rehearsal::try_twice(const void* guard) {
 std::optional<Rehearsal::Effects> Rehearsal::try_once() {
   Effects effects;
   try {
-    thread_.ambient().begin();
     run(effects);
-    thread_.ambient().end();
   } catch (...) {
     return std::nullopt;
   }
@@ -110,7 +114,9 @@ void Rehearsal::run(Effects& effects) {
   FiberState& fiber = thread_.fibers().state();
   std::vector<std::byte> value;
   if (fiber.kind == Kind::kFold) {
+    thread_.ambient().begin();
     kernel.fold(launch.state(), fiber.piece->results.data(), fiber.piece->piece.iterations, value);
+    thread_.ambient().end();
   } else {
     // With no piece it writes nothing in place, and within a call it does no scouting.
     fiber = {.depth = 1, .targets = no_targets_.data()};
@@ -121,7 +127,9 @@ void Rehearsal::run(Effects& effects) {
     const std::size_t gap =
         -globals::address_of(value.data()) % std::max<std::size_t>(alignment, 1);
     const auto run_row = kernel.try_row != nullptr ? kernel.try_row : kernel.run_row;
+    thread_.ambient().begin();
     run_row(launch.state(), {index_[kMaxRank - 1], 1, 1, value.data() + gap});
+    thread_.ambient().end();
     value.erase(value.begin(), value.begin() + static_cast<std::ptrdiff_t>(gap));
     value.resize(kernel.value_size);
   }

@@ -19,6 +19,8 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
              executor.links(), executor.random()) {
   if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
     launch_->give_up(std::move(status));
+  // Such a kernel keeps blocks in its own state.
+  ambient_.note_blocks(launch_->kernel().try_row == nullptr);
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
   if (first && single != nullptr && single->runner == launch_->host().self.node)
     served_calls_.begin_single_call();

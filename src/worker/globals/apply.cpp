@@ -165,9 +165,9 @@ struct Worker {
 };
 Worker& worker = *new Worker;
 
-Result<Writes> find_writes(const heap::Lock& lock, std::span<const Range> thread_locals) {
+Result<Writes> find_writes(const heap::Lock& lock, const Context& context) {
   if (!worker.installation) return Writes{};
-  return collect_writes(lock, worker.installation->installed(), thread_locals, worker.exit_calls);
+  return collect_writes(lock, worker.installation->installed(), context, worker.exit_calls);
 }
 
 Buffer encoded(const Writes& writes) {
@@ -202,18 +202,18 @@ Status apply(const Buffer& captured, Access access) {
   return {};
 }
 
-Result<Buffer> written(std::span<const Range> thread_locals) {
+Result<Buffer> written(const Context& context) {
   if (Status status = check_files_are_closed(); !status.ok()) return status;
   const heap::Lock lock;
-  const Result<Writes> writes = find_writes(lock, thread_locals);
+  const Result<Writes> writes = find_writes(lock, context);
   if (!writes.ok()) return writes.status();
   for (const Range& block : writes->allocated.places) lock.arena().pin(block.begin);
   return encoded(*writes);
 }
 
-Result<Buffer> written_so_far(std::span<const Range> thread_locals) {
+Result<Buffer> written_so_far(const Context& context) {
   const heap::Lock lock;
-  const Result<Writes> writes = find_writes(lock, thread_locals);
+  const Result<Writes> writes = find_writes(lock, context);
   if (!writes.ok()) return writes.status();
   return encoded(*writes);
 }

@@ -55,21 +55,38 @@ class Capture {
     for (const Snapshot::Part& stretch : stretches) changes_.runs.add_differences(stretch);
     unscanned_ = changes_.runs.places;
     add_thread_locals();
-    // Copying a block adds more words to look at.
-    for (std::size_t next = 0; next < unscanned_.size();) {
-      for (const Word& word : unscanned_[next++].area()) {
-        if (const Word value = read_word(word); may_be_pointer(value)) follow(value);
-      }
-    }
+    scan();
+    changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
+    add_unseen_blocks();
     std::ranges::sort(changes_.blocks);
     changes_.pages = ranges_in(pages_);
     for (const Range& pages : changes_.pages) changes_.runs.add(pages.area());
-    changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
     changes_.foreign = mappings_holding(lock_, unknown_);
     return wire::encode_flat(changes_);
   }
 
  private:
+  // Copying a block adds more words to look at.
+  void scan() {
+    while (scanned_ < unscanned_.size()) {
+      for (const Word& word : unscanned_[scanned_++].area()) {
+        if (const Word value = read_word(word); may_be_pointer(value)) follow(value);
+      }
+    }
+  }
+
+  // A pointer may be offset or disguised. One to a block of main's then faults, but a worker has
+  // other contents at the addresses of these.
+  void add_unseen_blocks() {
+    room_for_tables_ = kMaxCopiedTableBytes;
+    std::vector<Range> blocks = changes_.taken;
+    std::ranges::set_difference(start().blocks, origin_.blocks, std::back_inserter(blocks), {},
+                                &Range::begin, &Range::begin);
+    std::ranges::stable_sort(blocks, {}, &Range::size);
+    for (const Range& block : blocks) follow(block.begin);
+    scan();
+  }
+
   void withhold_longest(std::vector<Snapshot::Part>& stretches) {
     const auto length = [](const Snapshot::Part& part) { return part.live.size_bytes(); };
     std::size_t total = 0;
@@ -143,6 +160,7 @@ class Capture {
                    .linear_algebra = LinearAlgebra::of_this_process(),
                    .has_open_files = netcdf::has_mains_state()};
   std::vector<Range> unscanned_;
+  std::size_t scanned_ = 0;
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
   std::size_t room_for_tables_ = kMaxCopiedTableBytes;

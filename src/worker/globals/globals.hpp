@@ -67,11 +67,17 @@ Status check_libraries();
 // With Access::kRead: a place that something has tried to write since apply(), or null. Quick.
 const void* first_write();
 
+// Of the thread that has run the bodies.
+struct Context {
+  std::vector<Range> thread_locals;
+  Address stack = 0;  // Any address in the bodies' stack.
+};
+
 // With Access::kWrite: what has changed since apply(), for PendingWrites. Empty if nothing has.
-// It takes in the heap blocks that these thread_local variables lead to.
-Result<Buffer> written(std::span<const Range> thread_locals = {});
+// It takes in the heap blocks that the thread_local variables lead to.
+Result<Buffer> written(const Context& context);
 // The same, but bodies go on, and the blocks stay theirs.
-Result<Buffer> written_so_far(std::span<const Range> thread_locals);
+Result<Buffer> written_so_far(const Context& context);
 
 // With Access::kWrite, makes the call part of what has been written. Otherwise returns false.
 bool leave_exit_call(const ExitCall& call);

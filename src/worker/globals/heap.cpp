@@ -8,6 +8,7 @@
 namespace tarn::globals::heap {
 
 constinit thread_local std::uint64_t allocations = 0;
+constinit thread_local bool is_in_bodys_code = false;
 
 namespace {
 
@@ -20,6 +21,7 @@ struct Tracker {
   std::mutex mutex;
   Arena* arena = nullptr;
   std::vector<Address>* freed = nullptr;
+  std::set<Address>* held = nullptr;
 };
 constinit Tracker tracker;
 
@@ -54,6 +56,7 @@ void begin_tracking(std::span<const Range> own_modules, std::span<const Range> s
   tracker.library = *find_range(std::vector<Range>(modules()), address_of(&tracker));
   tracker.arena = new Arena(executable().begin);
   tracker.freed = new std::vector<Address>;
+  tracker.held = new std::set<Address>;
   this_thread.is_main = true;
   const auto unlock = [] { tracker.mutex.unlock(); };
   pthread_atfork([] { tracker.mutex.lock(); }, unlock, unlock);
@@ -63,6 +66,7 @@ void begin_tracking(std::span<const Range> own_modules, std::span<const Range> s
 void enter(Phase phase) {
   const Lock lock;
   tracker.freed->clear();
+  tracker.held->clear();
   tracker.phase.store(phase, std::memory_order_release);
 }
 
@@ -80,6 +84,8 @@ Arena& Lock::arena() const { return *tracker.arena; }
 
 const std::vector<Address>& Lock::freed() const { return *tracker.freed; }
 
+std::set<Address>& Lock::held() const { return *tracker.held; }
+
 bool is_tracked(Address address) {
   return Arena::may_hold(address) && tracker.arena != nullptr && tracker.arena->holds(address);
 }
@@ -95,8 +101,10 @@ std::size_t size_of(const void* block) {
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
   if (const std::optional<Zone> zone = zone_for(address_of(caller))) {
     const Lock lock;
-    if (const auto block = lock.arena().allocate(*zone, size, alignment))
+    if (const auto block = lock.arena().allocate(*zone, size, alignment)) {
+      if (is_in_bodys_code) tracker.held->insert(block->begin);
       return block->area().data();
+    }
   }
   if (alignment <= alignof(std::max_align_t)) return std::malloc(size);
   void* block = nullptr;
@@ -106,6 +114,7 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
 void release(void* block) {
   if (!is_tracked(address_of(block))) return std::free(block);
   const Lock lock;
+  tracker.held->erase(address_of(block));
   if (!lock.arena().release(address_of(block)) && phase() == Phase::kInBodies)
     tracker.freed->push_back(address_of(block));
 }

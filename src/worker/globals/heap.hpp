@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "worker/globals/allocate.hpp"
 #include "worker/globals/arena.hpp"
@@ -20,6 +21,9 @@ void begin_tracking(std::span<const Range> own_modules, std::span<const Range> s
 void enter(Phase phase);
 Phase phase();
 
+// Whether this thread is in a body's own code, in a launch whose changes go back to the caller.
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local bool is_in_bodys_code;
+
 // No tracked block is freed while a Lock lives. Its thread's allocations are not tracked. Locks may
 // nest.
 class Lock {
@@ -32,6 +36,8 @@ class Lock {
   Arena& arena() const;
   // The caller's blocks that have been freed since kInBodies was entered.
   const std::vector<Address>& freed() const;
+  // The blocks that bodies' own code has allocated since then, and not freed.
+  std::set<Address>& held() const;
 };
 
 // This needs no lock, and is async-signal-safe.

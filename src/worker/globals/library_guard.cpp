@@ -73,11 +73,8 @@ std::atomic<State*> state = nullptr;  // Null until a worker's first launch.
 
 std::vector<std::string_view> libraries_under_runtime() {
   std::vector<std::string_view> names;
-  std::vector<Range> programs;
-  for (const Object& object : program_objects()) programs.push_back(object.range());
   std::vector<Address> targets;
-  for (const Object& object : loaded_objects()) {
-    if (std::ranges::count(programs, object.range()) > 0) continue;
+  for (const Object& object : runtime_objects()) {
     for (const Elf64_Rela& entry : object.call_relocations())
       targets.push_back(read_unaligned(object.base() + entry.r_offset));
   }
@@ -117,6 +114,11 @@ Status refuse_netcdf(std::string_view library, bool has_mains_files) {
                  "its body calls {}, which is not safe on several threads. Bring the data in with "
                  "tarn import",
                  library);
+  if (!netcdf::can_tell_state())
+    return fault(Code::kBodyFailed,
+                 "the body called {}, and this build of it does not show whether main has a file "
+                 "open. Read the files in main, or bring the data in with tarn import",
+                 library);
   return fault(Code::kBodyFailed,
                "the body called {} while main has a NetCDF file open or has used HDF5 itself, and "
                "main's identifiers mean nothing in a worker. Close the files before the loop, and "
@@ -141,7 +143,8 @@ Status admit_libraries(const Changes& changes, Access access) {
   ++all.admissions;
   all.has_uses = false;
   all.has_mains_files = changes.has_open_files;
-  const bool may_use_files = access == Access::kWrite && !changes.has_open_files;
+  const bool may_use_files =
+      access == Access::kWrite && !changes.has_open_files && netcdf::can_tell_state();
   for (Guard& guard : all.guards) {
     SystemLibrary* library = guard.system();
     guard.set_closed(library != nullptr ? !is_sent(guard.name()) : !may_use_files);

@@ -6,6 +6,9 @@ namespace tarn::globals::netcdf {
 
 int count_open_files();
 
+// False for a build that lacks the private symbols which show it. No body may then use them.
+bool can_tell_state();
+
 // In the caller: whether a body could be handed an identifier that means nothing in a worker.
 bool has_mains_state();
 

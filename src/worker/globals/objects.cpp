@@ -8,28 +8,61 @@
 namespace tarn::globals {
 namespace {
 
-// Flags `objects` that those already flagged need, directly or not.
-void flag_needed(const std::vector<Object>& objects, std::vector<bool>& flags) {
+// Flags the objects that those already flagged need, directly or not, but none of `barred`.
+std::vector<bool> with_needed(const std::vector<Object>& objects, std::vector<bool> flags,
+                              const std::vector<bool>& barred) {
   std::vector<std::size_t> pending;
   for (std::size_t i = 0; i < objects.size(); ++i) {
     if (flags[i]) pending.push_back(i);
   }
   for (std::size_t next = 0; next < pending.size(); ++next) {
     for (std::size_t i = 0; i < objects.size(); ++i) {
-      if (flags[i] || !objects[pending[next]].needs(objects[i])) continue;
+      if (flags[i] || barred[i] || !objects[pending[next]].needs(objects[i])) continue;
       flags[i] = true;
       pending.push_back(i);
     }
   }
+  return flags;
 }
 
-// A sanitizer's runtime counts too.
-bool is_tarns(const Object& object) {
-  static constexpr std::array kPrefixes{"libtarn_", "libasan.", "libubsan.", "libtsan.",
-                                        "liblsan."};
-  const auto names_it = [&](const char* prefix) { return object.file_name().starts_with(prefix); };
-  return std::ranges::any_of(kPrefixes, names_it) ||
-         object.range().holds(reinterpret_cast<Address>(&is_tarns));
+// A library is known by how its file's name begins, and by how one of its own symbols does, since
+// a program's own library may have any name.
+struct Mark {
+  std::string_view file;
+  std::string_view symbol;
+};
+
+bool has_any(const Object& object, std::initializer_list<Mark> marks) {
+  return std::ranges::any_of(marks, [&](const Mark& mark) {
+    return object.file_name().starts_with(mark.file) &&
+           std::ranges::any_of(object.symbols(), [&](const Elf64_Sym& symbol) {
+             return symbol.st_shndx != SHN_UNDEF && object.name_of(symbol).starts_with(mark.symbol);
+           });
+  });
+}
+
+// A sanitizer's counts too.
+bool is_runtime(const Object& object) {
+  return object.range().holds(reinterpret_cast<Address>(&is_runtime)) ||
+         has_any(object, {{"libtarn_dynamic.", "_ZN4tarn"},
+                          {"libasan.", "__asan_"},
+                          {"libubsan.", "__ubsan_"},
+                          {"libtsan.", "__tsan_"},
+                          {"liblsan.", "__lsan_"}});
+}
+
+std::vector<bool> flag_runtime(const std::vector<Object>& objects) {
+  std::vector<bool> flags(objects.size());
+  for (std::size_t i = 1; i < objects.size(); ++i) flags[i] = is_runtime(objects[i]);
+  return with_needed(objects, flags, std::vector<bool>(objects.size()));
+}
+
+std::vector<Object> flagged(const std::vector<Object>& objects, const std::vector<bool>& flags) {
+  std::vector<Object> kept;
+  for (std::size_t i = 0; i < objects.size(); ++i) {
+    if (flags[i]) kept.push_back(objects[i]);
+  }
+  return kept;
 }
 
 }  // namespace
@@ -172,32 +205,42 @@ std::vector<Object> loaded_objects() {
   return objects;
 }
 
+std::vector<Object> runtime_objects() {
+  const std::vector<Object> objects = loaded_objects();
+  return flagged(objects, flag_runtime(objects));
+}
+
+// No worker runs Tarn's code for files, so what that needs is free to be the program's too.
 std::vector<Object> program_objects() {
   const std::vector<Object> objects = loaded_objects();
-  std::vector<bool> needed(objects.size());
-  std::vector<bool> tarns(objects.size());
-  needed[0] = true;
-  for (std::size_t i = 1; i < objects.size(); ++i) tarns[i] = is_tarns(objects[i]);
-  flag_needed(objects, needed);
-  flag_needed(objects, tarns);
-  std::vector<Object> kept;
-  for (std::size_t i = 0; i < objects.size(); ++i) {
-    if (needed[i] && !tarns[i]) kept.push_back(objects[i]);
-  }
-  return kept;
+  std::vector<bool> tarns = flag_runtime(objects);
+  for (std::size_t i = 1; i < objects.size(); ++i)
+    tarns[i] = tarns[i] || has_any(objects[i], {{"libtarn_files.", "_ZN4tarn"}});
+  std::vector<bool> executable(objects.size());
+  executable[0] = true;
+  return flagged(objects, with_needed(objects, executable, tarns));
 }
 
 Kind kind_of(const Object& object) {
-  const auto is_named = [&](std::initializer_list<std::string_view> prefixes) {
-    return std::ranges::any_of(prefixes,
-                               [&](auto prefix) { return object.file_name().starts_with(prefix); });
-  };
-  if (is_named({"libgfortran.", "libquadmath.", "libgomp.", "libomp.", "libiomp5.", "libatomic.",
-                "libmvec."}))
+  if (has_any(object, {{"libgfortran.", "_gfortran_"},
+                       {"libquadmath.", "quadmath_"},
+                       {"libgomp.", "GOMP_"},
+                       {"libomp.", "__kmpc_"},
+                       {"libiomp5.", "__kmpc_"},
+                       {"libatomic.", "__atomic_"},
+                       {"libmvec.", "_ZGV"}}))
     return Kind::kRuntime;
-  if (is_named({"libblas.", "libcblas.", "liblapack.", "liblapacke.", "libopenblas"}))
+  if (has_any(object, {{"libblas.", "dgemm_"},
+                       {"libcblas.", "cblas_dgemm"},
+                       {"liblapack.", "dgetrf_"},
+                       {"liblapacke.", "LAPACKE_"},
+                       {"libopenblas", "openblas_get_corename"}}))
     return Kind::kLinearAlgebra;
-  if (is_named({"libnetcdf.", "libhdf5"})) return Kind::kNetcdf;
+  if (has_any(object, {{"libnetcdf.", "nc_open"},
+                       {"libhdf5", "H5"},
+                       {"libhdf5", "_ZN2H5"},
+                       {"libhdf5", "__h5"}}))
+    return Kind::kNetcdf;
   if (!object.path().starts_with("/lib") && !object.path().starts_with("/usr/lib"))
     return Kind::kOwn;
   return is_allocator(object) ? Kind::kRuntime : Kind::kSystem;

@@ -71,8 +71,11 @@ class Object {
 // The executable comes first.
 std::vector<Object> loaded_objects();
 
-// The executable, and then the libraries that it needs, directly or not. Tarn's own libraries and
-// those that they need, such as the C library, are left out.
+// Those of Tarn's libraries that run in a worker, and those that they need, such as the C library.
+std::vector<Object> runtime_objects();
+
+// The executable, and then the libraries that it needs, directly or not. The runtime's are left
+// out, and so are those that it needs only by way of Tarn.
 std::vector<Object> program_objects();
 
 // What becomes of the state of one of those.

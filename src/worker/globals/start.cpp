@@ -23,9 +23,11 @@ constexpr std::size_t kHugeTableBytes = std::size_t{1} << 20;
 
 Start* state = nullptr;  // Never destroyed, since destructors of globals may launch loops.
 
-std::vector<Range> reachable_blocks(const heap::Lock& lock, const Snapshot& loaded) {
-  std::vector<Range> blocks;
+// Gives `blocks`, and those that they or the variables lead to.
+std::vector<Range> reachable_blocks(const heap::Lock& lock, const Snapshot& loaded,
+                                    std::vector<Range> blocks = {}) {
   absl::flat_hash_set<Address> seen;
+  for (const Range& block : blocks) seen.insert(block.begin);
   const auto follow = [&](Area area) {
     for (const Word& word : area) {
       const auto block = lock.arena().find(read_word(word));
@@ -114,7 +116,9 @@ void mark_start() {
     for (const Range& block : reachable_blocks(lock, library.loaded)) lock.arena().pin(block.begin);
     if (!has_callers_addresses()) apply_redirects(library.object);
   }
-  state->blocks = reachable_blocks(lock, state->loaded);
+  // A pointer may be offset or disguised, so any of the program's blocks may be in use.
+  state->blocks =
+      reachable_blocks(lock, state->loaded, lock.arena().blocks_in(Zone::kInitialisers));
   std::vector<Area> areas = state->loaded.areas();
   for (const Range& block : state->blocks) {
     lock.arena().pin(block.begin);

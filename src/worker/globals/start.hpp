@@ -19,7 +19,7 @@ struct Origin {
 struct Start {
   Snapshot loaded;   // The globals before the static initialisers.
   Snapshot started;  // The globals after them, and then `blocks`.
-  // The heap blocks that the globals led to, sorted. They are never freed.
+  // The heap blocks that the initialisers left or the globals led to, sorted. They are never freed.
   std::vector<Range> blocks;
   std::vector<Range> own_modules;     // Sorted.
   std::vector<Range> system_modules;  // Those of kind kSystem, sorted.

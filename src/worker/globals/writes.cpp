@@ -4,24 +4,123 @@
 
 #include "worker/globals/addresses.hpp"
 #include "worker/globals/changes.hpp"
+#include "worker/globals/objects.hpp"
 #include "worker/globals/symbols.hpp"
 
 namespace tarn::globals {
 namespace {
 
-// Whether it may be a block that malloc gave to a system library, or a mapping of the worker's.
-bool points_into_worker(Word word, std::vector<Range>& mapped) {
-  if (word % alignof(std::max_align_t) != 0 || is_callers({word, word + 1})) return false;
-  if (mapped.empty()) mapped = mappings();
-  return find_range(mapped, word) != nullptr;
+constexpr std::size_t kMostStrays = 16384;
+
+std::size_t bytes_in(const Writes& writes) {
+  return (writes.runs.words.size() + writes.allocated.words.size()) * sizeof(Word);
 }
+
+// Follows the words that have changed to the new blocks.
+class Follower {
+ public:
+  Follower(const Arena& arena, const Context& context, Writes& writes)
+      : arena_(arena), context_(context), writes_(writes) {}
+
+  Status follow(std::vector<Range> unscanned) {
+    for (std::size_t next = 0; next < unscanned.size();) {
+      for (const Word& place : unscanned[next++].area()) {
+        const Word word = read_word(place);
+        if (!may_be_pointer(word)) continue;
+        if (Status status = check(address_of(&place), word); !status.ok()) return status;
+        if (const std::optional<Range> block = take(word)) unscanned.push_back(*block);
+      }
+      if (bytes_in(writes_) > kMaxCopiedTableBytes) {
+        return fault(
+            Code::kBodyFailed,
+            "the body wrote more than {} MiB of static data, such as {}, which is too much "
+            "to bring back. Make a constant table a global, and scratch space a std::vector",
+            kMaxCopiedTableBytes >> 20, describe_variable(unscanned.back().begin));
+      }
+    }
+    return {};
+  }
+
+  // A block that nothing points to has been leaked, or else its pointer is offset or disguised. It
+  // would travel with every later launch, so where there are very many they are taken for leaks.
+  Status take_strays(const std::set<Address>& held) {
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+    for (const Range& block : arena_.blocks_in(Zone::kBodies)) {
+      if (!arena_.is_pinned(block.begin) && !held.contains(block.begin)) continue;
+      count += seen_.contains(block.begin) ? 0 : 1;
+      bytes += block.size();
+    }
+    if (count <= kMostStrays && bytes <= kMaxCopiedTableBytes) {
+      for (const Address block : held) take(block);
+    } else if (odd_pointer_ != 0 &&
+               !std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) {
+      return fault(Code::kBodyFailed,
+                   "the body made {} point outside the memory that it has allocated, and there is "
+                   "too much of that to bring it all back. Keep a pointer to its start too",
+                   describe_variable(odd_pointer_));
+    }
+    return {};
+  }
+
+ private:
+  // Adds the block there, if it is new.
+  std::optional<Range> take(Address pointer) {
+    const std::optional<Range> block = arena_.find(pointer);
+    if (!block || arena_.zone_of(pointer) != Zone::kBodies || arena_.is_pinned(block->begin) ||
+        !seen_.insert(block->begin).second)
+      return std::nullopt;
+    writes_.allocated.add(block->area());
+    return block;
+  }
+
+  bool is_thread_local(Address address) const {
+    return std::ranges::any_of(context_.thread_locals,
+                               [=](const Range& in) { return in.holds(address); });
+  }
+
+  Status check(Address place, Word word) {
+    if (is_thread_local(word)) {
+      if (is_thread_local(place)) return {};
+      return fault(Code::kBodyFailed,
+                   "the body left a pointer to a thread_local variable, as a thread_local map, "
+                   "set or list does, and that can't be brought back. Make it static or local");
+    }
+    if (arena_.holds(word) && !arena_.find(word)) odd_pointer_ = place;
+    if (arena_.holds(word) || !points_into_worker(word)) return {};
+    return fault(Code::kBodyFailed,
+                 "the body made {} point to something that only its worker has, such as a file, an "
+                 "argument or a system library's memory. Keep a copy or an index instead, or make "
+                 "it a local variable",
+                 is_thread_local(place) ? "a thread_local variable" : describe_variable(place));
+  }
+
+  // Padding that was copied from the stack holds stale addresses of the stack and of code. Few of
+  // those are aligned as a block or a function is.
+  bool points_into_worker(Word word) {
+    if (is_callers({word, word + 1})) return false;
+    if (mapped_.empty()) mapped_ = mappings();
+    const Range* mapping = find_range(mapped_, word);
+    if (mapping == nullptr) return false;
+    const auto has_its_code = [=](const Object& object) {
+      return find_range(object.code_pages(), word) != nullptr;
+    };
+    return word % alignof(std::max_align_t) == 0 ||
+           !(mapping->holds(context_.stack) || std::ranges::any_of(loaded_objects(), has_its_code));
+  }
+
+  const Arena& arena_;
+  const Context& context_;
+  Writes& writes_;
+  absl::flat_hash_set<Address> seen_;
+  std::vector<Range> mapped_;
+  Address odd_pointer_ = 0;  // Where one lies that leads into the arena, but to no block.
+};
 
 }  // namespace
 
 Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
-                              std::span<const Range> thread_locals,
-                              const std::vector<ExitCall>& exit_calls) {
-  Arena& arena = lock.arena();
+                              const Context& context, const std::vector<ExitCall>& exit_calls) {
   Writes writes{.freed = lock.freed(), .exit_calls = exit_calls};
   for (const Snapshot::Part& part : before.parts()) {
     for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
@@ -29,48 +128,15 @@ Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
       std::ranges::copy(part.saved.subspan(begin, end - begin), std::back_inserter(writes.before));
     });
   }
-  const auto is_thread_local = [&](Address address) {
-    return std::ranges::any_of(thread_locals, [=](const Range& in) { return in.holds(address); });
-  };
-  std::vector<Range> unscanned = writes.runs.places;
-  for (ExitCall& call : writes.exit_calls) unscanned.push_back(range_of({&call.argument, 1}));
-  for (const Range& place : thread_locals)
-    unscanned.push_back({round_up(place.begin), std::max(round_up(place.begin), place.end)});
+  std::vector<Range> changed = writes.runs.places;
+  for (ExitCall& call : writes.exit_calls) changed.push_back(range_of({&call.argument, 1}));
+  for (const Range& place : context.thread_locals)
+    changed.push_back({round_up(place.begin), std::max(round_up(place.begin), place.end)});
+  Follower follower(lock.arena(), context, writes);
+  if (Status status = follower.follow(std::move(changed)); !status.ok()) return status;
 
-  absl::flat_hash_set<Address> seen;
-  std::vector<Range> mapped;
-  for (std::size_t next = 0; next < unscanned.size();) {
-    for (const Word& place : unscanned[next++].area()) {
-      const Word word = read_word(place);
-      if (!may_be_pointer(word)) continue;
-      if (is_thread_local(word)) {
-        if (is_thread_local(address_of(&place))) continue;
-        return fault(Code::kBodyFailed,
-                     "the body left a pointer to a thread_local variable, as a thread_local map, "
-                     "set or list does, and that can't be brought back. Make it static or local");
-      }
-      if (!arena.holds(word) && points_into_worker(word, mapped)) {
-        return fault(Code::kBodyFailed,
-                     "the body made {} point to something that only its worker has, such as a file "
-                     "or a system library's memory. Make it a local variable",
-                     is_thread_local(address_of(&place)) ? "a thread_local variable"
-                                                         : describe_variable(address_of(&place)));
-      }
-      const std::optional<Range> block = arena.find(word);
-      if (!block || arena.zone_of(word) != Zone::kBodies || arena.is_pinned(block->begin) ||
-          !seen.insert(block->begin).second)
-        continue;
-      writes.allocated.add(block->area());
-      unscanned.push_back(*block);
-    }
-    const std::size_t words = writes.runs.words.size() + writes.allocated.words.size();
-    if (words * sizeof(Word) > kMaxCopiedTableBytes) {
-      return fault(Code::kBodyFailed,
-                   "the body wrote more than {} MiB of static data, such as {}, which is too much "
-                   "to bring back. Make a constant table a global, and scratch space a std::vector",
-                   kMaxCopiedTableBytes >> 20, describe_variable(unscanned.back().begin));
-    }
-  }
+  if (writes.empty() || lock.held().empty()) return writes;
+  if (Status status = follower.take_strays(lock.held()); !status.ok()) return status;
   return writes;
 }
 

@@ -2,15 +2,14 @@
 #pragma once
 
 #include "base/status.hpp"
-#include "worker/globals/changes.hpp"
+#include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
 
 namespace tarn::globals {
 
-// The changed words, and the new heap blocks that they lead to.
+// The changed words, and the new heap blocks that they may lead to.
 Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
-                              std::span<const Range> thread_locals,
-                              const std::vector<ExitCall>& exit_calls);
+                              const Context& context, const std::vector<ExitCall>& exit_calls);
 
 // A changed byte that is neither one of the guards nor in its variable, or 0.
 Address first_change(const Snapshot& before, std::span<const void* const> guards);

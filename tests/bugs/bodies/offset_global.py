@@ -1,18 +1,4 @@
-"""A global table whose pointer is offset, so that it is indexed by year or from 1, is all zeros in a body.
-
-Promise: docs/guarantees.md, "a global that `main` changed has that value or gives an error"; docs/program/loops.md,
-globals "have the values that `main` gave them, or else the loop fails".
-What happens: the table is allocated by a static initialiser and kept as `new double[n] - first`, as ports of Fortran
-and Numerical Recipes' vector(lo, hi) do. `main` fills it. Every iteration reads the worker's own block, which has what
-the initialiser left, and the loop succeeds.
-Expected: main's values, or an error.
-How often: always.
-Cause: blocks of Zone::kInitialisers are found only by following aligned words that point inside them
-(worker/globals/start.cpp, reachable_blocks; capture.cpp, Capture::follow). One that isn't found is neither compared,
-sent, protected nor closed, and the worker has its own at the same address.
-"""
-
-# Open bug: expected to fail.
+"""A global table whose pointer is offset has main's values in a body."""
 
 from _serial import check
 

@@ -1,16 +1,4 @@
-"""A routine that shares its work out among omp_get_max_threads() threads does a quarter of it in a body.
-
-Promise: docs/guarantees.md, "A body computes what it would in a serial loop over the snapshot, or does not compile,
-or fails its loop"; docs/program/loops.md lets a body use OpenMP.
-What happens: omp_get_max_threads() gives main's 4, but the region has a team of one. So only thread 0's share is done,
-and the loop succeeds. OpenMP promises the full team here, as dynamic adjustment is off.
-Expected: the plain loop's sums, or an error.
-How often: always.
-Cause: worker/ambient/ambient.cpp, Ambient::Ambient, calls omp_set_max_active_levels(0) and then
-omp_set_num_threads(main's).
-"""
-
-# Open bug: expected to fail.
+"""An OpenMP region in a body has as many threads as omp_get_max_threads() has said."""
 
 from _serial import check
 

@@ -1,15 +1,4 @@
-"""A body leaves a global pointing at an element of its argument, and main crashes when it follows the pointer.
-
-Promise: docs/internals/globals.md, "Limits": the loop fails if a body "leaves a static pointing at something that only
-its worker has"; docs/program/loops.md, `main` "sees the changes if the loop succeeds".
-What happens: the body keeps a pointer to the highest station. If that one's address is a multiple of 16 the loop is
-refused. For every other station it succeeds, and main gets an address in the worker.
-Expected: the error, for every station.
-How often: always, for an odd index.
-Cause: worker/globals/writes.cpp, points_into_worker, passes over words that are not multiples of alignof(max_align_t).
-"""
-
-# Open bug: expected to fail.
+"""A body that leaves a global pointing into its argument is refused."""
 
 from _serial import check
 

@@ -1,17 +1,4 @@
-"""If the name of a program's own shared library begins with "libtarn_", bodies silently see its globals as they were before main.
-
-Promise: docs/program/loops.md, globals "of the program and of its libraries have the values that `main` gave them, or else the
-loop fails". The manual reserves no names.
-What happens: the physics is in a library, as from CMake's `add_library(tarn_physics SHARED ...)`. main sets its time step to 0.25,
-and bodies compute with the initial 1: the sum is 1000 where it should be 250, with no error. So it is with every library that
-this one links. The same code as libphysics.so is right (the control).
-Expected: 250, or an error.
-How often: every time.
-Cause: src/worker/globals/objects.cpp, is_tarns(), goes by the prefix of the file's name, and program_objects() then leaves out
-that library and all that it needs. kind_of() likewise sorts libraries by name.
-"""
-
-# Open bug: expected to fail.
+"""A body has main's globals of a library whose name begins with "libtarn_"."""
 
 from rig import SCRATCH, Cluster, must, program, undecided, verdict
 

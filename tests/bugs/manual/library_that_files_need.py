@@ -1,16 +1,4 @@
-"""Once a program uses <tarn/files.hpp>, bodies silently lose main's settings of any library that Tarn's file code happens to load.
-
-Promise: docs/program/loops.md, "A body finds a library as `main` left it, with its settings".
-What happens: main sets GMP's default precision to 512 bits. Bodies see 512 (the control). With one call of Tarn's file functions
-linked in, they see GMP's initial 64, with no error: netcdf-c needs libcurl, which needs GnuTLS, which needs GMP. UDUNITS, libxml2
-and ICU are in the same place.
-Expected: 512, or an error.
-How often: every time.
-Cause: src/worker/globals/objects.cpp, program_objects(), leaves out all that a "libtarn_" library needs, even if the program links
-it too.
-"""
-
-# Open bug: expected to fail.
+"""A body has main's settings of a library, also if Tarn's code for files loads that too."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""In a program that also uses <tarn/files.hpp>, bodies that call NetCDF are neither made serial nor refused.
-
-Promise: docs/program/loops.md, NetCDF and HDF5 "make the loop serial. It fails if `main` has a NetCDF file open".
-What happens: each iteration opens a file by its absolute path, reads a value and closes it. That is serial and right (the control).
-With one call of Tarn's file functions linked in, the node's threads are all inside netcdf-c at once, which is not thread-safe: the
-loop crashes or miscounts. And a body that uses an ID that main opened gets NC_EBADID, and its loop succeeds with a wrong sum.
-Expected: the same results as the control.
-How often: the second always, the first nearly always.
-Cause: src/worker/globals/objects.cpp, program_objects(), leaves out all that libtarn_files.so needs, so survey() in
-library_guard.cpp puts no guard on libnetcdf.
-"""
-
-# Open bug: expected to fail.
+"""Bodies that call NetCDF are serial or refused also in a program that uses <tarn/files.hpp>."""
 
 from rig import SCRATCH, Cluster, program, undecided, verdict
 
