@@ -19,6 +19,8 @@
 #include <cerrno>
 #include <memory>
 
+#include "node/worker_ends.hpp"
+
 namespace tarn::node {
 namespace {
 
@@ -96,8 +98,16 @@ scmp_arg_cmp equals(unsigned argument, std::uint32_t value) {
 
 // The worker has the node's user ID, so each call that names a process is held to its own.
 void allow_calls_on_itself(Filter& filter) {
-  for (const char* call : {"kill", "tgkill", "rt_sigqueueinfo", "rt_tgsigqueueinfo"}) {
-    filter.allow(call, {equals(0, ::getpid())});
+  for (const auto& [call, position] : {std::pair{"kill", 1U},
+                                       {"tgkill", 2U},
+                                       {"rt_sigqueueinfo", 1U},
+                                       {"rt_tgsigqueueinfo", 2U}}) {
+    for (int signal = 0; signal < NSIG; ++signal) {
+      // It ends by SIGSYS instead, so that its node can tell who is to blame.
+      const bool is_outsiders = std::ranges::count(kOutsidersSignals, signal) > 0;
+      filter.add(is_outsiders ? SCMP_ACT_KILL_PROCESS : SCMP_ACT_ALLOW, call,
+                 {equals(0, ::getpid()), equals(position, signal)});
+    }
   }
   for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler"}) {
     filter.allow(call, {equals(0, 0)});

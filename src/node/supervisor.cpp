@@ -1,6 +1,7 @@
 #include "node/supervisor.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "net/frame.hpp"
 #include "node/folder.hpp"
+#include "node/worker_ends.hpp"
 #include "node/workers_folder.hpp"
 
 namespace tarn::node {
@@ -33,6 +35,11 @@ std::string printable(std::string text, std::size_t limit) {
   std::ranges::replace_if(
       text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
   return text;
+}
+
+Status as_own_failure(Status ended) {
+  ended.message.insert(0, kOwnFailure);
+  return ended;
 }
 
 void reply(const Done<>& done, const Status& status) {
@@ -208,8 +215,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                                 scratch,
                                 worker->memory.allowance,
                                 worker->addresses},
-                               [this, worker, scratch](const Ending& ending) {
-                                 process_ended(worker, ending);
+                               [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
+                                 process_ended(worker, ending, oom_kills() > kills);
                                  clean_up(scratch);
                                });
   if (!started.ok()) {
@@ -224,12 +231,19 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
 }
 
-void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending) {
+void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending,
+                               bool memory_ran_out) {
   worker->pid = 0;
   if (!is_current(worker)) return;
   std::string what_happened = os::describe_end(ending.wait_status);
+  const int signal = WIFSIGNALED(ending.wait_status) ? WTERMSIG(ending.wait_status) : 0;
+  const bool is_starved = signal == SIGKILL && memory_ran_out;
+  if (is_starved) what_happened += ", as its machine ran out of memory";
+  if (signal == SIGSYS) what_happened += ", as it tried to end or pause itself with a signal";
   if (!ending.last_words.empty()) what_happened += ", after printing: " + ending.last_words;
-  const Status reason = no_worker(*worker, what_happened);
+  Status reason = no_worker(*worker, what_happened);
+  if (is_starved || std::ranges::count(kOutsidersSignals, signal) == 0)
+    reason = as_own_failure(std::move(reason));
   spdlog::warn("{}", printable(reason.message, kMaxActivityBytes));
   end(worker, reason);
 }
@@ -268,7 +282,7 @@ void Supervisor::enforce_limits(const WorkerHandle& worker) {
         const auto excess =
             excess_of(*use, std::exchange(worker->use, *use), options_, is_trusted(*worker));
         if (!excess) return;
-        const Status reason = no_worker(*worker, *excess);
+        const Status reason = as_own_failure(no_worker(*worker, *excess));
         spdlog::warn("{}", reason.message);
         end(worker, reason);
       });

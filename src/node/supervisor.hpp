@@ -69,7 +69,7 @@ class Supervisor {
   void spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
              const os::Path& scratch);
   void clean_up(const os::Path& scratch);
-  void process_ended(const WorkerHandle& worker, const Ending& ending);
+  void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
   void tick();
   void ping(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);

@@ -1,5 +1,7 @@
 #include "worker/protocol.hpp"
 
+#include "worker/stray.hpp"
+
 namespace tarn::worker {
 namespace {
 
@@ -106,8 +108,7 @@ std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::Bl
     const GroupId group = array.layout.group_of(block.block);
     const workspace::Home* home = snapshot.home_of(group);
     if (home == nullptr) {
-      outcome.add(
-          {.status = fault(Code::kNotFound, "a write lies outside the snapshot"), .needed = group});
+      outcome.add(strayed_to(group));
       return {};
     }
     outcome.groups_written.insert(group);

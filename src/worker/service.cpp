@@ -3,6 +3,7 @@
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
+#include "worker/reach.hpp"
 #include "worker/relay.hpp"
 #include "worker/save.hpp"
 #include "worker/statics.hpp"
@@ -54,6 +55,9 @@ Service::Service(Host& host) : host_(host) {
       });
   net::serve<AskAbout>(transport, [this](const net::Caller&, const AskAbout& request, auto done) {
     done(tell_about(request));
+  });
+  net::serve<WhoAnswers>(transport, [this](const net::Caller&, WhoAnswers request, auto done) {
+    find_who_answers(host_.transport, std::move(request), std::move(done));
   });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
     const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;

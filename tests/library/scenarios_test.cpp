@@ -72,6 +72,7 @@ std::vector<Setting> settings() {
       {"ManyNodes", 16, "adaptive", 1},
       {"Faults", 4, "ship"},
       {"Faults", 5, "fetch"},
+      {"RepeatedFaults", 4},
       {"StandIns", 4, "ship"},
       {"StandIns", 5, "fetch", 1},
       {"PowerCuts", 4},

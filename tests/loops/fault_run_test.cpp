@@ -25,8 +25,19 @@ TEST(FaultRun, OfOneNodeOrOfTriesThatFailAtOnceEndsAfterAMinute) {
 }
 
 TEST(FaultRun, StartsAgainAfterProgressButNotForEver) {
-  EXPECT_EQ(tries_made(5s, 4), 62);
-  EXPECT_EQ(tries_made(1h, 1), 58);
+  EXPECT_EQ(tries_made(5s, 4), 1012);
+  EXPECT_EQ(tries_made(1h, 1), 1008);
+}
+
+TEST(FaultRun, NeverEndsWhileFaultsComeFromOutside) {
+  FaultRun run;
+  Time now;
+  for (int tries = 0; tries < 100'000; ++tries) {
+    now += 500ms;
+    run.note_try(500ms, NodeId{});
+    if (tries % 20 == 0) run.forgive();
+    ASSERT_LT(run.add(now), FaultRun::kLongest);
+  }
 }
 
 }  // namespace

@@ -1,10 +1,10 @@
 #include "caller/loops/chain.hpp"
 
-#include "caller/loops/fault_run.hpp"
-
 #include <fmt/format.h>
 
 #include <algorithm>
+
+#include "worker/stray.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -13,15 +13,8 @@ using namespace std::chrono_literals;
 using worker::Outcome;
 
 constexpr Duration kLongestPatience = 16s;
-constexpr int kMostWorkerDeaths = 6;
-constexpr std::size_t kMostBadDisks = 3;
 constexpr int kMostBriefLosses = 3;
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
-// Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
-constexpr Duration kLongestUnlockedStruggle = 30s;
-constexpr Duration kLongestPause = 200ms;
-// For a node that has refused a write to collect the snapshots of programs that have gone silent.
-constexpr Duration kTimeToMakeRoom = 1s;
 
 bool is_full(const Status& status) {
   return status.code == Code::kLimit || status.code == Code::kCannotSpill;
@@ -71,26 +64,6 @@ Outcome writes_in(const Outcome& outcome) {
 }
 
 }  // namespace
-
-struct Chain::Setbacks {
-  FaultRun faults;
-  int worker_deaths = 0;
-  std::set<NodeId> bereaved;
-  int widenings = 0;
-  std::set<NodeId> suspects;
-  std::size_t bad_disks = 0;
-  bool waited_for_space = false;
-  std::optional<Time> first_conflict;
-
-  // Pauses before another try under the same locks, unless those have gone on for too long.
-  bool pause_after_conflict(Time now) {
-    if (!first_conflict) first_conflict = now;
-    const Duration waited = now - *first_conflict;
-    if (waited >= kLongestUnlockedStruggle) return false;
-    std::this_thread::sleep_for(std::min(waited / 2, kLongestPause));
-    return true;
-  }
-};
 
 Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
     : program_(program),
@@ -159,7 +132,6 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   if (outcome->failure) {
     record(step, {.read = outcome->read});
     worker_group_ = nullptr;
-    if (outcome->failure->crashed) program_.workers.stop();
     return outcome;
   }
   record(step, *outcome);
@@ -297,16 +269,18 @@ Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& commi
 
 Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
                                const std::function<Outcome(WorkerGroup&)>& attempt) {
-  Setbacks setbacks;
+  Setbacks setbacks(program_);
+  Turns::Turn turn;  // From a rebuild to the end of the attempt that follows it.
   while (step.fate.ok()) {
     Outcome outcome;
     if (const std::shared_ptr<WorkerGroup> worker_group = worker_group_) {
       busy = true;
       worker_group->set_stake(stake());
       lock.unlock();
-      const Time began = program_.connection->loop().now();
+      setbacks.begin_try();
       outcome = attempt(*worker_group);
-      setbacks.faults.note_try(program_.connection->loop().now() - began, outcome.suspect);
+      setbacks.end_try(outcome);
+      turn = nullptr;
       lock.lock();
       busy = false;
       idle_.notify_all();
@@ -315,7 +289,11 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
     } else if (running_ || saving_) {
       idle_.wait(lock);
     } else {
-      outcome = rebuild();
+      outcome = rebuild(setbacks, turn);
+      if (!outcome.status.ok()) {
+        setbacks.end_try(outcome);
+        turn = nullptr;
+      }
     }
     if (outcome.status.ok()) continue;
     worker_group_ = nullptr;
@@ -342,21 +320,21 @@ void Chain::close_full_workspaces() {
 
 // Prepares for another try, or gives the reason not to make one.
 Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
-  if (outcome.needed && reach_.groups) {
-    reach_.groups->insert(*outcome.needed);
-    if (++setbacks.widenings > kMostWidenings || reach_.when_wrong) reach_.groups.reset();
+  if (worker::has_strayed(outcome.status) && reach_.groups) {
+    if (outcome.needed) reach_.groups->insert(*outcome.needed);
+    if (!outcome.needed || ++widenings_ > kMostWidenings || reach_.when_wrong)
+      reach_.groups.reset();
     if (reach_.when_wrong) reach_.when_wrong();
     basis_is_stale_ = locks_are_stale_ = true;
     return {};
   }
   const Status& status = outcome.status;
-  const Time now = program_.connection->loop().now();
   switch (status.code) {
     case Code::kConflict:
       basis_is_stale_ = true;
       // Letting go of exclusive locks in order to take more may let other writers in, so it is the
       // last resort.
-      if (exclusive_ && setbacks.pause_after_conflict(now)) return {};
+      if (exclusive_ && setbacks.pause_after_conflict()) return {};
       if (has_lost_locks(step)) {
         doom_from(step, lost_locks());
         return step.fate;
@@ -368,15 +346,9 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       locked_.insert(step.effects.arrays_written.begin(), step.effects.arrays_written.end());
       for (const auto& [array, blocks] : step.effects.read) locked_.insert(array);
       return step.rerunnable ? conflict() : Status{};
-    case Code::kNoWorker:
-      // Many that ended together are found one by one. Only a worker that ends again points to the
-      // body.
-      if (outcome.suspect && setbacks.bereaved.insert(*outcome.suspect).second) return {};
-      if (++setbacks.worker_deaths + 1 < kMostWorkerDeaths) return {};
-      return fault(Code::kBodyFailed, "its workers keep ending: {}", status.message);
     case Code::kUnreachable:
       // A new suspect is passed over. One that comes up again may be merely slow.
-      if (outcome.suspect && setbacks.suspects.insert(*outcome.suspect).second) break;
+      if (!setbacks.is_suspect_again(outcome.suspect)) break;
       least_patience_ =
           std::min(2 * std::max(least_patience_, program_.calls.patience()), kLongestPatience);
       break;
@@ -387,40 +359,30 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       basis_is_stale_ = true;
       break;
     case Code::kNoSpace:
-      if (std::exchange(setbacks.waited_for_space, true)) return status;
-      std::this_thread::sleep_for(std::max(program_.garbage_gone_at.load() - now, kTimeToMakeRoom));
-      return {};
+      return setbacks.after_no_space(status);
     case Code::kCannotSpill:
-      // If more than a few disks are too small, it is the step that is too large.
-      if (outcome.suspect &&
-          ++setbacks.bad_disks <=
-              std::min(kMostBadDisks, (program_.connection->map()->members.size() - 1) / 2)) {
-        program_.workers.note_bad_disk(*outcome.suspect);
-        return {};
-      }
-      program_.workers.forgive_disks();
-      return status;
+      return setbacks.after_bad_disk(outcome);
     case Code::kNeedsSerial:  // The worker group has noted it.
       return {};
+    case Code::kNoWorker:
     case Code::kBusy:
       break;
     default:
       return status;
   }
-  const std::optional<Duration> lasted = setbacks.faults.add(now);
-  if (!lasted) return {};
-  std::this_thread::sleep_for(100ms);
-  if (!program_.connection->transport().is_time_to_give_up(*lasted, FaultRun::kLongest)) return {};
-  return fault(Code::kNoMajority, "gave up after {} tries: {}", setbacks.faults.count(),
-               status.message);
+  brief_losses_ = 0;  // It may be the fault that outlasted them.
+  return setbacks.after_fault(outcome, basis_->snapshot);
 }
 
-Outcome Chain::rebuild() {
+Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
+  setbacks.begin_try();
   close_full_workspaces();
   // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
   if (basis_is_stale_ || !basis_->own.empty()) {
     if (Status status = renew_basis(); !status.ok()) return {.status = status};
   }
+  // Not before the locks, whose holder may need a turn.
+  if (setbacks.needs_workers_alone()) turn = program_.turns.wait({}, true);
   const auto worker_group = std::make_shared<WorkerGroup>(
       program_, basis_->arrays, basis_->snapshot,
       basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);

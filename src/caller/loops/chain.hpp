@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "caller/loops/basis.hpp"
+#include "caller/loops/setbacks.hpp"
 #include "caller/loops/worker_group.hpp"
 
 namespace tarn::loops {
@@ -69,7 +70,6 @@ class Chain {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  struct Setbacks;
 
   // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
   Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
@@ -80,7 +80,8 @@ class Chain {
   void cover_new_arrays();
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
   void close_full_workspaces();
-  worker::Outcome rebuild();
+  // Takes `turn` if the setbacks call for one.
+  worker::Outcome rebuild(Setbacks& setbacks, Turns::Turn& turn);
   Status renew_basis();
   Status validate(const Basis& basis, const blocks::BlockSets& read) const;
   bool has_lost_locks(const Step& step) const;
@@ -104,6 +105,7 @@ class Chain {
   bool basis_is_lost_ = false;  // Nodes no longer have all of its snapshot.
   bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.
   bool locks_are_stale_ = false;
+  int widenings_ = 0;
   int brief_losses_ = 0;  // Conflicts under a reader's locks, which may have run out.
   std::shared_ptr<WorkerGroup> worker_group_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};

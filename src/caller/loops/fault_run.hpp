@@ -1,4 +1,5 @@
-// Tells one lasting trouble, which must end a loop, from separate faults that a long one meets.
+// Ends a loop whose tries keep failing for no cause that the caller can find. It may be the body
+// that overloads or stalls whatever runs it. Kills, restarts and lost connections never count.
 #pragma once
 
 #include <optional>
@@ -21,6 +22,9 @@ class FaultRun {
     count_ = 0;
   }
 
+  // The last try ended by a fault from outside, so the earlier ones may well have too.
+  void forgive() { count_ = runs_ = 0; }
+
   // Counts a fault. Once there have been a few in this run, it gives the time since the first.
   std::optional<Duration> add(Time now) {
     if (count_++ == 0) first_ = now;
@@ -31,7 +35,7 @@ class FaultRun {
  private:
   static constexpr Duration kShortestProgress = std::chrono::seconds(1);
   static constexpr int kFewestTries = 8;
-  static constexpr int kMostRuns = 50;  // A body may stall each worker that it is tried on.
+  static constexpr int kMostRuns = 1000;
 
   std::optional<NodeId> last_suspect_;
   Time first_;

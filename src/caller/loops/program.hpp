@@ -9,6 +9,7 @@
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
 #include "caller/loops/serial_kernels.hpp"
+#include "caller/loops/turns.hpp"
 #include "caller/loops/workers.hpp"
 #include "placement/policy.hpp"
 #include "placement/queues.hpp"
@@ -36,6 +37,7 @@ struct Program {
   Arrays arrays;
   MonitoredCalls calls;
   Workers workers;
+  Turns turns;
   HealthWatch health;
   placement::Queues queues;
   SerialKernels serial_kernels;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "caller/loops/sums.hpp"
+#include "node/worker_ends.hpp"
 #include "placement/homes.hpp"
 #include "worker/partials.hpp"
 #include "worker/relay.hpp"
@@ -215,8 +216,16 @@ Outcome WorkerGroup::run_in_segments(const Operation& operation, std::uint32_t s
 
 Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, bool serial,
                              bool in_segments) {
-  const std::shared_ptr<void> turn =
-      program_.workers.wait_for_globals(operation.job.globals, serial);
+  const Turns::Turn turn = program_.turns.wait(operation.job.globals, serial);
+  Outcome outcome = run_in_turn(operation, step, serial, in_segments);
+  // They can't be trusted any more, and must be gone before the next launch has its turn.
+  if ((outcome.failure && outcome.failure->crashed) || node::is_own_failure(outcome.status))
+    program_.workers.stop();
+  return outcome;
+}
+
+Outcome WorkerGroup::run_in_turn(const Operation& operation, std::uint32_t step, bool serial,
+                                 bool in_segments) {
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner = runner_for(*call, operation.job.packed.size());
     program_.queues.begin(runner);

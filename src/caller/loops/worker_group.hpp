@@ -49,6 +49,8 @@ class WorkerGroup {
  private:
   worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial,
                           bool in_segments = false);
+  worker::Outcome run_in_turn(const Operation& operation, std::uint32_t step, bool serial,
+                              bool in_segments);
   bool may_divide(const Operation& operation) const;
   worker::Outcome run_in_segments(const Operation& operation, std::uint32_t step);
   NodeId node_for(GroupId group) const;

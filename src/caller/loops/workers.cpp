@@ -20,7 +20,7 @@ constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
 // After a failed call. The node may answer this program, and still be cut off from the others.
 constexpr auto kSuspectFor = 2s;
-constexpr auto kBadDiskFor = 60s;
+constexpr auto kPassedOverFor = 60s;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
 
@@ -134,6 +134,11 @@ bool Workers::were_stopped(const Incarnations& incarnations) const {
   return !incarnations.starts.empty() && incarnations.program != program_;
 }
 
+ProgramId Workers::id() const {
+  const std::lock_guard lock(mutex_);
+  return program_;
+}
+
 void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
   // Workers often end together, so all are started again. That does nothing to one that lives.
@@ -150,14 +155,14 @@ worker::Outcome Workers::note_silence(NodeId node) {
           .suspect = node};
 }
 
-void Workers::note_bad_disk(NodeId node) {
+void Workers::pass_over(NodeId node) {
   const std::lock_guard lock(mutex_);
-  bad_disks_[node] = connection_.loop().now() + kBadDiskFor;
+  passed_over_[node] = connection_.loop().now() + kPassedOverFor;
 }
 
-void Workers::forgive_disks() {
+void Workers::stop_passing_over() {
   const std::lock_guard lock(mutex_);
-  bad_disks_.clear();
+  passed_over_.clear();
 }
 
 void Workers::recheck_suspects() {
@@ -175,9 +180,9 @@ void Workers::recheck_suspects() {
 
 bool Workers::is_suspect(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  const auto bad = bad_disks_.find(node);
+  const auto bad = passed_over_.find(node);
   return suspected_.contains(node) || useless_.contains(node) ||
-         (bad != bad_disks_.end() && connection_.loop().now() < bad->second);
+         (bad != passed_over_.end() && connection_.loop().now() < bad->second);
 }
 
 void Workers::stop() {
@@ -248,19 +253,6 @@ void Workers::probe_suspects() {
                 if (reply.code() != Code::kUnreachable) suspected_.erase(node);
               });
   }
-}
-
-std::shared_ptr<void> Workers::wait_for_globals(const Buffer& globals, bool alone) {
-  std::unique_lock lock(mutex_);
-  globals_free_.wait(
-      lock, [&] { return globals_users_ == 0 || (!alone && !is_alone_ && globals_ == globals); });
-  is_alone_ = alone;
-  globals_ = globals;
-  ++globals_users_;
-  return {nullptr, [this](void*) {
-            const std::lock_guard relock(mutex_);
-            if (--globals_users_ == 0) globals_free_.notify_all();
-          }};
 }
 
 }  // namespace tarn::loops

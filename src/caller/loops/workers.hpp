@@ -1,7 +1,6 @@
 // Starts this program's workers, keeps them alive, and remembers which nodes have been failing.
 #pragma once
 
-#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
@@ -29,6 +28,8 @@ class Workers {
   worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
   // Whether none has been started again since, which would have lost its state.
   bool are_still(const Incarnations& incarnations) const;
+  // Of the present workers. It changes with each stop().
+  ProgramId id() const;
   // Whether stop() has ended them.
   bool were_stopped(const Incarnations& incarnations) const;
 
@@ -37,9 +38,9 @@ class Workers {
   // Passes over a node that was given up as silent, and any that fell with it, until they answer
   // again.
   worker::Outcome note_silence(NodeId node);
-  // Passes over a node whose worker could not use its disk, for a while or until they are forgiven.
-  void note_bad_disk(NodeId node);
-  void forgive_disks();
+  // For a while: its worker could not use its disk, or keeps being lost.
+  void pass_over(NodeId node);
+  void stop_passing_over();
   // Call it before choosing homes.
   void recheck_suspects();
   bool is_suspect(NodeId node) const;
@@ -50,9 +51,6 @@ class Workers {
   // Only on the loop. Gives how far the slowest of a few workers is through its part of the running
   // loop, from 0 to 1, if any of them can tell.
   void ask_progress(std::function<void(std::optional<double>)> done);
-
-  // A worker has one set of globals, so launches that need different ones must take turns.
-  std::shared_ptr<void> wait_for_globals(const Buffer& globals, bool alone);
 
  private:
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
@@ -73,15 +71,10 @@ class Workers {
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
-  std::map<NodeId, Time> suspected_;  // With when to begin asking whether it is back.
-  std::set<NodeId> useless_;          // By their own word: see node::KeepWorker.
-  std::map<NodeId, Time> bad_disks_;  // With when to try them again.
+  std::map<NodeId, Time> suspected_;    // With when to begin asking whether it is back.
+  std::set<NodeId> useless_;            // By their own word: see node::KeepWorker.
+  std::map<NodeId, Time> passed_over_;  // With when to try them again.
   node::Activity activity_;
-
-  std::condition_variable globals_free_;
-  Buffer globals_;
-  std::size_t globals_users_ = 0;
-  bool is_alone_ = false;  // The one user shares them with no other, as it may change them.
 };
 
 }  // namespace tarn::loops

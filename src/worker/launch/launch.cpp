@@ -3,6 +3,7 @@
 #include <future>
 
 #include "worker/statics.hpp"
+#include "worker/stray.hpp"
 
 namespace tarn::worker {
 
@@ -94,8 +95,7 @@ void Launch::forecast_writes() {
 const workspace::Home* Launch::home_of(const BlockKey& key) {
   const GroupId group = array(key.first).layout.group_of(key.second);
   const workspace::Home* home = workspace_->home_of(group);
-  if (home == nullptr)
-    report({.status = fault(Code::kNotFound, "a read lies outside the snapshot"), .needed = group});
+  if (home == nullptr) report(strayed_to(group));
   return home;
 }
 

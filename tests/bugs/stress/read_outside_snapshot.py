@@ -1,21 +1,4 @@
-"""A correct loop that is run a second time, and then reads other blocks, often fails with "a read lies outside the snapshot".
-
-Promise: a body "may read and write any element of any open array" (docs/program/loops.md); with no fault there is no error but Conflict, and the policy and layout change
-time only (docs/guarantees.md).
-
-What happens: a reduction makes scattered lookups in one part of a table, of which a few lead on to a second element. It is run twice, and the second time those second elements
-lie in another part. In a fifth to a half of such pairs, on a healthy cluster with default settings, the second run throws "reduce at ... failed: a read lies outside the
-snapshot". A random program met it too, in a plain transposition. The control runs the same loops in steps, which make no guess.
-
-Expected: the right sum each time. docs/internals/loops.md: "If it strays, it starts again on all of them".
-
-Cause: a loop's snapshot holds only the groups that it touched last time (src/caller/loops/footprints.cpp). A worker that strays gives up with kNotFound and Outcome::needed (Launch::home_of).
-Its peers get only the Status, from Courier::accept, Courier::close and Loader::fail_all, and give up with that (Peers::fail). If the strayer has already answered this
-round, or its reply comes second, the caller sees kNotFound without `needed`, and Chain::recover (src/caller/loops/chain.cpp) passes it to the user. "a write lies outside the
-snapshot" can take the same way.
-"""
-
-# Open bug: expected to fail.
+"""A loop that is run a second time, and then reads other blocks, gives the right sum."""
 
 from rig import Cluster, program, undecided, verdict
 

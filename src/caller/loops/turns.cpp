@@ -1,0 +1,27 @@
+#include "caller/loops/turns.hpp"
+
+namespace tarn::loops {
+
+Turns::Turn Turns::wait(const Buffer& globals, bool alone) {
+  const std::thread::id nobody;
+  std::unique_lock lock(mutex_);
+  if (lone_user_ != std::this_thread::get_id()) {
+    changed_.wait(lock, [&, ticket = asked_++] {
+      return ticket == given_ &&
+             (users_ == 0 || (!alone && lone_user_ == nobody && globals_ == globals));
+    });
+    ++given_;
+    if (alone) lone_user_ = std::this_thread::get_id();
+    globals_ = globals;
+    changed_.notify_all();
+  }
+  ++users_;
+  return {this, [this](void*) {
+            const std::lock_guard relock(mutex_);
+            if (--users_ > 0) return;
+            lone_user_ = {};
+            changed_.notify_all();
+          }};
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,33 @@
+// A worker has one set of globals, so a program's launches that need different ones take turns.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/buffer.hpp"
+
+namespace tarn::loops {
+
+// Turns are given in the order of asking. Any thread may call it.
+class Turns {
+ public:
+  // It lasts until this is dropped.
+  using Turn = std::shared_ptr<void>;
+
+  // Shared with those that need the same globals, unless it is wanted `alone`. A thread that has a
+  // turn alone needs no other.
+  Turn wait(const Buffer& globals, bool alone);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::uint64_t asked_ = 0;
+  std::uint64_t given_ = 0;
+  Buffer globals_;
+  std::size_t users_ = 0;
+  std::thread::id lone_user_;
+};
+
+}  // namespace tarn::loops

@@ -1,0 +1,68 @@
+#include "caller/loops/way_forward.hpp"
+
+#include <fmt/format.h>
+
+#include "worker/reach.hpp"
+
+namespace tarn::loops {
+namespace {
+
+constexpr auto kPause = std::chrono::milliseconds(200);
+
+// The store waits for a majority, and then names the nodes that are missing.
+Status check_served(Program& program, const store::Snapshot& snapshot) {
+  const Result<Nothing> served = program.connection->ask([&](store::Client& store, auto done) {
+    snapshot.index.empty() ? store.refresh_map(std::move(done))
+                           : store.validate({.since = snapshot.index}, std::move(done));
+  });
+  return served.code() == Code::kNoMajority ? served.status() : Status{};
+}
+
+Status check_side_of(Program& program, const store::Snapshot& snapshot, NodeId suspect) {
+  Connection& connection = *program.connection;
+  const auto map = connection.map();
+  worker::WhoAnswers question;
+  for (const catalog::Member& member : map->members) question.nodes.push_back(member.id);
+  const net::Address asked{suspect, program.workers.id()};
+  const auto side = connection.ask<std::vector<NodeId>>([&](store::Client&, auto done) {
+    net::call(connection.transport(), asked, question, {}, std::move(done));
+  });
+  return side.ok() ? check_not_split(*map, snapshot.index, {side->begin(), side->end()}) : Status{};
+}
+
+}  // namespace
+
+Status check_not_split(const catalog::ClusterMap& map, const std::map<GroupId, LogIndex>& groups,
+                       const std::set<NodeId>& side) {
+  std::size_t held = 0;
+  std::set<std::uint32_t> beyond;
+  for (const auto& [group, index] : groups) {
+    std::vector<NodeId> others = map.groups.at(number(group));
+    const std::size_t here = std::erase_if(others, [&](NodeId id) { return side.contains(id); });
+    if (here > others.size()) {
+      ++held;
+    } else {
+      for (const NodeId node : others) beyond.insert(number(node));
+    }
+  }
+  if (held == 0 || held == groups.size()) return {};
+  return fault(Code::kNoMajority,
+               "the network is cut in two: node {} can't reach node {}, and each side has blocks "
+               "that the loop may need. Nothing was written. Run it again once they are joined",
+               number(*side.begin()), fmt::join(beyond, " or node "));
+}
+
+Status await_way_forward(Program& program, const store::Snapshot& snapshot,
+                         std::optional<NodeId> suspect, Duration patience) {
+  const Time began = program.connection->loop().now();
+  while (true) {
+    Status status = check_served(program, snapshot);
+    if (status.ok() && suspect) status = check_side_of(program, snapshot, *suspect);
+    const Duration waited = program.connection->loop().now() - began;
+    if (status.ok() || program.connection->transport().is_time_to_give_up(waited, patience))
+      return status;
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+}  // namespace tarn::loops
