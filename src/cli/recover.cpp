@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/missing_blocks.hpp"
 #include "cli/survey.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -25,12 +26,32 @@ struct RecoverOptions {
 std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
   std::set<NodeId> nodes;
   for (const GroupSurvey& group : survey.groups) {
-    const std::size_t silent = group.silent().size();
-    if (group.leader || (silent == 0 && !accept_loss) || 2 * silent > group.replicas.size())
-      continue;
-    for (const NodeId node : group.recovering()) nodes.insert(node);
+    const std::vector<NodeId>& voters = group.members.voters;
+    const auto answers = [&](NodeId node) { return survey.answers(node); };
+    if (accept_loss && !group.leader && std::ranges::all_of(voters, answers)) {
+      nodes.insert(voters.begin(), voters.end());
+    } else if (group.can_be_vouched_for()) {
+      for (const NodeId node : group.recovering()) nodes.insert(node);
+    }
   }
   return {nodes.begin(), nodes.end()};
+}
+
+// Those of which no log is left, not even on a node that is silent.
+std::map<GroupId, std::vector<NodeId>> lost_groups(const Survey& survey) {
+  const auto takes_part = [&](NodeId node) {
+    return survey.answers(node) && survey.nodes.at(node)->store.refusal.ok();
+  };
+  const bool map_is_current = survey.groups.front().leader.has_value();
+  if (!map_is_current && !std::ranges::all_of(survey.map.members, takes_part, &catalog::Member::id))
+    return {};
+  std::map<GroupId, std::vector<NodeId>> groups;
+  for (const GroupSurvey& group : survey.groups) {
+    if (!group.has_log &&
+        std::ranges::all_of(catalog::holders_of(survey.map, group.id), takes_part))
+      groups[group.id] = group.members.voters;
+  }
+  return groups;
 }
 
 Status confirm(const std::vector<NodeId>& nodes) {
@@ -45,16 +66,22 @@ Status confirm(const std::vector<NodeId>& nodes) {
   return fault(Code::kDenied, "nothing changed. If no such disk was restored, add --yes");
 }
 
-Status await_service(Connection& connection) {
+// The word is repeated, as a node on an empty folder may have had no replica to give it to.
+Status force_until_serving(Connection& connection, const std::vector<NodeId>& nodes,
+                           const server::ForceRecovery& request) {
   const Scheduler& clock = connection.transport().scheduler();
   const Time deadline = clock.now() + 15s;
   while (true) {
+    for (const auto& [node, reply] : connection.ask_each(nodes, request)) {
+      if (!reply.ok())
+        return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
+    }
+    connection.sleep(200ms);
     const auto state = survey(connection);
     if (!state.ok()) return state.status();
     std::string outage = describe_outage(*state);
     if (outage.empty()) return {};
     if (clock.now() > deadline) return {Code::kNoMajority, std::move(outage)};
-    connection.sleep(100ms);
   }
 }
 
@@ -74,11 +101,15 @@ Status recover(const RecoverOptions& options) {
   }
   if (Status agreed = options.confirmed ? Status{} : confirm(nodes); !agreed.ok()) return agreed;
 
-  for (const auto& [node, reply] :
-       (*connection)->ask_each(nodes, server::ForceRecovery{options.accept_loss})) {
-    if (!reply.ok()) return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
+  server::ForceRecovery request{options.accept_loss};
+  if (options.accept_loss) request.lost_groups = lost_groups(*state);
+  Status serving = force_until_serving(**connection, nodes, request);
+  for (const auto& [group, voters] : request.lost_groups) {
+    fmt::print(
+        "No replica of {} was left, so it begins again with nothing in it: {}.\n",
+        tarn::name_of(group),
+        group == kCatalogGroup ? "every array is gone" : "its blocks of every array are zeros");
   }
-  Status serving = await_service(**connection);
   if (serving.ok()) fmt::print("Every group serves again.\n");
   return serving;
 }

@@ -7,6 +7,7 @@
 #include "base/range_set.hpp"
 #include "node/members.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/replication/membership.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -54,28 +55,59 @@ void follow_members(Connection& connection, Survey& survey) {
   survey.nodes.merge(connection.ask_each(unasked, node::GetStatus{}));
 }
 
-GroupSurvey survey_group(const Survey& survey, GroupId id) {
-  const std::vector<NodeId>& replicas = catalog::replicas_of(survey.map, id);
-  GroupSurvey group{.id = id, .preferred_leader = replicas.front()};
-  std::uint64_t leader_term = 0;
-  for (const NodeId node : replicas) {
-    auto& report = group.replicas[node];
-    const auto status = survey.nodes.find(node);
-    if (status == survey.nodes.end() || !status->second.ok()) continue;
-    const auto& held = status->second->store.replicas;
+std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id) {
+  std::map<NodeId, replication::ReplicaStatus> reports;
+  for (const auto& [node, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    const auto& held = status->store.replicas;
     const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
-    if (found == held.end()) continue;
-    report = *found;
-    if (found->role == Role::kLeader && found->term >= leader_term) {
+    if (found != held.end()) reports[node] = *found;
+  }
+  return reports;
+}
+
+// The map doesn't tell a group's voters while it moves, or once the catalog has gone back.
+GroupSurvey survey_group(const Survey& survey, GroupId id) {
+  const std::vector<NodeId>& mapped = catalog::replicas_of(survey.map, id);
+  const auto reports = reports_on(survey, id);
+  GroupSurvey group{.id = id, .preferred_leader = mapped.front(), .members = {mapped}};
+  std::pair<std::uint64_t, LogIndex> best;
+  std::uint64_t leader_term = 0;
+  for (const auto& [node, report] : reports) {
+    if (const std::pair last(report.last_term, report.last_index); last > best) {
+      best = last;
+      group.members = report.members;
+      group.has_log = true;
+    }
+    if (report.role == Role::kLeader && report.term >= leader_term) {
       group.leader = node;
-      leader_term = found->term;
+      leader_term = report.term;
     }
   }
   // A leader that has just lost its majority doesn't know it yet.
-  if (2 * (group.silent().size() + group.recovering().size()) > replicas.size()) {
-    group.leader.reset();
+  const auto is_ready = [&](NodeId node) {
+    return reports.contains(node) && reports.at(node).role != Role::kRecovering;
+  };
+  if (!replication::most_voters(group.members, is_ready)) group.leader.reset();
+  for (const NodeId node : group.leader ? mapped : group.members.voters) {
+    auto& report = group.replicas[node];
+    if (reports.contains(node)) report = reports.at(node);
   }
   return group;
+}
+
+// What the nodes that answer, and yet lack replicas, have to do with an outage.
+std::string explain_empty(const Survey& survey, std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId node) { return !survey.answers(node); });
+  if (nodes.empty()) return {};
+  for (const NodeId node : nodes) {
+    const Status& refusal = survey.nodes.at(node)->store.refusal;
+    if (!refusal.ok()) return fmt::format(". On {}, {}", name_of({node}), refusal.message);
+  }
+  return fmt::format(
+      ". There is no replica yet on {}. A new cluster starts once all its nodes are up. In an old "
+      "one, see that each has its proper folder, and else `tarn recover --help`",
+      name_of(nodes));
 }
 
 void gather_programs(Survey& survey) {
@@ -109,6 +141,14 @@ std::vector<NodeId> GroupSurvey::recovering() const {
   }
   return nodes;
 }
+
+bool GroupSurvey::can_be_vouched_for() const {
+  const auto is_held = [this](NodeId node) { return replicas.at(node).has_value(); };
+  return !leader && !silent().empty() && !recovering().empty() &&
+         replication::most_voters(members, is_held);
+}
+
+bool Survey::answers(NodeId node) const { return nodes.contains(node) && nodes.at(node).ok(); }
 
 Result<Survey> survey(Connection& connection) {
   Survey survey{.nodes = connection.ask_each(connection.node_ids(), node::GetStatus{})};
@@ -153,8 +193,7 @@ std::string describe_outage(const Survey& survey) {
     ++stalled;
     const std::vector<NodeId> missing = group.silent();
     silent.insert(silent.end(), missing.begin(), missing.end());
-    recoverable |= !missing.empty() && 2 * missing.size() < group.replicas.size() &&
-                   !group.recovering().empty();
+    recoverable |= group.can_be_vouched_for();
   }
   if (stalled == 0) return {};
   const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
@@ -163,9 +202,10 @@ std::string describe_outage(const Survey& survey) {
            " have no leader. If that lasts, most of their replicas are damaged or empty: see `tarn "
            "recover --help`";
   }
-  return fmt::format("{} don't serve, as they wait for {}. No saved data is lost by waiting{}",
+  return fmt::format("{} don't serve, as they wait for {}. No saved data is lost by waiting{}{}",
                      count, name_of(silent),
-                     recoverable ? "; if a node will not return, see `tarn recover`" : "");
+                     recoverable ? "; if a node will not return, see `tarn recover`" : "",
+                     explain_empty(survey, silent));
 }
 
 }  // namespace tarn::cli

@@ -14,12 +14,17 @@ namespace tarn::cli {
 struct GroupSurvey {
   GroupId id{};
   // Each replica's report, or nothing if its node didn't answer or doesn't hold it yet.
+  // They are those in the map if the group serves, and otherwise its own voters.
   std::map<NodeId, std::optional<replication::ReplicaStatus>> replicas;
   std::optional<NodeId> leader;  // Set if the group serves.
   NodeId preferred_leader{};
+  replication::Membership members;  // By its most up-to-date log, or by the map if none has one.
+  bool has_log = false;
 
   std::vector<NodeId> silent() const;
   std::vector<NodeId> recovering() const;
+  // Whether it waits for a silent voter, and could go on without.
+  bool can_be_vouched_for() const;
 };
 
 struct ProgramSurvey {
@@ -35,6 +40,8 @@ struct Survey {
   std::map<NodeId, Result<node::NodeStatus>> nodes;
   std::vector<GroupSurvey> groups;  // The catalog first.
   std::map<ProgramId, ProgramSurvey> programs;
+
+  bool answers(NodeId node) const;
 };
 
 // Needs no majority. Fails only if no node answers, and then says why.

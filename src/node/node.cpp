@@ -176,7 +176,8 @@ class Node {
   }
 
   Status start_store() {
-    server::ServerOptions settings;
+    server::ServerOptions settings{.cluster = cluster_.id};
+    for (const config::Node& listed : cluster_.nodes) settings.nodes.push_back(listed.id);
     if (cluster_.memory_bytes != 0)  // Each of its peers may lag by this much.
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;

@@ -1,1 +1,1 @@
-tarn_test(catalog tarn_catalog)
+tarn_test(catalog tarn_catalog tarn_replication)

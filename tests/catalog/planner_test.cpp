@@ -4,6 +4,7 @@
 
 #include "catalog/sample_maps.hpp"
 #include "store/catalog/reshaper.hpp"
+#include "store/replication/membership.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -137,23 +138,26 @@ std::vector<Kind> steps_to(const ClusterMap& map, std::vector<NodeId> voters, No
   replication::Membership members{std::move(voters)};
   std::vector<Kind> kinds;
   while (const auto change = next_change(map, members, wanted)) {
-    std::erase(members.voters, change->node);
-    std::erase(members.learners, change->node);
-    if (change->kind == Kind::kAddLearner) members.learners.push_back(change->node);
-    if (change->kind == Kind::kPromote) members.voters.push_back(change->node);
-    EXPECT_EQ(spread(map, members.voters, &Member::machine), members.voters.size());
+    members = *replication::changed(members, *change);
+    EXPECT_GE(members.voters.size(), 3);
+    for (const Member& lost : map.members) {
+      const auto survives = [&](NodeId node) {
+        return find_member(map, node)->machine != lost.machine;
+      };
+      EXPECT_TRUE(replication::most_voters(members, survives));
+    }
     kinds.push_back(change->kind);
   }
   return kinds;
 }
 
-TEST(Reshaper, NeverHasTwoVotersOnOneMachine) {
+TEST(Reshaper, EveryStepSurvivesTheLossOfAnyMachine) {
   const ClusterMap map = *first_map(members_of({1, 1, 2, 1}));
   const std::vector voters{NodeId{0}, NodeId{1}, NodeId{2}};
   EXPECT_THAT(steps_to(map, voters, NodeId{4}),
               ElementsAre(Kind::kAddLearner, Kind::kPromote, Kind::kRemove));
   EXPECT_THAT(steps_to(map, voters, NodeId{3}),
-              ElementsAre(Kind::kAddLearner, Kind::kRemove, Kind::kPromote));
+              ElementsAre(Kind::kAddLearner, Kind::kSwap, Kind::kRemove));
 }
 
 }  // namespace

@@ -242,7 +242,8 @@ void Nemesis::isolate_nodes(Milliseconds time) {
                        below(2) == 0);
   rig_.proxy().set_edit(blocks::Poll::kMethod, [](const Buffer& bytes) {
     blocks::Poll::Reply reply = wire::decode<blocks::Poll::Reply>(bytes).value();
-    std::erase_if(reply, [](const blocks::Standing& replica) { return replica.voters.empty(); });
+    std::erase_if(reply,
+                  [](const blocks::Standing& replica) { return replica.members.voters.empty(); });
     return wire::encode_flat(reply);
   });
   const Instant complete = now();

@@ -84,6 +84,7 @@ void Cluster::start(std::uint32_t node) {
       make_host(NodeId{node}, process, disk(node), factory, plan_.options));
   hosts_[node] = &host;
   for (std::uint32_t group = 0; group < plan_.groups; ++group) {
+    if (founded_.contains({node, GroupId{group}})) continue;
     std::vector<NodeId> voters;
     for (std::uint32_t i = 0; i < plan_.voters; ++i) {
       voters.push_back(NodeId{(group + i) % plan_.nodes});
@@ -96,6 +97,9 @@ void Cluster::start(std::uint32_t node) {
 }
 
 void Cluster::kill(std::uint32_t node) {
+  for (std::uint32_t group = 0; group < plan_.groups; ++group) {
+    if (host(node).has_saved(GroupId{group})) founded_.emplace(node, GroupId{group});
+  }
   process(node).crash();
   hosts_[node] = nullptr;
   disk(node).restart();

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -74,6 +75,7 @@ class Cluster {
  private:
   ClusterPlan plan_;
   std::map<GroupId, Ledger> ledgers_;
+  std::set<std::pair<std::uint32_t, GroupId>> founded_;  // A restart leaves these to the log.
   std::uint64_t proposals_ = 0;
   sim::World world_;
   std::vector<sim::Disk*> disks_;

@@ -19,7 +19,7 @@ class FiveCores : public testing::Test {
   }
 
   void start_empty(Name name) {
-    Stored stored{.condition = Condition::kNew};
+    Stored stored{.condition = Condition::kIntact};
     Membership members;
     for (const Name voter : kAll) members.voters.push_back(NodeId{voter});
     stored.entries.reset({}, members);

@@ -63,14 +63,12 @@ class FaultRun {
     }
   }
 
-  // Node G stays in group G, so that the first voters can't all leave and found a twin.
   void change_members(std::uint32_t node, GroupId group) {
     using Kind = MembershipChange::Kind;
-    const MembershipChange change{static_cast<Kind>(random().below(4)), NodeId{any_node()}};
-    if (change.kind == Kind::kRemove && (number(change.node) == number(group) ||
-                                         cluster_.host(node).members(group).voters.size() <= 3)) {
+    const MembershipChange change{static_cast<Kind>(random().below(5)), NodeId{any_node()},
+                                  NodeId{any_node()}};
+    if (change.kind == Kind::kRemove && cluster_.host(node).members(group).voters.size() <= 3)
       return;
-    }
     cluster_.host(node).change_membership(group, change, [](const Result<Nothing>&) {});
   }
 

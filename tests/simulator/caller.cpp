@@ -54,7 +54,7 @@ Ledger::Entry Caller::begin(const std::string& what, std::vector<history::Access
 Status Caller::vet(Status status, std::initializer_list<Code> expected) {
   if (status.ok()) return status;
   spdlog::info("{} got fault {}: {}", activity_, number(status.code), status.message);
-  if (removable_ && status.code == Code::kNotFound) return status;
+  if (expects_any_fault_ || (removable_ && status.code == Code::kNotFound)) return status;
   if (std::ranges::count(expected, status.code) == 0 &&
       (strict_ || !excused(status.code, workload_.plan))) {
     ledger_.violate("{} got fault {} without cause: {}", activity_, number(status.code),

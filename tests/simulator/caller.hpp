@@ -64,6 +64,7 @@ class Caller {
 
   // Gives `status` back. It is a violation unless it is ok, `expected`, or excused by the faults.
   Status vet(Status status, std::initializer_list<Code> expected = {});
+  void expect_any_fault() { expects_any_fault_ = true; }
 
  private:
   // A snapshot, with the writes of the transactions that were committed on top of it.
@@ -103,6 +104,7 @@ class Caller {
   Random& random_;
   Process& process_;
   bool strict_;
+  bool expects_any_fault_ = false;
   bool removable_ = false;  // While it works on an array that others may remove.
   int number_;
   std::string activity_;

@@ -48,7 +48,7 @@ catalog::Member Cluster::add_machine() {
 void Cluster::on_map(const catalog::ClusterMap& map) {
   if (map.version <= map_.version) return;
   for (const catalog::Member& member : map_.members) {
-    if (catalog::find_member(map, member.id) != nullptr) continue;
+    if (catalog::find_member(map, member.id) != nullptr || keeps_drained_nodes_) continue;
     ledger_.reach("node drained");
     world_.after(world_.random().between(Duration{}, std::chrono::seconds(2)),
                  [this, node = member.id] {
@@ -66,7 +66,9 @@ void Cluster::start(NodeId node) {
   Process& process = world_.start_node(node);
   process.jump_wall_clock(machines_[number(node)].wall_clock_error);
   server::ServerOptions options = plan_.server;
-  options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
+  if (machines_[number(node)].on_own_folder)
+    options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
+  for (const catalog::Member& member : map_.members) options.nodes.push_back(member.id);
   auto& server = process.make<server::Server>(node, process, disk(node), first_, options);
   server.start([this, node, &server](Result<Nothing> started) {
     on_started(node, server, started.status());

@@ -31,6 +31,12 @@ class Cluster {
   void lose(NodeId node);
   bool lost(NodeId node) const { return machines_[number(node)].lost; }
 
+  // The maps that a node has on another folder are not the cluster's.
+  void set_on_own_folder(NodeId node, bool own) { machines_[number(node)].on_own_folder = own; }
+  void take_map_back(catalog::ClusterMap map) { map_ = std::move(map); }
+  // From now on their operator leaves them running.
+  void keep_drained_nodes() { keeps_drained_nodes_ = true; }
+
   // The node and its clock keep this error until it is set again.
   void set_wall_clock_error(NodeId node, std::chrono::seconds error);
 
@@ -45,6 +51,7 @@ class Cluster {
     server::Server* server = nullptr;
     std::chrono::seconds wall_clock_error{};
     bool lost = false;
+    bool on_own_folder = true;
     bool retired = false;  // It has been drained, and its operator has turned it off.
   };
 
@@ -59,6 +66,7 @@ class Cluster {
   std::vector<Machine> machines_;
   catalog::ClusterMap first_;
   catalog::ClusterMap map_;
+  bool keeps_drained_nodes_ = false;
 };
 
 }  // namespace tarn::sim

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "simulator/audit.hpp"
+#include "simulator/drills.hpp"
 #include "simulator/nemesis.hpp"
 #include "simulator/trace.hpp"
 
@@ -25,6 +26,7 @@ class Simulation {
   }
 
   Report run() {
+    drills_.interrupt_first_start();
     if (audit_.set_up() && suffer_faults()) run_audit();
     // A broken history explains more than the stall that may follow from it.
     std::optional<std::string> violation = history::find_violation(ledger_.history());
@@ -50,7 +52,7 @@ class Simulation {
            audit_.everything_can_be_read() && audit_.everything_can_be_written() &&
            audit_.replicas_agree() && audit_.superseded_blobs_are_collected() &&
            audit_.cluster_survives_disaster() && audit_.everything_can_be_read() &&
-           audit_.removed_arrays_are_collected();
+           drills_.run_some() && audit_.removed_arrays_are_collected();
   }
 
   void on_request(Process& sender, const net::Request& request) {
@@ -71,6 +73,7 @@ class Simulation {
   Workload workload_{world_, plan_, ledger_};
   Nemesis nemesis_{workload_, cluster_};
   Audit audit_{workload_, cluster_};
+  Drills drills_{workload_, cluster_, audit_};
   std::map<net::Method, std::uint64_t> requests_;
   std::uint64_t digest_ = 0;
 };

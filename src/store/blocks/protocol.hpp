@@ -29,6 +29,7 @@
 
 #include "net/transport.hpp"
 #include "store/blocks/records.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::blocks {
 
@@ -88,10 +89,10 @@ struct Standing {
   GroupId group{};
   std::uint64_t term = 0;
   // Only from one that believes that it leads. The observation is as good as Observe's if a
-  // majority of `voters` give this term in the same poll, and may otherwise be stale.
-  std::vector<NodeId> voters;
+  // majority of `members` give this term in the same poll, and may otherwise be stale.
+  replication::Membership members;
   std::optional<Observation> observation;
-  TARN_FIELDS(group, term, voters, observation)
+  TARN_FIELDS(group, term, members, observation)
 };
 
 // To nodes. Each answers for those of `groups` that it can, and asks no other node.

@@ -146,7 +146,7 @@ void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Pol
     const std::size_t position = polling->reply.size();
     polling->reply.push_back({replica->group(), tenure->term});
     if (!tenure->leads) continue;
-    polling->reply.back().voters = host.members(replica->group()).voters;
+    polling->reply.back().members = host.members(replica->group());
     ++polling->pending;
     replica->read_unconfirmed(all_blocks_of(request.arrays), [=](const Status& status) {
       const Poll& asked = polling->request;

@@ -221,4 +221,14 @@ struct CheckReplica {
   TARN_FIELDS(group, version, index)
 };
 
+// Gives whether the group has committed to going on without `node`, linearizably.
+struct HasLeft {
+  static constexpr net::Method kMethod = 418;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  NodeId node{};
+  TARN_FIELDS(group, node)
+};
+
 }  // namespace tarn::catalog

@@ -39,10 +39,19 @@ std::optional<MembershipChange> next_change(const ClusterMap& map, const Members
   const std::vector<NodeId> absent = not_in(coming, members.learners);
   if (!absent.empty()) return {{Kind::kAddLearner, absent.front()}};
 
+  if (const replication::Swap& swap = members.swap; swap.exists()) {
+    // The move may have been redirected, and no other voter can change until the swap has ended.
+    const NodeId leaving = contains(wanted, swap.coming) ? swap.going : swap.coming;
+    const bool must_prefer = members.voters.front() == leaving && wanted.front() != leaving &&
+                             contains(members.voters, wanted.front());
+    if (must_prefer) return {{Kind::kPrefer, wanted.front()}};
+    return {{Kind::kRemove, leaving}};
+  }
+
   const std::vector<NodeId> going = not_in(members.voters, wanted);
   if (!coming.empty() && (going.empty() || members.voters.size() <= wanted.size())) {
     for (const NodeId voter : going) {
-      if (share_machine(map, voter, coming.front())) return {{Kind::kRemove, voter}};
+      if (share_machine(map, voter, coming.front())) return {{Kind::kSwap, coming.front(), voter}};
     }
     return {{Kind::kPromote, coming.front()}};
   }
@@ -67,11 +76,11 @@ void Reshaper::reshape(const Reshape& request, const Done<bool>& done) {
   host_.read_index(request.group, [this, request, done](const Result<LogIndex>& applied) {
     if (!applied.ok()) return done(for_caller(request.group, applied.status()));
     if (Status status = check_current(request); !status.ok()) return done(status);
-    step(request, *applied, done);
+    step(request, done);
   });
 }
 
-void Reshaper::step(const Reshape& request, LogIndex applied, const Done<bool>& done) {
+void Reshaper::step(const Reshape& request, const Done<bool>& done) {
   const GroupId group = request.group;
   const Membership members = host_.members(group);
   const auto needed = next_change(cache_.map(), members, request.replicas);
@@ -80,9 +89,9 @@ void Reshaper::step(const Reshape& request, LogIndex applied, const Done<bool>& 
 
   // The voters change only while every replica that stays has the log and all the blobs.
   const bool changes_voters =
-      change.kind == Kind::kPromote ||
+      change.kind == Kind::kPromote || change.kind == Kind::kSwap ||
       (change.kind == Kind::kRemove && contains(members.voters, change.node));
-  const CheckReplica check{group, request.version, changes_voters ? applied : 0};
+  const CheckReplica check{group, request.version, changes_voters ? last_index(group) : 0};
   const auto answer = [this, group, done, arrived = !needed](const Result<Nothing>& changed) {
     changed.ok() ? done(arrived) : done(for_caller(group, changed.status()));
   };
@@ -92,6 +101,13 @@ void Reshaper::step(const Reshape& request, LogIndex applied, const Done<bool>& 
     if (host_.members(group) != members) return done(false);
     host_.change_membership(group, change, answer);
   });
+}
+
+// A read's index may lie before the last change of members.
+LogIndex Reshaper::last_index(GroupId group) const {
+  const std::vector<replication::ReplicaStatus> replicas = host_.status();
+  const auto found = std::ranges::find(replicas, group, &replication::ReplicaStatus::group);
+  return found != replicas.end() ? found->last_index : 0;
 }
 
 void Reshaper::check_all(const std::vector<NodeId>& nodes, const CheckReplica& check,
@@ -172,10 +188,25 @@ void Reshaper::drop_departed() {
     dropping_ = false;
     if (!current.ok()) return;
     cache_.learn(*current);
-    for (const GroupId group : departed()) {
-      host_.drop(group);
-      if (options_.on_drop) options_.on_drop(group);
-    }
+    for (const GroupId group : departed()) drop_if_left(group);
+  });
+}
+
+// The catalog may have gone back to before the group came here. Only the group itself knows.
+void Reshaper::drop_if_left(GroupId group) {
+  if (!asking_.insert(group).second) return;
+  router_.call(HasLeft{group, self_}, [this, group](const Result<bool>& left) {
+    asking_.erase(group);
+    if (!left.ok() || !*left || !departed().contains(group)) return;
+    host_.drop(group);
+    if (options_.on_drop) options_.on_drop(group);
+  });
+}
+
+void Reshaper::has_left(const HasLeft& request, const Done<bool>& done) {
+  host_.read_index(request.group, [this, request, done](const Result<LogIndex>& applied) {
+    if (!applied.ok()) return done(for_caller(request.group, applied.status()));
+    done(host_.excludes(request.group, request.node));
   });
 }
 

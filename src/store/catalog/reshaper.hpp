@@ -15,7 +15,7 @@
 namespace tarn::catalog {
 
 // The next change that takes `members` towards `wanted`, or none if it is there. Learners are added
-// first. Each is promoted before a voter is removed, unless that would put two voters on a machine.
+// first. Each is promoted before a voter is removed, or swapped for it if they share a machine.
 std::optional<replication::MembershipChange> next_change(const ClusterMap& map,
                                                          const replication::Membership& members,
                                                          const std::vector<NodeId>& wanted);
@@ -28,6 +28,7 @@ class Reshaper {
   // These do what their messages ask.
   void reshape(const Reshape& request, const Done<bool>& done);
   void check_replica(const CheckReplica& request, const Done<>& done);
+  void has_left(const HasLeft& request, const Done<bool>& done);
 
   // See ProbeReply.
   std::vector<GroupId> astray() const;
@@ -36,10 +37,12 @@ class Reshaper {
  private:
   void check_all(const std::vector<NodeId>& nodes, const CheckReplica& check,
                  std::function<void(const Status&)> done);
-  void step(const Reshape& request, LogIndex applied, const Done<bool>& done);
+  void step(const Reshape& request, const Done<bool>& done);
+  LogIndex last_index(GroupId group) const;
   Status check_current(const Reshape& request) const;
   Status for_caller(GroupId group, const Status& failure) const;
   std::set<GroupId> departed() const;
+  void drop_if_left(GroupId group);
 
   net::Transport& transport_;
   replication::Host& host_;
@@ -48,6 +51,7 @@ class Reshaper {
   blocks::Router& router_;
   const ServiceOptions& options_;
   bool dropping_ = false;
+  std::set<GroupId> asking_;  // Whether this node has left them.
 };
 
 }  // namespace tarn::catalog

@@ -140,6 +140,9 @@ struct Service::Parts {
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);
     });
+    serve_to_nodes<HasLeft>([this](const HasLeft& request, const Done<bool>& done) {
+      reshaper.has_left(request, done);
+    });
     serve_to_nodes<CheckReplica>([this](const CheckReplica& request, const Done<>& done) {
       reshaper.check_replica(request, done);
     });

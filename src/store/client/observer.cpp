@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "store/catalog/topology.hpp"
+#include "store/replication/membership.hpp"
 
 namespace tarn::store {
 
@@ -22,10 +23,9 @@ struct Tally {
 
   // No later leader can have been elected before the round began, if this holds.
   bool has_majority() const {
-    const auto in_term = std::ranges::count_if(claim.voters, [&](NodeId voter) {
+    return replication::most_voters(claim.members, [&](NodeId voter) {
       return std::ranges::count(terms, std::pair(voter, claim.term)) > 0;
     });
-    return 2 * static_cast<std::size_t>(in_term) > claim.voters.size();
   }
 };
 

@@ -4,11 +4,27 @@
 
 #include <set>
 
+#include "store/replication/membership.hpp"
 #include "store/replication/replica.hpp"
 #include "store/storage/log.hpp"
 
 namespace tarn::replication {
 namespace {
+
+// Whether the sender takes the receiver for a member: newly added, or its disk was emptied. Only a
+// leader's word is current, so no other brings back a replica that was dropped.
+bool calls_for_replica(const Message& message, bool was_dropped) {
+  if (std::holds_alternative<Append>(message.body)) return true;
+  const auto* query = std::get_if<Query>(&message.body);
+  return !was_dropped &&
+         (query != nullptr ? query->to_voter : std::holds_alternative<VoteRequest>(message.body));
+}
+
+bool is_whole(const Record& record) {
+  if (const auto* update = std::get_if<Update>(&record)) return update->whole;
+  const auto* checkpoint = std::get_if<Checkpoint>(&record);
+  return checkpoint == nullptr || checkpoint->update.whole;
+}
 
 class NodeHost final : public Host {
  public:
@@ -30,16 +46,30 @@ class NodeHost final : public Host {
     });
   }
 
+  void set_founding(FoundingId founding) override {
+    founding_ = founding;
+    // What they have said so far went unheard.
+    for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
+  }
+
   void bootstrap(GroupId group, std::vector<NodeId> voters) override {
     if (!started_) {
       first_voters_[group] = std::move(voters);
-    } else if (Replica* replica = touch(group)) {
-      replica->raft().assume_voters(std::move(voters));
     } else if (!dropped_.contains(group)) {
-      Stored stored{.condition = Condition::kNew};
-      stored.entries.reset({}, {.voters = std::move(voters)});
-      add(group, std::move(stored), factory_(group));
+      touch_or_add(group).raft().assume_voters(std::move(voters), true);
     }
+  }
+
+  void begin_again(GroupId group, std::vector<NodeId> voters) override {
+    touch_or_add(group).raft().assume_voters(std::move(voters), false);
+  }
+
+  bool has_saved(GroupId group) const override { return saved_.contains(group); }
+
+  bool is_blank() const override {
+    return dropped_.empty() && std::ranges::all_of(replicas_, [](const auto& item) {
+             return item.second->raft().tombstone().last == Position{};
+           });
   }
 
   void propose(GroupId group, Buffer entry, Done<Buffer> done) override {
@@ -106,6 +136,15 @@ class NodeHost final : public Host {
     return replica != nullptr ? replica->raft().entries().members() : Membership{};
   }
 
+  bool excludes(GroupId group, NodeId node) const override {
+    if (!caught_up(group)) return false;
+    const Raft& raft = find(group)->raft();
+    const auto lacks = [node](const Membership& members) {
+      return !contains(members.voters, node) && !contains(members.learners, node);
+    };
+    return lacks(raft.entries().members()) && lacks(raft.entries().members_at(raft.commit()));
+  }
+
   std::vector<ReplicaStatus> status() const override {
     std::vector<ReplicaStatus> all;
     all.reserve(replicas_.size());
@@ -142,6 +181,7 @@ class NodeHost final : public Host {
         spdlog::warn("the log of {} is damaged, and will be repaired from its other replicas",
                      name_of(group));
       }
+      if (stored->tombstone || stored->condition != Condition::kDamaged) saved_.insert(group);
       if (stored->dropped) {
         dropped_[group] = stored->tombstone.value_or(Tombstone{});
         continue;
@@ -161,13 +201,13 @@ class NodeHost final : public Host {
     for (auto& [group, voters] : std::exchange(first_voters_, {})) {
       bootstrap(group, std::move(voters));
     }
-    net::receive<Bundle>(transport_,
-                         lifetime_.guard([this](const net::Caller& caller, Bundle bundle) {
-                           if (caller.role != net::Caller::Role::kNode) return;
-                           for (auto& [group, message] : bundle.messages) {
-                             receive(caller.address.node, group, std::move(message));
-                           }
-                         }));
+    net::receive<Bundle>(
+        transport_, lifetime_.guard([this](const net::Caller& caller, Bundle bundle) {
+          if (caller.role != net::Caller::Role::kNode || bundle.founding != founding_) return;
+          for (auto& [group, message] : bundle.messages) {
+            receive(caller.address.node, group, std::move(message));
+          }
+        }));
     // Nodes that start together must not tick together, or their elections would keep colliding.
     tick_after(options_.tick + Duration(scheduler_.random() % options_.tick.count()));
     advance();
@@ -195,6 +235,11 @@ class NodeHost final : public Host {
     return replica;
   }
 
+  Replica& touch_or_add(GroupId group) {
+    if (find(group) == nullptr) add(group, {}, factory_(group));
+    return *touch(group);
+  }
+
   template <class T>
   void refuse(GroupId group, Done<T> done) {
     scheduler_.post(lifetime_.guard([this, group, done = std::move(done)] {
@@ -211,8 +256,7 @@ class NodeHost final : public Host {
 
   void receive(NodeId from, GroupId group, Message message) {
     if (from == self_) return;
-    // Only a leader sends these, so this node is a member: newly added, or its disk was emptied.
-    if (find(group) == nullptr && std::holds_alternative<Append>(message.body)) {
+    if (find(group) == nullptr && calls_for_replica(message, dropped_.contains(group))) {
       add(group, {}, factory_(group));
     }
     if (Replica* replica = touch(group)) {
@@ -230,7 +274,7 @@ class NodeHost final : public Host {
 
   void checkpoint(GroupId group) {
     if (Replica* replica = touch(group)) return replica->want_checkpoint();
-    log_.append(encode_record(group, tombstone(group)), [] {});
+    log_.append(encode_record(group, tombstone(group)), [this, group] { saved_.insert(group); });
   }
 
   void tick_after(Duration delay) {
@@ -278,7 +322,8 @@ class NodeHost final : public Host {
       }
     }
     hurry_later();
-    for (const auto& [destination, bundle] : std::exchange(bundles_, {})) {
+    for (auto& [destination, bundle] : std::exchange(bundles_, {})) {
+      bundle.founding = founding_;
       const auto [node, lane] = destination;
       transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
     }
@@ -312,7 +357,9 @@ class NodeHost final : public Host {
   void save(GroupId group, std::weak_ptr<Replica> writer, const Record& record) {
     calm_ticks_ = 0;
     ++records_;
-    log_.append(encode_record(group, record), [this, group, writer = std::move(writer)] {
+    const bool whole = is_whole(record);
+    log_.append(encode_record(group, record), [this, group, whole, writer = std::move(writer)] {
+      if (whole) saved_.insert(group);
       if (!writer.expired()) touch(group)->raft().on_saved();
     });
   }
@@ -330,6 +377,8 @@ class NodeHost final : public Host {
   storage::Log log_;
 
   bool started_ = false;
+  FoundingId founding_{};
+  std::set<GroupId> saved_;
   std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
   std::map<GroupId, Tombstone> dropped_;
   std::set<GroupId> touched_;

@@ -19,6 +19,9 @@ class Disk;
 
 namespace tarn::replication {
 
+// Random. Tells one founding of a cluster from another, as when its nodes started on empty folders.
+enum class FoundingId : std::uint64_t {};
+
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 
 // The state that a group's log builds. Its members may call any member of Host but drop().
@@ -47,10 +50,24 @@ class StateMachine {
 // that this node is added to later. The host owns the result until drop().
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(GroupId)>;
 
+// One voter taking another's place. Both vote meanwhile, and a majority must be one with either of
+// them left out. So the group survives the loss of both at once, or of any one other.
+struct Swap {
+  static constexpr std::uint32_t kSinceFormat = 3;
+
+  NodeId coming{};
+  NodeId going{};
+  TARN_FIELDS(coming, going)
+
+  bool exists() const { return coming != going; }
+  bool operator==(const Swap&) const = default;
+};
+
 struct Membership {
   std::vector<NodeId> voters;    // The first leads whenever it is caught up and not avoided.
   std::vector<NodeId> learners;  // They get the log, and count toward no majority.
-  TARN_FIELDS(voters, learners)
+  Swap swap;                     // Both of its nodes are among the voters.
+  TARN_FIELDS(voters, learners, swap)
 
   bool operator==(const Membership&) const = default;
 };
@@ -62,10 +79,12 @@ struct MembershipChange {
     kPromote,  // Fails with kBusy until the learner has caught up.
     kRemove,   // A voter or a learner. A leader asked to remove itself hands over: kNotLeader.
     kPrefer,   // Moves a voter to the front.
+    kSwap,     // Promotes a learner in the place of `going`. To remove either ends the swap.
   };
   Kind kind = Kind::kAddLearner;
   NodeId node{};
-  TARN_FIELDS(kind, node)
+  NodeId going{};
+  TARN_FIELDS(kind, node, going)
 };
 
 enum class Role : std::uint8_t { kRecovering, kLearner, kFollower, kCandidate, kLeader };
@@ -82,9 +101,15 @@ struct ReplicaStatus {
   // While recovering, the voters that have not reported. On a leader, the members that are silent
   // or still recovering.
   std::vector<NodeId> waiting_for;
+  std::uint64_t last_term = 0;  // Of the entry at `last_index`.
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for)
+              waiting_for, last_term)
 };
+
+// The high bits of a term. They rise when a group resumes after a loss, so that its new entries are
+// never taken for the lost ones.
+inline constexpr int kEpochShift = 32;
+constexpr std::uint64_t epoch_of(std::uint64_t term) { return term >> kEpochShift; }
 
 // A leader holds every entry that was committed before some moment if, after that moment, it leads
 // and a majority of its voters are in its term.
@@ -122,10 +147,20 @@ class Host {
   // its replicas recover from peers. Fails if the disk can't be read or its format is unknown.
   virtual void start(Done<> done) = 0;
 
-  // Says that `group` began life on `voters`, which include this node. Call it at every start,
-  // before or after start(), with the same list on each of them. It does nothing if the disk knows
-  // the group, and is safe on an emptied disk. A new group serves once all of `voters` are up.
+  // Says which founding of the cluster the log belongs to. Only hosts with the same hear each
+  // other.
+  virtual void set_founding(FoundingId founding) = 0;
+
+  // Founds `group` on `voters`, which include this node. Call it before or after start(), with the
+  // same list on each of them, and after a restart only if has_saved() had not become true: on a
+  // disk that has lost the group, it hides the loss. It does nothing if the replica has entries or
+  // was dropped. A new group serves once all of `voters` are up.
   virtual void bootstrap(GroupId group, std::vector<NodeId> voters) = 0;
+  // Whether the disk holds a replica that has caught up at some time or was founded here, or the
+  // record that it was dropped.
+  virtual bool has_saved(GroupId group) const = 0;
+  // Whether no replica has, or ever had, an entry.
+  virtual bool is_blank() const = 0;
 
   // Appends `entry`, and gives what apply() returned here once a majority has synced it.
   //   kNotLeader, kBusy (backlog full), kLimit (too large), kNoSpace, kIo: it was not appended.
@@ -158,6 +193,9 @@ class Host {
   // and fails with kBusy if `to` can't catch up. Leadership later returns to the first voter.
   virtual void transfer_leadership(GroupId group, NodeId to, Done<> done) = 0;
 
+  // Whether `node` is a member neither in the last committed members nor in the newest.
+  virtual bool excludes(GroupId group, NodeId node) const = 0;
+
   // Succeeds once the change is committed. Fails as propose() does, with kBusy while another change
   // is under way, and with kInvalid. A new learner's node creates its replica by itself.
   virtual void change_membership(GroupId group, MembershipChange change, Done<> done) = 0;
@@ -167,6 +205,10 @@ class Host {
   // a majority. With `accept_loss`, a group whose replicas have all reported also resumes from the
   // best of them when most are damaged or empty. Returns the groups that it affected.
   virtual std::vector<GroupId> force_recovery(bool accept_loss = false) = 0;
+
+  // For a group that no disk has a log of: makes an empty, damaged replica with these voters. Once
+  // all of them have one, force_recovery(true) begins the group again with nothing in it.
+  virtual void begin_again(GroupId group, std::vector<NodeId> voters) = 0;
 
   // Destroys the replica and its state machine. Call it only once the removal is committed.
   // The disk remembers, so bootstrap() does not bring it back. Being added again does.

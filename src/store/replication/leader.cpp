@@ -205,6 +205,12 @@ void Leader::note_progress(Follower& follower, const AppendReply& reply) {
 }
 
 void Leader::note_rejection(Follower& follower, const Rejection& rejection) {
+  if (rejection.diverged) {
+    // Only a snapshot of this epoch can replace what it has applied.
+    if (established() && follower.can_write && follower.mode != Mode::kSendingSnapshot)
+      follower.mode = Mode::kWantsSnapshot;
+    return;
+  }
   const bool current = follower.mode == Mode::kProbing
                            ? rejection.previous == follower.next - 1
                            : follower.mode == Mode::kFlowing && !follower.awaits_bulk() &&
@@ -240,17 +246,18 @@ Round Leader::request_round() {
 template <class Value>
 std::uint64_t Leader::majority_value(std::uint64_t own, Value value) const {
   const Membership& members = local_.entries.members();
-  absl::InlinedVector<std::uint64_t, 6> values;
+  const auto value_at = [&](NodeId voter) -> std::uint64_t {
+    if (voter == local_.self) return own;
+    const Follower& follower = followers_.at(voter);
+    return follower.caught_up ? follower.*value : 0;
+  };
+  std::uint64_t highest = 0;
   for (const NodeId voter : members.voters) {
-    if (voter == local_.self) {
-      values.push_back(own);
-    } else {
-      const Follower& follower = followers_.at(voter);
-      values.push_back(follower.caught_up ? follower.*value : 0);
-    }
+    const std::uint64_t candidate = value_at(voter);
+    const auto reaches = [&](NodeId node) { return value_at(node) >= candidate; };
+    if (candidate > highest && most_voters(members, reaches)) highest = candidate;
   }
-  std::ranges::sort(values, std::greater());
-  return values[majority(members) - 1];
+  return highest;
 }
 
 Round Leader::confirmed_round() const { return majority_value(round_, &Follower::round); }
@@ -304,7 +311,7 @@ Leader::Nodes Leader::needed_followers() const {
                        follower.saved >= local_.commit && follower.round >= confirmed;
     return std::tuple(!level, is_slow(node), number(node) - number(local_.self));
   });
-  nodes.resize(std::min(nodes.size(), majority(members) - 1));
+  if (!members.swap.exists()) nodes.resize(members.voters.size() / 2);
   return nodes;
 }
 

@@ -6,6 +6,8 @@ Result<Membership> changed(Membership members, MembershipChange change) {
   const NodeId node = change.node;
   const bool votes = contains(members.voters, node);
   const bool learns = contains(members.learners, node);
+  const bool swapping = members.swap.exists();
+  const bool replaces = contains(members.voters, change.going);
   const auto refuse = [&](const char* why) {
     return fault(Code::kInvalid, "node {} {}. The members are unchanged", number(node), why);
   };
@@ -15,10 +17,21 @@ Result<Membership> changed(Membership members, MembershipChange change) {
       return members;
     case MembershipChange::Kind::kPromote:
       if (!votes && !learns) return refuse("can't be promoted, as it is not a learner");
+      if (votes) return members;
+      if (swapping) return refuse("can't be promoted during a swap");
       std::erase(members.learners, node);
-      if (!votes) members.voters.push_back(node);
+      members.voters.push_back(node);
+      return members;
+    case MembershipChange::Kind::kSwap:
+      if (votes && (members.swap == Swap{node, change.going} || !replaces)) return members;
+      if (!learns || !replaces || swapping) return refuse("can't take that voter's place");
+      std::erase(members.learners, node);
+      members.voters.push_back(node);
+      members.swap = {node, change.going};
       return members;
     case MembershipChange::Kind::kRemove:
+      if (node == members.swap.coming || node == members.swap.going) members.swap = {};
+      if (votes && members.swap.exists()) return refuse("can't be removed during a swap");
       std::erase(members.learners, node);
       std::erase(members.voters, node);
       if (members.voters.empty()) return refuse("can't be removed, as it is the only voter");

@@ -52,7 +52,9 @@ struct Append {
 struct Rejection {
   LogIndex previous = 0;  // Of the Append that did not fit.
   Position hint;          // The logs can't agree beyond this entry of the follower's.
-  TARN_FIELDS(previous, hint)
+  // The follower may have applied entries that the group has since lost, and needs a snapshot.
+  bool diverged = false;
+  TARN_FIELDS(previous, hint, diverged)
 };
 
 struct AppendReply {
@@ -98,18 +100,19 @@ struct VoteReply {
   Round round = 0;
   bool granted = false;
   Stamp stamp = 0;
-  TARN_FIELDS(round, granted, stamp)
+  bool after_loss = false;  // The voter may have forgotten entries that the candidate lacks.
+  TARN_FIELDS(round, granted, stamp, after_loss)
 };
 
 // A restarted replica asks what its peers hold.
 struct Query {
   Incarnation asker = 0;
-  TARN_FIELDS(asker)
+  bool to_voter = false;  // The receiver is one, as far as the asker knows.
+  TARN_FIELDS(asker, to_voter)
 };
 
 enum class Condition : std::uint8_t {
   kDamaged,  // It is known to have lost records, or holds no replica at all.
-  kNew,      // It is one of the group's first members, and its disk has no trace of the group.
   kIntact,   // Its log looks whole, but it has restarted, so the disk may have been rolled back.
   kTrusted,  // It has caught up since it last started, or the operator vouches for its disk.
 };
@@ -142,8 +145,9 @@ using Outbox = std::vector<Outgoing>;
 // All that one node has to say to another, for any number of groups.
 struct Bundle {
   static constexpr net::Method kMethod = 100;
+  FoundingId founding{};
   std::vector<std::pair<GroupId, Message>> messages;
-  TARN_FIELDS(messages)
+  TARN_FIELDS(founding, messages)
 };
 
 }  // namespace tarn::replication

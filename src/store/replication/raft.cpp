@@ -83,6 +83,7 @@ void Raft::enter_term(Term term) {
 
 void Raft::hear_leader(NodeId from) {
   following_.leader = last_leader_ = from;
+  lost_after_.reset();
   if (following_.leader_resigned) return;
   campaign_.reset();
   silent_ticks_ = failed_campaigns_ = 0;
@@ -97,6 +98,14 @@ void Raft::on(NodeId from, Append& append) {
 
   Entries& entries = local_.entries;
   const Position previous = append.previous;
+  if (is_of_earlier_epoch()) {
+    if (previous == Position{} && append.entries.empty()) return;
+    const bool proves_commit = previous.index > local_.commit ||
+                               (previous.index == local_.commit && entries.holds(previous));
+    if (!proves_commit) {
+      return reply_to_leader(from, Rejection{.previous = previous.index, .diverged = true});
+    }
+  }
   // Entries before the base are committed, so every leader has the same.
   if (previous.index >= entries.base().index && !entries.holds(previous)) {
     if (previous.index <= local_.commit) return;
@@ -121,7 +130,11 @@ void Raft::on(NodeId from, Append& append) {
 std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   hear_leader(from);
   const Position position = chunk.part.position;
-  if (position.index <= local_.commit || local_.entries.holds(position)) {
+  const bool passed = position.index <= local_.commit;
+  if (passed && is_of_earlier_epoch()) {
+    if (epoch_of(position.term) <= epoch_of(local_.entries.position(local_.commit).term))
+      return std::nullopt;
+  } else if (passed || local_.entries.holds(position)) {
     following_.received = std::max(following_.received, position.index);
     following_.reply_due = true;
     local_.commit = std::max(local_.commit, position.index);
@@ -148,8 +161,14 @@ std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   return std::nullopt;
 }
 
+// Whether the group has had a loss since this replica's last commit, which may be among the lost.
+bool Raft::is_of_earlier_epoch() const {
+  const Term term = local_.entries.position(local_.commit).term;
+  return local_.commit > 0 && epoch_of(term) < epoch_of(local_.term);
+}
+
 void Raft::install(const Snapshot& snapshot) {
-  truncate_after(local_.commit);
+  forget_saved_after(is_of_earlier_epoch() ? 0 : local_.commit);
   local_.entries.reset(snapshot.position, snapshot.members);
   local_.commit = following_.received = snapshot.position.index;
   following_.reply_due = needs_checkpoint_ = true;
@@ -166,6 +185,10 @@ void Raft::reply_to_leader(NodeId leader, std::optional<Rejection> rejection) {
 void Raft::truncate_after(LogIndex index) {
   if (index == local_.entries.last().index) return;
   local_.entries.truncate_after(index);
+  forget_saved_after(index);
+}
+
+void Raft::forget_saved_after(LogIndex index) {
   local_.saved = std::min(local_.saved, index);
   following_.received = std::min(following_.received, index);
   written_ = std::min(written_, index);
@@ -231,7 +254,7 @@ Result<LogIndex> Raft::change_membership(MembershipChange change) {
   if (entries.members_index() > local_.commit) {
     return fault(Code::kBusy, "another change of members is under way. Try again");
   }
-  if (change.kind == MembershipChange::Kind::kPromote && !leader_->keeps_up(change.node)) {
+  if (members->voters.size() > entries.members().voters.size() && !leader_->keeps_up(change.node)) {
     return fault(Code::kBusy, "node {} has not caught up yet. Try again", number(change.node));
   }
   if (!contains(members->voters, local_.self)) return step_aside();
@@ -337,7 +360,8 @@ ReplicaStatus Raft::status() const {
                        .term = local_.term,
                        .last_index = local_.entries.last().index,
                        .commit_index = local_.commit,
-                       .members = local_.entries.members()};
+                       .members = local_.entries.members(),
+                       .last_term = local_.entries.last().term};
   if (recovery_) {
     status.role = Role::kRecovering;
     if (!recovery_->reached_floor) status.waiting_for = recovery_->survey.waiting_for();

@@ -33,8 +33,8 @@ class Raft {
   void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
-  // Gives the first voters to a replica that knows of none.
-  void assume_voters(std::vector<NodeId> voters);
+  // Gives voters to a replica that has no entries. If `whole`, it has never had any.
+  void assume_voters(std::vector<NodeId> voters, bool whole);
   // See Host::force_recovery. False if it changes nothing.
   bool force_recovery(bool accept_loss);
 
@@ -97,6 +97,7 @@ class Raft {
     std::map<NodeId, Stamp> supporters;  // Those that granted the pre-vote.
     std::map<NodeId, bool> votes;
     int ticks = 0;
+    bool after_loss = false;  // So said one of the supporters.
   };
 
   // What holds only within one term.
@@ -122,7 +123,9 @@ class Raft {
   void on(NodeId from, Append& append);
   std::optional<Snapshot> on(NodeId from, Chunk& chunk);
   void reply_to_leader(NodeId leader, std::optional<Rejection> rejection = {});
+  bool is_of_earlier_epoch() const;
   void truncate_after(LogIndex index);
+  void forget_saved_after(LogIndex index);
   void settle();
   Status check_leading() const;
   Result<LogIndex> append_as_leader(Entry entry);
@@ -137,6 +140,7 @@ class Raft {
   void begin_pre_vote();
   void ask_for_votes();
   void count_votes();
+  bool may_have_lost_beyond(Position last) const;
   void on_pre_vote(NodeId from, Term term, const VoteRequest& request);
   void on_vote(NodeId from, Term term, const VoteRequest& request);
   void on(NodeId from, const VoteReply& reply);
@@ -148,6 +152,7 @@ class Raft {
   Report report(Incarnation asker) const;
   void tick_recovery();
   void ask_for_reports();
+  void ask_for_report(NodeId node);
   void note_incarnation(NodeId node, Incarnation incarnation);
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
@@ -175,6 +180,7 @@ class Raft {
   std::deque<Write> writes_;
 
   std::optional<Recovery> recovery_;
+  std::optional<Position> lost_after_;  // Set from an accepted loss until there is a leader.
   Following following_;
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;

@@ -6,6 +6,8 @@ namespace {
 
 constexpr int kMostBackoff = 4;
 constexpr int kSuccessorHeadStartTicks = 3;
+// The lost log may itself have begun an epoch, whose number nobody knows any more.
+constexpr Term kLongestEpochLeap = 1 << 12;
 
 }  // namespace
 
@@ -55,7 +57,9 @@ void Raft::begin_pre_vote() {
   if (recovery_ || !local_.can_write || !contains(local_.entries.members().voters, local_.self)) {
     return;
   }
-  campaign_ = Campaign{.round = ++campaigns_, .supporters = {{local_.self, stamp_}}};
+  campaign_ = Campaign{.round = ++campaigns_,
+                       .supporters = {{local_.self, stamp_}},
+                       .after_loss = may_have_lost_beyond(local_.entries.last())};
   ask_for_votes();
   count_votes();
 }
@@ -82,7 +86,10 @@ void Raft::count_votes() {
       return;
     }
     auto supporters = std::move(campaign_->supporters);
-    enter_term(local_.term + 1);
+    const auto next_epoch = [this] {
+      return (epoch_of(local_.term) + 1 + random_() % kLongestEpochLeap) << kEpochShift;
+    };
+    enter_term(campaign_->after_loss ? next_epoch() : local_.term + 1);
     following_.voted_for = local_.self;
     campaign_ = Campaign{++campaigns_, false, std::move(supporters), {{local_.self, true}}};
     return ask_for_votes();
@@ -102,9 +109,14 @@ void Raft::count_votes() {
     campaign_.reset();
     silent_ticks_ = failed_campaigns_ = 0;
     last_leader_ = local_.self;
+    lost_after_.reset();
     local_.entries.append({local_.term, members});
     leader_.emplace(local_, options_);
   }
+}
+
+bool Raft::may_have_lost_beyond(Position last) const {
+  return lost_after_ && epoch_of(last.term) <= epoch_of(lost_after_->term);
 }
 
 void Raft::on_pre_vote(NodeId from, Term term, const VoteRequest& request) {
@@ -112,7 +124,7 @@ void Raft::on_pre_vote(NodeId from, Term term, const VoteRequest& request) {
   const bool vacant = !loyal() || (request.leader_resigned && term == local_.term);
   const bool open = vacant && term >= local_.term;
   const bool granted = open && request.last >= standard() && local_.can_write;
-  send(from, VoteReply{request.round, granted, stamp_});
+  send(from, VoteReply{request.round, granted, stamp_, may_have_lost_beyond(request.last)});
   if (open && !campaign_ && request.last < local_.entries.last()) {
     // The leader is gone, and the candidate can't win.
     begin_pre_vote();
@@ -150,6 +162,7 @@ void Raft::on(NodeId from, const VoteReply& reply) {
     campaign_->votes.try_emplace(from, reply.granted);
   } else if (reply.granted) {
     campaign_->supporters[from] = reply.stamp;
+    campaign_->after_loss |= reply.after_loss;
   }
   count_votes();
 }

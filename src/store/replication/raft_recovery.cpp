@@ -30,8 +30,12 @@ void Raft::tick_recovery() {
 void Raft::ask_for_reports() {
   if (recovery_->reached_floor) return;
   for (const NodeId node : recovery_->survey.nodes_to_ask()) {
-    if (node != local_.self) send(node, Query{incarnation_});
+    if (node != local_.self) ask_for_report(node);
   }
+}
+
+void Raft::ask_for_report(NodeId node) {
+  send(node, Query{incarnation_, contains(recovery_->survey.members().voters, node)});
 }
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
@@ -43,9 +47,10 @@ void Raft::on(NodeId from, const Query& query) {
   const Stamp before = stamp_;
   note_incarnation(from, query.asker);
   send(from, report(query.asker));
+  if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
   if (stamp_ == before) return;
-  if (recovery_) send(from, Query{incarnation_});
+  if (recovery_) ask_for_report(from);
   if (leader_) leader_->request_round();
 }
 
@@ -57,13 +62,13 @@ void Raft::on_report(NodeId from, Term term, Report report) {
   const std::set<NodeId> asked = survey.nodes_to_ask();
   survey.record(from, term, std::move(report));
   for (const NodeId node : survey.nodes_to_ask()) {
-    if (node != from && !asked.contains(node)) send(node, Query{incarnation_});
+    if (node != from && !asked.contains(node)) ask_for_report(node);
   }
   review_survey();
 }
 
 void Raft::hold_back(NodeId from, Message message) {
-  if (!recovery_->survey.nodes_to_ask().contains(from)) send(from, Query{incarnation_});
+  if (!recovery_->survey.nodes_to_ask().contains(from)) ask_for_report(from);
   recovery_->survey.include(from);
   if (!std::holds_alternative<Chunk>(message.body)) recovery_->held = {from, std::move(message)};
 }
@@ -73,12 +78,10 @@ void Raft::review_survey() {
   recovery.survey.record(local_.self, local_.term, report(incarnation_));
   const auto verdict = recovery.survey.verdict();
   if (!verdict) return;
-  if (recovery.verdict) {
-    // Each verdict is enough by itself.
-    if (verdict->floor < recovery.verdict->floor) recovery.verdict = verdict;
-    return check_floor();
-  }
-  recovery.verdict = verdict;
+  // Each verdict is enough by itself.
+  if (recovery.verdict && verdict->floor >= recovery.verdict->floor) return check_floor();
+  if (verdict->after_loss) lost_after_ = verdict->floor;
+  if (std::exchange(recovery.verdict, verdict)) return check_floor();
   enter_term(verdict->term);
   check_floor();
   if (auto held = std::exchange(recovery.held, std::nullopt)) {
@@ -110,11 +113,11 @@ Position Raft::standard() const {
   return std::max(last, recovery_->verdict->floor);
 }
 
-void Raft::assume_voters(std::vector<NodeId> voters) {
-  if (!recovery_ || local_.entries.last().index > 0 || !local_.entries.members().voters.empty()) {
-    return;
-  }
+void Raft::assume_voters(std::vector<NodeId> voters, bool whole) {
+  if (!recovery_ || local_.entries.last().index > 0 || (whole && tombstone_)) return;
   local_.entries.reset({}, {.voters = std::move(voters)});
+  if (whole) condition_ = std::max(condition_, Condition::kIntact);
+  needs_checkpoint_ = true;
   review_survey();
   ask_for_reports();
 }

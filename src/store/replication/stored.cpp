@@ -3,9 +3,9 @@
 namespace tarn::replication {
 namespace {
 
-// Version 2 adds Revival, and changes nothing else.
+// Version 2 adds Revival. Version 3 adds Swap, and epochs in terms.
 constexpr std::uint8_t kFirstVersion = 1;
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 
 bool replay_update(Update update, Stored& stored) {
   Entries& entries = stored.entries;
@@ -58,6 +58,7 @@ Result<Stored> replay(const storage::GroupHistory& history) {
           "Nothing was changed; run the version of Tarn that wrote it",
           version, kVersion);
     }
+    reader.set_format(version);
     Record record;
     reader.get(record);
     if (!reader.ok() || !replay_record(std::move(record), stored)) {

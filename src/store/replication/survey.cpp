@@ -57,34 +57,42 @@ std::optional<Position> Survey::trusted_floor() const {
   for (const NodeId voter : members.voters) {
     if (at_least(voter, Condition::kTrusted)) ends.push_back(answers_.at(voter).report.last);
   }
-  if (ends.size() < majority(members)) return std::nullopt;
   std::ranges::sort(ends);
-  return ends[majority(members) - 1];
+  for (const Position end : ends) {
+    const auto within = [&](NodeId voter) {
+      return at_least(voter, Condition::kTrusted) && answers_.at(voter).report.last <= end;
+    };
+    if (most_voters(members, within)) return end;
+  }
+  return std::nullopt;
+}
+
+bool Survey::all_have_reported() const {
+  const std::vector<NodeId>& voters = members().voters;
+  return !voters.empty() &&
+         std::ranges::all_of(voters, [this](NodeId voter) { return heard_from(voter); });
 }
 
 bool Survey::best_of_all_suffices() const {
+  if (!all_have_reported()) return false;
   const Report& best = best_report();
   const Membership& members = best.members;
-  const auto count = [&](Condition condition) {
-    return count_voters(members, [&](NodeId voter) { return at_least(voter, condition); });
-  };
-  const std::size_t all = members.voters.size();
-  if (all == 0 || count(Condition::kDamaged) < all) return false;
-  const bool group_is_new = best.last == Position{} && count(Condition::kNew) == all;
-  const bool every_majority_has_an_intact_log = all - count(Condition::kIntact) < majority(members);
+  const bool every_majority_has_an_intact_log = !most_old_or_new_voters(
+      members, [&](NodeId voter) { return !at_least(voter, Condition::kIntact); });
   // A voter that left gave up its log by no fault, so another's may be rolled back too. If its log
   // went further than the best, the group has moved on to members that none of these know of.
   const bool group_has_moved = count_voters(members, [&](NodeId voter) {
                                  return answers_.at(voter).report.dropped > best.last;
                                }) > 0;
-  return group_is_new || (every_majority_has_an_intact_log && !group_has_moved) || accepts_loss_;
+  return every_majority_has_an_intact_log && !group_has_moved;
 }
 
 std::optional<Survey::Verdict> Survey::verdict() const {
   const std::optional<Position> floor = trusted_floor();
-  if (!floor && !best_of_all_suffices()) return std::nullopt;
+  const bool after_loss = !floor && !best_of_all_suffices();
+  if (after_loss && !(accepts_loss_ && all_have_reported())) return std::nullopt;
   const Report& best = best_report();
-  Verdict verdict{.floor = floor.value_or(best.last)};
+  Verdict verdict{.floor = floor.value_or(best.last), .after_loss = after_loss};
   // After a loss is accepted, the new log must soon pass every tombstone, which is kept for good.
   for (const auto& [node, answer] : answers_) {
     verdict.term = std::max({verdict.term, answer.term, answer.report.dropped.term});

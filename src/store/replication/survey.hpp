@@ -14,6 +14,7 @@ class Survey {
     Term term = 0;               // The replica has helped elect no leader in a later term,
     Position floor;              // and has helped commit no entry that a log ending here lacks.
     std::optional<NodeId> best;  // The first voter with the most up-to-date log.
+    bool after_loss = false;     // Only the operator's word makes the reports enough.
   };
 
   // Takes a report that was made after the replica started. Its own is one of them.
@@ -26,6 +27,7 @@ class Survey {
   // Call it at each tick.
   void age_reports();
 
+  const Membership& members() const { return best_report().members; }
   std::set<NodeId> nodes_to_ask() const;
   // The voters that have not reported lately or, if all have, those that are damaged.
   std::vector<NodeId> waiting_for() const;
@@ -44,6 +46,7 @@ class Survey {
   const Report& best_report() const;
   bool at_least(NodeId node, Condition condition) const;
   std::optional<Position> trusted_floor() const;
+  bool all_have_reported() const;
   bool best_of_all_suffices() const;
 
   std::map<NodeId, Answer> answers_;

@@ -1,6 +1,7 @@
 // What an operator asks of a node's store: methods 590 to 599.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -22,7 +23,8 @@ struct NodeStatus {
   // saved before it started, or has found some damaged. The catalog is among them until the node
   // has heard which groups are its own. While there are any, the node is not `up`.
   std::set<GroupId> incomplete;
-  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete)
+  Status refusal;  // Why its store takes no part in the cluster, if it does not.
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal)
 };
 
 // kBusy while the node is still reading its disk.
@@ -42,7 +44,9 @@ struct ForceRecovery {
   using Reply = std::vector<GroupId>;
 
   bool accept_loss = false;
-  TARN_FIELDS(accept_loss)
+  // With `accept_loss`: the groups of which no node has a log, and the voters to begin them with.
+  std::map<GroupId, std::vector<NodeId>> lost_groups;
+  TARN_FIELDS(accept_loss, lost_groups)
 };
 
 }  // namespace tarn::server

@@ -6,6 +6,8 @@
 #include "store/blocks/service.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/rights.hpp"
+#include "store/server/door.hpp"
+#include "store/server/founding.hpp"
 #include "store/server/gate.hpp"
 #include "store/server/readiness.hpp"
 
@@ -15,19 +17,20 @@ struct Server::Parts {
   Parts(NodeId self, net::Transport& unguarded, storage::Disk& disk, catalog::ClusterMap first,
         ServerOptions options)
       : self(self),
-        transport(unguarded, [this]() -> catalog::Service& { return catalog; }),
-        first(first),
+        door(unguarded),
+        transport(door, [this]() -> catalog::Service& { return catalog; }),
         blobs(
             self, transport, disk, [this](GroupId group) { return host->members(group); },
             with_recovery(std::move(options.blobs))),
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
-        catalog(transport, *host, self, std::move(first),
-                with_blob_cleanup(std::move(options.catalog))),
+        catalog(transport, *host, self, first, with_blob_cleanup(std::move(options.catalog))),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
-            options.blocks) {}
+            options.blocks),
+        founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
+                 options.nodes) {}
 
   blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
     options.caught_up = [this](GroupId group) { return host->caught_up(group); };
@@ -55,13 +58,13 @@ struct Server::Parts {
                                           : std::vector<NodeId>{};
   }
 
-  void bootstrap_first_groups() const {
-    const auto bootstrap = [&](GroupId group) {
-      const std::vector<NodeId>& voters = catalog::replicas_of(first, group);
-      if (std::ranges::count(voters, self) > 0) host->bootstrap(group, voters);
-    };
-    bootstrap(kCatalogGroup);
-    for (std::uint32_t group = 0; group < first.groups.size(); ++group) bootstrap(GroupId{group});
+  std::vector<GroupId> force_recovery(const ForceRecovery& request) {
+    if (!door.is_open()) return {};
+    for (const auto& [group, voters] : request.lost_groups) {
+      if (request.accept_loss && std::ranges::count(voters, self) > 0)
+        host->begin_again(group, voters);
+    }
+    return host->force_recovery(request.accept_loss);
   }
 
   Status starting() const {
@@ -69,13 +72,14 @@ struct Server::Parts {
   }
 
   NodeId self;
+  Door door;
   Gate transport;
-  catalog::ClusterMap first;
   blobs::Service blobs;
   std::unique_ptr<replication::Host> host;
   catalog::Service catalog;
   blocks::Service blocks;
   Readiness readiness{self, transport.scheduler(), *host, catalog, blocks};
+  Founding founding;
   bool started = false;
 };
 
@@ -91,8 +95,7 @@ Server::Server(NodeId self, net::Transport& transport, storage::Disk& disk,
       return done(
           fault(Code::kDenied, "only the operator's key may force recovery. Nothing has changed"));
     }
-    parts_->started ? done(parts_->host->force_recovery(request.accept_loss))
-                    : done(parts_->starting());
+    parts_->started ? done(parts_->force_recovery(request)) : done(parts_->starting());
   });
 }
 
@@ -100,13 +103,17 @@ Server::~Server() = default;
 
 void Server::start(Done<> done) {
   Parts& parts = *parts_;
-  if (const Status status = parts.blobs.start(); !status.ok()) {
+  Status status = parts.founding.read_mark();
+  if (status.ok()) status = parts.blobs.start();
+  if (!status.ok()) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
-  parts.bootstrap_first_groups();
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.started = started.ok();
-    if (parts.started) parts.readiness.confirm_map();
+    if (parts.started) {
+      parts.founding.start(parts.blobs.status().blobs_held > 0);
+      parts.readiness.confirm_map();
+    }
     done(std::move(started));
   });
 }
@@ -118,13 +125,20 @@ Status Server::check_key(const std::string& user, std::uint32_t generation) {
 }
 
 NodeStatus Server::status() {
-  return {parts_->self,
-          map().version,
-          host().log_health(),
-          host().status(),
-          parts_->blobs.status(),
-          parts_->blocks.hot_blocks(),
-          parts_->readiness.incomplete()};
+  NodeStatus status{parts_->self,
+                    map().version,
+                    host().log_health(),
+                    host().status(),
+                    parts_->blobs.status(),
+                    parts_->blocks.hot_blocks(),
+                    parts_->readiness.incomplete()};
+  // Another founding's replicas and map must not be taken for the cluster's.
+  if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {
+    status.map_version = 0;
+    status.log_health = status.refusal = refusal;
+    status.replicas.clear();
+  }
+  return status;
 }
 
 const replication::Host& Server::host() const { return *parts_->host; }

@@ -21,6 +21,8 @@ struct ServerOptions {
   blobs::ServiceOptions blobs;
   blocks::ServiceOptions blocks;
   catalog::ServiceOptions catalog;
+  std::uint64_t cluster = 0;  // Its ID. A store that was made for another is refused.
+  std::vector<NodeId> nodes;  // The members, as far as this node was told. By default, the first.
 };
 
 // Serves methods 100 to 499, and those of server/protocol.hpp. It is used on the transport's loop,
@@ -34,7 +36,8 @@ class Server {
   ~Server();
 
   // Reads the disk and starts to serve. Call it once. It doesn't wait for other nodes. After a
-  // fault, such as a disk that can't be read or has an unknown format, the node should exit.
+  // fault, such as a disk that can't be read has an unknown format or is another's, the node should
+  // exit.
   void start(Done<> done);
 
   // The newest map that this node has heard of. See also catalog::ServiceOptions::on_map.

@@ -1,18 +1,4 @@
-"""`tarn recover --accept-loss` can't resume a group on nodes that were added, so the one good replica is out of reach for good.
-
-Promise: docs/operate/commands.md: "If two of a group's three disks are lost, start those nodes on empty folders and run
-`tarn recover --yes --accept-loss`. The group resumes from the one that is left".
-What happens: that works only if the emptied nodes were the group's first members. Here nodes 1 and 2 were replaced by 3 and 4 long
-before. With those two emptied, the command says "nothing can be recovered on two replicas", however often it is run and whatever
-is restarted. Node 0 has everything, and no array can ever be read again.
-Expected: the array is read, as in the control, where the same is done to founders.
-How often: every time.
-Cause: an emptied node makes a replica only from the first map, or when a leader sends an Append (NodeHost::receive,
-replication/host.cpp). There is no leader, so it has none to force and none to vote with, and nodes_to_trust (cli/recover.cpp)
-counts it as silent.
-"""
-
-# Open bug: expected to fail.
+"""`tarn recover --accept-loss` resumes a group from its one good replica, also if the emptied nodes were not its first members."""
 
 from _nodes import client, kill, lose_disk, prepare, settle, start
 from rig import TARN, Cluster, must, undecided, verdict

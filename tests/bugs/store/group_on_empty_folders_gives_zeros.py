@@ -1,17 +1,4 @@
-"""If a group's three nodes start on empty folders, as when a rack comes back without its data disks mounted, saved arrays read as zeros.
-
-Promise: "A read returns the latest saved write, never an older value" (the brief), and promises 2 and 5 of docs/guarantees.md.
-docs/internals/replication.md excuses it: "If all of a group's first members come back with empty disks they found it anew".
-What happens: three of six nodes start on empty folders. Groups that lost two replicas wait, as they should. The groups that lost all
-three are founded anew and serve, though the catalog and the other nodes know that the cluster is old. Reads of them give 0 with no
-error. Writes to them are acknowledged, and are gone once the real folders are back.
-Expected: each read gives the saved value or an error.
-How often: every time.
-Cause: Server::Parts::bootstrap_first_groups (store/server/server.cpp) founds the first map's groups at every start, and
-Survey::best_of_all_suffices (store/replication/survey.cpp) takes three empty logs for a new group. Nothing records the founding.
-"""
-
-# Open bug: expected to fail.
+"""If a group's three nodes start on empty folders, each read gives the saved value or an error."""
 
 from _nodes import client, kill, prepare, replicas, settle, status, until
 from rig import Cluster, undecided, verdict

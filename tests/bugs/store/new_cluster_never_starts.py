@@ -1,17 +1,4 @@
-"""A new cluster never starts if one node is restarted before the others have come up for the first time.
-
-Promise: "Killing, pausing, cutting off or restarting a node may cost time, never a right answer" (docs/guarantees.md). For a node,
-"killing it is just as safe" (docs/operate/commands.md).
-What happens: hosts are set up one at a time. Node 0 is started, and restarted, as to change an option. Nodes 1 and 2 are then started.
-Every group stays `recovering` for good: `tarn up` fails after 30 s, and `tarn recover --yes` says that nothing can be recovered. Only
-`--accept-loss`, or emptying node 0, helps.
-Expected: the cluster serves, as it does without that restart (the control).
-How often: every time.
-Cause: a new replica saves its first checkpoint as not whole (Raft::begin_write), so replay (store/replication/stored.cpp) makes it
-kDamaged, and Survey::best_of_all_suffices founds a group only if all three are kNew.
-"""
-
-# Open bug: expected to fail.
+"""A new cluster starts though one node is restarted before the others have come up for the first time."""
 
 import shutil
 

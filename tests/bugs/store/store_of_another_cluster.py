@@ -1,18 +1,4 @@
-"""One node that is given another cluster's `store` folder takes it, and its peers then throw away their own data for it.
-
-Promise: a node "refuses a folder ... that holds another node's or another cluster's data" (docs/operate/commands.md), and a saved
-write "survives the loss of any one machine or disk" (promise 1 of docs/guarantees.md).
-What happens: `node-K/store/` is "its log and blocks", so it is what an operator backs up, restores or mounts a disk at. Node 0
-gets the `store` of an older cluster's node 0. It starts, has the highest term and the longest log, and is elected. It sends its
-state to nodes 1 and 2, which were sound. The other cluster's catalog takes the place of this one's,
-so the array is gone from all three, also after node 0 is emptied.
-Expected: node 0 refuses to start, or treats the folder as damaged. The array is whole.
-How often: every time that the other cluster's logs are the longer.
-Cause: claim_folder (node/identity.cpp) keeps its mark beside `store`, and marks any folder that has none. Neither the log's frames
-nor the blobs' index name the cluster or the node.
-"""
-
-# Open bug: expected to fail.
+"""A node that is given another cluster's `store` folder does its peers no harm."""
 
 import shutil
 

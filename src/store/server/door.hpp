@@ -1,0 +1,31 @@
+// Keeps a node's store apart from the cluster until it is known to belong there.
+#pragma once
+
+#include "net/transport.hpp"
+
+namespace tarn::server {
+
+// A transport that passes nothing, in either direction, while it is shut. It starts shut.
+class Door final : public net::Transport {
+ public:
+  explicit Door(net::Transport& transport) : transport_(transport) {}
+
+  bool is_open() const { return open_; }
+  void open() { open_ = true; }
+  void shut() { open_ = false; }
+
+  void serve(net::Method method, net::Handler handler) override;
+  void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
+  void call_each(std::vector<net::Request> requests, net::CallOptions options,
+                 std::function<void(std::size_t, Result<Buffer>)> done) override;
+  void send(net::Request request) override;
+
+  Scheduler& scheduler() override { return transport_.scheduler(); }
+  bool avoids(NodeId node) const override { return transport_.avoids(node); }
+
+ private:
+  net::Transport& transport_;
+  bool open_ = false;
+};
+
+}  // namespace tarn::server

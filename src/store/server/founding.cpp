@@ -1,0 +1,241 @@
+#include "store/server/founding.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/catalog/placement.hpp"
+
+namespace tarn::server {
+namespace {
+
+constexpr std::size_t kMostWitnesses = 5;
+constexpr Duration kTick = std::chrono::milliseconds(200);
+// A node that serves greets those that it has not reached only this seldom.
+constexpr int kTicksBetweenReminders = 10;
+constexpr net::CallOptions kGreetOptions{.timeout = std::chrono::seconds(3)};
+
+}  // namespace
+
+Founding::Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host,
+                   Mark mark, catalog::ClusterMap first, const std::vector<NodeId>& nodes)
+    : self_(self),
+      transport_(transport),
+      door_(door),
+      host_(host),
+      mark_(std::move(mark)),
+      first_(std::move(first)),
+      proposer_(first_.members.front().id),
+      listed_(nodes.begin(), nodes.end()),
+      others_(listed_) {
+  for (const catalog::Member& member : first_.members) others_.insert(member.id);
+  if (listed_.empty()) listed_ = others_;
+  witnesses_.assign(listed_.begin(), listed_.end());
+  witnesses_.resize(std::min(witnesses_.size(), kMostWitnesses));
+  others_.erase(self_);
+  listed_.erase(self_);
+  untold_ = is_witness(self_) ? listed_ : std::set(witnesses_.begin(), witnesses_.end());
+
+  net::serve<Greet>(transport_, [this](const net::Caller& caller, Greet greeting, auto done) {
+    if (caller.role != net::Caller::Role::kNode)
+      return done(fault(Code::kDenied, "only nodes may send method {}", Greet::kMethod));
+    if (!started_) return done(fault(Code::kBusy, "the node is still reading its disk"));
+    on_greeting(caller.address.node, greeting.own, std::move(done));
+  });
+}
+
+Status Founding::read_mark() {
+  const auto marked = mark_.read();
+  if (marked.ok()) own_ = *marked;
+  return marked.status();
+}
+
+void Founding::start(bool holds_blobs) {
+  started_ = true;
+  if (!own_.is_bound() && (holds_blobs || !host_.is_blank())) {
+    // This holds whether or not the mark gets saved, so a full disk need not wait for it.
+    own_ = {Stage::kMember, kUnmarkedFounding};
+    save(own_);
+  }
+  tick();
+}
+
+void Founding::tick() {
+  write_mark();
+  review();
+  if (!door_.is_open() || ticks_ == 0) greet(nodes_to_greet());
+  ticks_ = (ticks_ + 1) % kTicksBetweenReminders;
+  transport_.scheduler().after(kTick, [this] { tick(); });
+}
+
+std::vector<NodeId> Founding::nodes_to_greet() {
+  if (self_ == proposer_ && !own_.is_bound()) return {others_.begin(), others_.end()};
+  std::set<NodeId> nodes = untold_;
+  const std::map<FoundingId, std::size_t> counts = tally();
+  if (!door_.is_open() || counts.size() > 1) nodes.insert(witnesses_.begin(), witnesses_.end());
+  // The witnesses may all be gone.
+  if (counts.empty() && !others_.empty()) {
+    const std::uint64_t pick = transport_.scheduler().random() % others_.size();
+    nodes.insert(*std::next(others_.begin(), static_cast<std::ptrdiff_t>(pick)));
+  }
+  nodes.erase(self_);
+  return {nodes.begin(), nodes.end()};
+}
+
+void Founding::greet(const std::vector<NodeId>& nodes) {
+  net::Request request = net::request({}, Greet{own_});
+  std::vector<net::Request> requests;
+  std::vector<NodeId> greeted;
+  for (const NodeId node : nodes) {
+    if (!greeting_.insert(node).second) continue;
+    request.to = {.node = node};
+    requests.push_back(request);
+    greeted.push_back(node);
+  }
+  if (requests.empty()) return;
+  transport_.call_each(std::move(requests), kGreetOptions,
+                       [this, greeted, said = own_](std::size_t position, Result<Buffer> bytes) {
+                         const NodeId node = greeted[position];
+                         const auto theirs = net::parse<Allegiance>(std::move(bytes));
+                         greeting_.erase(node);
+                         heard_[node] = theirs.ok() ? std::optional(*theirs) : std::nullopt;
+                         if (theirs.ok() && said == own_) untold_.erase(node);
+                         if (theirs.ok() && said != own_) greet({node});
+                         review();
+                       });
+}
+
+void Founding::on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done) {
+  heard_[from] = theirs;
+  if (from == proposer_ && theirs.stage == Stage::kPledged && !own_.is_bound() && !unsaved_ &&
+      own_ != theirs) {
+    save(theirs);
+  }
+  // It has only just started.
+  if (self_ == proposer_ && own_.stage == Stage::kPledged && theirs != own_) greet({from});
+  review();
+  writing_ && !own_.is_bound() ? owed_.push_back(std::move(done)) : done(own_);
+}
+
+void Founding::review() {
+  if (!own_.is_bound()) return join();
+  judge();
+  const auto is_saved = [this](GroupId group) { return host_.has_saved(group); };
+  if (own_.stage == Stage::kFounder && !unsaved_ && std::ranges::all_of(first_groups(), is_saved))
+    save({Stage::kMember, own_.founding});
+}
+
+void Founding::join() {
+  if (unsaved_) return;
+  const std::map<FoundingId, std::size_t> counts = tally();
+  std::optional<FoundingId> known;
+  for (const auto& [node, theirs] : heard_) {
+    if (!theirs || !theirs->is_bound()) continue;
+    if (own_ == Allegiance{Stage::kPledged, theirs->founding})
+      return save({Stage::kFounder, theirs->founding});
+    known = theirs->founding;
+  }
+  if (!counts.empty())
+    known = std::ranges::max_element(counts, {}, [](auto count) { return count.second; })->first;
+  if (known) {
+    if (has_heard_enough()) save({Stage::kMember, *known});
+    return;
+  }
+  if (self_ != proposer_) return;
+  if (own_.stage == Stage::kBlank) {
+    const std::uint64_t random = transport_.scheduler().random();
+    return save({Stage::kPledged, FoundingId{std::max(random, number(kUnmarkedFounding) + 1)}});
+  }
+  const auto has_pledged = [this](NodeId node) {
+    const auto found = heard_.find(node);
+    return found != heard_.end() && found->second == own_;
+  };
+  if (std::ranges::all_of(others_, has_pledged)) save({Stage::kFounder, own_.founding});
+}
+
+// Nothing tells which of two foundings is the real one, so the one with most witnesses serves.
+void Founding::judge() {
+  std::map<FoundingId, std::size_t> counts = tally();
+  const std::size_t agreeing = counts[own_.founding];
+  counts.erase(own_.founding);
+  const bool outvoted =
+      std::ranges::any_of(counts, [&](const auto& count) { return count.second >= agreeing; });
+  if (outvoted) {
+    door_.shut();
+    if (!refusal_.ok()) return;
+    refusal_ = fault(
+        Code::kInvalid,
+        "{} is of another founding of the cluster than other nodes' folders: some were started on "
+        "empty or wrong folders. It is unchanged. Start every node on its proper folder",
+        mark_.folder());
+    return spdlog::error("{}", refusal_.message);
+  }
+  refusal_ = {};
+  if (door_.is_open() || !has_heard_enough()) return;
+  door_.open();
+  if (own_.stage == Stage::kFounder) {
+    for (const GroupId group : first_groups())
+      host_.bootstrap(group, catalog::replicas_of(first_, group));
+  }
+  host_.set_founding(own_.founding);
+}
+
+void Founding::save(const Allegiance& allegiance) {
+  unsaved_ = allegiance;
+  write_mark();
+}
+
+// After a fault, the next tick tries again.
+void Founding::write_mark() {
+  if (!unsaved_ || std::exchange(writing_, true)) return;
+  const auto status = std::make_shared<Status>();
+  transport_.scheduler().offload(
+      [mark = mark_, allegiance = *unsaved_, status] { *status = mark.write(allegiance); },
+      [this, status, allegiance = *unsaved_] {
+        writing_ = false;
+        const bool was_bound = own_.is_bound();
+        if (status->ok()) {
+          own_ = allegiance;
+          unsaved_.reset();
+        }
+        for (const auto& done : std::exchange(owed_, {})) done(own_);
+        if (!was_bound) refusal_ = *status;
+        if (!status->ok()) return;
+        if (!was_bound && is_witness(self_) && (own_.is_bound() || self_ == proposer_)) {
+          untold_ = listed_;
+          greet({untold_.begin(), untold_.end()});
+        }
+        review();
+      });
+}
+
+bool Founding::is_witness(NodeId node) const { return std::ranges::count(witnesses_, node) > 0; }
+
+std::map<FoundingId, std::size_t> Founding::tally() const {
+  std::map<FoundingId, std::size_t> counts;
+  for (const NodeId witness : witnesses_) {
+    const auto found = heard_.find(witness);
+    Allegiance theirs = witness == self_ ? own_ : Allegiance{};
+    if (found != heard_.end()) theirs = found->second.value_or(theirs);
+    if (theirs.is_bound()) ++counts[theirs.founding];
+  }
+  return counts;
+}
+
+// Whether the witnesses that have not been tried yet could make no difference.
+bool Founding::has_heard_enough() const {
+  const auto is_tried = [this](NodeId node) { return node == self_ || heard_.contains(node); };
+  return std::ranges::all_of(witnesses_, is_tried) ||
+         std::ranges::any_of(
+             tally(), [this](const auto& count) { return 2 * count.second > witnesses_.size(); });
+}
+
+std::vector<GroupId> Founding::first_groups() const {
+  std::vector<GroupId> groups = catalog::all_groups(first_);
+  std::erase_if(groups, [this](GroupId group) {
+    return std::ranges::count(catalog::replicas_of(first_, group), self_) == 0;
+  });
+  return groups;
+}
+
+}  // namespace tarn::server

@@ -1,0 +1,85 @@
+// Founds a cluster once, and lets a store serve only the founding that it belongs to.
+// docs/internals/replication.md gives the protocol.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "store/catalog/records.hpp"
+#include "store/server/door.hpp"
+#include "store/server/mark.hpp"
+
+namespace tarn::server {
+
+// Between nodes. Each tells the other where its store stands.
+struct Greet {
+  static constexpr net::Method kMethod = 592;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Allegiance;
+  Allegiance own;
+  TARN_FIELDS(own)
+};
+
+// It is used on the loop, and must outlive the loop's last task.
+class Founding {
+ public:
+  // `nodes` are the members as far as this node was told, and may be empty.
+  Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host, Mark mark,
+           catalog::ClusterMap first, const std::vector<NodeId>& nodes);
+
+  // Call it before anything else touches the disk. See Mark::read().
+  Status read_mark();
+  // Call it once the host has read its log. It opens the door when the store may serve.
+  void start(bool holds_blobs);
+
+  // Why the store doesn't serve, unless it only waits to hear from other nodes.
+  const Status& refusal() const { return refusal_; }
+  // Only while the door is open.
+  FoundingId id() const { return own_.founding; }
+
+ private:
+  using Stage = Allegiance::Stage;
+
+  void tick();
+  std::vector<NodeId> nodes_to_greet();
+  void greet(const std::vector<NodeId>& nodes);
+  void on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done);
+  void review();
+  void join();
+  void judge();
+  void save(const Allegiance& allegiance);
+  void write_mark();
+
+  bool is_witness(NodeId node) const;
+  // How many witnesses belong to each founding.
+  std::map<FoundingId, std::size_t> tally() const;
+  bool has_heard_enough() const;
+  std::vector<GroupId> first_groups() const;
+
+  NodeId self_;
+  net::Transport& transport_;
+  Door& door_;
+  replication::Host& host_;
+  Mark mark_;
+  catalog::ClusterMap first_;
+  NodeId proposer_;
+  std::set<NodeId> listed_;  // The other members.
+  std::set<NodeId> others_;  // Those, and the founders that have left.
+  std::vector<NodeId> witnesses_;
+
+  bool started_ = false;
+  Allegiance own_;
+  std::optional<Allegiance> unsaved_;
+  bool writing_ = false;
+  // What each node last said, or nothing if it did not answer.
+  std::map<NodeId, std::optional<Allegiance>> heard_;
+  std::set<NodeId> untold_;             // They may not know of `own_`.
+  std::set<NodeId> greeting_;           // They have been greeted, and have yet to answer.
+  std::vector<Done<Allegiance>> owed_;  // Answers that wait for the mark to be saved.
+  int ticks_ = 0;
+  Status refusal_;
+};
+
+}  // namespace tarn::server

@@ -1,0 +1,48 @@
+// Says, inside a store, whose it is: which node's, of which cluster, and of which founding.
+#pragma once
+
+#include "store/replication/host.hpp"
+#include "store/storage/disk.hpp"
+
+namespace tarn::server {
+
+using replication::FoundingId;
+
+// The founding of every store that has data and no mark. All its nodes know it without asking.
+inline constexpr FoundingId kUnmarkedFounding{1};
+
+// Where a store stands with a founding.
+struct Allegiance {
+  enum class Stage : std::uint8_t {
+    kBlank,
+    kPledged,  // It was blank when the founding was proposed, which may never take place.
+    kFounder,  // The founding has taken place, and it may not have saved its first replicas yet.
+    kMember,
+  };
+  Stage stage = Stage::kBlank;
+  FoundingId founding{};
+  TARN_FIELDS(stage, founding)
+
+  bool is_bound() const { return stage >= Stage::kFounder; }
+  bool operator==(const Allegiance&) const = default;
+};
+
+// The name of an empty file, which a crash can't tear and a bad sector can't alter. Its calls
+// block.
+class Mark {
+ public:
+  Mark(storage::Disk& disk, std::uint64_t cluster, NodeId node);
+
+  // kInvalid if the store is another node's or another cluster's, or a mixture of two foundings.
+  Result<Allegiance> read() const;
+  // After a fault or a crash, read() gives this or what it gave before.
+  Status write(const Allegiance& allegiance) const;
+
+  std::string folder() const { return disk_.path(); }
+
+ private:
+  storage::Disk& disk_;
+  std::string owner_;
+};
+
+}  // namespace tarn::server

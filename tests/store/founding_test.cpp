@@ -1,0 +1,150 @@
+// Nodes that start on empty folders, on another's, or on ones that were given up for lost.
+#include "store/catalog/placement.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+using Images = std::map<NodeId, sim::Disk::Image>;
+constexpr GroupId kGroup{0};
+
+class Founding : public StoreTest {
+ protected:
+  // Gives the folders that the nodes had.
+  Images restart_on(const Images& folders) {
+    Images before;
+    for (const auto& [node, folder] : folders) {
+      crash(node);
+      before[node] = disk(node).image();
+      disk(node).restore(folder);
+    }
+    for (const auto& [node, folder] : folders) start_node(node);
+    world.run_for(2s);
+    return before;
+  }
+
+  static Images empty(const std::vector<NodeId>& nodes) {
+    Images folders;
+    for (const NodeId node : nodes) folders[node] = {};
+    return folders;
+  }
+
+  void accept_loss(const server::ForceRecovery& request = {true}) {
+    sim::Process& process = world.start_client("");
+    for (const auto& [node, server] : servers)
+      net::call(process, {node}, request, {}, [](const auto&) {});
+    world.run_for(4s);
+  }
+
+  const std::vector<NodeId> three{NodeId{0}, NodeId{1}, NodeId{2}};
+};
+
+TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  std::vector<NodeId> order = three;
+  do {
+    const Images real = restart_on(empty(three));
+    for (int starts = 0; starts < 20; ++starts) {
+      for (const NodeId node : three) crash(node);
+      for (const NodeId node : three) start_node(node);
+      world.run_for(500ms);
+    }
+    create(connect(""), "of the other founding");
+    for (const NodeId node : order) {
+      restart_on({{node, real.at(node)}});
+      if (node != order.front()) continue;
+      EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("founding"));
+    }
+    ASSERT_THAT(get(connect(""), array, kGroup), Gives(7));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(Founding, AGroupOnEmptyFoldersWaitsUntilItsLossIsAccepted) {
+  found({0, 1, 2, 3, 4, 5});
+  const GroupId group{6};
+  const std::vector<NodeId> voters = catalog::replicas_of(first, group);
+  ASSERT_THAT(voters, testing::Each(testing::Not(testing::AnyOfArray(first.catalog))));
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, group, 7), IsOk());
+
+  const Images real = restart_on(empty(voters));
+  EXPECT_EQ(get(caller, array, group).code(), Code::kNoMajority);
+  restart_on(real);
+  EXPECT_THAT(get(caller, array, group), Gives(7));
+
+  restart_on(empty(voters));
+  accept_loss({true, {{group, voters}}});
+  EXPECT_THAT(add(caller, array, group, 1), Gives(0));
+  for (const NodeId node : voters) {
+    restart_on({{node, real.at(node)}});
+    world.run_for(3s);
+    EXPECT_THAT(get(caller, array, group), Gives(1));
+  }
+}
+
+TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 1), IsOk());
+  world.run_for(1s);
+  crash(NodeId{2});
+  for (int write = 0; write < 20; ++write) ASSERT_THAT(add(caller, array, kGroup, 100), IsOk());
+  const Images lost = restart_on(empty({NodeId{0}, NodeId{1}}));
+  start_node(NodeId{2});
+  world.run_for(1s);
+  accept_loss();
+  ASSERT_THAT(add(connect(""), array, kGroup, 1), Gives(1));
+
+  for (const auto& [node, folder] : lost) {
+    restart_on({{node, folder}});
+    world.run_for(3s);
+    EXPECT_TRUE(servers.at(node)->host().caught_up(kGroup));
+    EXPECT_EQ(servers.at(node)->host().leader_of(kGroup), NodeId{0});
+    EXPECT_THAT(get(caller, array, kGroup), Gives(2));
+  }
+}
+
+TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {
+  found({0, 1, 2});
+  for (const NodeId node : three) crash(node);
+  const auto start = [&](NodeId node, std::uint64_t cluster) {
+    sim::Process& process = world.start_node(node);
+    auto& server = process.make<server::Server>(node, process, disk(NodeId{0}), first,
+                                                server::ServerOptions{.cluster = cluster});
+    const Code code = world.await([&](Done<> done) { server.start(std::move(done)); }).code();
+    process.crash();
+    return code;
+  };
+  EXPECT_EQ(start(NodeId{1}, 0), Code::kInvalid);
+  EXPECT_EQ(start(NodeId{0}, 1), Code::kInvalid);
+  EXPECT_EQ(start(NodeId{0}, 0), Code::kOk);
+}
+
+TEST_F(Founding, StoresWithNoMarkGetOneThoughANodeIsAwayOrCrashes) {
+  found({0, 1, 2});
+  const ArrayId array = create(connect(""), "a");
+  ASSERT_THAT(add(connect(""), array, kGroup, 7), IsOk());
+  for (const NodeId node : three) {
+    crash(node);
+    ASSERT_THAT(disk(node).remove(disk(node).list("founding.")->at(0)), IsOk());
+  }
+  start_node(NodeId{0});
+  crash(NodeId{0});
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) start_node(node);
+  world.run_for(2s);
+  accept_loss({false});
+  EXPECT_THAT(add(connect(""), array, kGroup, 1), Gives(7));
+  start_node(NodeId{2});
+  world.run_for(2s);
+  crash(NodeId{0});
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(8));
+  for (const NodeId node : three) EXPECT_EQ(disk(node).list("founding.")->size(), 1);
+}
+
+}  // namespace
+}  // namespace tarn::store
