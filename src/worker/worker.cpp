@@ -8,6 +8,7 @@
 
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
+#include "worker/ambient/fortran.hpp"
 #include "worker/ambient/redirects.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
@@ -64,7 +65,7 @@ void tune_heap(const node::WorkerSetup& setup) {
 
 void serve_if_worker() {
   const char* text = std::getenv(node::kWorkerVariable);
-  if (text == nullptr) return;
+  if (text == nullptr) return ambient::watch_fortran_options();
   const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));
   TARN_CHECK(setup.has_value());
   serve(*setup);

@@ -1,5 +1,6 @@
 """Builds the Fortran example as a user would, and checks it against NumPy."""
 
+import struct
 import subprocess
 from pathlib import Path
 
@@ -53,3 +54,48 @@ def test_the_cmake_package(tmp_path: Path) -> None:
     printed = run("cmake", "--build", tmp_path, "--verbose")
     assert "-frecursive" in printed and "arning" not in printed
     assert run(tmp_path / "vapour") == expected(1300)
+
+
+READER = """
+real(c_double) function first_entry() bind(c)
+  use iso_c_binding
+  integer :: unit
+  open(newunit=unit, file='FOLDER/table.bin', form='unformatted', action='read', status='old')
+  read(unit) first_entry
+  close(unit)
+end function
+
+program model
+  interface
+    subroutine report() bind(c)
+    end subroutine
+  end interface
+  call report()
+end program
+"""
+REPORT = """
+#include <cstdio>
+#include <tarn/tarn.hpp>
+extern "C" double first_entry();
+extern "C" void report() {
+  std::printf("%g", tarn::reduce(tarn::Domain(1), tarn::sum, [](tarn::Index) { return first_entry(); }));
+}
+"""
+
+
+def test_a_main_program_sets_the_byte_order_for_bodies(tmp_path: Path) -> None:
+    (tmp_path / "table.bin").write_bytes(struct.pack(">qdq", 8, 2.5, 8))
+    (tmp_path / "model.f90").write_text(READER.replace("FOLDER", str(tmp_path)))
+    (tmp_path / "report.cpp").write_text(REPORT)
+    flags = ["-fconvert=big-endian", "-frecord-marker=8", "-ffree-line-length-none"]
+    run("gfortran", *flags, "-fPIC", "-c", tmp_path / "model.f90", "-o", tmp_path / "model.o")
+    run(
+        TARN,
+        "c++",
+        tmp_path / "report.cpp",
+        tmp_path / "model.o",
+        "-lgfortran",
+        "-o",
+        tmp_path / "model",
+    )
+    assert run(tmp_path / "model") == "2.5"

@@ -51,6 +51,7 @@ std::vector<Setting> settings() {
       {"Elements"},
       {"Growing"},
       {"Output", 3, "ship"},
+      {"ProcessState"},
       {"ScratchSpace", 4},
       {"Reductions", 3, "adaptive", 1},
       {"Reductions", 7, "random", 3},

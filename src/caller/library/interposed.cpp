@@ -1,23 +1,17 @@
-// The system's functions through which a body could reach state that its caller doesn't share.
-// libtarn.so comes before their libraries, so the program and all of its libraries call these.
-// Each then calls the real one, and outside a body does nothing else.
-#include <dirent.h>
-#include <dlfcn.h>
+// The functions of the thread's and process's state that are interposed, apart from files.
+#include "caller/library/interposed.hpp"
+
 #include <execinfo.h>
-#include <fcntl.h>
 #include <pthread.h>
-#include <sys/stat.h>
+#include <search.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-#include <cstdarg>
 #include <cstdio>
 #include <cstring>
 #include <ctime>
 
-#include "worker/ambient/ambient.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/globals/start.hpp"
@@ -29,9 +23,6 @@ namespace tarn::ambient {
 namespace {
 
 bool is_tarns(const void* code) { return code >= &__ehdr_start && code < &__etext; }
-
-// Null unless a body has called from `code`, on its own thread.
-Ambient* ambient_of(const void* code) { return is_tarns(code) ? nullptr : Ambient::current(); }
 
 // The runtime, too, calls through the system's libraries, as when it starts a std::thread. So the
 // nearest caller that isn't one of those decides. It is slow.
@@ -45,11 +36,6 @@ bool is_for_tarn(const void* code) {
   return nearest != last && is_tarns(*nearest);
 }
 
-bool is_bodys(const void* code) {
-  return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread()) &&
-         !is_for_tarn(code);
-}
-
 int start_thread(const void* code, ThreadMain main, void* argument,
                  absl::FunctionRef<int(ThreadMain, void*)> create) {
   // The runtime passes on the call that starts an OpenMP team.
@@ -59,15 +45,6 @@ int start_thread(const void* code, ThreadMain main, void* argument,
     return create(main, argument);
   if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
   return start_bodys_thread(main, argument, create);
-}
-
-template <class... Arguments>
-void refuse(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
-  const Kept kept;
-  std::string cause = fmt::format(text, std::forward<Arguments>(arguments)...);
-  Ambient* ambient = Ambient::current();
-  ambient != nullptr ? ambient->refuse(std::move(cause))
-                     : refuse_from_bodys_thread(std::move(cause));
 }
 
 void refuse_random(const void* code, const char* name) {
@@ -115,16 +92,6 @@ void check_main_knows(const void* code, int flags_not_set) {
   std::exit(EXIT_FAILURE);
 }
 
-// A system call reports EFAULT where a body's own write would fault, and be dealt with.
-template <class Result>
-Result checked_fill(const void* code, void* out, bool has_failed, Result result) {
-  if (has_failed && errno == EFAULT && is_bodys(code)) {
-    auto* first = static_cast<volatile char*>(out);
-    *first = *first;
-  }
-  return result;
-}
-
 // Whether it is for the worker to answer. If not, the variable is not set.
 bool check_variable(const void* code, const char* name) {
   if (!is_bodys(code) || std::strcmp(name, "TMPDIR") == 0) return true;
@@ -136,42 +103,6 @@ bool check_variable(const void* code, const char* name) {
   return false;
 }
 
-// A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
-void check_path(const void* code, const char* path, bool has_failed) {
-  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(path);
-  if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
-  static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
-                                                           "/lib"};
-  const auto holds_it = [text = std::string_view(path)](auto folder) {
-    return text.starts_with(folder);
-  };
-  if (std::ranges::any_of(kSystem, holds_it) || is_in_workers_folder(path)) return;
-  refuse(
-      "the body used the path \"{}\", but a worker has neither main's working folder nor its "
-      "files. Read the file in main, and pass its contents as an argument",
-      path);
-}
-
-template <class Result>
-Result checked_path(const void* code, const char* path, Result result) {
-  if constexpr (std::is_pointer_v<Result>) {
-    check_path(code, path, result == nullptr);
-  } else {
-    check_path(code, path, result < 0);
-  }
-  return result;
-}
-
-int opened(const void* code, const char* path, int descriptor) {
-  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
-  return checked_path(code, path, descriptor);
-}
-
-// Null if it starts from a folder that has been checked already.
-const char* from_working_folder(int folder, const char* path) {
-  return folder == AT_FDCWD || (path != nullptr && path[0] == '/') ? path : nullptr;
-}
-
 void refuse_program(const void* code, const char* name) {
   if (is_bodys(code))
     refuse("the body called {}, but a worker can start no program. Run it from main", name);
@@ -179,16 +110,12 @@ void refuse_program(const void* code, const char* name) {
 
 }  // namespace
 
-// Defines `name`, with `real` for the function that it hides and `caller` for where it returns to.
-#define TARN_INTERPOSE(Result, name, parameters, ...)                              \
-  Result interposed_##name parameters __asm__(#name);                              \
-  Result interposed_##name parameters {                                            \
-    static constinit std::atomic<void*> next = nullptr;                            \
-    if (next == nullptr) next = dlsym(RTLD_NEXT, #name);                           \
-    const auto real = reinterpret_cast<decltype(&interposed_##name)>(next.load()); \
-    const void* const caller = __builtin_return_address(0);                        \
-    __VA_ARGS__;                                                                   \
-  }
+Ambient* ambient_of(const void* code) { return is_tarns(code) ? nullptr : Ambient::current(); }
+
+bool is_bodys(const void* code) {
+  return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread()) &&
+         !is_for_tarn(code);
+}
 
 #define TARN_RANDOM(Result, name, parameters, arguments) \
   TARN_INTERPOSE(Result, name, parameters, refuse_random(caller, #name "()"); return real arguments)
@@ -198,6 +125,10 @@ TARN_RANDOM(long, random, (), ())
 TARN_RANDOM(double, drand48, (), ())
 TARN_RANDOM(long, lrand48, (), ())
 TARN_RANDOM(long, mrand48, (), ())
+TARN_RANDOM(void, srand, (unsigned seed), (seed))
+TARN_RANDOM(void, srandom, (unsigned seed), (seed))
+TARN_RANDOM(void, srand48, (long seed), (seed))
+TARN_RANDOM(void*, seed48, (void* seed), (seed))
 TARN_RANDOM(std::uint32_t, arc4random, (), ())
 TARN_RANDOM(std::uint32_t, arc4random_uniform, (std::uint32_t limit), (limit))
 TARN_RANDOM(void, arc4random_buf, (void* out, std::size_t size), (out, size))
@@ -214,6 +145,14 @@ TARN_CHANGE(int, setenv, (const char* name, const char* value, int replace), (na
 TARN_CHANGE(int, putenv, (char* entry), (entry))
 TARN_CHANGE(int, unsetenv, (const char* name), (name))
 TARN_CHANGE(int, chdir, (const char* path), (path))
+TARN_CHANGE(int, fchdir, (int folder), (folder))
+TARN_CHANGE(int, clearenv, (), ())
+TARN_CHANGE(void, lcong48, (void* constants), (constants))
+TARN_INTERPOSE(
+    void*, hsearch, (ENTRY item, ACTION action),
+    if (is_bodys(caller))
+        refuse("the body called hsearch, whose table stays with main. Use a std::unordered_map");
+    return real(item, action))
 TARN_INTERPOSE(char*, setlocale, (int category, const char* name),
                if (name != nullptr) refuse_change(caller, "setlocale");
                return real(category, name))
@@ -222,10 +161,11 @@ TARN_INTERPOSE(char*, getenv, (const char* name),
 TARN_INTERPOSE(char*, secure_getenv, (const char* name),
                return check_variable(caller, name) ? real(name) : nullptr)
 
-#define TARN_BUFFERED(Result, name, parameters, arguments)                                         \
-  TARN_INTERPOSE(Result, name, parameters,                                                         \
-                 if (Ambient* ambient = ambient_of(caller)) ambient->ask_for_serial(               \
-                     "the body calls " #name ", whose buffer all threads share. Use " #name "_r"); \
+#define TARN_BUFFERED(Result, name, parameters, arguments)                                  \
+  TARN_INTERPOSE(Result, name, parameters,                                                  \
+                 if (Ambient* ambient = ambient_of(caller)) ambient->ask_for_serial(        \
+                     "the body calls " #name ", whose buffer all threads share. Use " #name \
+                     "_r, or another function");                                            \
                  return real arguments)
 
 TARN_BUFFERED(std::tm*, gmtime, (const std::time_t* time), (time))
@@ -233,69 +173,23 @@ TARN_BUFFERED(std::tm*, localtime, (const std::time_t* time), (time))
 TARN_BUFFERED(char*, ctime, (const std::time_t* time), (time))
 TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
 TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
+TARN_BUFFERED(char*, ecvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
+TARN_BUFFERED(char*, fcvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
+TARN_BUFFERED(char*, qecvt, (long double x, int digits, int* point, int* sign),
+              (x, digits, point, sign))
+TARN_BUFFERED(char*, qfcvt, (long double x, int digits, int* point, int* sign),
+              (x, digits, point, sign))
+TARN_BUFFERED(char*, l64a, (long number), (number))
+TARN_BUFFERED(std::tm*, getdate, (const char* text), (text))
+TARN_BUFFERED(char*, tmpnam, (char* out), (out))
+TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
+TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
 
-#define TARN_PATH(Result, name, parameters, arguments) \
-  TARN_INTERPOSE(Result, name, parameters, return checked_path(caller, path, real arguments))
-// The mode is read even if none was passed, and then the kernel ignores it.
-#define TARN_OPEN(name)                                                                         \
-  TARN_INTERPOSE(int, name, (const char* path, int flags, ...), std::va_list rest;              \
-                 va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
-                 return opened(caller, path, real(path, flags, mode)))
-
-#define TARN_OPEN_AT(name)                                                           \
-  TARN_INTERPOSE(                                                                    \
-      int, name, (int folder, const char* path, int flags, ...), std::va_list rest;  \
-      va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
-      return opened(caller, from_working_folder(folder, path), real(folder, path, flags, mode)))
-
-TARN_OPEN_AT(openat)
-TARN_OPEN_AT(openat64)
-TARN_OPEN(open)
-TARN_OPEN(open64)
-TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
-               return opened(caller, path, real(path, flags)))
-TARN_INTERPOSE(int, __open64_2, (const char* path, int flags),
-               return opened(caller, path, real(path, flags)))
-TARN_PATH(std::FILE*, fopen, (const char* path, const char* mode), (path, mode))
-TARN_PATH(std::FILE*, fopen64, (const char* path, const char* mode), (path, mode))
-TARN_PATH(DIR*, opendir, (const char* path), (path))
-TARN_PATH(int, access, (const char* path, int mode), (path, mode))
-TARN_PATH(int, stat, (const char* path, void* facts), (path, facts))
-TARN_PATH(int, stat64, (const char* path, void* facts), (path, facts))
-TARN_PATH(int, lstat, (const char* path, void* facts), (path, facts))
-TARN_PATH(int, lstat64, (const char* path, void* facts), (path, facts))
-TARN_PATH(std::FILE*, freopen, (const char* path, const char* mode, std::FILE* file),
-          (path, mode, file))
-TARN_PATH(ssize_t, readlink, (const char* path, char* out, std::size_t size), (path, out, size))
 TARN_INTERPOSE(int, system, (const char* command), refuse_program(caller, "system");
                return real(command))
 TARN_INTERPOSE(std::FILE*, popen, (const char* command, const char* mode),
                refuse_program(caller, "popen");
                return real(command, mode))
-// Before glibc 2.36, dlsym finds the first version of realpath, which can't allocate.
-TARN_INTERPOSE(char*, realpath, (const char* path, char* out),
-               return checked_path(caller, path,
-                                   out != nullptr ? real(path, out) : canonicalize_file_name(path)))
-TARN_INTERPOSE(char*, getcwd, (char* out, std::size_t size), check_path(caller, ".", false);
-               return real(out, size))
-
-#define TARN_READ(name, parameters, arguments)                                           \
-  TARN_INTERPOSE(ssize_t, name, parameters,                                              \
-                 if (file == STDIN_FILENO && is_bodys(caller)) refuse("{}", kReadInput); \
-                 const ssize_t got = real arguments;                                     \
-                 return checked_fill(caller, out, got < 0, got))
-#define TARN_FREAD(name)                                                            \
-  TARN_INTERPOSE(std::size_t, name,                                                 \
-                 (void* out, std::size_t size, std::size_t count, std::FILE* file), \
-                 const std::size_t got = real(out, size, count, file);              \
-                 return checked_fill(caller, out, got < count, got))
-
-TARN_READ(read, (int file, void* out, std::size_t size), (file, out, size))
-TARN_READ(pread, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
-TARN_READ(pread64, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
-TARN_FREAD(fread)
-TARN_FREAD(fread_unlocked)
-
 #define TARN_FENV(name, parameters, arguments, learnt, lost)                    \
   TARN_INTERPOSE(int, name, parameters, hold_environment(caller, learnt, lost); \
                  return real arguments)

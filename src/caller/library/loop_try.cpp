@@ -110,6 +110,10 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
 Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
   total_.output.add(std::exchange(outcome.output, {}));
   if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
+  if (outcome.thread) {
+    if (Status status = ambient::check_missed_files(outcome.thread->missed_files); !status.ok())
+      return status;
+  }
   if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
     is_outdated_ = !has_latest_statics();
     if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");

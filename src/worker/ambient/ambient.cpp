@@ -76,6 +76,7 @@ Left Ambient::left_so_far() const {
   std::fesetenv(&*left_environment_);
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
+  state.missed_files = missed_files_;
   std::fesetenv(FE_DFL_ENV);
   return {std::move(state), {thread_local_places(), stack_}, has_unseen_state_, has_own_files_};
 }
@@ -85,6 +86,11 @@ void Ambient::publish_left() const {
   Left latest = left_so_far();
   const std::lock_guard lock(left_mutex);
   left = std::move(latest);
+}
+
+void refuse_from_body(std::string cause) {
+  if (Ambient* ambient = Ambient::current()) return ambient->refuse(std::move(cause));
+  if (is_bodys_thread()) refuse_from_bodys_thread(std::move(cause));
 }
 
 std::optional<Left> take_left() {
@@ -208,11 +214,12 @@ void Ambient::allow_teams() {
 
 bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_parallel() != 0; }
 
-void Ambient::note_file_use(const char* path) {
+void Ambient::note_file_use(const char* path, bool has_failed) {
   has_unseen_state_ = true;
   const Kept kept;
   if (path == nullptr || !is_in_workers_folder(path)) return;
   has_own_files_ = true;
+  if (has_failed) missed_files_.emplace(within_workers_folder(path));
   ask_for_serial(
       "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
       "memory");

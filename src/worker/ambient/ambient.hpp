@@ -149,8 +149,9 @@ class Ambient {
   void allow_teams();
   bool has_teams() const { return has_teams_; }
   static bool is_in_team();  // Of more than this thread.
-  void note_file_use(const char* path);
+  void note_file_use(const char* path, bool has_failed);
   void note_opened(int descriptor) { opened_.insert(descriptor); }
+  void note_closed(int descriptor) { opened_.erase(descriptor); }
   bool has_opened(int descriptor) const { return opened_.contains(descriptor); }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
@@ -189,8 +190,12 @@ class Ambient {
   bool notes_blocks_ = true;
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
+  std::set<std::string> missed_files_;
   absl::flat_hash_set<int> opened_;
 };
+
+// Fails the iteration that this thread, or the one that started it, is running.
+void refuse_from_body(std::string cause);
 
 // From any thread, once that launch has ended. Empty on a worker that ran none of it.
 std::optional<Left> take_left();

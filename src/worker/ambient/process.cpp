@@ -1,5 +1,6 @@
 #include "worker/ambient/process.hpp"
 
+#include <glob.h>
 #include <langinfo.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -25,8 +26,6 @@ constexpr std::string_view kZoneFileMagic = "TZif";
 std::mutex adopting;
 std::optional<ProcessState> adopted;
 
-std::array<std::ostream*, 2> streams() { return {&std::cout, &std::cerr}; }
-
 // Nothing returns them, but a step from 0 gives the one, and a step from 1 their sum.
 std::pair<std::uint64_t, std::uint64_t> rand48_constants() {
   const auto step_from = [](unsigned short low) {
@@ -44,7 +43,7 @@ void adopt_rand48(std::uint64_t factor, std::uint64_t term) {
   lcong48(words.data());
 }
 
-std::string workers_folder() {
+std::string temporary_folder() {
   const char* folder = std::getenv("TMPDIR");
   return folder != nullptr ? folder : "/tmp";
 }
@@ -81,7 +80,7 @@ Status adopt_zone(const std::string& zone) {
   if (zone.starts_with(kZoneFileMagic) && zone == kOwnZone) {
     name = "/etc/localtime";
   } else if (zone.starts_with(kZoneFileMagic)) {
-    name = fmt::format("{}/zone-{:x}", workers_folder(), hash_of(zone));
+    name = fmt::format("{}/zone-{:x}", temporary_folder(), hash_of(zone));
     if (!(std::ofstream(name, std::ios::binary) << zone << std::flush))
       return fault(Code::kCannotSpill, "a worker could not write its time zone to {}", name);
   }
@@ -128,8 +127,8 @@ ProcessState capture_process_state() {
     const std::string_view text = *entry;
     state.variables.push_back(hash_of(text.substr(0, text.find('='))));
   }
-  for (const std::ostream* stream : streams())
-    state.formats.push_back({static_cast<int>(stream->flags()), stream->precision()});
+  state.streams = capture_streams();
+  state.fortran = fortran_options();
   state.rand48 = rand48_constants();
   return state;
 }
@@ -143,11 +142,8 @@ Status adopt(const ProcessState& state) {
   if (status.ok() &&
       (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
     status = adopt_locale(state);
-  for (std::size_t k = 0; k < std::min(state.formats.size(), streams().size()); ++k) {
-    if (before && before->formats == state.formats) break;
-    streams()[k]->flags(static_cast<std::ios::fmtflags>(state.formats[k].flags));
-    streams()[k]->precision(state.formats[k].precision);
-  }
+  if (!before || before->streams != state.streams) adopt(state.streams);
+  if (!before || before->fortran != state.fortran) adopt(state.fortran);
   if (!before || before->rand48 != state.rand48)
     adopt_rand48(state.rand48.first, state.rand48.second);
   if (status.ok()) adopted = state;
@@ -167,6 +163,26 @@ void forget_input_reads() {
   std::cin.clear();
 }
 
-bool is_in_workers_folder(std::string_view path) { return path.starts_with(workers_folder()); }
+bool is_in_workers_folder(std::string_view path) { return path.starts_with(temporary_folder()); }
+
+std::string_view within_workers_folder(std::string_view path) {
+  return path.substr(temporary_folder().size());
+}
+
+Status check_missed_files(const std::set<std::string>& files) {
+  for (const std::string& file : files) {
+    const std::string path = temporary_folder() + file;
+    glob_t found{};
+    const bool exists =
+        access(path.c_str(), F_OK) == 0 || glob(path.c_str(), GLOB_NOSORT, nullptr, &found) == 0;
+    globfree(&found);
+    if (exists)
+      return fault(Code::kInvalid,
+                   "the body looked for \"{}\", but a worker has a $TMPDIR of its own. Read the "
+                   "file in main, and pass its contents as an argument",
+                   path);
+  }
+  return {};
+}
 
 }  // namespace tarn::ambient

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -9,16 +10,10 @@
 
 #include "base/status.hpp"
 #include "base/wire.hpp"
+#include "worker/ambient/fortran.hpp"
+#include "worker/ambient/streams.hpp"
 
 namespace tarn::ambient {
-
-struct StreamFormat {
-  int flags = 0;
-  std::int64_t precision = 0;
-  TARN_FIELDS(flags, precision)
-
-  bool operator==(const StreamFormat&) const = default;
-};
 
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
@@ -27,9 +22,10 @@ struct ProcessState {
   std::string cpp_locale;                            // Likewise.
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
   std::vector<std::uint32_t> variables;
-  std::vector<StreamFormat> formats;               // Of std::cout and std::cerr.
+  std::vector<StreamState> streams;
+  FortranOptions fortran;
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
-  TARN_FIELDS(zone, locales, cpp_locale, variables, formats, rand48)
+  TARN_FIELDS(zone, locales, cpp_locale, variables, streams, fortran, rand48)
 
   bool operator==(const ProcessState&) const = default;
 };
@@ -47,5 +43,8 @@ inline constexpr const char* kReadInput =
     "the body read the standard input, which stays with main. Read it there, and pass the values";
 // A body may keep files of its own in its worker's $TMPDIR.
 bool is_in_workers_folder(std::string_view path);
+std::string_view within_workers_folder(std::string_view path);
+// In the caller: a plain loop must have missed these files too. They may be patterns, as for glob.
+Status check_missed_files(const std::set<std::string>& files);
 
 }  // namespace tarn::ambient

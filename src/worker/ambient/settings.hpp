@@ -1,6 +1,9 @@
 // What a plain loop's first iteration would inherit from the thread that runs it, besides globals.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "worker/ambient/modes.hpp"
 #include "worker/ambient/process.hpp"
 #include "worker/ambient/thread_locals.hpp"
@@ -16,8 +19,9 @@ struct ThreadState {
   int traps = 0;
   int cleared_flags = 0;
   int unknown_flags = 0;
+  std::set<std::string> missed_files;  // That a serial launch did not find in its $TMPDIR.
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags)
+              unknown_flags, missed_files)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }

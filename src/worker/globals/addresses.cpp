@@ -1,6 +1,8 @@
 #include "worker/globals/addresses.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
@@ -11,7 +13,6 @@
 #include <cstdio>
 
 #include "worker/globals/globals.hpp"
-#include "worker/globals/linear_algebra.hpp"
 #include "worker/globals/linking.hpp"
 
 // Where the process's first stack has the count of its arguments, those, and its environment.
@@ -76,6 +77,18 @@ void start_again(char** arguments, std::vector<char*> environment, int starts) {
   execve(reinterpret_cast<const char*>(getauxval(AT_EXECFN)), arguments, environment.data());
 }
 
+// The entries that the program's libraries read as they start, before any body could be refused.
+std::vector<std::string> libraries_environment() {
+  std::vector<std::string> settings;
+  for (const auto& [prefix, symbol] :
+       {std::pair("OPENBLAS_", "openblas_get_corename"), {"GFORTRAN_", "_gfortran_st_open"}}) {
+    if (dlsym(RTLD_DEFAULT, symbol) == nullptr) continue;
+    for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry)
+      if (std::string_view(*entry).starts_with(prefix)) settings.emplace_back(*entry);
+  }
+  return settings;
+}
+
 }  // namespace
 
 std::string describe_addresses() {
@@ -93,7 +106,8 @@ std::string describe_addresses() {
     for (const auto& [begin, end, id] : ranges)
       text += fmt::format("{:x}-{:x}:{:x},", begin, end, id);
   }
-  for (const std::string& setting : linear_algebra_environment()) text += ';' + setting;
+  for (const std::string& setting : libraries_environment())
+    text += ';' + absl::BytesToHexString(setting);
   return text;
 }
 
@@ -113,6 +127,7 @@ void take_callers_addresses() {
       callers = parse(*entry + kAddressesVariable.size());
       settings = absl::StrSplit(*entry, ';');
       settings.erase(settings.begin());
+      for (std::string& setting : settings) setting = absl::HexStringToBytes(setting);
     }
     if (text.starts_with(kStartsVariable)) {
       std::from_chars(*entry + kStartsVariable.size(), *entry + text.size(), starts);

@@ -1,6 +1,5 @@
 #include "worker/globals/linear_algebra.hpp"
 
-#include <unistd.h>
 #include <xxhash.h>
 
 #include "worker/globals/protection.hpp"
@@ -49,15 +48,6 @@ void LinearAlgebra::adopt() const {
             "which rounds otherwise on a node, as that has another build of it or another kind of "
             "processor. Install the same one everywhere, and set OPENBLAS_CORETYPE to a kind that "
             "all the machines can run");
-}
-
-std::vector<std::string> linear_algebra_environment() {
-  std::vector<std::string> settings;
-  if (openblas_get_corename == nullptr) return settings;
-  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
-    if (std::string_view(*entry).starts_with("OPENBLAS_")) settings.emplace_back(*entry);
-  }
-  return settings;
 }
 
 }  // namespace tarn::globals

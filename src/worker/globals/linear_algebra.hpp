@@ -4,8 +4,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
-#include <vector>
 
 #include "base/wire.hpp"
 
@@ -22,8 +20,5 @@ struct LinearAlgebra {
   // In a worker, while no body runs: takes on these threads, or else disables the libraries.
   void adopt() const;
 };
-
-// The entries of the environment that OpenBLAS reads as it starts, if the program links it.
-std::vector<std::string> linear_algebra_environment();
 
 }  // namespace tarn::globals

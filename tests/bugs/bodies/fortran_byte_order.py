@@ -1,16 +1,5 @@
-"""A body reads a big-endian Fortran file with its bytes swapped, although main reads it rightly.
+"""A body reads a Fortran file in the byte order that GFORTRAN_CONVERT_UNIT gives main."""
 
-Promise: docs/program/loops.md, a body may read files by absolute path, and its loop fails if it depends on an
-environment variable that is set; docs/internals/globals.md, of libgfortran's state, "The calls that would show it are refused".
-What happens: GFORTRAN_CONVERT_UNIT=big_endian is set, as is usual for old models' tables. libgfortran reads it when it
-is loaded, which no body sees, and a worker's environment lacks it. The table's 1.0 becomes 3e-319, and the loop succeeds.
-Expected: the table's values, or an error.
-How often: always.
-Cause: libgfortran is Kind::kRuntime (worker/globals/objects.cpp), so its options stay behind, and nothing passes on or
-compares GFORTRAN_ variables, or what a Fortran main program sets with -fconvert.
-"""
-
-# Open bug: expected to fail.
 
 import struct
 

@@ -1,14 +1,5 @@
-"""What a body writes to a descriptor that main opened is lost, and the loop succeeds.
+"""What a body writes to a descriptor that main opened is not silently lost."""
 
-Promise: docs/program/loops.md, a loop "fails if a body uses ... a descriptor that `main` opened".
-What happens: each iteration writes its record with pwrite. The file stays empty. The number means something else in
-a worker, where it may be one of Tarn's own connections. write, dprintf, lseek and fstat are not noticed either.
-Expected: an error, as for read and pread.
-How often: always.
-Cause: worker/ambient/redirects.cpp, redirect_own_modules, checks only read and pread.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 

@@ -1,16 +1,5 @@
-"""A file that main put in $TMPDIR is silently missing in a body, and one that a body puts there never reaches main.
+"""A file that main put in $TMPDIR is not silently missing in a body."""
 
-Promise: docs/program/loops.md, a loop fails if a body reads an environment variable that is set, or uses a path "that
-the worker can't open"; docs/guarantees.md, a body "computes what it would in a serial loop ... or fails its loop".
-What happens: $TMPDIR is set, as batch systems do. In a body, getenv gives the worker's own folder, and failing to open
-a file there is not refused. The stream reads 0, and the loop succeeds, with only a note that it ran serially.
-Expected: main's value, or an error.
-How often: always.
-Cause: caller/library/interposed.cpp. check_variable exempts TMPDIR, and check_path exempts is_in_workers_folder,
-also for a file that no body has made.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 from rig import SCRATCH

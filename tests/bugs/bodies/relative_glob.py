@@ -1,15 +1,5 @@
-"""glob with a relative pattern finds no files in a body, and the loop succeeds.
+"""glob with a relative pattern does not silently find nothing in a body."""
 
-Promise: docs/program/loops.md, a loop "fails if a body uses a relative path".
-What happens: each iteration counts its station's files with glob, and gets 0. std::remove of a relative path likewise
-does nothing. The C library's own calls of opendir and unlink don't pass through Tarn's.
-Expected: main's counts, or an error.
-How often: always.
-Cause: caller/library/interposed.cpp lists functions by name, and lacks glob, scandir, remove, rename, mkdir, statx,
-fstatat and others.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 from rig import SCRATCH

@@ -1,14 +1,5 @@
-"""fcvt and ecvt give other iterations' digits, as a worker's threads share their buffer.
+"""fcvt gives each iteration its own digits."""
 
-Promise: docs/guarantees.md, "A body computes what it would in a serial loop over the snapshot, or does not compile,
-or fails its loop". docs/program/loops.md makes a loop serial for five such functions, but not for these.
-What happens: about 1% of a million values are wrong, on nodes of two threads.
-Expected: the plain loop's values, or an error.
-How often: always, with two or more threads.
-Cause: caller/library/interposed.cpp, TARN_BUFFERED, lists five of the C library's functions that have a static buffer.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 

@@ -1,0 +1,249 @@
+// The interposed functions that take a path, or read a file.
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+
+#include "caller/library/interposed.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+// A system call reports EFAULT where a body's own write would fault, and be dealt with.
+template <class Result>
+Result checked_fill(const void* code, void* out, bool has_failed, Result result) {
+  if (has_failed && errno == EFAULT && is_bodys(code)) {
+    auto* first = static_cast<volatile char*>(out);
+    *first = *first;
+  }
+  return result;
+}
+
+// A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
+void check_path(const void* code, const char* path, bool has_failed) {
+  if (Ambient* ambient = ambient_of(code))
+    ambient->note_file_use(path, has_failed && errno == ENOENT);
+  if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
+  static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
+                                                           "/lib"};
+  const auto holds_it = [text = std::string_view(path)](auto folder) {
+    return text.starts_with(folder);
+  };
+  if (std::ranges::any_of(kSystem, holds_it) || is_in_workers_folder(path)) return;
+  refuse(
+      "the body used the path \"{}\", but a worker has neither main's working folder nor its "
+      "files. Read the file in main, and pass its contents as an argument",
+      path);
+}
+
+template <class Result>
+Result checked_path(const void* code, const char* path, Result result) {
+  if constexpr (std::is_pointer_v<Result>) {
+    check_path(code, path, result == nullptr);
+  } else {
+    check_path(code, path, result < 0);
+  }
+  return result;
+}
+
+int opened(const void* code, const char* path, int descriptor) {
+  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
+  return checked_path(code, path, descriptor);
+}
+
+// Null if it starts from a folder that has been checked already.
+const char* from_working_folder(int folder, const char* path) {
+  return folder == AT_FDCWD || (path != nullptr && path[0] == '/') ? path : nullptr;
+}
+
+// These pass every argument as they do a whole number.
+using Word = std::intptr_t;
+const char* path_of(Word word) { return reinterpret_cast<const char*>(word); }
+const char* path_of(Word folder, Word word) {
+  return from_working_folder(static_cast<int>(folder), path_of(word));
+}
+
+int checked_paths(const void* code, std::initializer_list<const char*> paths, int result) {
+  for (const char* path : paths) check_path(code, path, result < 0);
+  return result;
+}
+
+// A folder's entries are as if each had been looked for, as main's $TMPDIR may have others.
+void check_listing(const void* code, const char* folder) {
+  if (folder == nullptr || ambient_of(code) == nullptr) return;
+  const Kept kept;
+  ambient_of(code)->note_file_use((std::string(folder) + "/*").c_str(), true);
+}
+
+int listed(const void* code, const char* folder, int result) {
+  check_listing(code, folder);
+  return checked_path(code, folder, result);
+}
+
+int matched(const void* code, const char* pattern, int result) {
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(pattern, true);
+  check_path(code, pattern, result != 0);
+  return result;
+}
+
+}  // namespace
+
+#define TARN_PATH(Result, name, parameters, arguments) \
+  TARN_INTERPOSE(Result, name, parameters, return checked_path(caller, path, real arguments))
+// The mode is read even if none was passed, and then the kernel ignores it.
+#define TARN_OPEN(name)                                                                         \
+  TARN_INTERPOSE(int, name, (const char* path, int flags, ...), std::va_list rest;              \
+                 va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
+                 return opened(caller, path, real(path, flags, mode)))
+
+#define TARN_OPEN_AT(name)                                                           \
+  TARN_INTERPOSE(                                                                    \
+      int, name, (int folder, const char* path, int flags, ...), std::va_list rest;  \
+      va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
+      return opened(caller, from_working_folder(folder, path), real(folder, path, flags, mode)))
+
+TARN_OPEN_AT(openat)
+TARN_OPEN_AT(openat64)
+TARN_OPEN(open)
+TARN_OPEN(open64)
+TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
+               return opened(caller, path, real(path, flags)))
+TARN_INTERPOSE(int, __open64_2, (const char* path, int flags),
+               return opened(caller, path, real(path, flags)))
+TARN_PATH(std::FILE*, fopen, (const char* path, const char* mode), (path, mode))
+TARN_PATH(std::FILE*, fopen64, (const char* path, const char* mode), (path, mode))
+TARN_PATH(int, access, (const char* path, int mode), (path, mode))
+TARN_PATH(int, stat, (const char* path, void* facts), (path, facts))
+TARN_PATH(int, stat64, (const char* path, void* facts), (path, facts))
+TARN_PATH(int, lstat, (const char* path, void* facts), (path, facts))
+TARN_PATH(int, lstat64, (const char* path, void* facts), (path, facts))
+TARN_PATH(std::FILE*, freopen, (const char* path, const char* mode, std::FILE* file),
+          (path, mode, file))
+TARN_PATH(ssize_t, readlink, (const char* path, char* out, std::size_t size), (path, out, size))
+
+#define TARN_WORDS(name, ...)                                                 \
+  TARN_INTERPOSE(int, name, (Word a, Word b, Word c, Word d, Word e, Word f), \
+                 const int result = real(a, b, c, d, e, f);                   \
+                 return __VA_ARGS__)
+#define TARN_USES(name) TARN_WORDS(name, checked_path(caller, path_of(a), result))
+#define TARN_USES_AT(name) TARN_WORDS(name, checked_path(caller, path_of(a, b), result))
+#define TARN_MAKES(name) TARN_WORDS(name, opened(caller, path_of(a), result))
+#define TARN_LISTS(name) TARN_WORDS(name, listed(caller, path_of(a), result))
+
+TARN_USES(eaccess)
+TARN_USES(euidaccess)
+TARN_USES(statfs)
+TARN_USES(statfs64)
+TARN_USES(statvfs)
+TARN_USES(statvfs64)
+TARN_USES(remove)
+TARN_USES(unlink)
+TARN_USES(rmdir)
+TARN_USES(mkdir)
+TARN_USES(mkfifo)
+TARN_USES(mknod)
+TARN_USES(truncate)
+TARN_USES(truncate64)
+TARN_USES(chmod)
+TARN_USES(lchmod)
+TARN_USES(chown)
+TARN_USES(lchown)
+TARN_USES(utime)
+TARN_USES(utimes)
+TARN_USES(lutimes)
+TARN_USES(setxattr)
+TARN_USES(lsetxattr)
+TARN_USES(removexattr)
+TARN_USES(lremovexattr)
+TARN_USES(ftok)
+TARN_USES_AT(faccessat)
+TARN_USES_AT(fstatat)
+TARN_USES_AT(fstatat64)
+TARN_USES_AT(statx)
+TARN_USES_AT(unlinkat)
+TARN_USES_AT(mkdirat)
+TARN_USES_AT(mkfifoat)
+TARN_USES_AT(mknodat)
+TARN_USES_AT(fchmodat)
+TARN_USES_AT(fchownat)
+TARN_USES_AT(utimensat)
+TARN_USES_AT(futimesat)
+TARN_MAKES(creat)
+TARN_MAKES(creat64)
+TARN_MAKES(mkstemp)
+TARN_MAKES(mkstemp64)
+TARN_MAKES(mkstemps)
+TARN_MAKES(mkstemps64)
+TARN_MAKES(mkostemp)
+TARN_MAKES(mkostemp64)
+TARN_MAKES(mkostemps)
+TARN_MAKES(mkostemps64)
+TARN_LISTS(scandir)
+TARN_LISTS(scandir64)
+TARN_LISTS(ftw)
+TARN_LISTS(ftw64)
+TARN_LISTS(nftw)
+TARN_LISTS(nftw64)
+TARN_WORDS(scandirat, listed(caller, path_of(a, b), result))
+TARN_WORDS(scandirat64, listed(caller, path_of(a, b), result))
+TARN_WORDS(__openat_2, opened(caller, path_of(a, b), result))
+TARN_WORDS(__openat64_2, opened(caller, path_of(a, b), result))
+TARN_WORDS(glob, matched(caller, path_of(a), result))
+TARN_WORDS(glob64, matched(caller, path_of(a), result))
+TARN_WORDS(symlink, checked_path(caller, path_of(b), result))
+TARN_WORDS(symlinkat, checked_path(caller, path_of(b, c), result))
+TARN_WORDS(link, checked_paths(caller, {path_of(a), path_of(b)}, result))
+TARN_WORDS(rename, checked_paths(caller, {path_of(a), path_of(b)}, result))
+TARN_WORDS(linkat, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
+TARN_WORDS(renameat, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
+TARN_WORDS(renameat2, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
+TARN_PATH(std::FILE*, freopen64, (const char* path, const char* mode, std::FILE* file),
+          (path, mode, file))
+TARN_PATH(char*, mkdtemp, (char* path), (path))
+TARN_PATH(char*, canonicalize_file_name, (const char* path), (path))
+TARN_PATH(char*, __realpath_chk, (const char* path, char* out, std::size_t room), (path, out, room))
+TARN_PATH(ssize_t, __readlink_chk,
+          (const char* path, char* out, std::size_t size, std::size_t room),
+          (path, out, size, room))
+TARN_PATH(ssize_t, getxattr, (const char* path, const char* name, void* out, std::size_t size),
+          (path, name, out, size))
+TARN_PATH(ssize_t, listxattr, (const char* path, char* out, std::size_t size), (path, out, size))
+TARN_INTERPOSE(ssize_t, readlinkat, (int folder, const char* path, char* out, std::size_t size),
+               return checked_path(caller, from_working_folder(folder, path),
+                                   real(folder, path, out, size)))
+TARN_INTERPOSE(DIR*, opendir, (const char* path), check_listing(caller, path);
+               return checked_path(caller, path, real(path)))
+TARN_INTERPOSE(char*, get_current_dir_name, (), check_path(caller, ".", false); return real())
+TARN_INTERPOSE(char*, __getcwd_chk, (char* out, std::size_t size, std::size_t room),
+               check_path(caller, ".", false);
+               return real(out, size, room))
+// Before glibc 2.36, dlsym finds the first version of realpath, which can't allocate.
+TARN_INTERPOSE(char*, realpath, (const char* path, char* out),
+               return checked_path(caller, path,
+                                   out != nullptr ? real(path, out) : canonicalize_file_name(path)))
+TARN_INTERPOSE(char*, getcwd, (char* out, std::size_t size), check_path(caller, ".", false);
+               return real(out, size))
+
+#define TARN_READ(name, parameters, arguments)                                           \
+  TARN_INTERPOSE(ssize_t, name, parameters,                                              \
+                 if (file == STDIN_FILENO && is_bodys(caller)) refuse("{}", kReadInput); \
+                 const ssize_t got = real arguments;                                     \
+                 return checked_fill(caller, out, got < 0, got))
+#define TARN_FREAD(name)                                                            \
+  TARN_INTERPOSE(std::size_t, name,                                                 \
+                 (void* out, std::size_t size, std::size_t count, std::FILE* file), \
+                 const std::size_t got = real(out, size, count, file);              \
+                 return checked_fill(caller, out, got < count, got))
+
+TARN_READ(read, (int file, void* out, std::size_t size), (file, out, size))
+TARN_READ(pread, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
+TARN_READ(pread64, (int file, void* out, std::size_t size, off_t at), (file, out, size, at))
+TARN_FREAD(fread)
+TARN_FREAD(fread_unlocked)
+
+}  // namespace tarn::ambient

@@ -1,0 +1,64 @@
+#include "worker/ambient/streams.hpp"
+
+#include <array>
+#include <ext/stdio_filebuf.h>
+#include <ext/stdio_sync_filebuf.h>
+#include <iostream>
+
+#include "worker/ambient/ambient.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+std::array<std::pair<std::ostream*, std::FILE*>, 3> streams() {
+  return {{{&std::cout, stdout}, {&std::cerr, stderr}, {&std::clog, stderr}}};
+}
+
+// sync_with_stdio(false) replaces the one kind of buffer with the other.
+std::FILE* file_of(std::streambuf* buffer) {
+  if (auto* synced = dynamic_cast<__gnu_cxx::stdio_sync_filebuf<char>*>(buffer))
+    return synced->file();
+  auto* own = dynamic_cast<__gnu_cxx::stdio_filebuf<char>*>(buffer);
+  return own != nullptr ? own->file() : nullptr;
+}
+
+class RefusingBuffer : public std::streambuf {
+  int_type overflow(int_type character) override {
+    const Kept kept;
+    refuse_from_body(
+        "the body printed to std::cout, std::cerr or std::clog, which main has given a buffer or a "
+        "locale of its own. Return the values with tarn::collect, and print them in main");
+    return traits_type::not_eof(character);
+  }
+};
+
+}  // namespace
+
+std::vector<StreamState> capture_streams() {
+  std::vector<StreamState> states;
+  for (const auto& [stream, file] : streams()) {
+    states.push_back(
+        {static_cast<int>(stream->flags()), stream->precision(), stream->fill(),
+         static_cast<int>(stream->rdstate()),
+         file_of(stream->rdbuf()) != file || stream->getloc() != std::locale::classic()});
+  }
+  return states;
+}
+
+void adopt(const std::vector<StreamState>& states) {
+  static auto& refusing = *new RefusingBuffer;
+  for (std::size_t k = 0; k < std::min(states.size(), streams().size()); ++k) {
+    static const std::array kOwn{new __gnu_cxx::stdio_sync_filebuf<char>(stdout),
+                                 new __gnu_cxx::stdio_sync_filebuf<char>(stderr)};
+    const auto [stream, file] = streams()[k];
+    stream->exceptions(std::ios::goodbit);
+    stream->rdbuf(states[k].is_changed ? static_cast<std::streambuf*>(&refusing)
+                                       : kOwn[file == stdout ? 0 : 1]);
+    stream->flags(static_cast<std::ios::fmtflags>(states[k].flags));
+    stream->precision(states[k].precision);
+    stream->fill(static_cast<char>(states[k].fill));
+    stream->clear(static_cast<std::ios::iostate>(states[k].errors));
+  }
+}
+
+}  // namespace tarn::ambient
