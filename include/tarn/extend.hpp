@@ -11,9 +11,7 @@ namespace detail {
 
 using Fill = std::function<void(const AnyArray& longer, Index first)>;
 
-// The attributes change along with the extent, as set_attributes() would change them.
-AnyArray extend(const std::string& name, ElementType type, int rank, Index count, const Fill& fill,
-                const AttributeChanges& changes = {}, const Attributes& expected = {});
+AnyArray extend(const std::string& name, ElementType type, int rank, Index count, const Fill& fill);
 
 template <class T, int Rank, class Function>
 Fill erased_fill(const Function& fill) {
@@ -24,11 +22,12 @@ Fill erased_fill(const Function& fill) {
 
 // Adds `count` indices to the first axis of an array that was made over a growing() domain, and
 // returns a handle on the longer array. `fill(longer, first)` runs as a step, to write the new
-// part, which starts at index `first` and holds zeros. Other programs see the new part whole or
-// not at all.
+// part, which starts at index `first` and holds zeros. The new part and all else that it writes are
+// saved together or not at all. Only the calling thread, and its loops, may use `longer` until
+// then.
 //
 // This program's earlier handles on the array throw from then on. Only its owner and the operator
-// may extend it, and not in a step. Throws Conflict if another program extended it meanwhile. An
+// may extend it, and not in a step. Throws Conflict if another program extended it first. An
 // array that has coordinates needs the form in <tarn/files.hpp>.
 template <ElementValue T, int Rank, std::invocable<const Array<T, Rank>&, Index> Function>
 Array<T, Rank> extend(const std::string& name, Index count, const Function& fill) {

@@ -38,7 +38,7 @@ void stop_if_abandoned();
 template <class Work>
 auto call(Effect effect, Work work) {
   const auto result = std::make_shared<std::optional<decltype(work())>>();
-  run(effect, [result, work = std::move(work)] { result->emplace(work()); });
+  run(effect, [result, work = std::move(work)]() mutable { result->emplace(work()); });
   return std::move(**result);
 }
 

@@ -85,29 +85,42 @@ Draft draft_of(const NewArray& given, std::vector<dynamic::Expression>& expressi
   return draft;
 }
 
-void save(const std::vector<NewArray>& arrays) {
+// Arrays that have been computed, and that others can't see yet.
+struct Unpublished {
+  std::shared_ptr<labels::NewArrays> arrays = std::make_shared<labels::NewArrays>();
+  std::vector<Handle> handles;
+
+  // Either way they are let go of on the call's thread, since that may take time.
+  void end(bool publishes) {
+    if (!arrays) return;
+    run(Effect::kWrites, [publishes, held = std::move(arrays)]() mutable {
+      const std::shared_ptr<labels::NewArrays> ending = std::move(held);
+      if (publishes) ending->publish();
+    });
+  }
+};
+
+Unpublished save(const std::vector<NewArray>& arrays) {
   std::vector<dynamic::Expression> expressions;
   std::vector<Draft> drafts;
   drafts.reserve(arrays.size());
   for (const NewArray& array : arrays) drafts.push_back(draft_of(array, expressions));
-  run(Effect::kWrites, [expressions, drafts = std::move(drafts)]() mutable {
+  return call(Effect::kWrites, [expressions, drafts = std::move(drafts)]() mutable {
     std::optional<dynamic::Results> results;
-    try {
-      results.emplace(expressions, stop_if_abandoned);
-    } catch (const OutcomeUnknown& error) {
-      throw Error(error.what());  // Whatever it wrote stays hidden.
-    }
+    library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
     for (Draft& draft : drafts) {
       for (const auto& [label, which] : draft.computed)
         results->read(which, draft.field.labels.at(label).values.bytes);
     }
+    Unpublished made;
     for (const Draft& draft : drafts) {
-      labels::make_array(draft.name, draft.field,
-                         [&](const std::string& hidden, const Attributes& stored) {
-                           results->hand_over(draft.result, hidden, stored);
-                           stop_if_abandoned();
-                         });
+      made.handles.push_back(made.arrays->add(
+          draft.name, draft.field, [&](const std::string& hidden, const Attributes& stored) {
+            results->hand_over(draft.result, hidden, stored);
+          }));
+      stop_if_abandoned();
     }
+    return made;
   });
 }
 
@@ -182,6 +195,10 @@ void define_expressions(py::module_& module) {
                  self.expression, axes, {fold, skips_nan, parameter, between}, type_named(type))};
            });
   module.def("read", read);
+  py::class_<Unpublished>(module, "Unpublished")
+      .def_readonly("handles", &Unpublished::handles)
+      .def("publish", [](Unpublished& self) { self.end(true); })
+      .def("discard", [](Unpublished& self) { self.end(false); });
   module.def("save", save);
 }
 

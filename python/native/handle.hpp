@@ -3,15 +3,12 @@
 
 #include <cstring>
 
-#include "caller/dynamic/array.hpp"
+#include "files/labels/stored.hpp"
 #include "native/calls.hpp"
 
 namespace tarn::python {
 
-struct Handle {
-  Description description;
-  dynamic::Array array;
-};
+using Handle = labels::Opened;
 
 inline ElementType type_named(const std::string& name) {
   for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code)

@@ -142,10 +142,11 @@ void define_writes(py::class_<Handle>& type) {
   type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
                         const NewElements& given) {
     const labels::NewElements more = exactly(given);
-    return call(kWrites, [=, name = self.description.name, slot = self.array.slot(),
-                          memory = Memory(in, false)] {
-      if (dynamic::Array::open(describe(name)).slot() != slot)
-        throw Conflict("\"" + name +
+    return call(kWrites, [=, held = self.record, memory = Memory(in, false)] {
+      // Its attributes may have changed, and must stay so.
+      const labels::Labelled now = labels::look_up(held.name);
+      if (now.record.id != held.id || now.record.layout != held.layout)
+        throw Conflict("\"" + held.name +
                        "\" has been extended or replaced since it was opened, so nothing was "
                        "appended. Open it again");
       const auto fill = [&](const dynamic::Array& longer, Index first) {
@@ -154,9 +155,7 @@ void define_writes(py::class_<Handle>& type) {
         write_box(longer, box, memory.bytes());
         stop_if_abandoned();
       };
-      labels::extend(name, extents.at(0), more, fill);
-      const Description array = describe(name);
-      return Handle{array, dynamic::Array::open(array)};
+      return labels::extend(now, extents.at(0), more, fill);
     });
   });
   type.def("fill", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
@@ -171,8 +170,7 @@ void define_writes(py::class_<Handle>& type) {
 }
 
 py::tuple field_of(const Handle& self) {
-  const labels::Field field =
-      call(kReads, [array = self.description] { return labels::load(array); });
+  const labels::Field field = labels::load(self);
   py::dict labels;
   for (const auto& [name, label] : field.labels) {
     labels[text_of(name)] = py::make_tuple(label.variable.dimensions, label.variable.extents,
@@ -183,12 +181,13 @@ py::tuple field_of(const Handle& self) {
 
 void define_handle(py::module_& module) {
   py::class_<Handle> type(module, "Handle");
-  type.def_property_readonly("name", [](const Handle& self) { return self.description.name; })
+  type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
       .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
       .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
       .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })
       .def_property_readonly(
-          "dimensions", [](const Handle& self) { return labels::dimensions_of(self.description); })
+          "dimensions",
+          [](const Handle& self) { return labels::dimensions_of(self.description()); })
       .def("field", field_of);
   define_elements(type);
   define_reads(type);
@@ -200,27 +199,22 @@ void define_names(py::module_& module) {
                           Attributes attributes, Distribution distribution, const Shape& block,
                           const Handle* like) {
     if (like != nullptr) {
-      Attributes models = like->description.attributes;
+      Attributes models = like->record.attributes;
       models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
       attributes.merge(models);
     }
-    const Description array{name, type_named(type), extents, attributes};
-    return call(kWrites, [=] {
-      const auto field = attributes.find(labels::kFieldKey);
-      if (field != attributes.end() && labels::is_stored_field(field->second) &&
-          !labels::find(field->second))
-        throw Error(
-            "the coordinates of `like` have been replaced or removed since it was opened, or are "
-            "not shared with you. Open it again");
-      return Handle{array, dynamic::Array::create(name, array.type, extents, attributes,
-                                                  distribution, block)};
+    const auto make = [=, element = type_named(type)](const Attributes& all) {
+      return library::create(name, element, dynamic::domain_of(extents, distribution, block), all);
+    };
+    return call(kWrites, [=, model = like != nullptr ? std::optional(*like) : std::nullopt] {
+      return labels::create(attributes, model ? &*model : nullptr, make);
     });
   });
   module.def("open", [](const std::string& name) {
-    return call(kReads, [=] {
-      const Description array = describe(name);
-      return Handle{array, dynamic::Array::open(array)};
-    });
+    return call(kReads, [=] { return labels::open(name); });
+  });
+  module.def("exists", [](const std::string& name) {
+    return call(kReads, [=] { return labels::find(name).has_value(); });
   });
   module.def("names", [](const std::string& prefix) {
     std::vector<std::string> names;

@@ -1,7 +1,7 @@
 """xarray's objects over values that stay on the cluster."""
 
 import json
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeVar
 
 import numpy as np
@@ -22,15 +22,19 @@ def open_dataset(name: str, **options: Any) -> xr.Dataset:
 
     The options are those of `xarray.decode_cf`, such as `decode_times`.
     """
+    return _dataset_of(members_of(name), **options)
+
+
+def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
     # xarray would give a rolling window's values to these, if they are installed.
     known = xr.get_options()
     xr.set_options(**{key: False for key in ("use_bottleneck", "use_numbagg") if key in known})
-    dataset = merged(name, **options)
-    for member in members_of(name):
-        variable = dataset.variables.get(member.rpartition("/")[2])
+    dataset = merged(members, **options)
+    for member in members:
+        variable = dataset.variables.get(member.name.rpartition("/")[2])
         if variable is None:
             continue
-        values = lazy(tarn.open(member))
+        values = lazy(member)
         variable.data = values.astype(bool) if variable.dtype == bool else values
         for key in {"units", "calendar"} & set(variable.encoding):  # Times stay numbers.
             variable.attrs[key] = variable.encoding.pop(key)
@@ -39,7 +43,7 @@ def open_dataset(name: str, **options: Any) -> xr.Dataset:
 
 def open_dataarray(name: str, **options: Any) -> xr.DataArray:
     """Like `open_dataset`, for one array."""
-    return open_dataset(tarn.open(name).name, **options)[name.rpartition("/")[2]]
+    return _dataset_of([tarn.open(name)], **options)[name.rpartition("/")[2]]
 
 
 def load(data: Labelled) -> Labelled:
@@ -58,17 +62,26 @@ def load(data: Labelled) -> Labelled:
 def save(data: Labelled, name: str) -> Labelled:
     """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
 
-    Others see all of the array or nothing. A Dataset's variables are computed together, and each
-    is then saved so, in turn, under the prefix `name`. Raises Error if a name is taken.
+    A Dataset's variables are computed together, and saved under the prefix `name`. Others see all
+    that is saved or nothing. Raises Error if a name is taken.
     """
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]
-        _native.save([_new_array(data.to_dataset(name=key), key, name)])
-        return open_dataarray(name)
+        return _save([_new_array(data.to_dataset(name=key), key, name)], lambda all: all[key])
     folder = name.removesuffix("/") + "/"
-    members = _members_of(data)
-    _native.save([_new_array(part, key, f"{folder}{key}") for key, part in members.items()])
-    return open_dataset(folder)
+    arrays = [_new_array(part, key, f"{folder}{key}") for key, part in _members_of(data).items()]
+    return _save(arrays, lambda all: all)
+
+
+def _save(arrays: "list[_native.NewArray]", wanted: Callable[[xr.Dataset], Labelled]) -> Labelled:
+    """Opens them before they are published, so that nothing can fail afterwards."""
+    made = _native.save(arrays)
+    try:
+        opened = wanted(_dataset_of([tarn.Array(handle) for handle in made.handles]))
+        made.publish()
+    finally:
+        made.discard()
+    return opened
 
 
 def _members_of(whole: xr.Dataset) -> dict[Hashable, xr.Dataset]:
@@ -116,7 +129,7 @@ def _check(values: xr.DataArray, name: str) -> None:
                 f"the values for {name!r} still have the attribute {key}, and an array holds only "
                 f"decoded values. Apply it with xarray.decode_cf(), or delete it"
             )
-    if name in tarn.names(name):
+    if _native.exists(name):
         raise tarn.Error(f"{name!r} already exists. Choose another name, or call tarn.remove()")
 
 

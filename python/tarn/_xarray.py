@@ -12,6 +12,7 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 import tarn
+from tarn import _native
 from tarn._array import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
 
@@ -91,20 +92,19 @@ def check_shared_attributes(parts: list[xr.Dataset]) -> None:
                         )
 
 
-def members_of(name: str) -> list[str]:
-    """The array of this name, or else those directly under it."""
+def members_of(name: str) -> list[tarn.Array]:
+    """Opens the array of this name, or else those directly under it."""
     name = name.removeprefix(SCHEME)
-    found = tarn.names(name)
     folder = name.removesuffix("/") + "/"
-    members = [one for one in found if one.rpartition("/")[0] + "/" == folder]
-    return [name] if name in found or not members else members
+    under = [] if _native.exists(name) else tarn.names(folder)
+    members = [one for one in under if one.rpartition("/")[0] + "/" == folder]
+    return [tarn.open(one) for one in members or [name]]
 
 
-def merged(name: str, **options: Any) -> xr.Dataset:
+def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
     # Each is decoded first, as the same numbers may be different times.
     parts = [
-        xr.decode_cf(dataset_of(tarn.open(one), one.rpartition("/")[2]), **options)
-        for one in members_of(name)
+        xr.decode_cf(dataset_of(one, one.name.rpartition("/")[2]), **options) for one in arrays
     ]
     check_shared_attributes(parts)
     return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
@@ -149,7 +149,7 @@ class TarnBackend(BackendEntrypoint):
         decode_timedelta: Any = None,
     ) -> xr.Dataset:
         dataset = merged(
-            str(filename_or_obj),
+            members_of(str(filename_or_obj)),
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,

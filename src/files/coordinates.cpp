@@ -95,23 +95,29 @@ void mention(labels::Field& field, const std::string& name) {
 
 // Bounds are named by their coordinate, so the array no longer names them itself.
 void unmention_bounds(labels::Field& field, const labels::Variable& coordinate) {
-  const auto unless_bounds = [&](const std::string& key, const std::string& name) {
-    const bool is_bounds = name == labels::text_of(coordinate.attributes, "bounds") ||
-                           name == labels::text_of(coordinate.attributes, "climatology");
-    return key == "coordinates" && is_bounds ? "" : name;
+  labels::TypedAttributes& own = field.variable.attributes;
+  std::vector<std::string> names = labels::references_in(own, "coordinates");
+  const auto is_bounds = [&](const std::string& name) {
+    return name == labels::text_of(coordinate.attributes, "bounds") ||
+           name == labels::text_of(coordinate.attributes, "climatology");
   };
-  labels::rename_references(field.variable.attributes, unless_bounds);
+  if (std::erase_if(names, is_bounds) == 0) return;
+  own["coordinates"] = fmt::format("{}", fmt::join(names, " "));
+  if (names.empty()) own.erase("coordinates");
 }
 
 void change_coordinate(const std::string& array, const std::string& name,
                        const std::function<void(labels::Field&)>& change) {
   labels::update(array, [&](labels::Field& field) {
     files::in_context(fmt::format(R"(cannot set the coordinate "{}" of "{}")", name, array), [&] {
+      labels::TypedAttributes before;
+      if (field.labels.contains(name)) before = field.labels.at(name).variable.attributes;
       change(field);
       const labels::Variable& variable = field.labels.at(name).variable;
       for (const auto& [key, value] : variable.attributes) {
         files::check_can_be_set(key);
-        if (!labels::is_reference(key)) continue;
+        if (!labels::is_reference(key) || labels::text_of(before, key) == labels::text_of(value))
+          continue;
         for (const std::string& other : labels::references_in(variable.attributes, key))
           if (!field.labels.contains(other))
             fail(R"(its {} names "{}". Set that first)", key, other);
@@ -128,7 +134,7 @@ std::vector<std::string> dimensions(const std::string& name) {
 }
 
 Coordinate coordinate(const std::string& name, const std::string& coordinate_name) {
-  labels::Field field = labels::load(describe(name), labels::Axes::kOfVariable);
+  labels::Field field = labels::load(labels::look_up(name), labels::Axes::kOfVariable);
   const auto& [variable, values, text] = label_in(field, name, coordinate_name);
   const std::vector<labels::Number> numbers = values.numbers();
   Coordinate result{variable.dimensions, {numbers.begin(), numbers.end()}};

@@ -1,6 +1,7 @@
 #include <deque>
 #include <future>
 
+#include "caller/library/saves.hpp"
 #include "files/backup_note.hpp"
 #include "files/contents.hpp"
 #include "files/drafts.hpp"
@@ -114,9 +115,9 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
   for (const std::string& name : names) {
-    const Description description = describe(name);
-    arrays.push_back(dynamic::Array::open(description));
-    fields.push_back(labels::load(description, labels::Axes::kOfVariable));
+    const labels::Opened opened = labels::open(name);
+    arrays.push_back(opened.array);
+    fields.push_back(labels::load(opened, labels::Axes::kOfVariable));
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   contents.compression = compression;
@@ -139,6 +140,7 @@ void export_arrays(const std::vector<std::string>& names, const fs::path& file,
     return fmt::format("cannot export \"{}\" to {}: {}{}", fmt::join(names, R"(", ")"),
                        file.string(), cause, state);
   };
+  library::finish_saves();
   try {
     write_arrays(names, fs::absolute(file.has_filename() ? file : file.parent_path()), options);
   } catch (const Conflict&) {

@@ -5,7 +5,8 @@ namespace tarn::detail {
 
 AnyArray extend_with(const std::string& name, ElementType type, int rank, Index count,
                      const NewCoordinates& coordinates, const Fill& fill) {
-  open(name, type, rank);  // Checks the type and the rank.
+  const labels::Labelled array = labels::look_up(name);
+  library::check_kind(fmt::format("extending \"{}\"", name), array.record, type, rank);
   labels::NewElements more;
   for (const auto& [key, given] : coordinates) {
     using Numbers = std::vector<labels::Number>;
@@ -20,7 +21,7 @@ AnyArray extend_with(const std::string& name, ElementType type, int rank, Index 
   const auto erased = [&](const dynamic::Array& longer, Index first) {
     fill(longer.erased(), first);
   };
-  return labels::extend(name, count, more, erased).erased();
+  return labels::extend(array, count, more, erased).array.erased();
 }
 
 }  // namespace tarn::detail

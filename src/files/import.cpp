@@ -1,6 +1,7 @@
 #include <future>
 #include <mutex>
 
+#include "caller/library/saves.hpp"
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
 #include "files/labels/stored.hpp"
@@ -13,8 +14,6 @@
 
 namespace tarn {
 namespace {
-
-using labels::fail;
 
 // Each thread reads, decodes and saves one tile at a time. The first fault stops them all.
 void copy_in(const files::Series& series, const dynamic::Array& target, const Progress& progress) {
@@ -49,7 +48,7 @@ Imported make(const files::Series& series, const std::string& name, bool growing
               const Progress& progress) {
   const labels::Variable main = labels::stacked(series.field().variable);
   if (growing) files::times_to_grow_along(series.field());
-  const Attributes attributes = labels::make_array(
+  const labels::Opened made = labels::make_array(
       name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series,
                 growing ? dynamic::Array::create(hidden, main.type, main.extents, stored,
@@ -58,23 +57,23 @@ Imported make(const files::Series& series, const std::string& name, bool growing
                         : files::create_as_noted(hidden, main, stored, series.layout()),
                 progress);
       });
-  return {{name, main.type, main.extents, attributes}, series.warnings()};
+  return {made.description(), series.warnings()};
 }
 
 // The values are put in the one step that extends the array, so by this thread alone.
-Imported append(const files::Series& series, Description array, const Progress& progress) {
+Imported append(const files::Series& series, const labels::Labelled& array,
+                const Progress& progress) {
   files::Warnings warnings;
   for (const std::string& text : series.warnings()) warnings.add("{}", text);
   const labels::NewElements more =
       files::sequel_to(labels::load(array, labels::Axes::kOfVariable), series.field(), warnings);
   const dynamic::Shape& extents = series.field().variable.extents;
   const auto fill = [&](const dynamic::Array& longer, Index first) {
-    if (first != array.extents.front()) throw Conflict("another program extended it meanwhile");
     const files::Tiling tiling =
-        files::plan_tiles(extents, longer.block(), series.chunk(), size_of(array.type));
+        files::plan_tiles(extents, longer.block(), series.chunk(), size_of(longer.type()));
     Index done = 0;
     for (dynamic::Region tile : tiling.tiles) {
-      const labels::Values values = files::converted(series.read(tile), array.type);
+      const labels::Values values = files::converted(series.read(tile), longer.type());
       tile.first.front() += first;
       longer.put(tile, values.bytes);
       done += dynamic::count_of(tile.extents);
@@ -82,18 +81,36 @@ Imported append(const files::Series& series, Description array, const Progress& 
     }
     series.check_whole();
   };
-  array.extents = labels::extend(array.name, extents.front(), more, fill).extents();
-  return {std::move(array), warnings.texts()};
+  return {labels::extend(array, extents.front(), more, fill).description(), warnings.texts()};
+}
+
+// To a program that appends, another that makes the array first is a rival like any other.
+Imported make_to_grow(const files::Series& series, const std::string& name,
+                      const Progress& progress) {
+  try {
+    return make(series, name, /*growing=*/true, progress);
+  } catch (const OutcomeUnknown&) {
+    throw;
+  } catch (const Error&) {
+    if (labels::find(name)) throw Conflict("another program made it meanwhile");
+    throw;
+  }
 }
 
 template <class Work>
 Imported all_or_nothing(const std::string& name, const Work& work) {
+  const auto message = [&](const Error& error) {
+    return fmt::format("cannot import \"{}\": {}. Nothing was imported", name, error.what());
+  };
+  library::finish_saves();
   try {
     return work();
   } catch (const OutcomeUnknown&) {
     throw;
+  } catch (const Conflict& error) {
+    throw Conflict(message(error));
   } catch (const Error& error) {
-    fail("cannot import \"{}\": {}. Nothing was imported", name, error.what());
+    throw Error(message(error));
   }
 }
 
@@ -108,14 +125,12 @@ Imported import_files(const std::vector<std::filesystem::path>& files, const std
 
 Imported append_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
                       const std::string& name, const Progress& progress, const Readings& readings) {
-  Imported imported = all_or_nothing(name, [&] {
+  return all_or_nothing(name, [&] {
     const files::Series series(files, variable, readings);
-    std::optional<Description> array = labels::find(name);
-    return array ? append(series, std::move(*array), progress)
-                 : make(series, name, /*growing=*/true, progress);
+    const std::optional<library::Record> record = library::find_record(name);
+    return record ? append(series, labels::labelled(*record), progress)
+                  : make_to_grow(series, name, progress);
   });
-  imported.array.attributes = describe(name).attributes;
-  return imported;
 }
 
 }  // namespace tarn

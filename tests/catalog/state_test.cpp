@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "catalog/sample_maps.hpp"
+#include "catalog/state_fixture.hpp"
 #include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
@@ -11,52 +11,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr std::uint32_t kHour = 60 * 60;
-constexpr std::uint32_t kStart = 1000 * kHour;
-
-class CatalogState : public testing::Test {
- protected:
-  CatalogState() { state.apply(entry::Found{*first_map(members_of({3}))}); }
-
-  static CallId call(std::uint64_t sequence) { return {7, sequence, kStart, kCatalogGroup}; }
-
-  Outcome apply(std::uint64_t sequence, Edit edit, const std::string& user = "ann",
-                std::uint64_t oldest = 0) {
-    const entry::Apply entry{{call(sequence), oldest, std::move(edit)}, {user, kStart}};
-    return state.apply(*decode_entry(encode_entry(entry)));
-  }
-
-  static Create create(std::string name) { return {{.name = std::move(name)}}; }
-
-  std::vector<std::string> names(const std::string& prefix = "") const {
-    const auto arrays = state.directory().list(prefix, "ann");
-    std::vector<std::string> names;
-    for (const ArrayInfo& array : *arrays) names.push_back(array.name);
-    return names;
-  }
-
-  State state;
-};
-
-TEST_F(CatalogState, CoordinatesAreSharedAlongWithTheirOwnersArrays) {
-  const auto with_coordinates = [](std::string name) {
-    return Create{{.name = std::move(name), .attributes = {{"tarn:field", ".coordinates/x"}}}};
-  };
-  const auto right = [&] { return state.directory().grant_of(ArrayId{1}).right_of("carol"); };
-  apply(1, create(".coordinates/x"));
-  apply(2, with_coordinates("a"));
-  apply(3, with_coordinates("b"));
-  apply(4, with_coordinates("bobs"), "bob");
-  apply(5, Share{"bobs", kEverybody, Right::read}, "bob");
-  EXPECT_EQ(right(), Right::none);
-  apply(6, Share{"a", kEverybody, Right::write});
-  apply(7, Share{"b", kEverybody, Right::read});
-  apply(8, Share{"b", kEverybody, Right::none});
-  EXPECT_EQ(right(), Right::read);
-  apply(9, Share{"a", kEverybody, Right::none});
-  EXPECT_EQ(right(), Right::none);
-}
 
 TEST_F(CatalogState, ADuplicateGetsTheFirstOutcomeAndChangesNothing) {
   const Outcome created = apply(1, create("a"));
@@ -86,16 +40,17 @@ TEST_F(CatalogState, AnExpiredSessionsRetryIsNotTakenForANewCall) {
   apply(1, create("a"));
   apply(2, Remove{"a"});
   for (std::uint32_t hour = 1; hour <= 26; ++hour) {
-    ASSERT_TRUE(state.needs_sweep(kStart + hour * kHour));
-    state.apply(entry::Sweep{kStart + hour * kHour});
+    ASSERT_FALSE(state.outcomes().empty());
+    state.apply(entry::EndHour{hour - 1, Outcomes::latest_birth_to_expire(kStart + hour * kHour)});
   }
-  EXPECT_FALSE(state.needs_sweep(kStart + 100 * kHour));
+  EXPECT_TRUE(state.outcomes().empty());
   EXPECT_EQ(apply(1, create("a")).status.code, Code::kExpired);
 }
 
 TEST_F(CatalogState, AClockThatJumpsExpiresNothing) {
   apply(1, create("a"));
-  state.apply(entry::Sweep{kStart + 9000 * kHour});
+  for (std::uint32_t copy = 0; copy < 100; ++copy)
+    state.apply(entry::EndHour{0, Outcomes::latest_birth_to_expire(kStart + 9000 * kHour)});
   EXPECT_TRUE(state.apply(entry::Settle{call(1)}).status.ok());
 }
 
@@ -136,62 +91,6 @@ TEST_F(CatalogState, OnlyTheOwnerOrTheOperatorMayRemove) {
   EXPECT_EQ(apply(3, Rename{"a", "b"}, "bob").status.code, Code::kDenied);
   EXPECT_EQ(apply(4, ChangeMembers{member_on(3, 0)}).status.code, Code::kDenied);
   EXPECT_TRUE(apply(5, Remove{"a"}, "").status.ok());
-}
-
-TEST_F(CatalogState, UnfinishedImportsAreHiddenAndRemovedAfterADay) {
-  const ArrayId abandoned = apply(1, create(".pending/x")).array;
-  apply(2, create(".pending/y"));
-  EXPECT_THAT(names(), IsEmpty());
-  apply(3, Rename{".pending/y", "y"});
-  state.apply(entry::Sweep{kStart + 23 * kHour});
-  EXPECT_TRUE(state.directory().open(".pending/x", "ann").ok());
-  state.apply(entry::Sweep{kStart + 25 * kHour});
-  EXPECT_THAT(state.directory().dropping(), ElementsAre(abandoned));
-  EXPECT_THAT(names(), ElementsAre("y"));
-}
-
-TEST_F(CatalogState, AnExtensionNeedsTheOwnerTheLatestReservationAndQuota) {
-  const LayoutSpec layout{.extents = {1, 1, 1, 10}, .deal = {.cell = {0, 0, 0, 1}, .run = 1}};
-  apply(1, ChangeUser{.user = "ann"}, "");
-  apply(2, ChangeUser{ChangeUser::Kind::kSetQuota, "ann", 8 * 20}, "");
-  const ArrayId id = apply(3, Create{{.name = "a", .layout = layout}}).array;
-  std::uint64_t sequence = 3;
-  const auto code_of = [&](const Extend& extend, const std::string& user = "ann") {
-    return apply(++sequence, SetAttributes{.name = "a", .extend = extend}, user).status.code;
-  };
-  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 21}}), Code::kNoSpace);
-  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 20}}, "bob"), Code::kDenied);
-  EXPECT_EQ(code_of({id, 10, "", 10, {"first", 20}}), Code::kOk);
-  EXPECT_EQ(code_of({id, 10, "first", 10, {"second", 20}}), Code::kOk);
-  state = *State::load(flatten(state.save()));
-  EXPECT_EQ(code_of({id, 10, "first", 20, {}}), Code::kConflict);
-  EXPECT_EQ(code_of({id, 10, "second", 20, {}}), Code::kOk);
-  EXPECT_EQ(code_of({id, 10, "", 20, {}}), Code::kConflict);
-  EXPECT_EQ(state.directory().open("a", "ann")->layout.length(), 20);
-}
-
-TEST_F(CatalogState, ALeasedArrayIsRemovedTenMinutesAfterItsLastRenewal) {
-  const ArrayId leased = apply(1, create(".pending/leased/x")).array;
-  state.apply(
-      entry::Apply{{call(2), 0, SetAttributes{".pending/leased/x"}}, {"ann", kStart + 500}});
-  state.apply(entry::Sweep{kStart + 1000});
-  EXPECT_THAT(state.directory().dropping(), IsEmpty());
-  EXPECT_TRUE(state.needs_sweep(kStart + 1200));
-  state.apply(entry::Sweep{kStart + 1200});
-  EXPECT_THAT(state.directory().dropping(), ElementsAre(leased));
-}
-
-TEST_F(CatalogState, CoordinatesAreRemovedADayAfterTheLastArrayThatHadThem) {
-  apply(1, create(".coordinates/x"));
-  apply(2, Create{{.name = "a", .attributes = {{"tarn:field", ".coordinates/x"}}}});
-  state.apply(entry::Sweep{kStart + 30 * kHour});
-  EXPECT_THAT(names(), ElementsAre(".coordinates/x", "a"));
-  const CallId later{8, 1, kStart + 30 * kHour, kCatalogGroup};
-  state.apply(entry::Apply{{later, 0, Remove{"a"}}, {"ann", kStart + 30 * kHour}});
-  state.apply(entry::Sweep{kStart + 53 * kHour});
-  EXPECT_THAT(names(), ElementsAre(".coordinates/x"));
-  state.apply(entry::Sweep{kStart + 55 * kHour});
-  EXPECT_THAT(names(), IsEmpty());
 }
 
 TEST_F(CatalogState, ASnapshotHoldsEverything) {

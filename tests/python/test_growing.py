@@ -50,6 +50,6 @@ def test_nothing_stale_is_kept_or_copied(tmp_path: Path) -> None:
     after = before.append(np.full((1, 9000), 5), coords={"time": [1]})
     assert "actual_range" in before.attrs
     assert "actual_range" not in {**after.attrs, **tarn.open_dataarray(name).time.attrs}
-    with pytest.raises(tarn.Error, match="Open it again"):
-        tarn.create(new_name(), 9000, dims=["x"], like=before)
+    assert list(before.coords["time"]) == [0]
+    assert list(tarn.create(new_name(), 9000, dims=["x"], like=before).coords["x"]) == list(places)
     assert list(tarn.create(new_name(), 9000, dims=["x"], like=after).coords["x"]) == list(places)

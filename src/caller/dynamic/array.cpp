@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "store/catalog/hidden_names.hpp"
 #include "tarn/error.hpp"
 #include "tarn/step.hpp"
 
@@ -17,32 +18,21 @@ Box<kMaxRank> box_of(const Region& region) {
 
 }  // namespace
 
-Array Array::create(const std::string& name, ElementType type, const Shape& extents,
-                    const Attributes& attributes, Distribution distribution, const Shape& block) {
+detail::AnyDomain domain_of(const Shape& extents, Distribution distribution, const Shape& block) {
   if (!block.empty() && block.size() != extents.size())
     throw Error("a block shape needs one extent for each axis of the array");
-  const detail::AnyDomain domain{static_cast<int>(extents.size()), distribution,
-                                 widened(extents, 1),
-                                 block.empty() ? Point<kMaxRank>{} : widened(block, 1)};
-  return {detail::create(name, type, domain, attributes), type};
+  return {static_cast<int>(extents.size()), distribution, widened(extents, 1),
+          block.empty() ? Point<kMaxRank>{} : widened(block, 1)};
 }
 
-Array Array::open(const Description& description) {
-  const auto rank = static_cast<int>(description.extents.size());
-  return {detail::open(description.name, description.type, rank), description.type};
+Array Array::create(const std::string& name, ElementType type, const Shape& extents,
+                    const Attributes& attributes, Distribution distribution, const Shape& block) {
+  return {detail::create(name, type, domain_of(extents, distribution, block), attributes), type};
 }
 
-Array Array::extend(const Description& description, Index count, const Fill& fill,
-                    const AttributeChanges& changes, const Attributes& expected) {
-  const auto typed_fill = [&](const detail::AnyArray& longer, Index first) {
-    if (first != description.extents.front())
-      throw Conflict("another program extended \"" + description.name + "\" meanwhile");
-    fill({longer, description.type}, first);
-  };
-  const auto rank = static_cast<int>(description.extents.size());
-  return {detail::extend(description.name, description.type, rank, count, typed_fill, changes,
-                         expected),
-          description.type};
+Array Array::open(const std::string& name) {
+  const library::Opened opened = library::open(name);
+  return {opened.handle, opened.record.type};
 }
 
 void Array::get(const Region& region, std::span<std::byte> values) const {
@@ -130,14 +120,14 @@ class Leases {
 
 }  // namespace
 
-PendingName::PendingName() : text_(".pending/leased/" + unique_token()) {
+PendingName::PendingName() : text_(library::hidden_name(catalog::kLeasedPrefix)) {
   Leases::all().add(text_);
 }
 
 PendingName::~PendingName() {
   Leases::all().drop(text_);
   try {
-    remove(text_);
+    if (is_held_) remove(text_);
   } catch (const Error&) {  // The cluster removes it later.
   }
 }

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "caller/dynamic/shape.hpp"
+#include "caller/library/records.hpp"
 #include "tarn/array.hpp"
-#include "tarn/extend.hpp"
 
 namespace tarn::dynamic {
 
@@ -17,12 +17,8 @@ class Array {
   static Array create(const std::string& name, ElementType type, const Shape& extents,
                       const Attributes& attributes = {},
                       Distribution distribution = Distribution::block, const Shape& block = {});
-  static Array open(const Description& description);
-  // As tarn::extend, with attributes that change at the same moment. Throws Conflict unless the
-  // array is still as long as `description` says.
-  using Fill = std::function<void(const Array& longer, Index first)>;
-  static Array extend(const Description& description, Index count, const Fill& fill,
-                      const AttributeChanges& changes, const Attributes& expected);
+  static Array open(const std::string& name);
+  Array(const detail::AnyArray& array, ElementType type) : array_(array), type_(type) {}
   // A handle on nothing.
   Array() = default;
 
@@ -49,12 +45,14 @@ class Array {
   }
 
  private:
-  Array(const detail::AnyArray& array, ElementType type) : array_(array), type_(type) {}
   Shape narrowed(const Point<kMaxRank>& wide) const { return {wide.end() - rank(), wide.end()}; }
 
   detail::AnyArray array_;
   ElementType type_{};
 };
+
+// An empty `block` gives the default shape.
+detail::AnyDomain domain_of(const Shape& extents, Distribution distribution, const Shape& block);
 
 // The block that Domain::growing() asks for.
 Shape growing_block(const Shape& extents);
@@ -79,9 +77,12 @@ class PendingName {
   ~PendingName();
 
   const std::string& text() const { return text_; }
+  // Says that its array has been renamed, so that there is nothing to remove.
+  void give_up() { is_held_ = false; }
 
  private:
   std::string text_;
+  bool is_held_ = true;
 };
 
 }  // namespace tarn::dynamic

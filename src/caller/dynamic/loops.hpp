@@ -3,7 +3,13 @@
 
 #include "caller/dynamic/array.hpp"
 
+namespace tarn {
+struct Statistics;
+}
+
 namespace tarn::dynamic {
+
+Statistics statistics(const Array& any);
 
 // Each skips NaN, as the reducers nansum, nanmean and so on do.
 enum class Reduction : std::uint8_t { kSum, kMean, kMin, kMax, kCount };

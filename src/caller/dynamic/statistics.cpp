@@ -1,13 +1,17 @@
 #include <limits>
 
-#include "caller/dynamic/array.hpp"
+#include "caller/dynamic/loops.hpp"
 #include "tarn/files.hpp"
 #include "tarn/reduce.hpp"
 
 namespace tarn {
 
 Statistics statistics(const std::string& name) {
-  return dynamic::Array::open(describe(name)).visit([](const auto& array) -> Statistics {
+  return dynamic::statistics(dynamic::Array::open(name));
+}
+
+Statistics dynamic::statistics(const Array& any) {
+  return any.visit([](const auto& array) -> Statistics {
     constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
     if (array.domain().size() == 0) return {0, kNan, kNan, kNan};
     const auto [count, least, greatest, average] =

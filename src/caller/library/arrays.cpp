@@ -13,17 +13,6 @@ namespace {
 
 using library::checked;
 
-Result<catalog::ArrayInfo> look_up(loops::Program& program, const std::string& name) {
-  return program.connection->ask<catalog::ArrayInfo>(
-      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
-}
-
-Description description_of(const catalog::ArrayInfo& info) {
-  const detail::Point4& extents = info.layout.extents;
-  return {info.name,       info.type,  {extents.end() - info.layout.rank, extents.end()},
-          info.attributes, info.owner, info.shares};
-}
-
 // The array, and the groups that hold the box.
 std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detail::Slot slot,
                                                          const layout::Region& box,
@@ -41,54 +30,18 @@ std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detai
 
 }  // namespace
 
-catalog::ArrayInfo library::record_of(std::string_view what, loops::Program& program,
-                                      const std::string& name, ElementType type, int rank) {
-  catalog::ArrayInfo info = checked(what, look_up(program, name));
-  if (info.type != type || info.layout.rank != rank) {
-    library::raise(what, fault(Code::kInvalid,
-                               "it holds {} and has rank {}, but was opened as {} of rank {}. "
-                               "Change the arguments of tarn::open<T, Rank>",
-                               name_of(info.type), info.layout.rank, name_of(type), rank));
-  }
-  return info;
-}
-
-detail::AnyArray library::handle_for(const loops::KnownArray& array) {
-  const catalog::LayoutSpec& spec = array.spec.layout;
-  return {array.spec.slot,
-          {spec.rank, spec.distribution, spec.extents, spec.block},
-          array.layout.axes()};
-}
-
 namespace detail {
 
 AnyArray create(const std::string& name, ElementType type, const AnyDomain& domain,
                 const Attributes& attributes) {
-  loops::Program& program = library::program("tarn::create");
-  library::finish_saves();
-  const std::string what = fmt::format("creating \"{}\"", name);
-  const auto map = program.connection->map();
-  const catalog::ArrayInfo info{
-      .name = name,
-      .type = type,
-      .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
-                                           program.arrays.layouts())),
-      .attributes = attributes};
-  const catalog::ArrayInfo created = checked(
-      what, program.connection->ask<catalog::ArrayInfo>(
-                [&](store::Client& store, auto done) { store.create(info, std::move(done)); }));
-  return library::handle_for(*program.arrays.add(created));
+  return library::create(name, type, domain, attributes).handle;
 }
 
 AnyArray open(const std::string& name, ElementType type, int rank) {
-  loops::Program& program = library::program("tarn::open");
-  library::finish_saves_unless_in_step();
-  const std::string what = fmt::format("opening \"{}\"", name);
-  const catalog::ArrayInfo info = library::record_of(what, program, name, type, rank);
-  // If it has grown, its handles are replaced, but not under a step that may have used them.
-  const auto known = program.arrays.find(info.id);
-  if (known && library::open_step() != nullptr) return library::handle_for(*known);
-  return library::handle_for(*program.arrays.add(info));
+  const auto check = [&](const library::Record& record) {
+    library::check_kind(fmt::format("opening \"{}\"", name), record, type, rank);
+  };
+  return library::open(name, check).handle;
 }
 
 int owner_of(const AnyDomain& domain, const Point4& index) {
@@ -149,12 +102,12 @@ bool remove(const std::string& name) {
         "tarn::remove can't be used inside a step, which may still need the array. Remove it after "
         "the step");
   library::finish_saves();
-  const Result<catalog::ArrayInfo> info = look_up(program, name);
+  const std::optional<library::Record> record = library::find_record(name);
   const bool removed = checked(fmt::format("removing \"{}\"", name),
                                program.connection->ask<bool>([&](store::Client& store, auto done) {
                                  store.remove(name, std::move(done));
                                }));
-  if (info.ok()) program.arrays.forget(info->id);
+  if (record) program.arrays.forget(record->id);
   if (removed) program.note_garbage();
   return removed;
 }
@@ -162,9 +115,11 @@ bool remove(const std::string& name) {
 void rename(const std::string& from, const std::string& to) {
   loops::Program& program = library::program("tarn::rename");
   library::finish_saves();
-  checked(fmt::format(R"(renaming "{}" to "{}")", from, to),
-          program.connection->ask(
-              [&](store::Client& store, auto done) { store.rename(from, to, std::move(done)); }));
+  const std::string what = fmt::format(R"(renaming "{}" to "{}")", from, to);
+  library::check_new_name(what, to);
+  checked(what, program.connection->ask([&](store::Client& store, auto done) {
+    store.rename(from, to, std::move(done));
+  }));
 }
 
 void set_attributes(const std::string& name, const AttributeChanges& changes,
@@ -187,9 +142,8 @@ void share(const std::string& name, const std::string& user, Right right) {
 }
 
 Description describe(const std::string& name) {
-  loops::Program& program = library::program("tarn::describe");
-  library::finish_saves_unless_in_step();
-  return description_of(checked(fmt::format("opening \"{}\"", name), look_up(program, name)));
+  library::program("tarn::describe");
+  return library::description_of(library::record_of(name));
 }
 
 std::vector<Description> list(const std::string& prefix) {
@@ -200,7 +154,7 @@ std::vector<Description> list(const std::string& prefix) {
               program.connection->ask<std::vector<catalog::ArrayInfo>>(
                   [&](store::Client& store, auto done) { store.list(prefix, std::move(done)); }));
   std::vector<Description> descriptions;
-  std::ranges::transform(infos, std::back_inserter(descriptions), description_of);
+  std::ranges::transform(infos, std::back_inserter(descriptions), library::description_of);
   return descriptions;
 }
 

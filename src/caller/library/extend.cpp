@@ -1,158 +1,124 @@
-// Extends an array. Its new blocks are written while they lie beyond the extent that the catalog
-// shows, and then one edit shows them. docs/internals/layout.md says why that is safe.
+// Extends an array. One step writes the new blocks, and its commit alone decides: just before it,
+// the step claims the array in the catalog. docs/internals/layout.md says why that is safe.
 #include "tarn/extend.hpp"
-
-#include <random>
 
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "store/catalog/directory.hpp"
 #include "tarn/step.hpp"
 
-namespace tarn::detail {
+namespace tarn {
+namespace library {
 namespace {
-
-using catalog::Reservation;
-using library::checked;
 
 constexpr std::size_t kBytesClearedInStep = std::size_t{256} << 20;
 
-CallName new_step_name() {
-  std::random_device random;
-  return fmt::format("extension {:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+std::string extending(const std::string& name) { return fmt::format("extending \"{}\"", name); }
+
+Status send(loops::Program& program, const catalog::Amend& amend) {
+  return program.connection
+      ->ask([&](store::Client& store, auto done) { store.amend(amend, std::move(done)); })
+      .status();
 }
 
-// Gives the program a handle on a longer array, which ends with this unless it is kept.
-class LongerHandle {
- public:
-  LongerHandle(loops::Arrays& arrays, const catalog::ArrayInfo& longer)
-      : arrays_(arrays), before_(arrays.find(longer.id)), array_(arrays.add(longer)) {}
-  LongerHandle(const LongerHandle&) = delete;
-  ~LongerHandle() {
-    if (!is_kept_) arrays_.put_back(array_->spec.slot, before_);
+Record longer_by(Record record, Index count) {
+  record.layout = checked(extending(record.name), layout::extended(record.layout, count));
+  return record;
+}
+
+// Runs a step that may write beyond the array's length. It is saved along with `amend`, or neither
+// is.
+void save_with(loops::Program& program, const Record& record, catalog::Amend amend,
+               const std::function<void()>& closure) {
+  const std::string what = extending(record.name);
+  const CallName name = hidden_name("extension ");
+  Status refusal;
+  const auto claim = [&](store::Commit& commit) -> Status {
+    commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.
+    amend.decider = {name, commit.transaction.id};
+    refusal = send(program, amend);
+    return refusal.ok() ? refusal : Status{Code::kRuledOut, refusal.message};  // No more tries.
+  };
+  try {
+    step(named(name), [&] {
+      preparing([&] {
+        // The step has its snapshot, so if no rival has committed yet, the new part holds zeros.
+        check(what, send(program, {record.id, amend.length, amend.new_length, {}, amend.expected}));
+        open_step()->before_commit(claim);
+        closure();
+      });
+    });
+  } catch (const Error&) {
+    preparing([&] { check(what, refusal); });
+    throw;
   }
+}
 
-  const loops::KnownArray& array() const { return *array_; }
-  void keep() { is_kept_ = true; }
-
- private:
-  loops::Arrays& arrays_;
-  const loops::Arrays::Pointer before_;
-  const loops::Arrays::Pointer array_;
-  bool is_kept_ = false;
-};
-
-class Extension {
- public:
-  Extension(std::string what, loops::Program& program, catalog::ArrayInfo info, Attributes expected)
-      : what_(std::move(what)),
-        program_(program),
-        info_(std::move(info)),
-        expected_(std::move(expected)),
-        first_(info_.layout.length()) {}
-
-  AnyArray run(Index count, const Fill& fill, const AttributeChanges& changes) {
-    const catalog::ArrayInfo longer = longer_by(count);
-    clear_leftovers();
-    LongerHandle handle(program_.arrays, longer);
-    const AnyArray array = library::handle_for(handle.array());
-    write(
-        first_ + count, [&] { fill(array, first_); }, Reservation{});
-    edit(first_ + count, {}, changes);
-    handle.keep();
-    return array;
+// Zeroes what an extension by an earlier release saved, but never showed.
+void clear_leftovers(loops::Program& program, const Record& record) {
+  const Index length = record.layout.length();
+  const PrivateHandle handle(program.arrays, longer_by(record, record.reservation.end - length));
+  const loops::KnownArray& array = handle.array();
+  const std::vector<std::byte> zeros(array.shape.bytes());
+  const BlockNumber batch = std::max<std::size_t>(1, kBytesClearedInStep / zeros.size());
+  const BlockNumber blocks = array.layout.block_count();
+  for (BlockNumber next = layout::Layout(record.layout).block_count(); next < blocks;) {
+    save_with(program, record, {record.id, length, length}, [&] {
+      for (const BlockNumber last = std::min(next + batch, blocks); next < last; ++next) {
+        const detail::Lattice indices = array.layout.indices_of(next);
+        detail::put(array.spec.slot, {indices.first, indices.count},
+                    std::span(zeros).first(indices.size() * array.element_size));
+      }
+    });
   }
-
- private:
-  catalog::ArrayInfo longer_by(Index count) const {
-    catalog::ArrayInfo longer = info_;
-    longer.layout = checked(what_, layout::extended(info_.layout, count));
-    return longer;
-  }
-
-  void edit(Index length, const Reservation& next, const AttributeChanges& changes = {}) {
-    const catalog::SetAttributes change{
-        info_.name, changes, expected_,
-        catalog::Extend{info_.id, first_, info_.reservation.step, length, next}};
-    checked(what_, program_.connection->ask([&](store::Client& store, auto done) {
-      store.set_attributes(change, std::move(done));
-    }));
-    info_.reservation = next;
-  }
-
-  // Runs a step that may write up to `end`, in place of the last one that might. If it surely wrote
-  // nothing, the reservation becomes `otherwise`.
-  void write(Index end, const std::function<void()>& closure, const Reservation& otherwise) {
-    if (info_.reservation.exists()) settle(info_.reservation.step);
-    edit(first_, {new_step_name(), end});
-    try {
-      if (step(named(info_.reservation.step), closure)) return;
-    } catch (const OutcomeUnknown& error) {
-      throw Error(fmt::format("{}: the array is as long as it was, since {}", what_, error.what()));
-    } catch (const library::RuledOut&) {
-      // Only a rival settles this step, and it may not yet have changed the reservation.
-    } catch (...) {
-      if (!finds_itself_overtaken(otherwise)) throw;
-    }
-    throw Conflict(fmt::format("{}: another program changed it meanwhile", what_));
-  }
-
-  // Tries to change the reservation. If that fails, the next extension clears up.
-  bool finds_itself_overtaken(const Reservation& next) {
-    try {
-      edit(first_, next);
-      return false;
-    } catch (const Conflict&) {
-      return true;
-    } catch (const Error&) {
-      return false;
-    }
-  }
-
-  // Zeroes what an extension that never ended may have saved.
-  void clear_leftovers() {
-    if (!info_.reservation.exists()) return;
-    const Index end = info_.reservation.end;
-    const LongerHandle handle(program_.arrays, longer_by(end - first_));
-    const loops::KnownArray& array = handle.array();
-    const std::vector<std::byte> zeros(array.shape.bytes());
-    const BlockNumber batch = std::max<std::size_t>(1, kBytesClearedInStep / zeros.size());
-    const BlockNumber blocks = array.layout.block_count();
-    for (BlockNumber next = layout::Layout(info_.layout).block_count(); next < blocks;) {
-      const auto clear_batch = [&] {
-        for (const BlockNumber last = std::min(next + batch, blocks); next < last; ++next) {
-          const Lattice indices = array.layout.indices_of(next);
-          put(array.spec.slot, {indices.first, indices.count},
-              std::span(zeros).first(indices.size() * array.element_size));
-        }
-      };
-      write(end, clear_batch, Reservation(info_.reservation));
-    }
-  }
-
-  const std::string what_;
-  loops::Program& program_;
-  catalog::ArrayInfo info_;
-  const Attributes expected_;
-  const Index first_;
-};
+}
 
 }  // namespace
 
-AnyArray extend(const std::string& name, ElementType type, int rank, Index count, const Fill& fill,
-                const AttributeChanges& changes, const Attributes& expected) {
-  loops::Program& program = library::program("tarn::extend");
-  const std::string what = fmt::format("extending \"{}\"", name);
-  if (library::open_step() != nullptr)
+void check_extension(const Record& record, Index count) {
+  if (open_step() != nullptr)
     throw Error("tarn::extend can't be used inside a step. Its own function is one");
-  library::finish_saves();
-  catalog::ArrayInfo info = library::record_of(what, program, name, type, rank);
-  if (info.attributes.contains(catalog::kCoordinatesKey) &&
-      !changes.contains(catalog::kCoordinatesKey))
+  finish_saves();
+  longer_by(record, count);
+}
+
+Opened extend(const Record& record, Index count, const detail::Fill& fill,
+              const Relabelling& relabelling) {
+  loops::Program& running = program("tarn::extend");
+  check_extension(record, count);
+  if (record.reservation.exists()) preparing([&] { clear_leftovers(running, record); });
+  const Index first = record.layout.length();
+  const catalog::Amend amend{record.id, first, first + count, relabelling.changes,
+                             relabelling.expected};
+  Record longer = catalog::amended(longer_by(record, count), amend);
+  PrivateHandle handle(running.arrays, longer);
+  save_with(running, record, amend, [&] { fill(handle_for(handle.array()), first); });
+  return {std::move(longer), handle.keep()};
+}
+
+void relabel(const Record& record, const Relabelling& relabelling) {
+  loops::Program& running = program("tarn::set_coordinate");
+  finish_saves();
+  const Index length = record.layout.length();
+  check(fmt::format("setting attributes of \"{}\"", record.name),
+        send(running, {record.id, length, length, relabelling.changes, relabelling.expected}));
+}
+
+}  // namespace library
+
+detail::AnyArray detail::extend(const std::string& name, ElementType type, int rank, Index count,
+                                const Fill& fill) {
+  library::program("tarn::extend");
+  const std::string what = library::extending(name);
+  const library::Record record = library::record_of(name);
+  library::check_kind(what, record, type, rank);
+  if (record.attributes.contains(catalog::kCoordinatesKey))
     library::raise(what, fault(Code::kInvalid,
                                "it has coordinates, which must grow with it. Use the form of "
                                "tarn::extend in <tarn/files.hpp>"));
-  return Extension(what, program, std::move(info), expected).run(count, fill, changes);
+  return library::extend(record, count, fill, {.expected = {{catalog::kCoordinatesKey, ""}}})
+      .handle;
 }
 
-}  // namespace tarn::detail
+}  // namespace tarn

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "worker/workspace/array.hpp"
@@ -26,40 +27,60 @@ class Arrays {
  public:
   using Pointer = std::shared_ptr<const KnownArray>;
 
-  // An array whose length has changed gets a new slot, and loses its old one.
-  Pointer add(const catalog::ArrayInfo& info) {
+  // An array that has grown gets a new slot, and loses its old one. If it is known to be longer,
+  // `info` may be out of date, and this gives what is known, unless that is `mistaken`.
+  Pointer add(const catalog::ArrayInfo& info, const Pointer& mistaken = nullptr) {
     const std::lock_guard lock(mutex_);
     if (Pointer known = with_id(info.id)) {
-      if (known->spec.layout == info.layout) return known;
+      if (known->spec.layout.length() >= info.layout.length() && known != mistaken) return known;
       live_.erase(known->spec.slot);
     }
-    auto array = std::make_shared<KnownArray>(
-        workspace::ArraySpec{slots_, info.id, info.name, info.type, info.layout});
-    most_blocks_ = std::max(most_blocks_, array->layout.block_count());
-    return live_[slots_++] = array;
+    Pointer array = make(info);
+    return live_[array->spec.slot] = array;
   }
 
-  // Undoes an add(). `earlier` is null if the array was not open before that.
-  void put_back(Slot added, const Pointer& earlier) {
+  // Gives the calling thread a handle that no other can find, and that stands for the array there
+  // in place of any other. The thread must later call end_private().
+  Pointer add_private(const catalog::ArrayInfo& info) {
     const std::lock_guard lock(mutex_);
-    if (live_.erase(added) > 0 && earlier) live_[earlier->spec.slot] = earlier;
+    return private_[{std::this_thread::get_id(), info.id}] = make(info);
+  }
+
+  // Ends the handle, or else makes it the program's, as add() would. Gives the one to use.
+  Pointer end_private(const Pointer& array, bool keep) {
+    const std::lock_guard lock(mutex_);
+    const ArrayId id = array->spec.id;
+    if (private_.erase({std::this_thread::get_id(), id}) == 0 || !keep) return array;
+    if (Pointer known = with_id(id)) {
+      if (known->spec.layout == array->spec.layout) return known;
+      if (known->spec.layout.length() > array->spec.layout.length()) return array;
+      live_.erase(known->spec.slot);
+    }
+    ++slots_;  // Other threads' steps take that to mean that there is a new array.
+    return live_[array->spec.slot] = array;
   }
 
   void forget(ArrayId id) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(live_, [&](const auto& entry) { return entry.second->spec.id == id; });
+    const auto is_it = [&](const auto& entry) { return entry.second->spec.id == id; };
+    std::erase_if(live_, is_it);
+    std::erase_if(private_, is_it);
   }
 
   // Null for the handle of an array that is gone.
   Pointer find(Slot slot) const {
     const std::lock_guard lock(mutex_);
     const auto found = live_.find(slot);
-    return found == live_.end() ? nullptr : found->second;
+    if (found != live_.end()) return own(found->second->spec.id) ? nullptr : found->second;
+    for (const auto& [key, array] : private_)
+      if (array->spec.slot == slot && key.first == std::this_thread::get_id()) return array;
+    return nullptr;
   }
 
   Pointer find(ArrayId id) const {
     const std::lock_guard lock(mutex_);
-    return with_id(id);
+    const Pointer array = own(id);
+    return array ? array : with_id(id);
   }
 
   struct Census {
@@ -77,14 +98,14 @@ class Arrays {
   };
   Census census() const {
     const std::lock_guard lock(mutex_);
-    return {live_, slots_, most_blocks_};
+    return {visible(), slots_, most_blocks_};
   }
   // Of the live arrays, oldest first.
   std::vector<catalog::LayoutSpec> layouts() const {
     const std::lock_guard lock(mutex_);
     std::vector<catalog::LayoutSpec> layouts;
     layouts.reserve(live_.size());
-    for (const auto& [slot, array] : live_) layouts.push_back(array->spec.layout);
+    for (const auto& [slot, array] : visible()) layouts.push_back(array->spec.layout);
     return layouts;
   }
   Slot slots() const {
@@ -93,6 +114,28 @@ class Arrays {
   }
 
  private:
+  Pointer make(const catalog::ArrayInfo& info) {
+    auto array = std::make_shared<KnownArray>(
+        workspace::ArraySpec{slots_++, info.id, info.name, info.type, info.layout});
+    most_blocks_ = std::max(most_blocks_, array->layout.block_count());
+    return array;
+  }
+
+  Pointer own(ArrayId id) const {
+    const auto found = private_.find({std::this_thread::get_id(), id});
+    return found == private_.end() ? nullptr : found->second;
+  }
+
+  std::map<Slot, Pointer> visible() const {
+    std::map<Slot, Pointer> arrays = live_;
+    for (const auto& [key, array] : private_) {
+      if (key.first != std::this_thread::get_id()) continue;
+      if (const Pointer hidden = with_id(key.second)) arrays.erase(hidden->spec.slot);
+      arrays[array->spec.slot] = array;
+    }
+    return arrays;
+  }
+
   Pointer with_id(ArrayId id) const {
     for (const auto& [slot, array] : live_)
       if (array->spec.id == id) return array;
@@ -101,6 +144,7 @@ class Arrays {
 
   mutable std::mutex mutex_;
   std::map<Slot, Pointer> live_;
+  std::map<std::pair<std::thread::id, ArrayId>, Pointer> private_;
   Slot slots_ = detail::kNoSlot + 1;
   std::uint64_t most_blocks_ = 0;
 };

@@ -21,6 +21,8 @@ struct Step {
   bool overlapped = false;  // Another step may begin before it is saved.
   bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
   bool name_has_lapsed = false;
+  // Comes just before each attempt to commit, which is not made if it fails.
+  std::function<Status(store::Commit&)> before_commit;
 
   // The chain keeps the rest.
   std::uint32_t number = 0;

@@ -27,6 +27,10 @@ class OpenStep {
   // Passes the buffered writes to the chain.
   Status flush();
 
+  void before_commit(std::function<Status(store::Commit&)> hook) {
+    step_.before_commit = std::move(hook);
+  }
+
   // For a step within it.
   struct Mark {
     Savepoint savepoint;

@@ -3,8 +3,6 @@
 #include <cmath>
 #include <limits>
 
-#include "files/labels/stored.hpp"
-
 namespace tarn::labels {
 namespace {
 
@@ -22,18 +20,37 @@ bool ascends(const std::vector<Number>& numbers) {
   return std::ranges::adjacent_find(numbers, is_no_rise) == numbers.end();
 }
 
+bool has_repeats(const std::vector<Number>& numbers) {
+  std::set<Number> seen;
+  return std::ranges::any_of(
+      numbers, [&](Number number) { return !std::isnan(number) && !seen.insert(number).second; });
+}
+
+// A fraction such as 0.1 is kept if it is written the same afterwards.
+bool is_kept(ElementType type, Number number) {
+  const Values held = Values::of(type, {number});
+  if (std::isnan(number) || held.numbers().front() == number) return true;
+  return number != std::trunc(number) &&
+         text_of(held) == text_of(Values::of(ElementType::float64, {number}));
+}
+
 void append_numbers(Label& label, const std::vector<Number>& numbers, bool is_the_axis) {
   const std::string& name = label.variable.name;
-  for (const Number number : numbers)
-    if (!can_hold(label.values.type, number))
-      fail("its coordinate \"{}\" holds {}, and can't take {}", name, name_of(label.values.type),
-           number);
-  const std::vector<Number> before = label.values.numbers();
-  const Values added = Values::of(label.values.type, numbers);
-  label.values.bytes.insert(label.values.bytes.end(), added.bytes.begin(), added.bytes.end());
+  const ElementType type = label.values.type;
   const bool is_time = text_of(label.variable.attributes, "units").find(" since ") != name.npos;
-  const bool must_ascend = is_the_axis && ascends(before) && (is_time || before.size() > 1);
-  if (must_ascend && !ascends(label.values.numbers()))
+  for (const Number number : numbers) {
+    const bool must_be_kept = is_time || (is_the_axis && number == std::trunc(number));
+    if (!can_hold(type, number) || (must_be_kept && !is_kept(type, number)))
+      fail("its coordinate \"{}\" holds {}, and can't take {}", name, name_of(type), number);
+  }
+  const std::vector<Number> before = label.values.numbers();
+  const Values added = Values::of(type, numbers);
+  label.values.bytes.insert(label.values.bytes.end(), added.bytes.begin(), added.bytes.end());
+  if (!is_the_axis) return;
+  const std::vector<Number> after = label.values.numbers();
+  const bool must_ascend = ascends(before) && (is_time || before.size() > 1);
+  const bool must_differ = !before.empty() && !has_repeats(before);
+  if ((must_ascend && !ascends(after)) || (must_differ && has_repeats(after)))
     fail("the new values of \"{}\" are out of order, or repeat some that it has", name);
 }
 
@@ -78,24 +95,56 @@ void lengthen(Field& field, Index count, const NewElements& more) {
   add_length(field.variable, count);
 }
 
+// A label that is longer than the array along this axis came with another array's attributes. It
+// says nothing of this one, and must not come to fit it.
+void drop_models_labels(View& view) {
+  const Variable& own = view.field.variable;
+  std::erase_if(view.hidden, [&](const auto& entry) {
+    const Variable& label = entry.second.variable;
+    const auto axis = std::ranges::find(label.dimensions, own.dimensions.front());
+    return axis != label.dimensions.end() &&
+           label.extents[axis - label.dimensions.begin()] > own.extents.front();
+  });
+}
+
+Opened commit(const library::Record& record, Index count, const Fill& fill,
+              const library::Relabelling& relabelling) {
+  const auto typed_fill = [&](const detail::AnyArray& longer, Index first) {
+    fill({longer, record.type}, first);
+  };
+  library::Opened longer = library::extend(record, count, typed_fill, relabelling);
+  return {{std::move(longer.record), nullptr}, {longer.handle, record.type}};
+}
+
 }  // namespace
 
-dynamic::Array extend(const std::string& array_name, Index count, const NewElements& more,
-                      const dynamic::Array::Fill& fill) {
-  const Description array = describe(array_name);
-  if (!array.attributes.contains(kFieldKey) && more.empty())
-    return dynamic::Array::extend(array, count, fill, {}, {{kFieldKey, ""}});
-  Field field = load(array, Axes::kOfVariable);
-  try {
-    if (field.variable.extents != array.extents) fail("its first axis stands for several");
-    lengthen(field, count, more);
-  } catch (const Error& error) {
-    fail("cannot extend \"{}\": {}", array_name, error.what());
-  }
-  dynamic::Array longer;
-  replace(array, field, [&](const AttributeChanges& changes, const Attributes& expected) {
-    longer = dynamic::Array::extend(array, count, fill, changes, expected);
+Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill) {
+  if (!array.record.attributes.contains(kFieldKey) && more.empty())
+    return commit(array.record, count, fill, {.expected = {{kFieldKey, ""}}});
+  const auto change = [&](Field& field) {
+    try {
+      lengthen(field, count, more);
+    } catch (const Error& error) {
+      fail("cannot extend \"{}\": {}", array.record.name, error.what());
+    }
+  };
+  return extend_as(array, count, change, fill);
+}
+
+Opened extend_as(const Labelled& array, Index count, const std::function<void(Field&)>& lengthen,
+                 const Fill& fill) {
+  library::check_extension(array.record, count);
+  const auto change = [&](View& view) {
+    if (view.field.variable.extents != array.description().extents)
+      fail("cannot extend \"{}\": its first axis stands for several", array.record.name);
+    drop_models_labels(view);
+    lengthen(view.field);
+  };
+  Opened longer;
+  auto packed = revise(array, change, [&](const library::Relabelling& relabelling) {
+    longer = commit(array.record, count, fill, relabelling);
   });
+  longer.packed = std::move(packed);
   return longer;
 }
 

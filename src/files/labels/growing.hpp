@@ -1,17 +1,23 @@
 // Extends an array together with its coordinates.
 #pragma once
 
-#include "caller/dynamic/array.hpp"
-#include "files/labels/variable.hpp"
+#include "files/labels/stored.hpp"
 
 namespace tarn::labels {
 
 // The new elements of some labels, by name: numbers in each label's own units, or text.
 using NewElements = std::map<std::string, std::variant<std::vector<Number>, Strings>>;
 
+using Fill = std::function<void(const dynamic::Array& longer, Index first)>;
+
 // As tarn::extend. `more` has the new elements of every label that lies along the first axis, and
-// of no other. If the axis's own coordinate ascends, they must carry that on.
-dynamic::Array extend(const std::string& array_name, Index count, const NewElements& more,
-                      const dynamic::Array::Fill& fill);
+// of no other. If the axis's own coordinate ascends, they must carry that on. Throws Conflict if
+// the array's length or coordinates are no longer these.
+Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill);
+
+// The same, where `lengthen` makes the field that of the longer array. It is given all of the
+// array's attributes, and the labels that fit it.
+Opened extend_as(const Labelled& array, Index count, const std::function<void(Field&)>& lengthen,
+                 const Fill& fill);
 
 }  // namespace tarn::labels

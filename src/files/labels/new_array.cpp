@@ -1,34 +1,35 @@
 #include "files/labels/new_array.hpp"
 
-#include "caller/dynamic/array.hpp"
-#include "files/labels/stored.hpp"
-
 namespace tarn::labels {
 
-Attributes make_array(const std::string& name, const Field& field,
-                      const std::function<void(const std::string&, const Attributes&)>& make) {
+Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
   if (find(name))
     fail("an array of that name already exists. Choose another name, or remove it with `tarn rm`");
-  const dynamic::PendingName array_name;
-  const dynamic::PendingName field_name;
-  Attributes attributes;
-  try {
-    attributes = store(field, field_name.text());
-    make(array_name.text(), attributes);
-    publish(attributes, field_name.text());
-  } catch (const OutcomeUnknown& error) {
-    throw Error(error.what());  // Whatever it wrote stays hidden.
+  Attributes attributes = plain_attributes(field);
+  const Draft& draft = drafts_.emplace_back(name, field);
+  attributes[kFieldKey] = draft.packed.reference();
+  library::preparing([&] { make(draft.hidden.text(), attributes); });
+  library::Opened made = library::open(draft.hidden.text());
+  made.record.name = name;
+  return {{made.record, draft.packed.bytes()}, {made.handle, made.record.type}};
+}
+
+void NewArrays::publish() {
+  std::vector<std::pair<std::string, std::string>> names;
+  for (const Draft& draft : drafts_) names.emplace_back(draft.hidden.text(), draft.name);
+  library::publish(names);
+  for (Draft& draft : drafts_) {
+    draft.hidden.give_up();
+    draft.packed.keep();
   }
-  try {
-    rename(array_name.text(), name);
-  } catch (const OutcomeUnknown&) {
-    throw;
-  } catch (const Error&) {
-    remove_with_field(array_name.text());
-    throw;
-  }
-  return attributes;
+}
+
+Opened make_array(const std::string& name, const Field& field, const NewArrays::Make& make) {
+  NewArrays arrays;
+  Opened made = arrays.add(name, field, make);
+  arrays.publish();
+  return made;
 }
 
 }  // namespace tarn::labels

@@ -1,16 +1,38 @@
-// Makes an array with its coordinates, so that others see all of it or nothing.
+// Makes arrays with their coordinates, so that others see all of them or nothing.
 #pragma once
 
+#include <deque>
 #include <functional>
 
-#include "files/labels/variable.hpp"
-#include "tarn/array.hpp"
+#include "files/labels/stored.hpp"
 
 namespace tarn::labels {
 
-// `make(hidden_name, attributes)` creates and fills the array, which then takes `name`. Returns its
-// attributes. Throws OutcomeUnknown if it may yet take that name, and otherwise has made nothing.
-Attributes make_array(const std::string& name, const Field& field,
-                      const std::function<void(const std::string&, const Attributes&)>& make);
+// What has not been published is removed with it.
+class NewArrays {
+ public:
+  // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
+  // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
+  using Make = std::function<void(const std::string&, const Attributes&)>;
+  Opened add(const std::string& name, const Field& field, const Make& make);
+
+  // Gives all of them their names. Throws OutcomeUnknown if they may yet take those.
+  void publish();
+
+ private:
+  struct Draft {
+    Draft(std::string name, const Field& field)
+        : name(std::move(name)), packed(std::make_shared<std::string>(pack({field}))) {}
+
+    std::string name;
+    Packed packed;
+    dynamic::PendingName hidden;  // It must go first, as its array names the coordinates.
+  };
+
+  std::deque<Draft> drafts_;
+};
+
+// Adds one array, and publishes it.
+Opened make_array(const std::string& name, const Field& field, const NewArrays::Make& make);
 
 }  // namespace tarn::labels

@@ -3,52 +3,87 @@
 // Each of the variable's attributes is a plain attribute of the array, and "dimensions" names the
 // axes. One more attribute holds the whole Field, compressed, or if that is large names an array of
 // bytes that does. So an array that is created with another's attributes has its coordinates too.
+// That array never changes. The catalog keeps it, and lets users read it, for as long as they may
+// read an array that names it.
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
-#include "files/labels/variable.hpp"
-#include "tarn/array.hpp"
+#include "caller/dynamic/array.hpp"
+#include "files/labels/view.hpp"
 
 namespace tarn::labels {
 
-inline constexpr const char* kDimensionsKey = "dimensions";
-inline constexpr const char* kFieldKey = "tarn:field";
+// An array's ID, length, attributes and coordinates, all of one moment.
+struct Labelled {
+  library::Record record;
+  // Null if it has none, or an earlier release has left it naming some that are gone.
+  std::shared_ptr<const std::string> packed;
 
-// The attributes for an array that holds this field. If the field is large, the array that holds
-// its description is `pending_name`, until publish().
-Attributes store(const Field& field, const std::string& pending_name);
-void publish(const Attributes& attributes, const std::string& pending_name);
+  Description description() const { return library::description_of(record); }
+};
 
-// Removes the array that store() made, if it made one and no array refers to it.
-void release(const Attributes& attributes);
+struct Opened : Labelled {
+  dynamic::Array array;
+};
+
+Labelled look_up(const std::string& name);
+// The same, starting from a record that was just looked up.
+Labelled labelled(library::Record record);
+Opened open(const std::string& name);
+
+// Creates an array with `make(attributes)`. If those name coordinates that this user can no longer
+// read, and `model` has them, the array gets a copy of its own.
+Opened create(Attributes attributes, const Labelled* model,
+              const std::function<library::Opened(const Attributes&)>& make);
+
+// Describes any array, imported or not, with those of its labels that fit its axes.
+Field load(const Labelled& array, Axes axes = Axes::kOfArray);
+
+// A field in the form in which it is kept. Its array of bytes, if it needs one, is made at once.
+// That is removed with this, unless an array has come to name it.
+class Packed {
+ public:
+  explicit Packed(std::shared_ptr<const std::string> bytes);
+  Packed(const Packed&) = delete;
+  ~Packed();
+
+  const std::shared_ptr<const std::string>& bytes() const { return bytes_; }
+  // The value for kFieldKey.
+  const std::string& reference() const { return reference_; }
+  // Runs the call that makes an array name it.
+  void hand_over(const std::function<void()>& call);
+  // Says that an array names it.
+  void keep() { is_kept_ = true; }
+
+ private:
+  const std::shared_ptr<const std::string> bytes_;
+  std::string reference_;
+  bool is_kept_ = false;
+};
+
+// The attributes for an array that holds this field, all but kFieldKey.
+Attributes plain_attributes(const Field& field);
+
+// Lets `change` edit the array's field, with the variable's axes, and has `commit` make the
+// attributes match. Only those that `change` touches are set. Gives the new field's bytes.
+std::shared_ptr<const std::string> revise(
+    const Labelled& array, const std::function<void(View&)>& change,
+    const std::function<void(const library::Relabelling&)>& commit);
+
+// Edits an array's field, atomically. `change` is called again if another program changed the field
+// or the length meanwhile.
+void update(const std::string& array_name, const std::function<void(Field&)>& change);
 
 // The array of exactly this name, if there is one.
 std::optional<Description> find(const std::string& name);
 
-// tarn::remove, and then release().
+// tarn::remove, and then its array of coordinates if no other array has that.
 bool remove_with_field(const std::string& name);
 
-// They differ only for a variable whose axes were stacked.
-enum class Axes : std::uint8_t { kOfArray, kOfVariable };
-
-// Describes any array, imported or not, with those of its labels that fit its axes. The variable's
-// name is the last part of the array's. If this user can't read the labels, it warns and has none.
-Field load(const Description& array, Axes axes = Axes::kOfArray);
-
-// Stores `field` in place of the array's. `edit` must change the attributes as set_attributes()
-// does.
-using AttributeEdit = std::function<void(const AttributeChanges&, const Attributes& expected)>;
-void replace(const Description& array, const Field& field, const AttributeEdit& edit);
-
-// Loads an array's field with the variable's axes, lets `change` edit it, and stores it,
-// atomically. `change` is called again if another program changed the attributes meanwhile.
-void update(const std::string& array_name, const std::function<void(Field&)>& change);
-
-std::vector<std::string> dimensions_of(const Description& array);
-
-// Whether this is an array that store() made.
+// Whether this is an array that holds a field.
 bool is_stored_field(const std::string& array_name);
 
 }  // namespace tarn::labels

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "caller/dynamic/loops.hpp"
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
@@ -36,8 +37,9 @@ std::string units_of(const Description& array) {
 }
 
 void print_statistics(const Arguments& given) {
-  const Description array = describe(given.name);
-  const Statistics found = statistics(given.name);
+  const auto [record, handle] = library::open(given.name);
+  const Description array = library::description_of(record);
+  const Statistics found = dynamic::statistics({handle, record.type});
   if (given.json) {
     fmt::print(R"({{"shape": [{}], "type": "{}", "count": {}, "min": {}, "max": {}, "mean": {}}})"
                "\n",

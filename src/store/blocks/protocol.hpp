@@ -287,7 +287,8 @@ struct WasApplied {
   using Reply = NameRecord;
   GroupId group{};
   std::string name;
-  TARN_FIELDS(group, name)
+  std::string user;  // Whose name it is, if a node asks.
+  TARN_FIELDS(group, name, user)
 };
 
 // From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with

@@ -76,7 +76,12 @@ struct Service::Parts {
     if (member == members.end() || member->second.replica->retired()) {
       return done(not_leader(request.group, std::nullopt));
     }
-    if constexpr (requires { request.name; }) make_private(request.name, caller.user);
+    if constexpr (std::is_same_v<Message, WasApplied>) {
+      make_private(request.name,
+                   caller.role == net::Caller::Role::kNode ? request.user : caller.user);
+    } else if constexpr (requires { request.name; }) {
+      make_private(request.name, caller.user);
+    }
     if constexpr (std::is_same_v<Message, Element>) hot.count(request.op.array, request.op.block);
     if constexpr (std::is_same_v<Message, Read>) {
       for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);

@@ -1,14 +1,10 @@
 #include "store/catalog/directory.hpp"
 
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
 namespace {
-
-constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
-constexpr std::uint64_t kLeaseSeconds = std::uint64_t{10} * 60;
-// How labels/stored.hpp names the array that holds another's large coordinates.
-constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
 
 Status taken(const std::string& name) {
   return fault(Code::kExists,
@@ -60,6 +56,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   note_use(entries_.at(name).array, origin);
   const ArrayId id = extract(name).id;
   dropping_.insert(id);
+  later_.claims.erase(id);
   return {.array = id};
 }
 
@@ -73,88 +70,77 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   return {.array = id};
 }
 
+Outcome Directory::publish(const Publish& publish, const Origin& origin) {
+  std::set<std::string_view> names;
+  for (const auto& [from, to] : publish.renames) {
+    if (Status status = check_owned(from, origin); !status.ok()) return {status};
+    if (!names.insert(from).second) return {missing(from)};
+    if (entries_.contains(to) || !names.insert(to).second) return {taken(to)};
+  }
+  for (const auto& [from, to] : publish.renames) rename(from, to, origin);
+  return {};
+}
+
 Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {
   if (Status status = check_owned(change.name, origin); !status.ok()) return status;
   ArrayInfo& held = entries_.at(change.name).array;
-  for (const auto& [key, value] : change.expected) {
-    const auto found = held.attributes.find(key);
-    if (found == held.attributes.end() ? !value.empty() : found->second != value)
-      return fault(Code::kConflict, "another program changed the attributes of \"{}\"", held.name);
-  }
-  ArrayInfo changed = held;
+  if (Status status = check_expected(held, change.expected); !status.ok()) return status;
+  ArrayInfo changed = amended(held, {.changes = change.changes});
   if (change.extend)
     if (Status status = extend(changed, *change.extend); !status.ok()) return status;
-  for (const auto& [key, value] : change.changes) {
-    changed.attributes.erase(key);
-    if (value) changed.attributes[key] = *value;
-  }
-  if (Status status = check_attributes(changed); !status.ok()) return status;
-  const std::size_t bytes = bytes_ - weight_of(held) + weight_of(changed);
-  if (bytes > kMaxCatalogBytes) return full(held.name);
-  bytes_ = bytes;
+  if (Status status = check_room(held, changed); !status.ok()) return status;
   note_use(held, origin);
-  held = std::move(changed);
-  if (const ArrayInfo* coordinates = coordinates_of(held)) {
-    for (const auto& [user, right] : Shares(grants_.at(held.id).shares))
-      grants_.at(coordinates->id).share_with(user, Right::read);
+  replace(held, std::move(changed));
+  return {};
+}
+
+Status Directory::check_expected(const ArrayInfo& array, const Attributes& expected) {
+  for (const auto& [key, value] : expected) {
+    const auto found = array.attributes.find(key);
+    if (found == array.attributes.end() ? !value.empty() : found->second != value)
+      return fault(Code::kConflict, "another program changed the attributes of \"{}\"", array.name);
   }
   return {};
 }
 
+Status Directory::check_room(const ArrayInfo& held, const ArrayInfo& changed) const {
+  if (Status status = check_attributes(changed); !status.ok()) return status;
+  const bool fits = bytes_ - weight_of(held) + weight_of(changed) <= kMaxCatalogBytes;
+  return fits ? Status{} : full(held.name);
+}
+
+void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
+  bytes_ = bytes_ - weight_of(held) + weight_of(changed);
+  held = std::move(changed);
+}
+
 Result<Right> Directory::share(const Share& share, const Origin& origin) {
   if (Status status = check_owned(share.name, origin); !status.ok()) return status;
-  const ArrayInfo& array = entries_.at(share.name).array;
-  const Right before = grants_.at(array.id).shared_with(share.user);
-  grants_.at(array.id).share_with(share.user, share.right);
-  if (const ArrayInfo* coordinates = coordinates_of(array)) {
-    const bool needed = std::ranges::any_of(entries_, [&](const auto& item) {
-      const ArrayInfo& other = item.second.array;
-      return grants_.at(other.id).shared_with(share.user) != Right::none &&
-             coordinates_of(other) == coordinates;
-    });
-    grants_.at(coordinates->id).share_with(share.user, needed ? Right::read : Right::none);
-  }
+  Grant& grant = grants_.at(entries_.at(share.name).array.id);
+  const Right before = grant.shared_with(share.user);
+  grant.share_with(share.user, share.right);
   return before;
-}
-
-// A program may have read its attributes, and be about to create another array with them.
-void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
-  for (const ArrayInfo* used : {&array, coordinates_of(array)}) {
-    if (used == nullptr) continue;
-    std::uint32_t& named_s = entries_.at(used->name).named_s;
-    named_s = std::max(named_s, origin.now_s);
-  }
-}
-
-const ArrayInfo* Directory::coordinates_of(const ArrayInfo& array) const {
-  const auto name = array.attributes.find(kCoordinatesKey);
-  if (name == array.attributes.end() || !name->second.starts_with(kCoordinatesPrefix))
-    return nullptr;
-  const auto found = entries_.find(name->second);
-  if (found == entries_.end() || found->second.array.owner != array.owner) return nullptr;
-  return &found->second.array;
 }
 
 Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return missing(name);
   const ArrayInfo& array = found->second.array;
-  if (grants_.at(array.id).right_of(user) != Right::none) return with_shares(array);
+  if (grant_of(array).right_of(user) != Right::none) return with_shares(array);
   return fault(Code::kDenied,
                "\"{}\" belongs to {}, who has not shared it with {}. They can, with `tarn share`",
                name, name_of_user(array.owner), user);
-}
-
-Grant Directory::grant_of(ArrayId array) const {
-  const auto found = grants_.find(array);
-  return found != grants_.end() ? found->second : Grant{.dropped = number(array) <= last_id_};
 }
 
 Status Directory::check_quota(const ArrayInfo& array, const std::string& user,
                               std::uint64_t quota) const {
   std::uint64_t left = quota;
   for (const auto& [name, entry] : entries_) {
-    if (entry.array.owner == user) left -= std::min(left, bytes_of(entry.array));
+    if (entry.array.owner != user) continue;
+    const Claim* claim = claim_on(entry.array.id);
+    const bool is_rival = claim != nullptr && entry.array.id != array.id;
+    left -= std::min(left, is_rival ? bytes_of(entry.array.with_length(claim->amend.new_length))
+                                    : bytes_of(entry.array));
   }
   if (bytes_of(array) <= left) return {};
   return fault(
@@ -175,7 +161,7 @@ Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix,
   std::size_t bytes = 0;
   for (auto at = entries_.lower_bound(prefix);
        at != entries_.end() && at->first.starts_with(prefix); ++at) {
-    if (at->first.starts_with(kPendingPrefix)) continue;
+    if (is_pending(at->first)) continue;
     if (grants_.at(at->second.array.id).right_of(user) == Right::none) continue;
     bytes += weight_of(at->second.array);
     if (bytes > kMaxListBytes) {
@@ -187,41 +173,12 @@ Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix,
   return arrays;
 }
 
-std::vector<std::string> Directory::abandoned(std::uint32_t now_s) const {
-  std::vector<std::string> names;
-  for (auto at = entries_.lower_bound(std::string(kPendingPrefix));
-       at != entries_.end() && at->first.starts_with(kPendingPrefix); ++at) {
-    const bool is_leased = at->first.starts_with(kLeasedPrefix);
-    if (at->second.named_s + (is_leased ? kLeaseSeconds : kPendingSeconds) < now_s)
-      names.push_back(at->first);
-  }
-  return names;
-}
-
-Status Directory::check_unused(const std::string& name) const {
-  const auto has_them = [&](const auto& item) {
-    const auto reference = item.second.array.attributes.find(kCoordinatesKey);
-    return reference != item.second.array.attributes.end() && reference->second == name;
-  };
-  if (!name.starts_with(kCoordinatesPrefix) || !entries_.contains(name) ||
-      std::ranges::none_of(entries_, has_them))
-    return {};
-  return fault(Code::kInvalid, "it holds another array's coordinates, and goes when that does");
-}
-
-std::vector<std::string> Directory::unused_coordinates(std::uint32_t now_s) const {
-  std::set<std::string_view> used;
-  for (const auto& [name, entry] : entries_) {
-    const auto reference = entry.array.attributes.find(kCoordinatesKey);
-    if (reference != entry.array.attributes.end()) used.insert(reference->second);
-  }
-  std::vector<std::string> names;
-  for (const auto& [name, entry] : entries_) {
-    if (name.starts_with(kCoordinatesPrefix) && !used.contains(name) &&
-        entry.named_s + kPendingSeconds < now_s)
-      names.push_back(name);
-  }
-  return names;
+std::vector<const NamedArray*> Directory::starting_with(std::string_view prefix) const {
+  std::vector<const NamedArray*> found;
+  for (auto at = entries_.lower_bound(prefix);
+       at != entries_.end() && at->first.starts_with(prefix); ++at)
+    found.push_back(&at->second);
+  return found;
 }
 
 Status Directory::check_owned(const std::string& name, const Origin& origin) const {
@@ -237,7 +194,7 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
 void Directory::insert(ArrayInfo array, const Origin& origin) {
   bytes_ += weight_of(array);
   std::string name = array.name;
-  entries_.emplace(std::move(name), Entry{std::move(array), origin.now_s});
+  entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
 }
 
 ArrayInfo Directory::extract(const std::string& name) {

@@ -10,25 +10,61 @@
 
 namespace tarn::catalog {
 
-// Who asked for an edit, and when, by the leader's clock.
+using Attributes = std::map<std::string, std::string>;
+using AttributeChanges = std::map<std::string, std::optional<std::string>>;
+
+// Who asked for an edit, and when, by the directory's clock. Up to format 3 it was the leader's.
 struct Origin {
   std::string user;  // Empty for the operator.
   std::uint32_t now_s = 0;
   TARN_FIELDS(user, now_s)
 };
 
+struct NamedArray {
+  ArrayInfo array;
+  std::uint32_t named_s = 0;
+  TARN_FIELDS(array, named_s)
+};
+
+// An amendment that waits for its step to commit.
+struct Claim {
+  Amend amend;  // It has a decider.
+  std::string user;
+  TARN_FIELDS(amend, user)
+};
+
+ArrayInfo amended(ArrayInfo array, const Amend& amend);
+
+// The value of kCoordinatesKey, or nothing.
+std::string_view reference_in(const Attributes& attributes);
+std::string_view reference_in(const AttributeChanges& changes);
+
 // Edits must have passed check_edit().
 class Directory {
  public:
+  static constexpr std::uint32_t kTickSeconds = 30;
+
   Outcome create(ArrayInfo array, const Origin& origin);
   Outcome remove(const std::string& name, const Origin& origin);
   Outcome rename(const std::string& from, const std::string& to, const Origin& origin);
   Status set_attributes(const SetAttributes& change, const Origin& origin);
-  // Gives the right that the user had before. They may read the array's coordinates for as long as
-  // some array that has those is shared with them.
+  Outcome publish(const Publish& publish, const Origin& origin);
+  // Gives the right that the user had before.
   Result<Right> share(const Share& share, const Origin& origin);
 
-  // `user` is empty for the operator.
+  // The amendment must have passed check().
+  void amend(const Amend& amend, const Origin& origin);
+  Status check(const Amend& amend, const Origin& origin) const;
+  // Ends the array's claim, if it is still this transaction's.
+  void conclude(ArrayId array, const CallId& transaction, bool committed);
+  const std::map<ArrayId, Claim>& claims() const { return later_.claims; }
+  // Each gives null if there is none.
+  const Claim* claim_on(ArrayId array) const;
+  const ArrayInfo* find(ArrayId array) const;
+  // The array whose claim must end before the edit can be judged.
+  std::optional<ArrayId> claimed_against(const Edit& edit, const std::string& user) const;
+
+  // `user` is empty for the operator. These leave claims out of account.
   Result<ArrayInfo> open(const std::string& name, const std::string& user) const;
   Result<std::vector<ArrayInfo>> list(const std::string& prefix, const std::string& user) const;
   Grant grant_of(ArrayId array) const;
@@ -42,35 +78,52 @@ class Directory {
     grants_.erase(array);
   }
 
-  // The pending arrays whose time is up: see limits.hpp.
-  std::vector<std::string> abandoned(std::uint32_t now_s) const;
-  // kInvalid if `name` holds the coordinates of some array, whoever owns that.
-  Status check_unused(const std::string& name) const;
-  // The arrays of coordinates that no array has had for a day. It looks at every array.
-  std::vector<std::string> unused_coordinates(std::uint32_t now_s) const;
+  // Refuses an edit that would leave an array naming coordinates that are not there, or give the
+  // user some that they may not read.
+  Status check_coordinates(const Edit& edit, const std::string& user) const;
 
-  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_)
+  // The directory's clock, which only ticks move. It is never ahead of the time that has passed.
+  std::uint32_t now_s() const { return later_.now_s; }
+  // The library's arrays that are removed in time: see hidden_names.hpp. It looks at every array.
+  std::vector<std::string> ageing() const;
+  // If the clock is at `from_s`, moves it on, and removes those whose time is up.
+  void tick(std::uint32_t from_s);
+  // For the replay of older logs.
+  void sweep_as_format_3(std::uint32_t now_s);
+
+  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_)
 
  private:
-  struct Entry {
-    ArrayInfo array;
-    std::uint32_t named_s = 0;
-    TARN_FIELDS(array, named_s)
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 4;
+
+    std::map<ArrayId, Claim> claims;
+    std::uint32_t now_s = 0;
+    TARN_FIELDS(claims, now_s)
   };
 
+  std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
   Status check_owned(const std::string& name, const Origin& origin) const;
-  // Null unless its owner keeps them in an array of their own.
-  const ArrayInfo* coordinates_of(const ArrayInfo& array) const;
+  static Status check_expected(const ArrayInfo& array, const Attributes& expected);
+  Status check_room(const ArrayInfo& held, const ArrayInfo& changed) const;
+  Status check_reference(std::string_view reference, const std::string& user) const;
+  Grant grant_of(const ArrayInfo& array) const;
+  // The arrays of coordinates that some array has or has claimed, and those arrays.
+  std::multimap<std::string_view, ArrayId> references() const;
   void note_use(const ArrayInfo& array, const Origin& origin);
+  void release(const std::string& reference);
+  void carry_out(const Amend& amend);
+  void replace(ArrayInfo& held, ArrayInfo changed);
   ArrayInfo with_shares(ArrayInfo array) const;
   void insert(ArrayInfo array, const Origin& origin);
   ArrayInfo extract(const std::string& name);
 
-  std::map<std::string, Entry> entries_;
+  std::map<std::string, NamedArray, std::less<>> entries_;
   std::map<ArrayId, Grant> grants_;  // Of the named arrays, and of those that are being dropped.
   std::set<ArrayId> dropping_;
   std::uint64_t last_id_ = 0;
   std::uint64_t bytes_ = 0;
+  Later later_;
 };
 
 }  // namespace tarn::catalog

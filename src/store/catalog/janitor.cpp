@@ -11,9 +11,11 @@ constexpr std::size_t kUnaskedDropsAtOnce = 16;
 
 }  // namespace
 
-Janitor::Janitor(net::Transport& transport, Replica& replica, const MapCache& cache)
+Janitor::Janitor(net::Transport& transport, Replica& replica, const MapCache& cache,
+                 Arbiter& arbiter)
     : scheduler_(transport.scheduler()),
       replica_(replica),
+      arbiter_(arbiter),
       router_(transport, cache.holders(), kDropDeadline) {}
 
 void Janitor::finish_removal(ArrayId array, Done<> done) {
@@ -27,14 +29,33 @@ void Janitor::finish_removal(ArrayId array, Done<> done) {
   });
 }
 
-void Janitor::tidy() {
+void Janitor::take_up() {
   for (const ArrayId array : replica_.state().directory().dropping()) {
     if (waiting_.size() >= kUnaskedDropsAtOnce) break;
     drop_everywhere(array);
   }
-  const std::uint32_t now_s = scheduler_.unix_seconds();
-  if (replica_.state().needs_sweep(now_s)) {
-    replica_.propose(entry::Sweep{now_s}, [](const Result<Outcome>&) {});
+  arbiter_.watch_all();
+}
+
+bool Janitor::Stopwatch::has_run(std::uint64_t count, Time now, Duration span) {
+  if (std::exchange(seen, count) != count) since = now;
+  return now - since >= span;
+}
+
+void Janitor::tidy() {
+  take_up();
+  const auto propose = [&](const Entry& entry) {
+    replica_.propose(entry, [](const Result<Outcome>&) {});
+  };
+  const Directory& directory = replica_.state().directory();
+  const Time now = scheduler_.now();
+  if (tick_.has_run(directory.now_s(), now, std::chrono::seconds(Directory::kTickSeconds)) &&
+      !directory.ageing().empty())
+    propose(entry::Tick{directory.now_s()});
+  const Outcomes& outcomes = replica_.state().outcomes();
+  if (hour_.has_run(outcomes.hour(), now, std::chrono::hours(1)) && !outcomes.empty()) {
+    propose(entry::EndHour{outcomes.hour(),
+                           Outcomes::latest_birth_to_expire(scheduler_.unix_seconds())});
   }
 }
 

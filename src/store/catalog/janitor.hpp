@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/blocks/router.hpp"
+#include "store/catalog/arbiter.hpp"
 #include "store/catalog/replica.hpp"
 
 namespace tarn::catalog {
@@ -12,21 +13,34 @@ namespace tarn::catalog {
 // Works only on the catalog's leader.
 class Janitor {
  public:
-  Janitor(net::Transport& transport, Replica& replica, const MapCache& cache);
+  Janitor(net::Transport& transport, Replica& replica, const MapCache& cache, Arbiter& arbiter);
 
   // Does what a FinishRemoval message asks.
   void finish_removal(ArrayId array, Done<> done);
 
-  // Takes up the removals that nobody is finishing, and sweeps if there is need.
+  // Takes up the removals and claims that nobody is finishing.
+  void take_up();
+  // That, and it moves the catalog's clocks on. It is called every few seconds.
   void tidy();
 
  private:
+  // Times one value of a counter in the state, from when this node first saw it.
+  struct Stopwatch {
+    bool has_run(std::uint64_t count, Time now, Duration span);
+
+    std::optional<std::uint64_t> seen;
+    Time since{};
+  };
+
   void drop_everywhere(ArrayId array);
   void report(ArrayId array, const Status& status);
 
   Scheduler& scheduler_;
   Replica& replica_;
+  Arbiter& arbiter_;
   blocks::Router router_;
+  Stopwatch tick_;
+  Stopwatch hour_;
   std::map<ArrayId, std::vector<Done<>>> waiting_;  // For each array that is being dropped.
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/catalog/hidden_names.hpp"
+
 namespace tarn::catalog {
 namespace {
 
@@ -49,10 +51,7 @@ Status check(const Create& create) {
 }
 
 Status check(const SetAttributes& change) {
-  if (const auto& extend = change.extend;
-      extend && (extend->length < 0 || extend->new_length < extend->length ||
-                 extend->reservation.step.size() > kMaxLabelBytes))
-    return fault(Code::kInvalid, "an extension of an array is malformed");
+  if (change.extend) return fault(Code::kInvalid, "an extension of an array is malformed");
   ArrayInfo array{.name = change.name};
   for (const auto& [key, value] : change.changes) array.attributes[key] = value.value_or("");
   const Status name = check_name(change.name);
@@ -64,6 +63,25 @@ Status check(const Remove& remove) { return check_name(remove.name); }
 Status check(const Rename& rename) {
   const Status from = check_name(rename.from);
   return from.ok() ? check_name(rename.to) : from;
+}
+
+Status check(const Publish& publish) {
+  for (const Rename& rename : publish.renames) {
+    if (!is_pending(rename.from))
+      return fault(Code::kInvalid, "only unfinished arrays can be renamed together");
+    if (Status status = check(rename); !status.ok()) return status;
+  }
+  return {};
+}
+
+Status check(const Amend& amend) {
+  const bool has_bad_step =
+      amend.decider && (amend.decider->step.empty() || amend.decider->step.size() > kMaxLabelBytes);
+  if (amend.length < 0 || amend.new_length < amend.length || has_bad_step)
+    return fault(Code::kInvalid, "an extension of an array is malformed");
+  ArrayInfo array{.name = "the array"};
+  for (const auto& [key, value] : amend.changes) array.attributes[key] = value.value_or("");
+  return check_attributes(array);
 }
 
 Status check(const ChangeMembers& change) {

@@ -15,11 +15,6 @@ inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxCatalogBytes = std::size_t{256} << 20;
 inline constexpr std::size_t kMaxListBytes = std::size_t{32} << 20;
 
-// Arrays named so are unfinished imports. They are not listed, and are removed after a day.
-inline constexpr std::string_view kPendingPrefix = ".pending/";
-// These are removed ten minutes after their attributes were last set.
-inline constexpr std::string_view kLeasedPrefix = ".pending/leased/";
-
 // kLimit if it is too long. kInvalid if it is empty or holds a control character.
 Status check_name(std::string_view name);
 Status check_attributes(const ArrayInfo& array);

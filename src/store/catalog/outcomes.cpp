@@ -26,15 +26,18 @@ Outcome Outcomes::once(const CallId& call, std::uint64_t oldest,
   return outcome;
 }
 
-bool Outcomes::hour_has_passed(std::uint32_t now_s) const {
-  return !table_.sessions.empty() && std::abs(std::int64_t{now_s} - hour_began_s_) >= kHourSeconds;
+void Outcomes::end_hour(std::uint64_t hour, std::int64_t born_before_s) {
+  if (hour == hour_) table_.expire(++hour_, born_before_s);
 }
 
-void Outcomes::expire(std::uint32_t now_s) {
-  if (!hour_has_passed(now_s)) return;
-  ++hour_;
+std::int64_t Outcomes::latest_birth_to_expire(std::uint32_t now_s) {
+  return now_s - (blocks::kSessionHours + 1) * kHourSeconds + 1;
+}
+
+void Outcomes::expire_as_format_3(std::uint32_t now_s) {
+  if (empty() || std::abs(std::int64_t{now_s} - hour_began_s_) < kHourSeconds) return;
   hour_began_s_ = now_s;
-  table_.expire(hour_, now_s - (blocks::kSessionHours + 1) * kHourSeconds + 1);
+  end_hour(hour_, latest_birth_to_expire(now_s));
 }
 
 }  // namespace tarn::catalog

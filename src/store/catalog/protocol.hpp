@@ -32,7 +32,8 @@ struct ReadMap {
   TARN_FIELDS()
 };
 
-// Linearizable. kNotFound, or kDenied unless the caller may read the array.
+// Linearizable. kNotFound, or kDenied unless the caller may read the array. This, List and Change
+// give kBusy if an array is claimed by a step whose group doesn't answer.
 struct Open {
   static constexpr net::Method kMethod = 402;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -94,8 +95,8 @@ struct ChangeUser {
   TARN_FIELDS(kind, user, quota_bytes)
 };
 
-// Gives an array a new length and reservation. kConflict unless it still has the ID, the length and
-// the reserved step that come first here. kNoSpace if its owner's quota would be passed.
+// Only in logs of format 3. Gives an array a new length and reservation, if it still has the ID,
+// the length and the reserved step that come first here.
 struct Extend {
   ArrayId array{};
   Index length = 0;
@@ -117,7 +118,37 @@ struct SetAttributes {
   TARN_FIELDS(name, changes, expected, extend)
 };
 
-using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes>;
+// A named step of the caller's, and its attempt to commit.
+struct Decider {
+  std::string step;
+  CallId transaction;
+  TARN_FIELDS(step, transaction)
+};
+
+// Changes the attributes of an array, whatever its name is by now, and removes coordinates that
+// nothing has any longer. Only its owner, or the operator, may. kConflict unless it still has
+// `length` and `expected`. kNoSpace if `new_length` would pass its owner's quota.
+//
+// With a decider, this *claims* the array: the changes and the new length take effect if and when
+// that step commits, and nothing can refuse them. Without one, the length is only checked.
+struct Amend {
+  ArrayId array{};
+  Index length = 0;
+  Index new_length = 0;
+  std::map<std::string, std::optional<std::string>> changes;
+  std::map<std::string, std::string> expected;
+  std::optional<Decider> decider;
+  TARN_FIELDS(array, length, new_length, changes, expected, decider)
+};
+
+// Gives pending arrays their names, all or none.
+struct Publish {
+  std::vector<Rename> renames;
+  TARN_FIELDS(renames)
+};
+
+using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,
+                          Amend, Publish>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {

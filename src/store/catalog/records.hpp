@@ -101,7 +101,7 @@ struct LayoutSpec {
   bool operator==(const LayoutSpec&) const = default;
 };
 
-// Says that a step may have written blocks beyond an array's length, to extend it.
+// Says that a step may have written blocks beyond an array's length. Only format 3 made these.
 struct Reservation {
   static constexpr std::uint32_t kSinceFormat = 3;
 

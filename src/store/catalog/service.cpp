@@ -31,7 +31,8 @@ struct Service::Parts {
         router(transport, cache.holders(), kRouterDeadline),
         rights(transport, cache),
         replica(host, transport.scheduler(), cache, [this] { on_leadership(); }),
-        janitor(transport, replica, cache),
+        arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
+        janitor(transport, replica, cache, arbiter),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
     serve_edits();
@@ -46,13 +47,13 @@ struct Service::Parts {
     steward->wake();
   }
 
-  // `read(state, user, message)` gives the reply.
+  // `read(user, message, done)` gives the reply.
   template <class Message, class Read>
   void serve_confirmed(Read read) {
     net::serve<Message>(
         transport, [this, read](const net::Caller& caller, Message message, auto done) {
           replica.confirm([=, this, user = caller.user](const Result<Nothing>& confirmed) {
-            confirmed.ok() ? done(read(replica.state(), user, message)) : done(confirmed.status());
+            confirmed.ok() ? read(user, message, done) : done(confirmed.status());
           });
         });
   }
@@ -70,19 +71,29 @@ struct Service::Parts {
     net::serve<GetMap>(transport, [this](const net::Caller&, GetMap request, auto done) {
       done(cache.map().version > request.known ? GetMap::Reply(cache.map()) : std::nullopt);
     });
-    serve_confirmed<ReadMap>(
-        [](const State& state, const std::string&, ReadMap) { return state.map(); });
-    serve_confirmed<Open>([](const State& state, const std::string& user, const Open& open) {
-      return state.directory().open(open.name, user);
+    serve_confirmed<ReadMap>([this](const std::string&, ReadMap, const Done<ClusterMap>& done) {
+      done(replica.state().map());
     });
-    serve_confirmed<List>([](const State& state, const std::string& user, const List& list) {
-      return state.directory().list(list.prefix, user);
-    });
+    serve_confirmed<Open>(
+        [this](const std::string& user, const Open& open, const Done<ArrayInfo>& done) {
+          Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
+          if (!array.ok()) return done(array);
+          arbiter.bring_up_to_date({std::move(*array)}, [done](Result<List::Reply> arrays) {
+            arrays.ok() ? done(std::move(arrays->front())) : done(arrays.status());
+          });
+        });
+    serve_confirmed<List>(
+        [this](const std::string& user, const List& list, const Done<List::Reply>& done) {
+          Result<List::Reply> arrays = replica.state().directory().list(list.prefix, user);
+          arrays.ok() ? arbiter.bring_up_to_date(std::move(*arrays), done) : done(arrays);
+        });
   }
 
   void serve_edits() {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
-      apply(std::move(change), caller, done);
+      if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
+      apply(std::make_shared<const entry::Apply>(entry::Apply{std::move(change), caller.user}),
+            done);
     });
     net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
       replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {
@@ -97,24 +108,22 @@ struct Service::Parts {
                               });
   }
 
-  void apply(Change change, const net::Caller& caller, const Done<Outcome>& done) {
-    if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
-    // This is no rule of the state machine, since older logs hold such removals.
-    if (const auto* removal = std::get_if<Remove>(&change.edit); removal && replica.leading()) {
-      if (Status status = replica.state().directory().check_unused(removal->name); !status.ok())
-        return done(Outcome{status});
-    }
-    const bool changes_members = std::holds_alternative<ChangeMembers>(change.edit);
-    const bool changes_rights = std::holds_alternative<Share>(change.edit) ||
-                                std::holds_alternative<ChangeUser>(change.edit);
-    replica.propose(entry::Apply{std::move(change), {caller.user, now_s()}},
-                    [=, this](const Result<Outcome>& outcome) {
-                      if (changes_members && steward) steward->wake();
-                      if (changes_rights && outcome.ok() && outcome->status.ok())
-                        return announce(*outcome, done);
-                      const bool expired = outcome.ok() && outcome->status.code == Code::kExpired;
-                      expired ? done(outcome->status) : done(outcome);
-                    });
+  void apply(const std::shared_ptr<const entry::Apply>& entry, const Done<Outcome>& done) {
+    replica.propose(*entry, [=, this](const Result<Outcome>& outcome) {
+      if (!outcome.ok()) return done(outcome);
+      if (outcome->status.code == Code::kExpired) return done(outcome->status);
+      if (outcome->status.code == Code::kBusy && outcome->array != ArrayId{}) {
+        return arbiter.await(outcome->array, [=, this](const Result<Nothing>& ended) {
+          ended.ok() ? apply(entry, done) : done(ended.status());
+        });
+      }
+      const Edit& edit = entry->change.edit;
+      if (std::holds_alternative<Amend>(edit)) janitor.take_up();
+      if (std::holds_alternative<ChangeMembers>(edit) && steward) steward->wake();
+      const bool changes_rights =
+          std::holds_alternative<Share>(edit) || std::holds_alternative<ChangeUser>(edit);
+      changes_rights && outcome->status.ok() ? announce(*outcome, done) : done(outcome);
+    });
   }
 
   // If this node stops leading, the caller repeats its request to the next, which announces it.
@@ -148,8 +157,6 @@ struct Service::Parts {
     });
   }
 
-  std::uint32_t now_s() const { return transport.scheduler().unix_seconds(); }
-
   net::Transport& transport;
   replication::Host& host;
   ServiceOptions options;
@@ -157,6 +164,7 @@ struct Service::Parts {
   blocks::Router router;
   Rights rights;
   Replica replica;
+  Arbiter arbiter;
   Janitor janitor;
   Reshaper reshaper;
   std::shared_ptr<Steward> steward;  // Only while this node leads the catalog.

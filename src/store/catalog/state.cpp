@@ -36,10 +36,6 @@ Result<Entry> decode_entry(Buffer bytes) { return decode_stored<Entry>(std::move
 Payload State::save() const { return encode_stored(*this); }
 Result<State> State::load(Buffer snapshot) { return decode_stored<State>(std::move(snapshot)); }
 
-bool State::needs_sweep(std::uint32_t now_s) const {
-  return outcomes_.hour_has_passed(now_s) || !directory_.abandoned(now_s).empty();
-}
-
 Outcome State::apply(const Entry& entry) {
   return std::visit([this](const auto& alternative) { return on(alternative); }, entry);
 }
@@ -50,6 +46,19 @@ Outcome State::on(const entry::Found& found) {
 }
 
 Outcome State::on(const entry::Apply& apply) {
+  const Change& change = apply.change;
+  const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, apply.user);
+  if (claimed && outcomes_.is_open(change.call))
+    return {fault(Code::kBusy, "the array is being extended"), *claimed};
+  const Origin origin{apply.user, directory_.now_s()};
+  return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
+    if (Status status = directory_.check_coordinates(change.edit, apply.user); !status.ok())
+      return {status};
+    return std::visit([&](const auto& wanted) { return edit(wanted, origin); }, change.edit);
+  });
+}
+
+Outcome State::on(const entry::ApplyOfFormat3& apply) {
   const Change& change = apply.change;
   return outcomes_.once(change.call, change.oldest, [&] {
     return std::visit([&](const auto& wanted) { return edit(wanted, apply.origin); }, change.edit);
@@ -67,11 +76,24 @@ Outcome State::on(const entry::Dropped& dropped) {
   return {};
 }
 
-Outcome State::on(const entry::Sweep& sweep) {
-  outcomes_.expire(sweep.now_s);
-  for (const std::string& name : directory_.abandoned(sweep.now_s)) directory_.remove(name, {});
-  for (const std::string& name : directory_.unused_coordinates(sweep.now_s))
-    directory_.remove(name, {});
+Outcome State::on(const entry::SweepOfFormat3& sweep) {
+  outcomes_.expire_as_format_3(sweep.now_s);
+  directory_.sweep_as_format_3(sweep.now_s);
+  return {};
+}
+
+Outcome State::on(const entry::Conclude& conclude) {
+  directory_.conclude(conclude.array, conclude.transaction, conclude.committed);
+  return {};
+}
+
+Outcome State::on(const entry::Tick& tick) {
+  directory_.tick(tick.from_s);
+  return {};
+}
+
+Outcome State::on(const entry::EndHour& end) {
+  outcomes_.end_hour(end.hour, end.born_before_s);
   return {};
 }
 
@@ -116,6 +138,25 @@ Outcome State::edit(const SetAttributes& change, const Origin& origin) {
       return {room};
   }
   return {directory_.set_attributes(change, origin)};
+}
+
+Outcome State::edit(const Amend& amend, const Origin& origin) {
+  if (amend.decider) {  // The catalog may come to abort it.
+    const CallId& transaction = amend.decider->transaction;
+    if (user_of(transaction) != map().number_of(origin.user) ||
+        number(transaction.group) >= map().groups.size())
+      return {fault(Code::kDenied, "an extension must be decided by its own user's step")};
+  }
+  if (Status status = directory_.check(amend, origin); !status.ok()) return {status};
+  const ArrayInfo& array = *directory_.find(amend.array);
+  const ArrayInfo added = array.with_length(amend.new_length - amend.length);
+  if (Status room = check_quota(added, array.owner); !room.ok()) return {room};
+  directory_.amend(amend, origin);
+  return {};
+}
+
+Outcome State::edit(const Publish& publish, const Origin& origin) {
+  return directory_.publish(publish, origin);
 }
 
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {

@@ -10,7 +10,7 @@
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;  // That is still read.
 
 namespace entry {
@@ -20,7 +20,8 @@ struct Found {
   ClusterMap first;
   TARN_FIELDS(first)
 };
-struct Apply {
+// An edit that is judged by the rules of format 3, and dated by a wall clock.
+struct ApplyOfFormat3 {
   Change change;
   Origin origin;
   TARN_FIELDS(change, origin)
@@ -34,8 +35,8 @@ struct Dropped {
   ArrayId array{};
   TARN_FIELDS(array)
 };
-// Expires idle sessions and removes abandoned imports.
-struct Sweep {
+// Expires idle sessions and removes abandoned imports, by a wall clock.
+struct SweepOfFormat3 {
   std::uint32_t now_s = 0;
   TARN_FIELDS(now_s)
 };
@@ -49,11 +50,37 @@ struct FinishMove {
   std::vector<NodeId> replicas;
   TARN_FIELDS(group, replicas)
 };
+// Its outcome is kBusy, with the array, if a claim must end first. That is not recorded.
+struct Apply {
+  Change change;
+  std::string user;  // Empty for the operator.
+  TARN_FIELDS(change, user)
+};
+// Says whether the step that claimed an array has committed. If not, this attempt never will.
+struct Conclude {
+  ArrayId array{};
+  CallId transaction;
+  bool committed = false;
+  TARN_FIELDS(array, transaction, committed)
+};
+// Says that Directory::kTickSeconds have passed since its clock came to `from_s`.
+struct Tick {
+  std::uint32_t from_s = 0;
+  TARN_FIELDS(from_s)
+};
+// Says that an hour has passed since `hour` began, and expires idle sessions that were born before
+// `born_before_s`.
+struct EndHour {
+  std::uint64_t hour = 0;
+  std::int64_t born_before_s = 0;
+  TARN_FIELDS(hour, born_before_s)
+};
 
 }  // namespace entry
 
-using Entry = std::variant<entry::Found, entry::Apply, entry::Settle, entry::Dropped, entry::Sweep,
-                           entry::StartMoves, entry::FinishMove>;
+using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
+                           entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
+                           entry::Apply, entry::Conclude, entry::Tick, entry::EndHour>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -63,7 +90,7 @@ class State {
  public:
   const ClusterMap& map() const { return roster_.map(); }
   const Directory& directory() const { return directory_; }
-  bool needs_sweep(std::uint32_t now_s) const;
+  const Outcomes& outcomes() const { return outcomes_; }
 
   Outcome apply(const Entry& entry);
 
@@ -78,7 +105,11 @@ class State {
   Outcome on(const entry::Apply& apply);
   Outcome on(const entry::Settle& settle);
   Outcome on(const entry::Dropped& dropped);
-  Outcome on(const entry::Sweep& sweep);
+  Outcome on(const entry::ApplyOfFormat3& apply);
+  Outcome on(const entry::SweepOfFormat3& sweep);
+  Outcome on(const entry::Conclude& conclude);
+  Outcome on(const entry::Tick& tick);
+  Outcome on(const entry::EndHour& end);
   Outcome on(const entry::StartMoves& start);
   Outcome on(const entry::FinishMove& finish);
 
@@ -90,6 +121,8 @@ class State {
   Outcome edit(const Share& share, const Origin& origin);
   Outcome edit(const ChangeUser& change, const Origin& origin);
   Outcome edit(const SetAttributes& change, const Origin& origin);
+  Outcome edit(const Amend& amend, const Origin& origin);
+  Outcome edit(const Publish& publish, const Origin& origin);
 
   Roster roster_;
   Directory directory_;

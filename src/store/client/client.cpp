@@ -82,6 +82,14 @@ void Client::set_attributes(catalog::SetAttributes change, Done<> done) {
   parts_->calls.edit(std::move(change), ignoring_value<Outcome>(std::move(done)));
 }
 
+void Client::amend(catalog::Amend amend, Done<> done) {
+  parts_->calls.edit(std::move(amend), ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::publish(catalog::Publish publish, Done<> done) {
+  parts_->calls.edit(std::move(publish), ignoring_value<Outcome>(std::move(done)));
+}
+
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   if (prefix.size() > catalog::kMaxNameBytes) {
     return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});

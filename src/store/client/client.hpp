@@ -113,6 +113,8 @@ class Client {
   // kNotFound, or kExists if `to` is taken.
   void rename(std::string from, std::string to, Done<> done);
   void set_attributes(catalog::SetAttributes change, Done<> done);
+  void amend(catalog::Amend amend, Done<> done);
+  void publish(catalog::Publish publish, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
   // return, from every node that the catalog can reach. kNotFound: no such array or user.

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <stdexcept>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -100,7 +101,6 @@ TEST(Growing, OneThatIsOvertakenSavesNothing) {
   EXPECT_EQ(+cube(1, 0, 0), 0);
 }
 
-// A rival rules out the other's step just before it takes its place, so either may hear first.
 TEST(Growing, RivalsGetNoErrorButConflict) {
   fresh<int>("line", Domain{0}.growing());
   in_programs(4, [](int rival) {
@@ -121,19 +121,78 @@ TEST(Growing, RivalsGetNoErrorButConflict) {
   EXPECT_EQ(std::ranges::count(values, 0), 0);
 }
 
-// A changed attribute stops the extension between its save and its last edit, as a crash might.
-TEST(Growing, WhatWasSavedButNeverShownIsCleared) {
+TEST(Growing, ARenameOrAnEditDuringTheFunctionDoesNotMatter) {
   fresh_cube(0);
-  const auto fill = [](const Cube& cube, Index) {
-    forall(cube.domain(), [=](Index t, Index y, Index x) { cube(t, y, x) = 9; });
-    set_attributes("cube", {{"units", "K"}});
+  remove("moved");
+  const auto days = fresh<int>("days", Domain{1});
+  const Cube cube = extend<Index, 3>("cube", 1, [&](const Cube& longer, Index first) {
+    longer(first, 0, 0) = 7;
+    days(0) += 1;
+    in_programs(1, [](int) {
+      set_attributes("cube", {{"units", "K"}});
+      rename("cube", "moved");
+    });
+  });
+  EXPECT_EQ(+cube(0, 0, 0), 7);
+  EXPECT_EQ(+days(0), 1);
+  EXPECT_EQ(describe("moved").extents[0], 1);
+  EXPECT_EQ(describe("moved").attributes.at("units"), "K");
+}
+
+TEST(Growing, OneThatIsOvertakenWritesNoOtherArray) {
+  fresh_cube(0);
+  const auto days = fresh<int>("days", Domain{1});
+  const auto slow = [&](const Cube&, Index) {
+    days(0) += 1;
+    in_programs(1, [](int) { add_days(1); });
   };
-  EXPECT_THROW(detail::extend("cube", ElementType::int64, 3, 3, detail::erased_fill<Index, 3>(fill),
-                              {}, {{"units", ""}}),
-               Conflict);
-  EXPECT_EQ(describe("cube").extents[0], 0);
-  for (const Index count : {1, 4})
-    EXPECT_THAT((extend<Index, 3>("cube", count, [](const Cube&, Index) {}).get()), Each(0));
+  EXPECT_THROW((extend<Index, 3>("cube", 1, slow)), Conflict);
+  EXPECT_EQ(+days(0), 0);
+}
+
+TEST(Growing, ARivalThatFailsStopsNobody) {
+  fresh_cube(0);
+  extend<Index, 3>("cube", 1, [](const Cube&, Index) {
+    in_programs(1, [](int) {
+      const auto fail = [](const Cube&, Index) { throw std::runtime_error("no data today"); };
+      EXPECT_THROW((extend<Index, 3>("cube", 1, fail)), std::runtime_error);
+    });
+  });
+  EXPECT_EQ(describe("cube").extents[0], 1);
+}
+
+TEST(Growing, OtherThreadsDoNotSeeTheLongerArrayUntilItIsSaved) {
+  const Cube before = fresh_cube(2);
+  const Cube after = extend<Index, 3>("cube", 1, [&](const Cube& longer, Index first) {
+    std::jthread([&] {
+      EXPECT_EQ((open<Index, 3>("cube").domain().extent(0)), 2);
+      before(0, 0, 0) = 5;
+      EXPECT_THROW(longer(first, 1, 1) = 5, Error);
+    }).join();
+    longer(first, 0, 0) = 7;
+  });
+  EXPECT_EQ(+after(0, 0, 0), 5);
+  EXPECT_EQ(+after(2, 0, 0), 7);
+  EXPECT_EQ(+after(2, 1, 1), 0);
+}
+
+TEST(Growing, ADoubtWithinTheFunctionIsNotTheExtensions) {
+  fresh_cube(0);
+  try {
+    extend<Index, 3>("cube", 1, [](const Cube&, Index) { throw OutcomeUnknown("lost", "other"); });
+    ADD_FAILURE();
+  } catch (const Error& error) {
+    EXPECT_EQ(dynamic_cast<const OutcomeUnknown*>(&error), nullptr);
+  }
+}
+
+TEST(Growing, TheLibrarysNamesAreRefused) {
+  fresh_cube(0);
+  for (const char* name : {".pending/run", ".pending/leased/0123456789abcdef01234567",
+                           ".coordinates/0123456789abcdef01234567"}) {
+    EXPECT_THAT(error_from([&] { create<int>(name, Domain{1}); }), HasSubstr("Tarn's own"));
+    EXPECT_THAT(error_from([&] { rename("cube", name); }), HasSubstr("Tarn's own"));
+  }
 }
 
 }  // namespace

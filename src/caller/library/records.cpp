@@ -1,0 +1,160 @@
+#include "caller/library/records.hpp"
+
+#include <future>
+#include <random>
+
+#include "caller/library/arrays.hpp"
+#include "caller/library/runtime.hpp"
+#include "caller/library/steps.hpp"
+#include "store/catalog/hidden_names.hpp"
+
+namespace tarn::library {
+namespace {
+
+std::string opening(const std::string& name) { return fmt::format("opening \"{}\"", name); }
+
+Result<Record> look_up(const std::string& name) {
+  loops::Program& running = program("tarn::open");
+  finish_saves_unless_in_step();
+  return running.connection->ask<Record>(
+      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+}
+
+std::string half_a_token() {
+  std::random_device random;
+  std::string digits(catalog::kTokenDigits / 2, '0');
+  for (char& digit : digits) digit = "0123456789abcdef"[random() % 16];
+  return digits;
+}
+
+// Ends each hidden name that this program makes.
+const std::string& own_mark() {
+  static const std::string& mark = *new std::string(half_a_token());
+  return mark;
+}
+
+Record create_record(const std::string& name, ElementType type, const detail::AnyDomain& domain,
+                     const Attributes& attributes) {
+  loops::Program& running = program("tarn::create");
+  finish_saves();
+  const std::string what = fmt::format("creating \"{}\"", name);
+  check_new_name(what, name);
+  const auto map = running.connection->map();
+  const Record wanted{
+      .name = name,
+      .type = type,
+      .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
+                                           running.arrays.layouts())),
+      .attributes = attributes};
+  return checked(what, running.connection->ask<Record>([&](store::Client& store, auto done) {
+    store.create(wanted, std::move(done));
+  }));
+}
+
+// A thread of its own has no step, and sees the handle as no other does.
+void with_bytes(const Record& record,
+                const std::function<void(const Array<std::uint8_t, 1>&)>& work) {
+  loops::Arrays& arrays = program("tarn::open").arrays;
+  std::async(std::launch::async, [&] {
+    const PrivateHandle handle(arrays, record);
+    work(Array<std::uint8_t, 1>(handle_for(handle.array())));
+  }).get();
+}
+
+}  // namespace
+
+Record record_of(const std::string& name) { return checked(opening(name), look_up(name)); }
+
+std::optional<Record> find_record(const std::string& name) {
+  Result<Record> record = look_up(name);
+  for (const Code code : {Code::kNotFound, Code::kDenied, Code::kInvalid, Code::kLimit})
+    if (record.code() == code) return std::nullopt;
+  return checked(opening(name), std::move(record));
+}
+
+Description description_of(const Record& record) {
+  const detail::Point4& extents = record.layout.extents;
+  return {record.name,       record.type,  {extents.end() - record.layout.rank, extents.end()},
+          record.attributes, record.owner, record.shares};
+}
+
+void check_kind(std::string_view what, const Record& record, ElementType type, int rank) {
+  if (record.type == type && record.layout.rank == rank) return;
+  raise(what, fault(Code::kInvalid,
+                    "it holds {} and has rank {}, but was opened as {} of rank {}. "
+                    "Change the arguments of tarn::open<T, Rank>",
+                    name_of(record.type), record.layout.rank, name_of(type), rank));
+}
+
+detail::AnyArray handle_for(const loops::KnownArray& array) {
+  const catalog::LayoutSpec& spec = array.spec.layout;
+  return {array.spec.slot,
+          {spec.rank, spec.distribution, spec.extents, spec.block},
+          array.layout.axes()};
+}
+
+Opened create(const std::string& name, ElementType type, const detail::AnyDomain& domain,
+              const Attributes& attributes) {
+  Record record = create_record(name, type, domain, attributes);
+  const detail::AnyArray handle = handle_for(*program("tarn::create").arrays.add(record));
+  return {std::move(record), handle};
+}
+
+Opened open(const std::string& name, const std::function<void(const Record&)>& check) {
+  loops::Arrays& arrays = program("tarn::open").arrays;
+  // Another thread may come to know a greater length after the look-up. If the next is short too,
+  // the catalog has gone back.
+  for (loops::Arrays::Pointer longer;;) {
+    Record record = record_of(name);
+    if (check) check(record);
+    // If it has grown, its handles are replaced, but not under a step that may have used them.
+    if (const auto known = arrays.find(record.id); known && open_step() != nullptr)
+      return {record.with_length(known->spec.layout.length()), handle_for(*known)};
+    longer = arrays.add(record, longer);
+    if (longer->spec.layout == record.layout) return {std::move(record), handle_for(*longer)};
+  }
+}
+
+std::string hidden_name(std::string_view prefix) {
+  return std::string(prefix) + half_a_token() + own_mark();
+}
+
+void check_new_name(std::string_view what, const std::string& name) {
+  if (!catalog::is_reserved(name) || name.ends_with(own_mark())) return;
+  raise(what, fault(Code::kInvalid,
+                    "names that start with {} or {} are for Tarn's own arrays. Choose another",
+                    catalog::kPendingPrefix, catalog::kCoordinatesPrefix));
+}
+
+void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final) {
+  constexpr std::string_view kWhat = "naming a new array";
+  loops::Program& running = program(kWhat);
+  finish_saves();
+  catalog::Publish edit;
+  for (const auto& [pending, name] : pending_and_final) {
+    check_new_name(kWhat, name);
+    edit.renames.push_back({pending, name});
+  }
+  checked(kWhat, running.connection->ask([&](store::Client& store, auto done) {
+    store.publish(edit, std::move(done));
+  }));
+}
+
+void create_bytes(const std::string& name, std::string_view bytes) {
+  with_bytes(create_record(name, ElementType::uint8, Domain(bytes.size()).erased(), {}),
+             [&](const Array<std::uint8_t, 1>& array) {
+               array.put({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+             });
+}
+
+std::string read_bytes(const Record& record) {
+  check_kind(opening(record.name), record, ElementType::uint8, 1);
+  std::string bytes;
+  with_bytes(record, [&](const Array<std::uint8_t, 1>& array) {
+    const std::vector<std::uint8_t> values = array.get();
+    bytes.assign(values.begin(), values.end());
+  });
+  return bytes;
+}
+
+}  // namespace tarn::library

@@ -1,0 +1,73 @@
+// Arrays by their records in the catalog, for the libraries that are built on this one. An
+// operation looks a name up once, and goes by that record from then on.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "store/catalog/records.hpp"
+#include "tarn/error.hpp"
+#include "tarn/extend.hpp"
+
+namespace tarn::library {
+
+using Record = catalog::ArrayInfo;
+
+struct Opened {
+  Record record;
+  detail::AnyArray handle;
+};
+
+Record record_of(const std::string& name);
+// Empty if there is no such array that this user may read.
+std::optional<Record> find_record(const std::string& name);
+Description description_of(const Record& record);
+// Throws unless the array has this type and rank.
+void check_kind(std::string_view what, const Record& record, ElementType type, int rank);
+
+// As tarn::create and tarn::open.
+Opened create(const std::string& name, ElementType type, const detail::AnyDomain& domain,
+              const Attributes& attributes);
+// `check` may refuse the array before any handle on it is replaced.
+Opened open(const std::string& name, const std::function<void(const Record&)>& check = {});
+
+// A new name under one of the prefixes in store/catalog/hidden_names.hpp. No other name under those
+// is accepted.
+std::string hidden_name(std::string_view prefix);
+// Gives each pending array its name, all or none.
+void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final);
+
+// An array of bytes, whole. These leave no handle behind, and are no part of the caller's step.
+void create_bytes(const std::string& name, std::string_view bytes);
+std::string read_bytes(const Record& record);
+
+// Changes to an array's attributes, on a condition: see set_attributes().
+struct Relabelling {
+  AttributeChanges changes;
+  Attributes expected;
+};
+
+// Throws Conflict unless the array is still there, under any name, and as long as it was.
+void relabel(const Record& record, const Relabelling& relabelling);
+
+// As tarn::extend, on the same condition, with attributes that change at the same moment.
+Opened extend(const Record& record, Index count, const detail::Fill& fill,
+              const Relabelling& relabelling);
+// Throws if extend() would refuse at once.
+void check_extension(const Record& record, Index count);
+
+// Runs what only prepares a write. Nobody can see what that did, so a doubt about it is a plain
+// Error: the ID in an OutcomeUnknown must stand for the whole write.
+template <class Work>
+decltype(auto) preparing(const Work& work) {
+  try {
+    return work();
+  } catch (const OutcomeUnknown& error) {
+    const std::string_view text = error.what();
+    throw Error(std::string(text.substr(0, text.rfind(". It may still take effect"))) +
+                ". That call only prepared this one, which has written nothing");
+  }
+}
+
+}  // namespace tarn::library

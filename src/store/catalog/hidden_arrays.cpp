@@ -1,0 +1,147 @@
+// The part of Directory that keeps and removes the library's own arrays.
+#include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
+constexpr std::uint64_t kLeaseSeconds = std::uint64_t{10} * 60;
+
+std::uint64_t lifetime_of(std::string_view name) {
+  return name.starts_with(kLeasedPrefix) ? kLeaseSeconds : kPendingSeconds;
+}
+
+Status in_use(const std::string& name) {
+  return fault(Code::kInvalid, "\"{}\" holds another array's coordinates, and goes when that does",
+               name);
+}
+
+}  // namespace
+
+std::string_view reference_in(const Attributes& attributes) {
+  const auto found = attributes.find(kCoordinatesKey);
+  return found == attributes.end() ? std::string_view() : found->second;
+}
+
+std::string_view reference_in(const AttributeChanges& changes) {
+  const auto found = changes.find(kCoordinatesKey);
+  return found == changes.end() || !found->second ? std::string_view() : *found->second;
+}
+
+std::multimap<std::string_view, ArrayId> Directory::references() const {
+  std::multimap<std::string_view, ArrayId> references;
+  const auto add = [&](std::string_view reference, ArrayId array) {
+    if (reference.starts_with(kCoordinatesPrefix)) references.emplace(reference, array);
+  };
+  for (const auto& [name, entry] : entries_)
+    add(reference_in(entry.array.attributes), entry.array.id);
+  for (const auto& [array, claim] : later_.claims) add(reference_in(claim.amend.changes), array);
+  return references;
+}
+
+Grant Directory::grant_of(const ArrayInfo& array) const {
+  if (!is_coordinates(array.name)) return grants_.at(array.id);
+  Grant grant{array.owner};
+  const auto all = references();
+  for (auto [at, end] = all.equal_range(array.name); at != end; ++at) {
+    const Grant& users = grants_.at(at->second);
+    if (!users.owner.empty()) grant.share_with(users.owner, Right::read);
+    for (const auto& [user, right] : users.shares) grant.share_with(user, Right::read);
+  }
+  return grant;
+}
+
+Grant Directory::grant_of(ArrayId array) const {
+  const auto found = grants_.find(array);
+  if (found == grants_.end()) return {.dropped = number(array) <= last_id_};
+  for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
+    if (entry->array.id == array) return grant_of(entry->array);
+  return found->second;
+}
+
+Status Directory::check_reference(std::string_view reference, const std::string& user) const {
+  if (!is_coordinates(reference) || open(std::string(reference), user).ok()) return {};
+  return fault(Code::kNotFound,
+               "the coordinates that its attribute {} names have been replaced or removed, or are "
+               "not shared with you. Describe the array that had them again",
+               kCoordinatesKey);
+}
+
+Status Directory::check_coordinates(const Edit& edit, const std::string& user) const {
+  if (const auto* create = std::get_if<Create>(&edit))
+    return check_reference(reference_in(create->array.attributes), user);
+  if (const auto* change = std::get_if<SetAttributes>(&edit))
+    return check_reference(reference_in(change->changes), user);
+  if (const auto* amend = std::get_if<Amend>(&edit))
+    return check_reference(reference_in(amend->changes), user);
+  if (const auto* rename = std::get_if<Rename>(&edit); rename && is_coordinates(rename->from))
+    return in_use(rename->from);
+  if (const auto* removal = std::get_if<Remove>(&edit)) {
+    const std::string& name = removal->name;
+    if (is_coordinates(name) && entries_.contains(name) && references().contains(name))
+      return in_use(name);
+  }
+  return {};
+}
+
+// A program may have read its attributes, and be about to create another array with them.
+void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
+  const auto renew = [&](NamedArray& entry) {
+    entry.named_s = std::max(entry.named_s, origin.now_s);
+  };
+  renew(entries_.at(array.name));
+  const std::string_view reference = reference_in(array.attributes);
+  if (!reference.starts_with(kCoordinatesPrefix)) return;
+  const auto found = entries_.find(reference);
+  if (found != entries_.end() && found->second.array.owner == array.owner) renew(found->second);
+}
+
+void Directory::release(const std::string& reference) {
+  if (is_coordinates(reference) && entries_.contains(reference) &&
+      !references().contains(reference))
+    remove(reference, {});
+}
+
+std::vector<std::string> Directory::ageing() const {
+  std::vector<std::string> names;
+  for (const NamedArray* entry : starting_with(kPendingPrefix))
+    if (is_pending(entry->array.name)) names.push_back(entry->array.name);
+  const auto used = references();
+  for (const NamedArray* entry : starting_with(kCoordinatesPrefix)) {
+    const std::string& name = entry->array.name;
+    if (is_coordinates(name) && !used.contains(name)) names.push_back(name);
+  }
+  return names;
+}
+
+void Directory::tick(std::uint32_t from_s) {
+  if (from_s != later_.now_s) return;
+  if (from_s == 0) {  // Earlier formats noted times by a wall clock.
+    for (auto& [name, entry] : entries_) entry.named_s = 0;
+  }
+  later_.now_s += kTickSeconds;
+  for (const auto& [reference, array] : references()) {
+    if (const auto used = entries_.find(reference); used != entries_.end())
+      used->second.named_s = later_.now_s;
+  }
+  // An array may have been named just before a tick, which therefore doesn't count.
+  for (const std::string& name : ageing()) {
+    if (entries_.at(name).named_s + kTickSeconds + lifetime_of(name) <= later_.now_s)
+      remove(name, {});
+  }
+}
+
+void Directory::sweep_as_format_3(std::uint32_t now_s) {
+  for (const std::string_view prefix : {kPendingPrefix, kCoordinatesPrefix}) {
+    std::vector<std::string> names;
+    const auto used = references();
+    for (const NamedArray* entry : starting_with(prefix)) {
+      const std::string& name = entry->array.name;
+      if (!used.contains(name) && entry->named_s + lifetime_of(name) < now_s) names.push_back(name);
+    }
+    for (const std::string& name : names) remove(name, {});
+  }
+}
+
+}  // namespace tarn::catalog
