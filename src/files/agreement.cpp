@@ -1,6 +1,6 @@
 #include "files/agreement.hpp"
 
-#include <cmath>
+#include <absl/strings/str_split.h>
 
 #include "files/calendar.hpp"
 #include "files/labels/references.hpp"
@@ -26,14 +26,26 @@ void require_same_units(const std::string& what, const std::string& a, const std
   if (has_origin(a) || !are_same_units(a, b)) require_same(what, a, b);
 }
 
+// Those that the variable names, in its order, or else any that it has.
 std::vector<const Variable*> mappings_of(const Field& field) {
+  std::vector<std::string> names = labels::references_in(field.variable.attributes, "grid_mapping");
+  if (names.empty())
+    for (const auto& [name, label] : field.labels) names.push_back(name);
   std::vector<const Variable*> mappings;
-  for (const std::string& name : labels::references_in(field.variable.attributes, "grid_mapping")) {
-    const auto found = field.labels.find(name);
-    if (found != field.labels.end() && found->second.variable.extents.empty())
-      mappings.push_back(&found->second.variable);
-  }
+  for (const std::string& name : names)
+    if (field.labels.contains(name) && is_mapping(field, name))
+      mappings.push_back(&field.labels.at(name).variable);
   return mappings;
+}
+
+// The variable that stands for each term.
+std::map<std::string, std::string> formula_of(const Variable& variable) {
+  const std::vector<std::string> words =
+      absl::StrSplit(labels::text_of(variable.attributes, "formula_terms"), absl::ByAnyChar(": "),
+                     absl::SkipEmpty());
+  std::map<std::string, std::string> terms;
+  for (std::size_t k = 0; k + 1 < words.size(); k += 2) terms[words[k]] = words[k + 1];
+  return terms;
 }
 
 // Such as the time at which each file's forecast began, or ERA5's edition of each month.
@@ -49,85 +61,129 @@ bool is_ancillary(const Field& field, const std::string& name) {
   return (is_in("ancillary_variables") || is_in("cell_measures")) && !is_in("coordinates");
 }
 
+// All that a file says, of what others may leave unsaid or say in another form.
+std::set<std::string> topics_of(const Described& file) {
+  std::set<std::string> topics;
+  const auto add = [&](const std::string& name, const Variable& variable, bool by_all_attributes) {
+    const std::string units = labels::text_of(variable.attributes, "units");
+    topics.insert(fmt::format("{}/{}/{}/{}/{}", name, variable.extents.size(),
+                              is_ancillary(file.field, name),
+                              has_origin(units) ? calendar_of(variable.attributes) : units,
+                              labels::text_of(variable.attributes, "formula_terms")));
+    for (const auto& [key, value] : by_all_attributes ? variable.attributes : meaning_of(variable))
+      topics.insert(fmt::format("{}/{}", name, key));
+  };
+  add("", file.field.variable, false);
+  for (const auto& [name, label] : file.field.labels)
+    add(name, label.variable, is_mapping(file.field, name));
+  for (const auto& [name, dimensions] : file.unread) topics.insert(name);
+  return topics;
+}
+
 }  // namespace
 
-void Agreement::check(const Described& other) {
-  Field& model = model_.field;
-  const Field& field = other.field;
-  require_same("dimensions", shape_text(model.variable, time_), shape_text(field.variable, time_));
-  const auto [units, calendar] = units_and_calendar(model, model.variable);
-  const auto [other_units, other_calendar] = units_and_calendar(field, field.variable);
+void Agreement::add(const std::string& name, const Described& file) {
+  for (const auto& witness : witnesses_) {
+    in_context(fmt::format("{} and {} do not match", witness.first, name),
+               [&] { compare(witness.second, file); });
+  }
+  const std::size_t known = topics_.size();
+  topics_.merge(topics_of(file));
+  if (topics_.size() > known) witnesses_.emplace_back(name, file);
+}
+
+void Agreement::compare(const Described& one, const Described& other) {
+  const Field& a = one.field;
+  const Field& b = other.field;
+  require_same("dimensions", shape_text(a.variable, time_), shape_text(b.variable, time_));
+  const auto [units, calendar] = units_and_calendar(a, a.variable);
+  const auto [other_units, other_calendar] = units_and_calendar(b, b.variable);
   require_same_units("units", units, other_units);
   if (has_origin(units)) require_same("calendars", calendar, other_calendar);
-  require_same_meaning(model.variable, field.variable);
-  for (const std::string& name : model.variable.dimensions) {
-    if (model.labels.contains(name) != field.labels.contains(name) ||
-        model_.unread.contains(name) != other.unread.contains(name))
+  require_same_meaning(a.variable, b.variable);
+  for (const std::string& name : a.variable.dimensions) {
+    if (a.labels.contains(name) != b.labels.contains(name) ||
+        one.unread.contains(name) != other.unread.contains(name))
       fail("only one has the coordinate \"{}\"", name);
   }
-  const std::vector<const Variable*> mappings = mappings_of(model);
-  const std::vector<const Variable*> other_mappings = mappings_of(field);
+  const std::vector<const Variable*> mappings = mappings_of(a);
+  const std::vector<const Variable*> other_mappings = mappings_of(b);
   for (std::size_t k = 0; k < std::min(mappings.size(), other_mappings.size()); ++k)
     require_same_projection(*mappings[k], *other_mappings[k]);
 
-  for (const auto& [name, label] : model.labels)
-    if (!field.labels.contains(name)) unshared_.insert(name);
-  for (const auto& [name, label] : field.labels) {
-    const auto [known, is_new] = model.labels.try_emplace(name, label);
-    if (is_new) unshared_.insert(name);
-    if (is_new || std::ranges::count(other_mappings, &label.variable) > 0) continue;
+  for (const auto& [name, label] : b.labels)
+    if (!a.labels.contains(name)) unshared_.insert(name);
+  for (const auto& [name, label] : a.labels) {
+    if (!b.labels.contains(name)) {
+      unshared_.insert(name);
+      continue;
+    }
     try {
-      check_label(known->second, field, label);
+      compare_label(a, b, name);
     } catch (const Error&) {
-      if (!is_ancillary(field, name)) throw;
+      if (!is_ancillary(a, name) || !is_ancillary(b, name)) throw;
       unshared_.insert(name);
     }
   }
-  if (mappings.empty() && !other_mappings.empty())
-    model.variable.attributes["grid_mapping"] = field.variable.attributes.at("grid_mapping");
-  check_unread(other);
+  check_unread(one, other);
+  check_unread(other, one);
 }
 
-void Agreement::check_label(const Label& label, const Field& field, const Label& other) {
-  const std::string& name = label.variable.name;
-  const auto [units, calendar] = units_and_calendar(model_.field, label.variable);
-  const auto [other_units, other_calendar] = units_and_calendar(field, other.variable);
+void Agreement::compare_label(const Field& one, const Field& other, const std::string& name) {
+  const Label& a = one.labels.at(name);
+  const Label& b = other.labels.at(name);
+  if (is_mapping(one, name) || is_mapping(other, name)) {
+    require_same_projection(a.variable, b.variable);
+    if (a.variable.dimensions != b.variable.dimensions) unshared_.insert(name);
+    if (a.variable.extents.empty() || b.variable.extents.empty()) return;
+  }
+  const auto [units, calendar] = units_and_calendar(one, a.variable);
+  const auto [other_units, other_calendar] = units_and_calendar(other, b.variable);
   const bool is_time = has_origin(units) && has_origin(other_units);
-  if (label.variable.extents.empty() && (is_time || describes_one_file(name))) {
-    if (units != other_units || calendar != other_calendar || !have_same_elements(label, other))
+  const bool has_single = a.variable.extents.empty() || b.variable.extents.empty();
+  if (has_single && (is_time || describes_one_file(name))) {
+    if (units != other_units || calendar != other_calendar ||
+        a.variable.dimensions != b.variable.dimensions || !have_same_elements(a, b))
       unshared_.insert(name);
     return;
   }
-  require_same(name + " dimensions", shape_text(label.variable, time_),
-               shape_text(other.variable, time_));
-  require_same_meaning(label.variable, other.variable);
-  const bool changes = std::ranges::count(label.variable.dimensions, time_) > 0;
-  if (label.text.has_value() != other.text.has_value())
+  require_same(name + " dimensions", shape_text(a.variable, time_), shape_text(b.variable, time_));
+  require_same_meaning(a.variable, b.variable);
+  const bool changes = std::ranges::count(a.variable.dimensions, time_) > 0;
+  if (a.text.has_value() != b.text.has_value())
     fail("the coordinate \"{}\" is text in one, and numbers in the other", name);
   const bool is_converted = changes && is_time;
   if (!is_converted || !calendars_agree(calendar, other_calendar))
     require_same("calendars", calendar, other_calendar);
   if (!is_converted) require_same_units(name + " units", units, other_units);
-  const bool is_mapping = label.variable.attributes.contains("grid_mapping_name");
-  if (is_mapping) require_same_projection(label.variable, other.variable);
-  if (!changes && !is_mapping && !have_same_elements(label, other))
+  if (!changes && !have_same_elements(a, b))
     fail("they have different values of the coordinate \"{}\"", name);
+  compare_formulas(one, other, name);
 }
 
-void Agreement::check_unread(const Described& other) {
-  const auto has = [](const Described& file, const std::string& name) {
-    return file.unread.contains(name) || file.field.labels.contains(name);
-  };
-  const auto check = [&](const Described& one, const Described& another) {
-    for (const auto& [name, dimensions] : one.unread) {
-      if (has(another, name) && std::ranges::count(dimensions, time_) == 0 &&
-          !describes_one_file(name))
-        fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
-    }
-  };
-  check(model_, other);
-  check(other, model_);
-  model_.unread.insert(other.unread.begin(), other.unread.end());
+// Files may give a term's variable different names.
+void Agreement::compare_formulas(const Field& one, const Field& other,
+                                 const std::string& name) const {
+  const auto others = formula_of(other.labels.at(name).variable);
+  for (const auto& [term, mine] : formula_of(one.labels.at(name).variable)) {
+    const auto theirs = others.find(term);
+    if (theirs == others.end() || theirs->second == mine) continue;
+    const auto a = one.labels.find(mine);
+    const auto b = other.labels.find(theirs->second);
+    if (a == one.labels.end() || b == other.labels.end()) continue;
+    const bool changes = std::ranges::count(a->second.variable.dimensions, time_) > 0;
+    if (changes ? other.labels.contains(mine) : !have_same_elements(a->second, b->second))
+      fail(R"(the term {} of "{}" is "{}" in one, and "{}" in the other)", term, name, mine,
+           theirs->second);
+  }
+}
+
+void Agreement::check_unread(const Described& one, const Described& other) const {
+  for (const auto& [name, dimensions] : one.unread) {
+    if ((other.unread.contains(name) || other.field.labels.contains(name)) &&
+        std::ranges::count(dimensions, time_) == 0 && !describes_one_file(name))
+      fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
+  }
 }
 
 }  // namespace tarn::files

@@ -10,20 +10,25 @@ namespace tarn::files {
 class Agreement {
  public:
   // `time` is the dimension along which the files may differ.
-  Agreement(Described first, std::string time) : model_(std::move(first)), time_(std::move(time)) {}
+  explicit Agreement(std::string time) : time_(std::move(time)) {}
 
-  // Throws, with the difference, if a file does not agree with those before it.
-  void check(const Described& other);
+  // Throws, with two names and the difference, if a file does not agree with one before it.
+  void add(const std::string& name, const Described& file);
 
+  const Field& first() const { return witnesses_.front().second.field; }
   // The labels that can't be kept: not every file has them, or they are true of one file only.
   const std::set<std::string>& unshared() const { return unshared_; }
 
  private:
-  void check_label(const Label& label, const Field& field, const Label& other);
-  void check_unread(const Described& other);
+  void compare(const Described& one, const Described& other);
+  void compare_label(const Field& one, const Field& other, const std::string& name);
+  void compare_formulas(const Field& one, const Field& other, const std::string& name) const;
+  void check_unread(const Described& one, const Described& other) const;
 
-  Described model_;  // The first file, with each label that only a later one has.
   std::string time_;
+  // Each file that was the first to speak of some topic. The others only repeat these.
+  std::vector<std::pair<std::string, Described>> witnesses_;
+  std::set<std::string> topics_;
   std::set<std::string> unshared_;
 };
 

@@ -111,6 +111,8 @@ Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
 
 Draft::~Draft() {
   std::error_code ignored;
+  // HDF5 holds on to a file that it could not write, which would keep the disk full.
+  if (!is_folder_ && !may_be_published_) fs::resize_file(path(), 0, ignored);
   fs::remove_all(folder_, ignored);
   const std::lock_guard lock(drafts().mutex);
   drafts().folders.erase(folder_);
@@ -127,6 +129,7 @@ void Draft::publish(const std::function<void()>& last_look) const {
   }
   for (const fs::path& part : parts) sync(part);
   last_look();
+  may_be_published_ = true;
   fs::path old;
   {
     const std::lock_guard lock(drafts().mutex);

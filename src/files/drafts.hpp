@@ -46,6 +46,7 @@ class Draft {
   std::filesystem::path folder_;  // Beside the destination.
   bool is_folder_;
   bool overwrite_;
+  mutable bool may_be_published_ = false;
 };
 
 }  // namespace tarn::files

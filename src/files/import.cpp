@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "caller/library/saves.hpp"
+#include "files/labels/growing.hpp"
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
 #include "files/labels/stored.hpp"
@@ -47,7 +48,7 @@ void copy_in(const files::Series& series, const dynamic::Array& target, const Pr
 Imported make(const files::Series& series, const std::string& name, bool growing,
               const Progress& progress) {
   const labels::Variable main = labels::stacked(series.field().variable);
-  if (growing) files::times_to_grow_along(series.field());
+  if (growing) files::check_can_grow(series.field());
   const labels::Opened made = labels::make_array(
       name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series,
@@ -65,8 +66,9 @@ Imported append(const files::Series& series, const labels::Labelled& array,
                 const Progress& progress) {
   files::Warnings warnings;
   for (const std::string& text : series.warnings()) warnings.add("{}", text);
-  const labels::NewElements more =
-      files::sequel_to(labels::load(array, labels::Axes::kOfVariable), series.field(), warnings);
+  const auto lengthen = [&](labels::Field& field) {
+    files::append_to(field, series.field(), warnings);
+  };
   const dynamic::Shape& extents = series.field().variable.extents;
   const auto fill = [&](const dynamic::Array& longer, Index first) {
     const files::Tiling tiling =
@@ -81,7 +83,8 @@ Imported append(const files::Series& series, const labels::Labelled& array,
     }
     series.check_whole();
   };
-  return {labels::extend(array, extents.front(), more, fill).description(), warnings.texts()};
+  const labels::Opened longer = labels::extend_as(array, extents.front(), lengthen, fill);
+  return {longer.description(), warnings.texts()};
 }
 
 // To a program that appends, another that makes the array first is a rival like any other.

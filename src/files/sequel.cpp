@@ -1,11 +1,16 @@
 #include "files/sequel.hpp"
 
+#include <cmath>
+
 #include "files/agreement.hpp"
 #include "files/decoder.hpp"
+#include "files/joining.hpp"
 #include "files/time_axis.hpp"
 
 namespace tarn::files {
+namespace {
 
+// The name of the label that holds them.
 std::string times_to_grow_along(const Field& field) {
   const std::optional<TimeAxis> time = time_axis_of(field);
   if (!time || time->axis != 0 || field.variable.extents.size() > kMaxRank) {
@@ -17,40 +22,75 @@ std::string times_to_grow_along(const Field& field) {
   return time->coordinate;
 }
 
-labels::NewElements sequel_to(const Field& array, Field later, Warnings& warnings) {
+// Missing values for `count` more times.
+Label blank_for(const Label& label, std::size_t axis, Index count) {
+  Label blank{label.variable};
+  blank.variable.extents[axis] = count;
+  const auto size = static_cast<std::size_t>(dynamic::count_of(blank.variable.extents));
+  if (label.text) {
+    blank.text.emplace(size);
+  } else {
+    blank.values = Values::of(ElementType::float32, std::vector<Number>(size, NAN));
+  }
+  return blank;
+}
+
+void check_order(const Field& array, const Field& later, const std::string& times) {
+  std::vector<Number> order = in_units_of(array, later, times).numbers();
+  std::vector<Number> held = array.labels.at(times).values.numbers();
+  std::erase_if(held, [](Number time) { return std::isnan(time); });
+  if (!held.empty()) order.insert(order.begin(), std::ranges::max(held));
+  require_increasing(order, array.labels.at(times).variable);
+}
+
+}  // namespace
+
+void check_can_grow(const Field& field) {
+  const Label& times = field.labels.at(times_to_grow_along(field));
+  require_increasing(times.values.numbers(), times.variable);
+}
+
+void append_to(Field& array, Field later, Warnings& warnings) {
   const std::string times = times_to_grow_along(array);
-  const std::string& time = array.variable.dimensions.front();
+  const std::string time = array.variable.dimensions.front();
   times_to_grow_along(later);
   rename_dimension(later, std::string(later.variable.dimensions.front()), time);
-  Agreement agreement({array}, time);
-  in_context("the array and the files do not match", [&] { agreement.check({later}); });
+  for (Field* field : {&array, &later}) make_mappings_single(*field, time);
+  Agreement agreement(time);
+  agreement.add("the array", {array});
+  agreement.add("the files", {later});
+  if (agreement.unshared().contains(times))
+    fail("the files do not have the array's coordinate \"{}\"", times);
+  check_order(array, later, times);
 
-  labels::NewElements more;
-  for (const auto& [name, label] : array.labels) {
-    const bool is_shared = !agreement.unshared().contains(name);
-    if (std::ranges::count(label.variable.dimensions, time) == 0) {
-      if (!is_shared)
-        warnings.add("the array keeps its coordinate \"{}\", which the files don't share", name);
-    } else if (!is_shared) {
-      fail("the files do not have the array's coordinate \"{}\"", name);
-    } else if (const auto& text = later.labels.at(name).text) {
-      more[name] = *text;
+  // A join drops these, but the array has no other copy of its own.
+  const Index count = later.variable.extents.front();
+  for (const std::string& name : agreement.unshared()) {
+    later.labels.erase(name);
+    const auto own = array.labels.find(name);
+    if (own == array.labels.end()) {
+      warnings.add("the coordinate \"{}\" was not kept, as the array lacks it", name);
+    } else if (const auto axis = axis_of(own->second.variable, time)) {
+      warnings.add("the coordinate \"{}\" is missing at the new times, as the files don't share it",
+                   name);
+      later.labels[name] = blank_for(own->second, *axis, count);
     } else {
-      more[name] = in_context(fmt::format("the coordinate \"{}\"", name), [&, &key = name] {
-        return converted(in_units_of(array, later, key), array.labels.at(key).values.type)
-            .numbers();
-      });
+      warnings.add("the array keeps its coordinate \"{}\", which the files don't share", name);
     }
   }
-  std::vector<Number> order = std::get<std::vector<Number>>(more.at(times));
-  if (const std::vector<Number> held = array.labels.at(times).values.numbers(); !held.empty())
-    order.insert(order.begin(), held.back());
-  const auto clash = std::ranges::adjacent_find(order, std::not_fn(std::less()));
-  if (clash != order.end()) {
-    fail("times must increase, but {} would follow {} ({})", clash[1], clash[0],
-         labels::text_of(array.labels.at(times).variable.attributes, "units"));
+  merge_attributes(array, later, /*is_array=*/true, warnings);
+  for (auto& entry : array.labels) {
+    Label& label = entry.second;
+    if (!axis_of(label.variable, time)) continue;
+    in_context(fmt::format("the coordinate \"{}\"", entry.first), [&] {
+      const ElementType type = label.values.type;
+      label = joined_label({&array, &later}, entry.first, time);
+      if (entry.first != times) return;
+      label.values = converted(std::move(label.values), type);
+      label.variable.type = type;
+    });
   }
-  return more;
+  array.variable.extents.front() += count;
 }
 
 }  // namespace tarn::files

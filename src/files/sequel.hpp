@@ -1,16 +1,16 @@
-// Whether files carry on where an array ends, and what they add to its coordinates.
+// Whether files carry on where an array ends, and what they make of its description.
 #pragma once
 
 #include "files/dataset.hpp"
-#include "files/labels/growing.hpp"
 #include "files/warnings.hpp"
 
 namespace tarn::files {
 
-// Throws unless the field's first axis is time. Gives the label that holds the times.
-std::string times_to_grow_along(const Field& field);
+// Throws unless the field's first axis is time, and its times increase.
+void check_can_grow(const Field& field);
 
-// Throws unless `later` agrees with `array` and its times come after the array's.
-labels::NewElements sequel_to(const Field& array, Field later, Warnings& warnings);
+// Makes `array` the field of the longer array. Throws unless `later` agrees with it, and its times
+// come after the array's.
+void append_to(Field& array, Field later, Warnings& warnings);
 
 }  // namespace tarn::files

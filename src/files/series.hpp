@@ -9,7 +9,7 @@ class Series {
  public:
   // Puts the files in the order of their times. Throws if two overlap, or differ in anything but
   // their times, packing and type. A single file needs no time.
-  Series(const std::vector<Path>& paths, const std::string& variable, const Readings& readings);
+  Series(std::vector<Path> paths, const std::string& variable, const Readings& readings);
 
   const Field& field() const { return field_; }
   const std::vector<std::string>& warnings() const { return warnings_.texts(); }

@@ -7,7 +7,6 @@
 #include <cmath>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "files/dataset.hpp"
 
@@ -40,25 +39,50 @@ std::optional<double> ratio_of(const std::string& a, const std::string& b) {
   return cv_convert_double(converter.get(), 1);
 }
 
-// The unit that a ratio such as "kg kg-1" has both above and below the line, if any.
-std::string cancelled_in(const std::string& units) {
-  std::set<std::string> seen;
-  for (const absl::string_view word :
-       absl::StrSplit(units, absl::ByAnyChar(" ./*^-+()0123456789"), absl::SkipEmpty())) {
-    if (!seen.emplace(word).second) return std::string(word);
+std::vector<std::string> words_in(const std::string& units) {
+  return absl::StrSplit(units, absl::ByAnyChar(" ./*^-+()0123456789"), absl::SkipEmpty());
+}
+
+// What a ratio such as "mg kg-1" has both above and below the line.
+struct Cancelled {
+  std::string unit;
+  bool is_repeated = false;  // As in "kg kg-1", which is spelt so only to tell it from "1".
+};
+
+Cancelled cancelled_in(const std::string& units) {
+  const std::vector<std::string> words = words_in(units);
+  for (auto word = words.begin(); word != words.end(); ++word) {
+    if (word->starts_with("pp") && word->ends_with('v')) return {"mol"};
+    for (auto earlier = words.begin(); earlier != word; ++earlier)
+      if (*earlier == *word || ratio_of(*earlier, *word)) return {*word, *earlier == *word};
   }
   return {};
+}
+
+// UDUNITS takes a fraction by mass and one by volume both for 1, and so it does a solid angle.
+bool are_of_one_kind(const std::string& a, const std::string& b) {
+  const auto has_solid_angle = [](const std::string& units) {
+    return std::ranges::any_of(words_in(units), [](const std::string& word) {
+      return word == "sr" || word.starts_with("steradian");
+    });
+  };
+  if (has_solid_angle(a) != has_solid_angle(b)) return false;
+  const Cancelled x = cancelled_in(a);
+  const Cancelled y = cancelled_in(b);
+  if (x.unit.empty() || y.unit.empty()) return !x.is_repeated && !y.is_repeated;
+  return ratio_of(x.unit, y.unit).has_value();
 }
 
 }  // namespace
 
 bool are_same_units(const std::string& a, const std::string& b) {
   if (a == b) return true;
-  // UDUNITS takes both for 1, but a fraction by mass is not one by volume.
-  if (a.empty() || b.empty() || cancelled_in(a) != cancelled_in(b)) return false;
+  if (a.empty() || b.empty() || !are_of_one_kind(a, b)) return false;
   const std::optional<double> ratio = ratio_of(a, b);
   return ratio && std::abs(*ratio - 1) < 1e-14;
 }
+
+bool names_its_fraction(const std::string& units) { return !cancelled_in(units).unit.empty(); }
 
 std::optional<double> seconds_in(const std::string& unit) { return ratio_of(unit, "s"); }
 

@@ -44,7 +44,7 @@ def test_unlike_arrays_in_one_file(tmp_path: Path, ending: str, version: int) ->
     arrays = [
         array_of(tmp_path, "instants", instants, source="A", license="free"),
         array_of(tmp_path, "means", means, source="B"),
-        array_of(tmp_path, "bare", {"v": ("time", [5.0, 6], {})}),
+        array_of(tmp_path, "nue\u0301e", {"v": ("time", [5.0, 6], {})}),
         array_of(tmp_path, "short", {"v": ("dim_0", [7.0], {})}),
         array_of(tmp_path, "long", {"v": ("dim_0", [8.0, 9], {}), "dim_0": ("dim_0", [1, 2], {})}),
     ]

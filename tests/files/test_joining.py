@@ -325,7 +325,6 @@ def test_appending_equals_joining(tmp_path: Path) -> None:
     for message, dataset in {
         "32 would follow 32": part([32]).transpose("time", ...),
         'values of the coordinate "lat"': late.assign_coords(lat=[1.0, 2, 3]),
-        'coordinate "edges"': late.drop_vars("edges"),
         "would round": part([90.5]).transpose("time", ...),
         "(lat, time)": part([90]),
     }.items():

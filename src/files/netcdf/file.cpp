@@ -18,6 +18,14 @@ struct AtExit {
 
 }  // namespace
 
+std::string name_as_stored(int file, const std::string& name) {
+  int id = 0;
+  if (nc_inq_varid(file, name.c_str(), &id) != NC_NOERR) return name;
+  std::array<char, NC_MAX_NAME + 1> stored{};
+  check(nc_inq_varname(file, id, stored.data()));
+  return stored.data();
+}
+
 void note_failed_close() { at_exit.is_safe = false; }
 
 }  // namespace tarn::files::netcdf

@@ -38,6 +38,9 @@ inline std::vector<std::size_t> sizes_of(const Shape& shape) {
   return sizes;
 }
 
+// NetCDF composes the accents in a variable's name. The caller holds a Lock.
+std::string name_as_stored(int file, const std::string& name);
+
 // HDF5 keeps a file that it failed to write as it closed it, and would crash on that when the
 // process ends. After this call it doesn't try. The caller holds a Lock.
 void note_failed_close();

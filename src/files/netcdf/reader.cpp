@@ -173,11 +173,12 @@ class NetcdfReader : public Reader {
     return read_attributes(groups_.at(group), NC_GLOBAL);
   }
 
-  std::optional<Stored> find(const std::string& name) const override {
+  std::optional<Stored> find(const std::string& given) const override {
+    const netcdf::Lock lock;
+    const std::string name = netcdf::name_as_stored(file_.id, given);
     const auto found = addresses_.find(name);
     if (found == addresses_.end()) return std::nullopt;
     const auto [group, id] = found->second;
-    const netcdf::Lock lock;
     int rank = 0;
     nc_type type = NC_NAT;
     check(nc_inq_var(group, id, nullptr, &type, &rank, nullptr, nullptr));

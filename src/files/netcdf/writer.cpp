@@ -100,21 +100,22 @@ class NetcdfWriter : public Writer {
  private:
   void write_compressed(const Contents::Main& variable, const Region& region,
                         const Values& values) const {
-    for_each_chunk(region, values, variable.chunk,
-                   [&](const Shape& /*position*/, const Region& cell, const zarr::Data& bytes) {
-                     const zarr::Data packed =
-                         zarr::shuffle_and_deflate(bytes, size_of(values.type), level_);
-                     const std::vector<hsize_t> first(cell.first.begin(), cell.first.end());
-                     const netcdf::Lock lock;
-                     netcdf::Hdf5Id dataset = netcdf::open_dataset(*hdf5_, variable.name);
-                     check_written(H5Dwrite_chunk(dataset.id, H5P_DEFAULT, 0, first.data(),
-                                                  packed.size(), packed.data()));
-                     check_written(dataset.close());
-                   });
+    for_each_chunk(
+        region, values, variable.chunk,
+        [&](const Shape& /*position*/, const Region& cell, const zarr::Data& bytes) {
+          const zarr::Data packed = zarr::shuffle_and_deflate(bytes, size_of(values.type), level_);
+          const std::vector<hsize_t> first(cell.first.begin(), cell.first.end());
+          const netcdf::Lock lock;
+          netcdf::Hdf5Id dataset = netcdf::open_dataset(*hdf5_, names_.at(variable.name));
+          check_written(H5Dwrite_chunk(dataset.id, H5P_DEFAULT, 0, first.data(), packed.size(),
+                                       packed.data()));
+          check_written(dataset.close());
+        });
   }
 
   void define_main(const Contents::Main& variable, bool wants_chunks) {
     const int id = define(variable, type_for(variable.type));
+    names_[variable.name] = netcdf::name_as_stored(file_.id, variable.name);
     if (wants_chunks || level_ > 0)
       check(nc_def_var_chunking(file_.id, id, NC_CHUNKED, netcdf::sizes_of(variable.chunk).data()));
     if (level_ > 0) check(nc_def_var_deflate(file_.id, id, 1, 1, level_));
@@ -166,6 +167,7 @@ class NetcdfWriter : public Writer {
   std::optional<netcdf::Hdf5Id> hdf5_;  // The same file, once it is defined, if it is compressed.
   std::map<std::string, int> dimensions_;
   std::map<std::string, int> ids_;
+  std::map<std::string, std::string> names_;  // Of the main variables, as stored.
 };
 
 }  // namespace

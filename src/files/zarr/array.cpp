@@ -131,7 +131,8 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
   give_limits_their_types(array.variable, attributes);
-  array.variable.is_exported = attributes.value(kWholeKey, Json()) == Json::array({shape, chunk});
+  array.variable.is_exported =
+      attributes.value(kWholeKey, Json()) == Json::array({shape, chunk}).dump();
   if (!time_units) return array;
   array.variable.attributes["units"] = *time_units;
   array.variable.attributes["_FillValue"] = Values::of(ElementType::int64, {kNotATime});

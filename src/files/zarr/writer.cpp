@@ -110,7 +110,7 @@ class ZarrWriter : public Writer {
     Json metadata = (version_ == 2 ? metadata_2 : metadata_3)(variable, chunk, level_);
     if (is_text) make_textual(metadata);
     Json attributes = zarr::json_of(variable.attributes);
-    attributes[zarr::kWholeKey] = Json::array({variable.extents, chunk});
+    attributes[zarr::kWholeKey] = Json::array({variable.extents, chunk}).dump();
     if (version_ == 3) {
       metadata["attributes"] = attributes;
       return add(name + "/zarr.json", metadata);

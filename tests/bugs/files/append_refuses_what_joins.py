@@ -1,16 +1,7 @@
-"""Files that a join takes are refused by an append, and the array can then never grow again.
-
-Promise: appended files "must agree with the array as joined files must, and come later" (program/growing.md).
-Happens: (a) each file counts its steps 1, 2 and has its times in another coordinate, as the manual allows for NEMO. (b) A byte flag with a
-_FillValue has no missing value on the first day, so it is kept as bytes, and has one on the second. (c) The second file lacks an ancillary
-variable, which a join drops with a warning. No command removes a coordinate or changes its type.
-Expected: each is appended.
-How often: always.
-Cause: labels/growing.cpp: append_numbers() orders an axis that isn't the time; label_reader.cpp: decoded() picks a type by the first
-file's values; sequel.cpp: sequel_to() fails for an unshared label.
+"""Appended files "must agree with the array as joined files must, and come later"
+(program/growing.md).
 """
 
-# Open bug: expected to fail.
 import numpy as np
 from _files import Lab, days, nc
 from rig import undecided, verdict

@@ -1,18 +1,9 @@
-"""An append adds a day twice, rounds a time, or leaves the array saying something false, without a word.
-
-Promise: appended files "must agree with the array as joined files must, and come later", a day can't be added twice, and a time that the
-array's types would round is an error (program/growing.md). Times must increase, differing attributes are dropped, and a variable that
-only some files have is dropped with a warning (program/files.md).
-Happens: (a) the file that begins the array is not checked: after the days 3, 2, 1, the days 2 and 3 are added again. (b) `append` and
-`extend` round a time to a float32 coordinate: 52 s in the case. (c) Daily maxima are appended to daily means with no warning, and the array
-still says `time: mean`. (d) Bounds that only the later file has are dropped with no warning. A join refuses (a), and warns of (c) and (d).
-(e) If the times have no " since " in their units, the first day can be added twice, and from then on any day can.
-Expected: as in a join, or a refusal.
-How often: always.
-Cause: files/import.cpp: make(); files/sequel.cpp: sequel_to() repeats only part of Joiner; labels/growing.cpp: can_hold() and append_numbers().
+"""Appended files "must agree with the array as joined files must, and come later", a day can't be
+added twice, and a time that the array's types would round is an error (program/growing.md).
+Times must increase, differing attributes are dropped, and a variable that only some files have
+is dropped with a warning (program/files.md).
 """
 
-# Open bug: expected to fail.
 import numpy as np
 from _files import Lab, days, nc
 from rig import verdict

@@ -1,18 +1,7 @@
-"""Files that hold different things are joined without a word.
-
-Promise: the import fails if files differ in units, a term of a formula, the grid mapping's parameters, or in standard_name,
-`positive` or the flags where both give them (program/files.md).
-Happens: (a) each file is compared only with the first on the command line. If that one is silent, two others may give opposite flags or
-directions. The other order is refused. Appends never notice. (b) A fraction by mass joins one by volume, unless the very same unit
-cancels: mg/kg and umol/mol. A radiance joins an irradiance. (c) Two UTM zones join if only their WKT tells them apart. (d) A formula's
-terms may be swapped.
-Expected: each is refused.
-How often: always.
-Cause: files/agreement.cpp: Agreement::check() doesn't add later files' attributes to its model; require_same_projection() skips the WKT
-where there is a grid_mapping_name, and check_label() where there is none. files/units.cpp: cancelled_in().
+"""The import fails if files differ in units, a term of a formula, the grid mapping's parameters,
+or in standard_name, `positive` or the flags where both give them (program/files.md).
 """
 
-# Open bug: expected to fail.
 from _files import Lab, days, nc
 from rig import undecided, verdict
 

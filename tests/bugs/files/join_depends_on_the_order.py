@@ -1,16 +1,7 @@
-"""A label that is a scalar in one file and lies along time in another makes a join fail in one order, throw a foreign exception, or skip a check.
-
-Promise: files are joined "whatever their order on the command line", different grid mappings are refused, and the functions throw tarn::Error
-(program/files.md, program/errors.md).
-Happens: (a) `expver` lies along time in a file of several steps, and is a scalar in a file of one. One order joins, and the other is refused.
-(b) The grid mapping lies along time in one file, as xarray's concat leaves it. The join throws std::out_of_range, "map::at", which ends a C++
-program that catches tarn::Error. (c) A polar map is appended to such an array of latitudes and longitudes, and takes its mapping.
-Expected: (a) one outcome; (b) a join or a tarn::Error; (c) a refusal.
-How often: always.
-Cause: files/agreement.cpp: Agreement::check() skips a label that is the other file's mapping, and check_label() asks only whether the first is a scalar.
+"""Files are joined "whatever their order on the command line", different grid mappings are
+refused, and the functions throw tarn::Error (program/files.md, program/errors.md).
 """
 
-# Open bug: expected to fail.
 from _files import Lab, days, nc
 from rig import verdict
 
