@@ -1,5 +1,7 @@
 // tarn cancel
 
+#include <algorithm>
+
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
 
@@ -35,14 +37,12 @@ Status cancel(const CancelOptions& options) {
   const auto id = find_program(*state, options.program);
   if (!id.ok()) return id.status();
 
-  // One node's refusal is enough to make the program give up.
+  // One node's refusal is enough to make the program give up, but that one might fail first.
   const ProgramSurvey& program = state->programs.at(*id);
-  Status refusal;
-  for (const auto& [node, reply] :
-       (*connection)->ask_each(program.nodes, node::CancelProgram{*id})) {
-    refusal = reply.status();
-    if (refusal.ok()) break;
-  }
+  const auto replies = (*connection)->ask_each(program.nodes, node::CancelProgram{*id});
+  const bool is_refused =
+      std::ranges::any_of(replies, [](const auto& entry) { return entry.second.ok(); });
+  Status refusal = is_refused ? Status{} : replies.begin()->second.status();
   if (refusal.ok()) fmt::print("Cancelled {} ({})\n", program.label, name_of(*id));
   return refusal;
 }

@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
+#include "store/server/uninformed.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -24,6 +25,18 @@ void print_shares(const catalog::ArrayInfo& array) {
   }
 }
 
+Status warn_of_uninformed_nodes(StoreConnection& store) {
+  if (const auto refreshed = store.ask(&store::Client::refresh_map); !refreshed.ok()) {
+    return fault(refreshed.code(), "the change is saved, but no node has confirmed it: {}",
+                 refreshed.status().message);
+  }
+  Connection& connection = store.connection();
+  const std::string warning = *connection.await<std::string>(
+      [&](auto done) { server::describe_uninformed(connection.transport(), store.map(), done); });
+  if (!warning.empty()) fmt::print(stderr, "{}\n", warning);
+  return {};
+}
+
 Status share(ShareOptions options) {
   if (options.everybody) options.users.emplace_back(kEverybody);
   if (options.users.empty() && (options.write || options.stop)) {
@@ -38,8 +51,10 @@ Status share(ShareOptions options) {
     if (!shared.ok()) return shared.status();
   }
   const auto array = (*store)->ask<catalog::ArrayInfo>(&store::Client::open, options.array);
-  if (array.ok()) print_shares(*array);
-  return array.status();
+  if (!array.ok()) return array.status();
+  print_shares(*array);
+  // Giving the right to read takes away any right to write.
+  return options.users.empty() || options.write ? Status{} : warn_of_uninformed_nodes(**store);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <deque>
 #include <mutex>
 #include <random>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -31,14 +32,27 @@ class LazyPool {
     {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
-      if (tasks_.size() > idle_ && threads_.size() < max_threads_) {
-        threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
-      }
+      if (tasks_.size() > idle_) grow();
     }
     ready_.notify_one();
   }
 
+  void start_threads(unsigned count) {
+    const std::lock_guard lock(mutex_);
+    for (; count > 0; --count) grow();
+  }
+
  private:
+  void grow() {
+    if (threads_.size() == max_threads_) return;
+    try {
+      threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+    } catch (const std::system_error&) {
+      // Other processes have used up the account's tasks. The threads that it has must do.
+      if (threads_.empty()) throw;
+    }
+  }
+
   void work(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), name_);
     while (const Task task = take(stop)) task();
@@ -96,6 +110,11 @@ EventLoop::EventLoop(unsigned max_offload_threads, unsigned cores)
     : state_(std::make_unique<State>(max_offload_threads, cores)) {}
 
 EventLoop::~EventLoop() = default;
+
+void EventLoop::start_threads(unsigned count) {
+  state_->pool.start_threads(count);
+  state_->movers.start_threads(1);
+}
 
 void EventLoop::run() {
   context().run();

@@ -23,6 +23,10 @@ class EventLoop final : public Scheduler {
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
 
+  // Starts so many threads for offload() now, and one mover. If the system later refuses more, the
+  // loop makes do. Throws std::system_error if it can have none.
+  void start_threads(unsigned count);
+
   // Makes the calling thread the loop, until stop(). It may be called again afterwards.
   void run();
   // In place of run(), for a loop that threads take turns at. The first waits for a task or event,

@@ -60,6 +60,16 @@ class Connector : public std::enable_shared_from_this<Connector> {
       addresses_.emplace_back(asio::ip::make_address(node.host), node.port);
       return loop_.post(weakly(weak_from_this(), [this] { try_next({}); }));
     }
+    try {
+      resolve(node);
+    } catch (const std::system_error& error) {
+      loop_.post(weakly(weak_from_this(),
+                        [this, cause = system_fault(error.code().value())] { try_next(cause); }));
+    }
+  }
+
+ private:
+  void resolve(const config::Node& node) {
     resolver_.async_resolve(
         node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
         weakly(weak_from_this(),
@@ -69,7 +79,6 @@ class Connector : public std::enable_shared_from_this<Connector> {
                }));
   }
 
- private:
   void try_next(const Status& last_fault) {
     ++attempt_;
     stream_.reset();

@@ -7,7 +7,7 @@
 #include <memory>
 #include <span>
 
-#include "net/frame.hpp"
+#include "net/branch.hpp"
 
 namespace tarn::net {
 namespace {
@@ -15,36 +15,17 @@ namespace {
 // However patient the caller is with its destinations, a silent relay is soon passed by.
 constexpr Duration kMaxRelayPatience = std::chrono::seconds(1);
 
-struct Outcome {
-  Status status;
-  Buffer reply;
-  TARN_FIELDS(status, reply)
-};
+// What a branch may ask of one node. A caller whose branch is refused makes its calls directly.
+constexpr std::size_t kMaxLeavesForNode = 1024;
+constexpr std::size_t kMaxGrowthForNode = 4;  // Times the size of the branch.
+constexpr std::size_t kFreeBytesForNode = std::size_t{1} << 20;
+constexpr std::size_t kMaxGatheredBytes = std::size_t{256} << 20;
 
-struct Branch {
-  static constexpr Method kMethod = kBranch;
-  static constexpr Lane kLane = Lane::kControl;  // Unless a leaf is bulk.
-
-  struct Leaf {
-    Address to;
-    Method method = 0;
-    Lane lane{};
-    std::vector<std::uint32_t> pieces;  // Positions in `buffers`.
-    TARN_FIELDS(to, method, lane, pieces)
-  };
-
-  std::int64_t patience_ns = 0;
-  std::int64_t timeout_ns = 0;
-  std::vector<Buffer> buffers;
-  std::vector<Leaf> leaves;
-  TARN_FIELDS(patience_ns, timeout_ns, buffers, leaves)
-  using Reply = std::vector<Outcome>;
-};
-
-Result<std::vector<Request>> requests_in(const Branch& branch) {
+Result<std::vector<Request>> requests_in(const Branch& branch, std::size_t branch_bytes) {
   const Status malformed{Code::kInvalid, "received a malformed branch of a tree of calls"};
   if (branch.leaves.empty() || branch.patience_ns < 0 || branch.timeout_ns < 0) return malformed;
   std::vector<Request> requests;
+  std::map<NodeId, std::pair<std::size_t, std::size_t>> loads;
   for (const Branch::Leaf& leaf : branch.leaves) {
     if (leaf.method == kBranch || leaf.lane > Lane::kBulk) return malformed;
     Request& request = requests.emplace_back(Request{leaf.to, leaf.method, leaf.lane});
@@ -52,6 +33,11 @@ Result<std::vector<Request>> requests_in(const Branch& branch) {
       if (piece >= branch.buffers.size()) return malformed;
       request.payload.push_back(branch.buffers[piece]);
     }
+    auto& [leaves, bytes] = loads[leaf.to.node];
+    bytes += size_of(request.payload);
+    if (++leaves > kMaxLeavesForNode ||
+        bytes > kMaxGrowthForNode * branch_bytes + kFreeBytesForNode)
+      return Status{Code::kLimit, "a branch of a tree of calls asks too much of one node"};
   }
   return requests;
 }
@@ -175,18 +161,27 @@ void call_through_tree(Scheduler& scheduler, CallFunction call, std::vector<Requ
 }
 
 void serve_branch(Scheduler& scheduler, CallFunction call, Buffer payload, Responder respond) {
+  const std::size_t size = payload.size();
   const auto branch = parse<Branch>(std::move(payload));
   if (!branch.ok()) return respond(branch.status());
-  auto requests = requests_in(*branch);
+  auto requests = requests_in(*branch, size);
   if (!requests.ok()) return respond(requests.status());
   const std::size_t count = requests->size();
-  call_through_tree(scheduler, std::move(call), std::move(*requests),
-                    {Duration(branch->patience_ns), Duration(branch->timeout_ns)},
-                    [outcomes = Branch::Reply(count), left = count, respond = std::move(respond)](
-                        std::size_t position, Result<Buffer> result) mutable {
-                      outcomes[position] = {result.status(), result.ok() ? *result : Buffer()};
-                      if (--left == 0) respond(wire::encode(outcomes));
-                    });
+  call_through_tree(
+      scheduler, std::move(call), std::move(*requests),
+      {Duration(branch->patience_ns), Duration(branch->timeout_ns)},
+      [outcomes = Branch::Reply(count), left = count, gathered = std::size_t{0},
+       respond = std::move(respond)](std::size_t position, Result<Buffer> result) mutable {
+        if (outcomes.empty()) return;
+        gathered += result.ok() ? result->size() : 0;
+        if (gathered > kMaxGatheredBytes) {
+          outcomes.clear();
+          return respond(
+              Status{Code::kLimit, "the replies to a branch of a tree of calls are too large"});
+        }
+        outcomes[position] = {result.status(), result.ok() ? *result : Buffer()};
+        if (--left == 0) respond(wire::encode(outcomes));
+      });
 }
 
 }  // namespace tarn::net

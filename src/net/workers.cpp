@@ -29,11 +29,14 @@ void Workers::attach(ProgramId program, const std::string& user, WorkerSockets s
 }
 
 void Workers::detach(ProgramId program, std::string reason) {
+  const auto earlier = std::ranges::find(endings_, program, &Ending::program);
+  std::string user = earlier == endings_.end() ? std::string() : earlier->user;
   if (const auto worker = workers_.extract(program)) {
+    user = worker.mapped().user;
     shortcuts_ -= worker.mapped().shortcuts;
     for (const auto& link : worker.mapped().lanes) link->drain_and_close({Code::kNoWorker, reason});
   }
-  endings_.emplace_front(program, std::move(reason));
+  endings_.push_front({program, std::move(user), std::move(reason)});
   if (endings_.size() > kRememberedEndings) endings_.pop_back();
 }
 
@@ -46,13 +49,13 @@ std::vector<ProgramId> Workers::programs() const {
 
 Result<Link*> Workers::link_for(const Envelope& envelope) const {
   const auto worker = workers_.find(envelope.request.to.program);
-  if (worker == workers_.end()) return absence_of(envelope.request.to.program);
+  if (worker == workers_.end()) return absence_of(envelope.request.to.program, envelope.caller);
   Link& link = *worker->second.lanes.at(static_cast<std::size_t>(envelope.request.lane));
   const std::string& user = envelope.caller.user;
   if (!user.empty() && user != worker->second.user) {
     return fault(Code::kDenied, "{} belongs to another user", link.peer().name);
   }
-  if (!link.usable()) return absence_of(envelope.request.to.program);
+  if (!link.usable()) return absence_of(envelope.request.to.program, envelope.caller);
   return &link;
 }
 
@@ -77,7 +80,7 @@ bool Workers::admits(ProgramId program, const Caller& caller) const {
 
 Status Workers::hand_over(Connection connection) {
   if (!admits(connection.program, connection.peer.caller)) {
-    return absence_of(connection.program);
+    return absence_of(connection.program, connection.peer.caller);
   }
   Worker& worker = workers_.at(connection.program);
   if (Status sent = net::hand_over(worker.handover.get(), std::move(connection)); !sent.ok()) {
@@ -95,10 +98,10 @@ void Workers::shortcut_closed(ProgramId program) {
   --shortcuts_;
 }
 
-Status Workers::absence_of(ProgramId program) const {
-  const auto ending =
-      std::ranges::find(endings_, program, &std::pair<ProgramId, std::string>::first);
-  if (ending != endings_.end()) return {Code::kNoWorker, ending->second};
+Status Workers::absence_of(ProgramId program, const Caller& asker) const {
+  const auto ending = std::ranges::find(endings_, program, &Ending::program);
+  if (ending != endings_.end() && (asker.user.empty() || asker.user == ending->user))
+    return {Code::kNoWorker, ending->reason};
   return fault(Code::kNoWorker, "the program has no worker on node {}", number(node_));
 }
 

@@ -43,14 +43,20 @@ class Workers {
     std::size_t shortcuts = 0;
   };
 
-  Status absence_of(ProgramId program) const;
+  struct Ending {
+    ProgramId program{};
+    std::string user;
+    std::string reason;  // It may quote what the worker printed.
+  };
+
+  Status absence_of(ProgramId program, const Caller& asker) const;
 
   EventLoop& loop_;
   Endpoint& endpoint_;
   NodeId node_;
   absl::flat_hash_map<ProgramId, Worker> workers_;
   std::size_t shortcuts_ = 0;
-  std::deque<std::pair<ProgramId, std::string>> endings_;  // The latest first.
+  std::deque<Ending> endings_;  // The latest first.
 };
 
 }  // namespace tarn::net

@@ -165,11 +165,6 @@ void allow_path(const os::Descriptor& ruleset, const os::Path& path, std::uint64
   ::syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
 }
 
-bool is_above(const os::Path& folder, const os::Path& path) {
-  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first ==
-         folder.end();
-}
-
 // Landlock has no exceptions, so a folder that holds something hidden is allowed entry by entry.
 void allow_reading(const os::Descriptor& ruleset, const os::Path& path,
                    const std::vector<os::Path>& hidden) {
@@ -184,6 +179,11 @@ void allow_reading(const os::Descriptor& ruleset, const os::Path& path,
 }
 
 }  // namespace
+
+bool is_above(const os::Path& folder, const os::Path& path) {
+  return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first ==
+         folder.end();
+}
 
 Status check_confinement() {
   if (::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) < 1) {

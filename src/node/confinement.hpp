@@ -16,6 +16,9 @@ struct FileRules {
   std::vector<os::Path> writable;
 };
 
+// Whether `path` is `folder` or lies beneath it.
+bool is_above(const os::Path& folder, const os::Path& path);
+
 // Ok if this kernel can confine workers. Otherwise the message says what it lacks.
 Status check_confinement();
 

@@ -22,7 +22,9 @@
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
 #include "node/metrics.hpp"
+#include "node/neighbours.hpp"
 #include "node/supervisor.hpp"
+#include "node/workers_folder.hpp"
 #include "store/server/server.hpp"
 #include "store/storage/posix_disk.hpp"
 
@@ -31,6 +33,9 @@ namespace {
 
 // Enough that a sync of the log never queues behind the blob store's calls.
 constexpr unsigned kOffloadThreads = 12;
+// A local cluster may have a thousand nodes, which start the rest as they need them.
+constexpr unsigned kFirstThreadsOfLocalNode = 1;
+constexpr Duration kNeighbourSearchInterval = std::chrono::seconds(2);
 constexpr Duration kFolderCheckInterval = std::chrono::milliseconds(500);
 
 // A killed node lets go of its pid file, its folder and its port at slightly different moments.
@@ -71,6 +76,8 @@ class Node {
       : options_(std::move(options)), cluster_(std::move(cluster)) {}
 
   Status run() {
+    // Before any worker can use up the account's tasks.
+    loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
     for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
                             &Node::watch_folder, &Node::watch_use, &Node::start_store,
                             &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
@@ -103,11 +110,6 @@ class Node {
     if (!first.ok()) return first.status();
     first_map_ = std::move(*first);
     if (Status own = check_not_foreign(options_.folder); !own.ok()) return own;
-    if (!options_.pid_file.empty()) {
-      auto claimed = claim_pid_file(options_.pid_file);
-      if (!claimed.ok()) return claimed.status();
-      pid_file_ = std::move(*claimed);
-    }
     if (Status made = os::make_folder(options_.folder); !made.ok()) return made;
     auto disk = despite_predecessor(
         [&] { return storage::open_posix_disk(options_.folder / kStoreFolder); });
@@ -115,8 +117,14 @@ class Node {
     disk_ = std::move(*disk);
     auto mark = despite_predecessor(
         [&] { return claim_folder(options_.folder, cluster_.id, options_.id, first_map_); });
-    if (mark.ok()) mark_ = std::move(*mark);
-    return mark.status();
+    if (!mark.ok()) return mark.status();
+    mark_ = std::move(*mark);
+    // First, as what workers left may have filled the disk.
+    last_leftover_ = clear_workers_folder(options_.folder / kWorkersFolder);
+    if (options_.pid_file.empty()) return {};
+    auto claimed = claim_pid_file(options_.pid_file);
+    if (claimed.ok()) pid_file_ = std::move(*claimed);
+    return claimed.status();
   }
 
   Status watch_folder() {
@@ -204,6 +212,7 @@ class Node {
     }
     transport_->set_nodes(std::move(nodes));
     check_keys();
+    if (supervisor_) supervisor_->keys_changed();
   }
 
   void check_keys() {
@@ -218,15 +227,37 @@ class Node {
     std::vector<os::Path> hidden{options_.folder, cluster_.node_key, cluster_.client_key,
                                  options_.cluster_file.parent_path() / "."};
     if (options_.own_cores) hidden.emplace_back(".");  // The cluster's folder, by any name.
-    supervisor_.emplace(loop_, *transport_, options_.id, folder,
-                        WorkerOptions{.threads = cluster_.threads,
-                                      .memory_bytes = cluster_.memory_bytes,
-                                      .disk_bytes = cluster_.disk_bytes,
-                                      .one_user = options_.one_user,
-                                      .prefix = os::install_prefix(),
-                                      .readable = options_.readable,
-                                      .hidden = std::move(hidden)});
+    const WorkerOptions options{.threads = cluster_.threads,
+                                .memory_bytes = cluster_.memory_bytes,
+                                .disk_bytes = cluster_.disk_bytes,
+                                .one_user = options_.one_user,
+                                .prefix = os::install_prefix(),
+                                .readable = options_.readable,
+                                .hidden = std::move(hidden)};
+    supervisor_.emplace(loop_, *transport_, options_.id, folder, last_leftover_, options,
+                        [this](const std::string& user) { return key_of(user); });
+    if (options_.own_cores) return {};  // All its neighbours are in the cluster's folder.
+    supervisor_->hide(neighbours_.emplace(options_.folder, options).find_new());
+    look_for_neighbours_later();
     return {};
+  }
+
+  std::optional<std::uint32_t> key_of(const std::string& user) const {
+    const auto& users = server_->map().users;
+    const auto found = users.find(user);
+    if (found == users.end()) return 0;
+    return found->second.revoked ? std::nullopt : std::optional(found->second.generation);
+  }
+
+  void look_for_neighbours_later() {
+    loop_.after(kNeighbourSearchInterval, [this] {
+      const auto found = std::make_shared<std::vector<os::Path>>();
+      loop_.offload([this, found] { *found = neighbours_->find_new(); },
+                    [this, found] {
+                      supervisor_->hide(*found);
+                      look_for_neighbours_later();
+                    });
+    });
   }
 
   Status watch_health() {
@@ -269,6 +300,7 @@ class Node {
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;
   os::Descriptor mark_;
+  std::uint64_t last_leftover_ = 0;
   std::unique_ptr<storage::RealDisk> disk_;
   net::EventLoop loop_{kOffloadThreads, cluster_.threads};
   Time started_ = loop_.now();
@@ -278,6 +310,7 @@ class Node {
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
+  std::optional<Neighbours> neighbours_;
   std::optional<health::Service> health_;
   bool serving_ = false;
   Status failure_;

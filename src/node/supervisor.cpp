@@ -9,6 +9,7 @@
 
 #include "net/frame.hpp"
 #include "node/folder.hpp"
+#include "node/program_ids.hpp"
 #include "node/worker_ends.hpp"
 #include "node/workers_folder.hpp"
 
@@ -27,6 +28,10 @@ constexpr std::uint64_t kExecutableCacheBytes = std::uint64_t{512} << 20;
 
 bool may_control(const net::Caller& caller, const net::Caller& owner) {
   return caller.user.empty() || caller.user == owner.user;
+}
+
+Status anothers(ProgramId program) {
+  return fault(Code::kDenied, "program {:016x} is another user's", number(program));
 }
 
 // Users' text ends up on other users' terminals.
@@ -49,14 +54,16 @@ void reply(const Done<>& done, const Status& status) {
 }  // namespace
 
 Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
-                       const os::Path& folder, WorkerOptions options)
+                       const os::Path& folder, std::uint64_t used, WorkerOptions options,
+                       KeyOf key_of)
     : loop_(loop),
       transport_(transport),
       self_(self),
       folder_(folder),
       options_(std::move(options)),
-      launches_(clear_workers_folder(folder)),
-      executables_(loop, folder, kExecutableCacheBytes, launches_) {
+      launches_(used),
+      key_of_(std::move(key_of)),
+      executables_(loop, folder, kExecutableCacheBytes, used) {
   using net::Caller;
   net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
     start(caller, std::move(message), std::move(done));
@@ -96,10 +103,17 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker) {
     return done(fault(Code::kInvalid, "only a program can start its workers"));
   }
+  // Not even the operator may, as the worker would be theirs and the program would not notice.
+  if (!is_program_of(caller.user, message.program)) return done(anothers(message.program));
+  const std::optional<std::uint32_t> key = key_of_(caller.user);
+  if (!key)
+    return done(
+        fault(Code::kUnreachable, "node {} has heard that this key was revoked", number(self_)));
   auto found = find(caller, message.program);
   if (found.code() == Code::kDenied) return done(found.status());
   if (found.ok()) {
     Worker& running = **found;
+    if (running.owner.user != caller.user) return done(anothers(message.program));
     running.silent_ticks = 0;
     return running.pid != 0 ? done(Nothing{}) : running.waiting.push_back(std::move(done));
   }
@@ -113,6 +127,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   const auto worker =
       std::make_shared<Worker>(Worker{.program = message.program,
                                       .owner = caller,
+                                      .key = key,
                                       .label = printable(std::move(message.label), kMaxLabelBytes),
                                       .addresses = std::move(message.addresses),
                                       .waiting = {std::move(done)}});
@@ -129,6 +144,8 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
 }
 
 Result<bool> Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
+  if (caller.role == net::Caller::Role::kWorker)
+    return fault(Code::kDenied, "only a program can keep its workers");
   const auto worker = find(caller, message.program);
   if (!worker.ok()) return worker.status();
   (*worker)->silent_ticks = 0;
@@ -145,10 +162,35 @@ Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
 
 Status Supervisor::cancel(const net::Caller& caller, ProgramId program) {
   const auto worker = find(caller, program);
-  if (!worker.ok()) return workers_.contains(program) ? worker.status() : Status{};
-  end(*worker, fault(Code::kDenied, "the program was cancelled by {} with `tarn cancel`",
-                     caller.user.empty() ? "the operator" : caller.user));
+  const Status reason = fault(Code::kDenied, "{} by {} with `tarn cancel`", kCancelled,
+                              caller.user.empty() ? "the operator" : caller.user);
+  if (worker.ok()) {
+    end(*worker, reason);
+  } else if (worker.code() != Code::kDenied) {
+    remember(program, reason);
+  } else if (!worker.status().message.starts_with(kCancelled)) {
+    return worker.status();
+  }
   return {};
+}
+
+// A program that reaches this node through others has no connection here that could be closed.
+void Supervisor::keys_changed() {
+  for (const WorkerHandle& worker : all()) {
+    if (key_of_(worker->owner.user) != worker->key)
+      end(worker, no_worker(*worker, "was stopped, as its user's key has been revoked"));
+  }
+}
+
+void Supervisor::hide(const std::vector<os::Path>& paths) {
+  if (paths.empty()) return;
+  options_.hidden.insert(options_.hidden.end(), paths.begin(), paths.end());
+  for (const WorkerHandle& worker : all()) {
+    if (worker->pid != 0 && !is_trusted(*worker))
+      end(worker,
+          no_worker(*worker,
+                    "was stopped, as another node has started in a folder that it could read"));
+  }
 }
 
 void Supervisor::client_closed(const net::Caller& client) {
@@ -162,10 +204,13 @@ Result<Supervisor::WorkerHandle> Supervisor::find(const net::Caller& caller,
                                                   ProgramId program) const {
   if (const auto found = workers_.find(program); found != workers_.end()) {
     if (may_control(caller, found->second->owner)) return found->second;
-    return fault(Code::kDenied, "program {:016x} is another user's", number(program));
+    return anothers(program);
   }
-  const auto ending = std::ranges::find(endings_, program, &std::pair<ProgramId, Status>::first);
-  if (ending != endings_.end()) return ending->second;
+  if (!caller.user.empty() && !is_program_of(caller.user, program)) return anothers(program);
+  for (const auto* known : {&cancellations_, &endings_}) {
+    const auto ending = std::ranges::find(*known, program, &std::pair<ProgramId, Status>::first);
+    if (ending != known->end()) return ending->second;
+  }
   return fault(Code::kNoWorker, "the program has no worker on node {}", number(self_));
 }
 
@@ -337,8 +382,9 @@ Status Supervisor::no_worker(const Worker& worker, std::string_view what_happene
 }
 
 void Supervisor::remember(ProgramId program, const Status& reason) {
-  endings_.emplace_front(program, reason);
-  if (endings_.size() > kMaxEndings) endings_.pop_back();
+  auto& known = reason.code == Code::kDenied ? cancellations_ : endings_;
+  known.emplace_front(program, reason);
+  if (known.size() > kMaxEndings) known.pop_back();
 }
 
 }  // namespace tarn::node

@@ -20,9 +20,12 @@ namespace tarn::node {
 // last task.
 class Supervisor {
  public:
-  // It deletes what an earlier one left in `folder`.
+  // The generation of a user's key, or nothing if it is revoked.
+  using KeyOf = std::function<std::optional<std::uint32_t>(const std::string& user)>;
+
+  // The names that it gives in `folder` have numbers above `used`.
   Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
-             const os::Path& folder, WorkerOptions options);
+             const os::Path& folder, std::uint64_t used, WorkerOptions options, KeyOf key_of);
 
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
 
@@ -30,11 +33,16 @@ class Supervisor {
 
   // Ends the workers that `client` started.
   void client_closed(const net::Caller& client);
+  // Ends the workers whose user's key has been revoked or replaced since they started.
+  void keys_changed();
+  // Keeps these from workers from now on, and ends the users' workers that could read them.
+  void hide(const std::vector<os::Path>& paths);
 
  private:
   struct Worker {
     ProgramId program{};
     net::Caller owner;
+    std::optional<std::uint32_t> key;
     std::string label;
     std::string addresses;
     Activity activity;
@@ -87,10 +95,13 @@ class Supervisor {
   os::Path folder_;
   WorkerOptions options_;
   std::uint64_t launches_;
+  KeyOf key_of_;
   ExecutableCache executables_;
   std::map<ProgramId, WorkerHandle> workers_;
-  std::deque<std::pair<ProgramId, Status>> endings_;  // The most recent, newest first.
-  std::uint64_t own_memory_ = 0;                      // The node's recent peak.
+  // The most recent, newest first. Other programs' endings don't push a cancellation out.
+  std::deque<std::pair<ProgramId, Status>> endings_;
+  std::deque<std::pair<ProgramId, Status>> cancellations_;
+  std::uint64_t own_memory_ = 0;  // The node's recent peak.
   bool ticking_ = false;
 };
 

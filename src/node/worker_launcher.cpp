@@ -4,6 +4,8 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 #include "node/confinement.hpp"
 
 namespace tarn::node {
@@ -51,6 +53,17 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
 }
 
 }  // namespace
+
+bool is_in_workers_reach(const WorkerOptions& options, const os::Path& path) {
+  std::vector<os::Path> roots = options.readable;
+  roots.insert(roots.end(), kSystemPaths.begin(), kSystemPaths.end());
+  roots.push_back(options.prefix / "lib");
+  return std::ranges::any_of(roots, [&](const os::Path& root) {
+    std::error_code error;
+    const os::Path real = std::filesystem::canonical(root, error);
+    return !error && is_above(real, path);
+  });
+}
 
 Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& options,
                                     const WorkerLaunch& worker,

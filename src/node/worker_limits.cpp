@@ -49,8 +49,13 @@ std::uint64_t file_bytes_of(pid_t worker, const os::Path& scratch) {
   }
   std::filesystem::recursive_directory_iterator entry(
       scratch, std::filesystem::directory_options::skip_permission_denied, error);
-  for (; entry != end(entry); entry.increment(error))
-    if (::lstat(entry->path().c_str(), &file) == 0) sizes[file.st_ino] = file.st_blocks;
+  for (; entry != end(entry); entry.increment(error)) {
+    if (::lstat(entry->path().c_str(), &file) != 0) continue;
+    sizes[file.st_ino] = file.st_blocks;
+    // Or the files in a folder that can be written but not listed would not count.
+    if (S_ISDIR(file.st_mode) && (file.st_mode & S_IRUSR) == 0)
+      ::chmod(entry->path().c_str(), file.st_mode | S_IRUSR);
+  }
   std::uint64_t blocks = 0;
   for (const auto& [inode, size] : sizes) blocks += size;
   return blocks * kBytesPerStatBlock;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 #include <thread>
@@ -59,6 +61,30 @@ TEST(EventLoop, OffloadedWorkRunsTogetherAndEndsOnTheLoop) {
   loop.run();
   EXPECT_EQ(finished, kTasks);
 }
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They start threads too.
+void offload_with_no_task_to_spare() {
+  EventLoop loop(4);
+  loop.start_threads(1);
+  const rlimit none{};
+  if (::getuid() == 0 && ::setuid(65534) != 0) std::_Exit(2);  // Root has no limit.
+  ::setrlimit(RLIMIT_NPROC, &none);
+  std::latch all_offloaded(1);
+  int left = 4;
+  for (int task = 0; task < 4; ++task) {
+    loop.offload([&] { all_offloaded.wait(); },
+                 [&] {
+                   if (--left == 0) std::_Exit(0);
+                 });
+  }
+  all_offloaded.count_down();
+  loop.run();
+}
+
+TEST(EventLoop, MakesDoWhenItIsRefusedMoreThreads) {
+  EXPECT_EXIT(offload_with_no_task_to_spare(), testing::ExitedWithCode(0), "");
+}
+#endif
 
 }  // namespace
 }  // namespace tarn::net

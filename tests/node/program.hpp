@@ -7,6 +7,7 @@
 #include "cli/connection.hpp"
 #include "node/executable_cache.hpp"
 #include "node/probe.hpp"
+#include "node/program_ids.hpp"
 #include "support/local_cluster.hpp"
 
 namespace tarn::node {
@@ -17,12 +18,13 @@ class Program {
   explicit Program(const testing::LocalCluster& cluster, const std::string& user = "") {
     connection_ = std::move(
         *cli::Connection::open(user.empty() ? cluster.config() : cluster.issue_key(user)));
-    id_ = ProgramId{connection_->transport().scheduler().random() | 1};
+    id_ = program_id_of(user, connection_->transport().scheduler().random());
   }
 
   static Buffer probe_worker() { return Buffer::adopt(testing::read_text(PROBE_WORKER)); }
 
   ProgramId id() const { return id_; }
+  cli::Connection& connection() { return *connection_; }
   void disconnect() { connection_.reset(); }
 
   template <class Message>

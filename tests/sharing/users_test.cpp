@@ -42,6 +42,14 @@ TEST_F(TwoUsers, UnsharingStopsARunningReader) {
   EXPECT_THAT(reader.wait(), fails_saying("bob may not read"));
 }
 
+TEST_F(TwoUsers, UnsharingNamesTheNodesThatDidNotConfirm) {
+  ASSERT_THAT(tarn_as(ann, {"share", "a", "bob"}), succeeds());
+  cluster.kill(2);
+  const Outcome stopped = tarn_as(ann, {"share", "a", "bob", "--stop"});
+  EXPECT_THAT(stopped, succeeds());
+  EXPECT_THAT(stopped.err, ContainsRegex("Not confirmed by node.* 2\\."));
+}
+
 TEST_F(TwoUsers, ARevokedKeyStopsItsProgramAndStaysRevoked) {
   Process program(tenant(ann, "hang", "a"));
   ASSERT_TRUE(runs_a_loop());

@@ -129,5 +129,56 @@ TEST_F(Rights, ARestartedNodeTakesNoKeyUntilItHasHeardFromTheCatalog) {
   EXPECT_THAT(servers.at(outside->id)->check_key("ann", 0), IsOk());
 }
 
+TEST_F(Rights, NorDoesItGoByTheMapOnItsOwnDisk) {
+  world.run_for(2s);
+  const NodeId away = first.catalog.back();
+  crash(away);
+  world.run_for(2s);
+  const ChangeUser revocation{ChangeUser::Kind::kRevokeKey, "bob"};
+  ASSERT_THAT(run(admin, &Client::change_user, revocation), IsOk());
+  for (const NodeId node : first.catalog)
+    if (node != away) crash(node);
+  start_node(away);
+  world.run_for(3s);
+  EXPECT_FALSE(servers.at(away)->check_key("bob", 0).ok());
+}
+
+class LoweredRights : public Rights,
+                      public testing::WithParamInterface<std::tuple<std::string, Right>> {};
+
+TEST_P(LoweredRights, EndTheirLocks) {
+  const auto [user, lowered] = GetParam();
+  ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
+  const Result<Locks> locks = run(bob, &Client::lock, scope());
+  ASSERT_THAT(locks, IsOk());
+  world.run_for(10s);
+  std::optional<Result<blocks::Bits>> added;
+  ann.client.element(kGroup, op(blocks::ElementOp::Kind::kFetchAdd, array, kGroup, 1),
+                     [&](Result<blocks::Bits> result) { added.emplace(std::move(result)); });
+  world.run_for(10s);
+  ASSERT_FALSE(added.has_value());
+  ASSERT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
+  world.run_for(6s);
+  EXPECT_TRUE(added.has_value() && added->ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LoweredRights,
+                         testing::Combine(testing::Values("bob", kEverybody),
+                                          testing::Values(Right::read, Right::none)));
+
+TEST_F(Rights, OnlyAReaderCanKeepOldVersions) {
+  const auto is_kept_by_bob = [&](std::uint64_t holder) {
+    const Snapshot old{run(ann, &Client::snapshot, scope(), std::nullopt)->index};
+    for (const auto& [node, server] : servers)
+      bob.tap.send(net::request({node}, blocks::Renew{{{{array}, old.index}}, {}, holder, 1}));
+    EXPECT_THAT(fill(ann, array, kGroup, holder), IsOk());
+    world.run_for(20s);
+    return read_at(ann, old, array, kGroup).ok();
+  };
+  EXPECT_FALSE(is_kept_by_bob(1));
+  share(Right::read);
+  EXPECT_TRUE(is_kept_by_bob(2));
+}
+
 }  // namespace
 }  // namespace tarn::store

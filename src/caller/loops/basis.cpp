@@ -32,13 +32,16 @@ Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, 
       .status();
 }
 
-// Returns whether there were any.
-bool forget_removed(Program& program, const store::Scope& scope, Basis basis) {
+// Forgets the arrays that are gone, and notes those that the user may not read. Returns whether
+// there were any.
+bool find_lost(Program& program, const store::Scope& scope, Basis basis,
+               std::map<ArrayId, Status>& refused) {
   bool found = false;
   for (const auto& [array, groups] : scope) {
-    if (take_snapshot(program, {{array, groups}}, false, basis).code != Code::kNotFound) continue;
-    program.arrays.forget(array);
-    found = true;
+    const Status status = take_snapshot(program, {{array, groups}}, false, basis);
+    if (status.code == Code::kNotFound) program.arrays.forget(array);
+    if (status.code == Code::kDenied) refused[array] = status;
+    found = found || status.code == Code::kNotFound || status.code == Code::kDenied;
   }
   return found;
 }
@@ -74,14 +77,29 @@ std::vector<NodeId> leaders_in(const store::Client& store) {
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
                          std::optional<store::Locks> locks, bool lasting) {
+  std::map<ArrayId, Status> refused;
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};
-    std::erase_if(basis.arrays.live,
-                  [&](const auto& entry) { return reach.array && entry.first != *reach.array; });
+    std::erase_if(basis.arrays.live, [&](const auto& entry) {
+      return (reach.array && entry.first != *reach.array) ||
+             refused.contains(entry.second->spec.id);
+    });
+    if (!refused.empty()) basis.refusal = refused.begin()->second;
     const store::Scope scope = scope_of(basis.arrays, reach);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
-    if (taken.code() != Code::kNotFound || !forget_removed(program, scope, basis)) return taken;
+    const bool may_be_lost =
+        taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
+    if (!may_be_lost || !find_lost(program, scope, basis, refused) ||
+        std::ranges::any_of(locked.arrays, [&](ArrayId array) { return refused.contains(array); }))
+      return taken;
   }
+}
+
+void Basis::explain(worker::Outcome& outcome) const {
+  if (refusal.ok()) return;
+  if (outcome.status.message == workspace::kDeadHandle) outcome.status = refusal;
+  if (outcome.failure && outcome.failure->cause == workspace::kDeadHandle)
+    outcome.failure->cause = refusal.message;
 }
 
 store::Unchanged Basis::claim(blocks::BlockSets blocks) const {

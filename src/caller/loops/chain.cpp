@@ -285,6 +285,7 @@ Result<Outcome> Chain::persist(Lock& lock, Step& step, bool& busy,
       lock.lock();
       busy = false;
       idle_.notify_all();
+      if (basis_) basis_->explain(outcome);
       if (outcome.status.ok()) return outcome;
       if (is_full(outcome.status)) full_.push_back(worker_group);
     } else if (running_ || saving_) {

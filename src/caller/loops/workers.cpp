@@ -8,6 +8,7 @@
 
 #include "caller/loops/outage.hpp"
 #include "net/config/keys.hpp"
+#include "node/program_ids.hpp"
 
 #include "worker/globals/globals.hpp"
 
@@ -24,10 +25,10 @@ constexpr auto kPassedOverFor = 60s;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
 
-ProgramId new_program_id() {
+ProgramId new_program_id(const std::string& user) {
   std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
   config::fill_random(bytes);
-  return ProgramId{std::bit_cast<std::uint64_t>(bytes) | 1};
+  return node::program_id_of(user, std::bit_cast<std::uint64_t>(bytes));
 }
 
 std::vector<NodeId> nodes_in(const std::map<NodeId, std::uint64_t>& running) {
@@ -48,7 +49,7 @@ Workers::Workers(Connection& connection, MonitoredCalls& calls, bool own_executa
       calls_(calls),
       own_executable_(own_executable),
       message_{.label = program_invocation_short_name},
-      program_(new_program_id()) {
+      program_(new_program_id(connection.user())) {
   connection_.loop().post([this] { keep_alive(); });
 }
 
@@ -57,6 +58,7 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
   std::vector<NodeId> missing;
   {
     const std::lock_guard lock(mutex_);
+    if (!cancellation_.ok()) return {.status = cancellation_};
     if (incarnations.starts.empty()) incarnations.program = program_;
     std::ranges::copy_if(nodes, std::back_inserter(missing),
                          [&](NodeId node) { return !running_.contains(node); });
@@ -141,9 +143,17 @@ ProgramId Workers::id() const {
 
 void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
+  note_if_cancelled(status);
   // Workers often end together, so all are started again. That does nothing to one that lives.
   if (status.code == Code::kNoWorker) running_.clear();
   if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now() + kSuspectFor;
+}
+
+// Nodes forget it when they restart, and know only the ID that the program had at the time.
+void Workers::note_if_cancelled(const Status& status) {
+  const bool is_refusal = status.code == Code::kDenied || status.code == Code::kNoWorker;
+  if (is_refusal && status.message.starts_with(node::kCancelled))
+    cancellation_ = {Code::kDenied, status.message};
 }
 
 worker::Outcome Workers::note_silence(NodeId node) {
@@ -190,7 +200,7 @@ void Workers::stop() {
   const std::lock_guard lock(mutex_);
   connection_.tell_each(
       requests_for(nodes_in(std::exchange(running_, {})), {}, node::StopWorker{program_}));
-  program_ = new_program_id();
+  program_ = new_program_id(connection_.user());
 }
 
 void Workers::set_activity(node::Activity activity) {
@@ -230,6 +240,7 @@ void Workers::keep_alive() {
       [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
         const std::lock_guard relock(mutex_);
         const auto found = running_.find(nodes[position]);
+        note_if_cancelled(reply.status());
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
         if (const auto is_of_use = net::parse<node::KeepWorker::Reply>(reply); is_of_use.ok())

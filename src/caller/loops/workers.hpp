@@ -55,6 +55,7 @@ class Workers {
  private:
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
   Status read_executable();
+  void note_if_cancelled(const Status& status);
   void keep_alive();
   void set_useless(NodeId node, bool useless);
   void probe_suspects();
@@ -75,6 +76,7 @@ class Workers {
   std::set<NodeId> useless_;            // By their own word: see node::KeepWorker.
   std::map<NodeId, Time> passed_over_;  // With when to try them again.
   node::Activity activity_;
+  Status cancellation_;  // It is for good.
 };
 
 }  // namespace tarn::loops

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <span>
 
+#include "base/os/output.hpp"
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
 
@@ -61,6 +62,7 @@ int main(int argc, char** argv) {
   }
   try {
     app.parse(literal_arguments(std::span(argv, argc).subspan(1)));
+    tarn::os::finish_output();
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return app.exit(error);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <fstream>
 
 #include "base/os/process.hpp"
@@ -15,13 +16,19 @@ namespace tarn::node {
 namespace {
 
 constexpr int kNiceness = 10;
+constexpr rlim_t kMostTasksKept = 256;
 
-// When cores or memory run short, the node must be served before its workers.
+// When cores, memory or tasks run short, the node must be served before its workers.
 void yield_to_node() {
   [[maybe_unused]] const int niceness = ::nice(kNiceness);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);
+  // The count is of the whole account's threads, so this leaves its nodes room to start theirs.
+  if (rlimit tasks{}; ::getrlimit(RLIMIT_NPROC, &tasks) == 0 && tasks.rlim_cur != RLIM_INFINITY) {
+    tasks.rlim_max = tasks.rlim_cur -= std::min(tasks.rlim_cur / 8, kMostTasksKept);
+    ::setrlimit(RLIMIT_NPROC, &tasks);
+  }
 }
 
 Status confine(FileRules rules) {

@@ -72,4 +72,9 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace tarn::node
 
-int main(int argc, char** argv) { return tarn::node::run(argc, argv); }
+int main(int argc, char** argv) try {
+  return tarn::node::run(argc, argv);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "tarn node: %s\n", error.what());
+  std::_Exit(1);
+}

@@ -178,6 +178,15 @@ std::set<GroupId> Service::incomplete() {
   return groups;
 }
 
+std::vector<ArrayId> Service::locked_by(const CallId& lock) const {
+  std::vector<ArrayId> arrays;
+  for (const auto& [group, member] : parts_->members) {
+    for (const auto& [array, holder] : member.replica->state().locks().holders())
+      if (holder == lock) arrays.push_back(array);
+  }
+  return arrays;
+}
+
 const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }
 
 }  // namespace tarn::blocks

@@ -38,6 +38,8 @@ class Service {
   std::set<GroupId> incomplete();
 
   const std::vector<HotBlock>& hot_blocks() const;
+  // The arrays that a lock holds in this node's replicas.
+  std::vector<ArrayId> locked_by(const CallId& lock) const;
 
  private:
   struct Parts;

@@ -23,23 +23,34 @@ Rights::Rights(net::Transport& transport, MapCache& cache)
 Status Rights::check_key(const std::string& user, std::uint32_t generation) {
   if (user.empty()) return {};
   const auto found = cache_.map().users.find(user);
-  if (found == cache_.map().users.end() || generation > found->second.generation) {
-    ask_catalog();
-    return fault(Code::kBusy, "it has not heard from the catalog that this key was issued");
-  }
-  return found->second.revoked || generation < found->second.generation ? revoked() : Status{};
+  const bool was_issued =
+      found != cache_.map().users.end() && generation <= found->second.generation;
+  if (was_issued && (found->second.revoked || generation < found->second.generation))
+    return revoked();
+  if (was_issued && has_fresh_map_) return {};
+  ask_catalog();
+  return fault(Code::kBusy, "it has not heard from the catalog that this key is valid");
+}
+
+bool Rights::was_refused(const std::string& user, ArrayId array, Right right) const {
+  const auto found = known_.find(array);
+  return found != known_.end() && !found->second.grant.dropped &&
+         found->second.grant.right_of(user) < right;
 }
 
 void Rights::check(const std::string& user, Needs needs, std::function<void(const Status&)> then) {
   if (!needs.newest_map && is_current(user, needs) && judge(user, needs).ok()) return then({});
-  if (needs.arrays.size() > kMaxArraysInRequest) {
-    return then(fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest));
-  }
+  if (const Status size = check_size(needs); !size.ok()) return then(size);
   if (waiting_.size() >= kMaxWaiting) {
     return then(fault(Code::kBusy, "too many requests are waiting for their rights to be checked"));
   }
   waiting_.push_back({user, std::move(needs), std::move(then)});
   ask_catalog();
+}
+
+Status Rights::check_size(const Needs& needs) {
+  if (needs.arrays.size() <= kMaxArraysInRequest) return {};
+  return fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest);
 }
 
 bool Rights::is_current(const std::string& user, const Needs& needs) const {
@@ -91,6 +102,7 @@ void Rights::ask_catalog() {
 }
 
 void Rights::learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply) {
+  has_fresh_map_ = true;
   if (reply.map) cache_.learn(*reply.map);
   if (known_.size() > kMaxKnown) known_.clear();
   reply.grants.resize(arrays.size());

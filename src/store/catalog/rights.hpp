@@ -26,13 +26,20 @@ class Rights {
  public:
   Rights(net::Transport& transport, MapCache& cache);
 
-  // kDenied if the key was revoked or replaced. kBusy if this node has not heard of it, in which
-  // case it asks the catalog.
+  // kDenied if the key was revoked or replaced. kBusy if this node has not heard of it, or has not
+  // heard from the catalog since it started, in which case it asks.
   Status check_key(const std::string& user, std::uint32_t generation);
 
   // Calls `then`, on the spot if it can. The faults are kDenied, kNotFound, kLimit, kBusy, and
   // kNoMajority if the catalog doesn't answer.
   void check(const std::string& user, Needs needs, std::function<void(const Status&)> then);
+  // kLimit if check() would not take so many arrays.
+  static Status check_size(const Needs& needs);
+  // Whether the catalog, when last asked, refused this. It asks nothing.
+  bool was_refused(const std::string& user, ArrayId array, Right right) const;
+
+  // The map has come from the catalog's leader, and not only from this node's own disk.
+  void note_map_is_fresh() { has_fresh_map_ = true; }
 
  private:
   struct Known {
@@ -56,6 +63,7 @@ class Rights {
   // One request to the catalog is under way at a time. These came too late for it.
   std::vector<Question> waiting_;
   bool asking_ = false;
+  bool has_fresh_map_ = false;
 };
 
 }  // namespace tarn::catalog

@@ -142,7 +142,10 @@ struct Service::Parts {
           });
         });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
-      if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
+      if (const auto map = wire::decode<ClusterMap>(probe.map)) {
+        cache.learn(*map);
+        rights.note_map_is_fresh();
+      }
       reshaper.drop_departed();
       done(ProbeReply{cache.map().version, host.log_health().ok(), reshaper.astray()});
     });

@@ -134,6 +134,14 @@ Status check_calls(const catalog::ClusterMap& map, const std::string& user,
 }  // namespace
 
 void Gate::serve(net::Method method, net::Handler handler) {
+  if (method == blocks::Renew::kMethod) {
+    handler = [this, renew = std::move(handler)](const net::Caller& caller, Buffer bytes,
+                                                 net::Responder respond) {
+      if (caller.user.empty()) return renew(caller, std::move(bytes), std::move(respond));
+      renew_what_is_allowed(catalog_().rights(), locked_by_, renew, caller, std::move(bytes),
+                            std::move(respond));
+    };
+  }
   transport_.serve(method, [this, rule = rule_for(method), handler = std::move(handler)](
                                const net::Caller& caller, Buffer bytes, net::Responder respond) {
     if (caller.user.empty()) return handler(caller, std::move(bytes), std::move(respond));

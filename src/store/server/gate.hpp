@@ -3,6 +3,7 @@
 
 #include "net/transport.hpp"
 #include "store/catalog/service.hpp"
+#include "store/server/renewals.hpp"
 
 namespace tarn::server {
 
@@ -10,9 +11,9 @@ namespace tarn::server {
 // a rule for its method and the request passes it. Nodes and the operator pass unexamined.
 class Gate final : public net::Transport {
  public:
-  // `catalog` need not exist until the first request comes.
-  Gate(net::Transport& transport, std::function<catalog::Service&()> catalog)
-      : transport_(transport), catalog_(std::move(catalog)) {}
+  // What the functions reach need not exist until the first request comes.
+  Gate(net::Transport& transport, std::function<catalog::Service&()> catalog, LockedBy locked_by)
+      : transport_(transport), catalog_(std::move(catalog)), locked_by_(std::move(locked_by)) {}
 
   void serve(net::Method method, net::Handler handler) override;
 
@@ -30,6 +31,7 @@ class Gate final : public net::Transport {
  private:
   net::Transport& transport_;
   std::function<catalog::Service&()> catalog_;
+  LockedBy locked_by_;
 };
 
 }  // namespace tarn::server

@@ -18,7 +18,9 @@ struct Server::Parts {
         ServerOptions options)
       : self(self),
         door(unguarded),
-        transport(door, [this]() -> catalog::Service& { return catalog; }),
+        transport(
+            door, [this]() -> catalog::Service& { return catalog; },
+            [this](const CallId& lock) { return blocks.locked_by(lock); }),
         blobs(
             self, transport, disk, [this](GroupId group) { return host->members(group); },
             with_recovery(std::move(options.blobs))),

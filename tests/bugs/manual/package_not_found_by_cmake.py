@@ -1,15 +1,4 @@
-"""With the Debian package, find_package(tarn) gives a broken target if PATH has /bin before /usr/bin.
-
-Promise: docs/start/install.md: with the package, the three lines of CMake work with no CMAKE_PREFIX_PATH.
-What happens: on Debian 12 /lib is a link to usr/lib, and CMake searches the prefixes of PATH in order. It finds
-/lib/cmake/tarn, takes / for the installation, and stops: 'Imported target "tarn::tarn" includes non-existent path "//include"'.
-The case needs no package: it makes a root whose lib is such a link.
-Expected: the project configures, as it does with the real prefix (the control).
-How often: every time.
-Cause: cmake/tarn-config.cmake.in goes three folders up with ABSOLUTE, not REALPATH.
-"""
-
-# Open bug: expected to fail.
+"""find_package(tarn) works through a link to the installation's lib, as /lib is on Debian 12."""
 
 from rig import BIN, SCRATCH, run, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""A cancelled program runs and writes again, once the nodes have been restarted in turn.
-
-Promise: after `tarn cancel` a program "is refused new" workers (docs/operate/commands.md), and gets "an error from each loop"
-(docs/program/errors.md).
-What happens: a service that catches errors and tries again is cancelled, and its loops fail. Only the nodes remember that, in memory,
-among their last 1,024 endings of any worker. After a rolling restart, its loops are saved again. By the code, 1,024 other programs
-ending has the same effect.
-Expected: no loop of a cancelled program is ever saved. The control is the time before the restart.
-How often: always.
-Cause: src/node/supervisor.cpp, Supervisor::remember; and src/caller/loops/workers.cpp doesn't keep the refusal.
-"""
-
-# Open bug: expected to fail.
+"""No loop of a cancelled program is saved, also after the nodes have been restarted in turn."""
 
 import time
 

@@ -1,16 +1,4 @@
-"""With two nodes on a host, a worker of one can read the other's store, and so every user's private arrays.
-
-Promise: a worker "never reads the node's folder, the keys, ... other workers' folders", whatever --allow-read gives
-(docs/operate/confinement.md); "others can't open, list, read or write" an array (docs/operate/users.md).
-What happens: a host runs several nodes (`tarn init --nodes-per-host`), in /data/node-K, with `--allow-read /data` for the input
-files that bodies read. Each node hides only its own folder. Bob's body opens the other nodes' logs and block files, which hold
-Ann's private values, and their workers' folders. The same holds with no option if the folders are under /usr, such as /usr/local/var.
-Expected: no node's folder can be read, or such a node refuses to start. The control is the node's own folder, which is refused.
-How often: always.
-Cause: src/node/node.cpp, start_supervisor, lists only options_.folder as hidden, and all nodes have one user ID.
-"""
-
-# Open bug: expected to fail.
+"""With several nodes on a host, a worker of one can't read the others' stores."""
 
 from _lab import PYTHON, Lab, said
 from rig import SCRATCH, program, verdict

@@ -1,17 +1,4 @@
-"""Once Ann stops sharing an array, every loop of Bob's program fails, also those that use only his own arrays.
-
-Promise: "a connected program gets no error from a fault but Conflict", and a body fails "only its own loop" (docs/guarantees.md);
-stopping a share takes away the right to that array (docs/operate/users.md).
-What happens: Bob's job reads a value from Ann's array as it starts, and lets the handle go out of scope. Later Ann runs
-`tarn share sst bob --stop`. From then on each loop, reduction and step of the job fails with "bob may not read an array that
-belongs to ann", though none touches it. There is no way to close an array, so the job can only end.
-Expected: only what uses Ann's array fails. That is what happens if she removes it, which is the control.
-How often: always.
-Cause: src/caller/loops/basis.cpp, take_basis, snapshots every array that the program has ever opened, and leaves one out only
-after kNotFound, not after kDenied.
-"""
-
-# Open bug: expected to fail.
+"""Once an array is no longer shared, a program's loops over its other arrays go on."""
 
 from _lab import PYTHON, Lab
 from rig import TARN, program, undecided, verdict

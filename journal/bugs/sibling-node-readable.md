@@ -1,0 +1,15 @@
+# A worker could read another node's folder
+
+**Showed as** `operate/sibling_node_readable`, with several nodes of one account under `--allow-read` or `/usr`.
+
+**Cause.** Each node hid only its own folder.
+
+**Fix.** A node also hides the folders beside its own that have a node's mark, and the folders and keys of the account's running nodes, which it looks up in
+`/proc` every two seconds. It keeps links to them, for when they are down, and ends workers that started before it knew.
+
+Searching all readable trees for marks lost, as they may be whole file systems. Refusing such a folder would stop nodes that are safe today.
+
+**Tests.** The case and `NeighboursTest`. **Cost.** One pass over `/proc` every two seconds, except under `tarn up`.
+
+**Left.** A node that starts in a readable folder elsewhere is exposed for up to two seconds. One that never ran together with this
+node, and is not beside it, is not known.

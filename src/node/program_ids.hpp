@@ -1,0 +1,27 @@
+// A program's ID is public, so it shows whose it is: nobody else can start a worker under it.
+#pragma once
+
+#include <bit>
+
+#include "base/ids.hpp"
+#include "net/config/keys.hpp"
+
+namespace tarn::node {
+
+// The upper 40 bits are those of `random`. The rest follow from them and the user, and are not 0.
+inline ProgramId program_id_of(const std::string& user, std::uint64_t random) {
+  constexpr std::uint64_t kUsersBits = (std::uint64_t{1} << 24) - 1;
+  const std::uint64_t drawn = random & ~kUsersBits;
+  const config::Secret digest = config::derive({}, "program", fmt::format("{} {}", drawn, user));
+  return ProgramId{drawn |
+                   (std::bit_cast<std::array<std::uint64_t, 4>>(digest).front() & kUsersBits) | 1U};
+}
+
+inline bool is_program_of(const std::string& user, ProgramId program) {
+  return program_id_of(user, number(program)) == program;
+}
+
+// How the faults of a cancelled program begin.
+inline constexpr std::string_view kCancelled = "the program was cancelled";
+
+}  // namespace tarn::node

@@ -1,0 +1,156 @@
+// Every request that a node serves, and what keeps a user from misusing it.
+#include <gmock/gmock.h>
+
+#include "net/branch.hpp"
+#include "net/failure_detector/failure_detector.hpp"
+#include "net/frame.hpp"
+#include "net/grid.hpp"
+#include "net/handover.hpp"
+#include "node/admin_protocol.hpp"
+#include "node/health/protocol.hpp"
+#include "node/program.hpp"
+#include "store/blobs/protocol.hpp"
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/protocol.hpp"
+#include "store/server/founding.hpp"
+
+namespace tarn::node {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// Each of these is sent by Bob, and names an array, a call or a program that is not his, or is not
+// for users at all.
+std::vector<net::Request> to_be_refused(ProgramId anns) {
+  const ArrayId array{1};
+  const CallId call{};  // The operator's.
+  std::vector<net::Request> all;
+  const auto add = [&](const auto&... messages) {
+    (all.push_back(net::request({}, messages)), ...);
+  };
+  // The user's right to the array.
+  add(blocks::Element{.op = {.array = array}}, blocks::Observe{.arrays = {array}},
+      blocks::Poll{.arrays = {array}}, blocks::Read{.array = array},
+      blocks::Validate{.claim = {.blocks = {{array, {}}}}});
+  // Whose call it is, and the right to any arrays.
+  add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
+      blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},
+      blocks::Settle{}, blocks::Renew{.calls = {call}}, blobs::Upload{}, catalog::Change{},
+      catalog::Settle{});
+  // Whose program it is.
+  add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
+  // Only for the operator, or for nodes.
+  add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, health::Report{});
+  all.push_back({.method = net::kLinkProbe});
+  return all;
+}
+
+const std::map<net::Method, const char*> kOpenToUsers{
+    {net::kPing, "tells nothing"},
+    {net::kDirectPing, "tells nothing"},
+    {net::kDetourPing, "only a node's has any effect"},
+    {net::kDoubtRelay, "costs one ping"},
+    {net::kBranch, "its calls are made as the user, and its size is bounded"},
+    {net::kOpenShortcut, "fails unless it comes from the node's own worker"},
+    {net::kShortcutClosed, "is ignored unless it comes from the node's own worker"},
+    {net::kShortcutTraffic, "is ignored unless it comes from the node's own worker"},
+    {health::Announce::kMethod, "is ignored unless it comes from a node"},
+    {health::AwaitHealth::kMethod, "is public"},
+    {failure_detector::WatchNodes::kMethod, "is public, and bounded"},
+    {GetStatus::kMethod, "leaves out other users' activity"},
+    {GetKnownMap::kMethod, "is public"},
+    {server::GetStatus::kMethod, "is public"},
+    {blobs::GetStatus::kMethod, "is public"},
+    {blocks::WasApplied::kMethod, "names are private to their user"},
+    {catalog::GetMap::kMethod, "is public"},
+    {catalog::ReadMap::kMethod, "is public"},
+    {catalog::Open::kMethod, "the directory checks the user's right"},
+    {catalog::List::kMethod, "the directory checks the user's right"},
+    {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
+
+class RequestsTest : public ::testing::Test {
+ protected:
+  Status send_as_bob(const net::Request& request) {
+    return bob_.connection()
+        .await<Buffer>([&](auto done) {
+          bob_.connection().transport().call(
+              request, {std::chrono::seconds(30), std::chrono::seconds(60)}, done);
+        })
+        .status();
+  }
+
+  testing::LocalCluster cluster_;
+  Program ann_{cluster_, "ann"};
+  Program bob_{cluster_, "bob"};
+};
+
+TEST_F(RequestsTest, EveryOneHasItsCheck) {
+  std::set<net::Method> refused;
+  for (const net::Request& request : to_be_refused(ann_.id())) {
+    const Status status = send_as_bob(request);
+    EXPECT_EQ(status.code, Code::kDenied) << request.method << ": " << status.message;
+    refused.insert(request.method);
+  }
+  for (net::Method method = 0; method < 1000; ++method) {
+    if (refused.contains(method) || kOpenToUsers.contains(method)) continue;
+    const Status status = send_as_bob({.method = method});
+    EXPECT_TRUE(status.code == Code::kDenied ||
+                status.message.find("does not serve") != std::string::npos)
+        << "method " << method << " is served to users, and is not listed here with its check";
+  }
+}
+
+TEST_F(RequestsTest, NobodyStartsAWorkerUnderAnothersId) {
+  Program operators(cluster_);
+  const Buffer executable = Program::probe_worker();
+  const auto start = [&](Program& sender, ProgramId id) {
+    return sender.call(StartWorker{id, "forged", digest_of(executable.bytes()), executable}).code();
+  };
+  EXPECT_EQ(start(bob_, operators.id()), Code::kDenied);
+  EXPECT_EQ(start(bob_, ann_.id()), Code::kDenied);
+  EXPECT_EQ(start(operators, ann_.id()), Code::kDenied);
+  EXPECT_EQ(ann_.start().message, "");
+}
+
+TEST_F(RequestsTest, ADeadWorkersLastWordsAreItsUsersAlone) {
+  ASSERT_EQ(ann_.start().message, "");
+  ASSERT_THAT(ann_.probe("die", "secret"), HasSubstr("secret"));
+  EXPECT_THAT(bob_.call(KeepWorker{ann_.id()}).status().message, Not(HasSubstr("secret")));
+  EXPECT_THAT(bob_.call(Probe{"pid"}, ann_.id()).status().message, Not(HasSubstr("secret")));
+  EXPECT_THAT(ann_.keep().message, HasSubstr("secret"));
+}
+
+// In a large cluster most of a program's workers are started through other nodes.
+TEST_F(RequestsTest, RevokingAKeyEndsAWorkerThatWasStartedThroughAnotherNode) {
+  const auto through_node_1 = [&](const auto& message) {
+    const net::Branch branch{.patience_ns = 30'000'000'000,
+                             .buffers = {wire::encode_flat(message)},
+                             .leaves = {{{}, message.kMethod, message.kLane, {0}}}};
+    return ann_.connection().await<Buffer>([&](auto done) {
+      ann_.connection().transport().call(net::request({NodeId{1}}, branch),
+                                         {std::chrono::seconds(30)}, done);
+    });
+  };
+  const Buffer executable = Program::probe_worker();
+  ASSERT_TRUE(
+      through_node_1(StartWorker{ann_.id(), "far", digest_of(executable.bytes()), executable})
+          .ok());
+  Program operators(cluster_);
+  ASSERT_TRUE(operators.call(KeepWorker{ann_.id()}).ok());
+  testing::Process revoking(cluster_.command({testing::built("tarn"), "user", "revoke", "ann"}));
+  Status kept;
+  EXPECT_TRUE(testing::eventually(
+      [&] { return !(kept = operators.call(KeepWorker{ann_.id()}).status()).ok(); }));
+  EXPECT_THAT(kept.message, HasSubstr("revoked"));
+}
+
+TEST_F(RequestsTest, ACancellationOutlastsAWorkersEnd) {
+  ASSERT_EQ(ann_.start().message, "");
+  ASSERT_TRUE(ann_.call(StopWorker{ann_.id()}).ok());
+  ASSERT_TRUE(ann_.call(CancelProgram{ann_.id()}).ok());
+  EXPECT_THAT(ann_.start().message, HasSubstr("cancelled by ann"));
+}
+
+}  // namespace
+}  // namespace tarn::node
