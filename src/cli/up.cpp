@@ -1,5 +1,7 @@
 // tarn up
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "base/os/process.hpp"
@@ -128,9 +130,10 @@ Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, 
   const bool may_change = options.while_used && !is_running;
   if (blocked.empty()) {
     Status status = start(local, options);
-    // A copy of this folder may have been started at the same moment.
-    if (status.code != Code::kIo && status.code != Code::kDenied) return status;
-    if (!may_change || nodes_locked_out(local, *cluster, options.only).empty()) return status;
+    // A copy of this folder may have been started at the same moment, and have given way since.
+    const bool has_met_copy = absl::StrContains(status.message, "cannot listen") ||
+                              absl::StrContains(status.message, "another copy");
+    if (!may_change || !has_met_copy) return status;
     if (const auto stopped = local.stop(local.nodes_present()); !stopped.ok()) return status;
   } else if (!may_change) {
     return locked_out(local, blocked.front());

@@ -1,5 +1,6 @@
 // A cluster's folder is copied, put back, moved and deleted, and nodes are given foreign folders.
 #include <csignal>
+#include <deque>
 
 #include "cli/checks.hpp"
 
@@ -65,6 +66,16 @@ TEST_F(FoldersTest, AProgramsCopyBecomesAClusterOfItsOwn) {
   EXPECT_THAT(users_of(keys_.path() / "bob"), HasSubstr("bob"));
   EXPECT_THAT(users_of(cluster_.folder()), Not(HasSubstr("bob")));
   EXPECT_NE(status_of(copy_)["nodes"][0]["port"], status_of(cluster_.folder())["nodes"][0]["port"]);
+}
+
+TEST_F(FoldersTest, ProgramsCopiesThatStartTogetherAllServe) {
+  ASSERT_THAT(tarn({"down", "--dir", cluster_.folder()}), succeeds());
+  ASSERT_THAT(shell("for k in 0 1 2 3; do cp -a cluster copy$k; done"), succeeds());
+  std::deque<Process> ups;
+  for (int k = 0; k < 4; ++k)
+    ups.emplace_back(Command{
+        {built("tarn"), "up", "--while-used", "--dir", copy_.string() + std::to_string(k)}});
+  for (Process& up : ups) EXPECT_THAT(up.wait(), succeeds());
 }
 
 class RestoredFolderTest : public FoldersTest, public ::testing::WithParamInterface<const char*> {};
