@@ -59,10 +59,13 @@ bool read_zarr(std::string_view input) {
     for (Index& extent : corner.extents)
       extent = std::min<Index>(extent, corner.extents.size() > 4 ? 1 : 5);
     if (!variable->holds.empty()) {
-      reader->read_text(*variable);
+      for (const bool is_one_letter_each : {false, true})
+        reader->read_text(*variable, is_one_letter_each);
       return;
     }
-    files::Decoder(*variable).decode(reader->read(*variable, corner));
+    files::Decoder decoder(*variable);
+    decoder.decode(reader->read(*variable, corner), corner);
+    decoder.check_whole();
   });
 }
 
