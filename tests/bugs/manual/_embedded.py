@@ -62,15 +62,15 @@ def stay(where: Path, exe: Path) -> subprocess.Popen[str]:
 def nodes() -> list[int]:
     """The node processes of this case, whatever has become of their folders."""
     found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):  # A glob fails on a process that ends.
         try:
-            words = path.read_text(errors="replace").split("\0")
+            words = Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
         except OSError:
             continue
         if words[0].endswith("/tarn-node") and any(
             word.startswith(f"{SCRATCH}/") for word in words
         ):
-            found.append(int(path.parent.name))
+            found.append(int(pid))
     return found
 
 
