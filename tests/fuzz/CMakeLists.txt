@@ -4,7 +4,7 @@ pkg_check_modules(compression REQUIRED IMPORTED_TARGET blosc libzstd liblz4 zlib
 find_package(BZip2 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp ${PROJECT_SOURCE_DIR}/src/files/zarr/*.cpp)
 foreach(name files/calendar files/netcdf/classic_length files/decoder caller/dynamic/shape
-             files/encoding files/units files/labels/variable
+             files/encoding files/limits files/units files/labels/variable
              worker/protocol)
   list(APPEND sources ${PROJECT_SOURCE_DIR}/src/${name}.cpp)
 endforeach()
