@@ -172,17 +172,30 @@ class Element : detail::mixed_math::Operand {
   }
   // NOLINTEND(performance-no-int-to-ptr)
 
-  [[gnu::always_inline]] void add(T increment) const {
+  [[gnu::always_inline]] bool may_log_increment() const {
     const detail::WriteLog& writes = detail::context.log;
-    if (inside_ && writes.next != writes.end &&
-        writes.may_increment[slot_] == detail::Mark::kWritten) [[likely]] {
+    return inside_ && writes.next != writes.end &&
+           writes.may_increment[slot_] == detail::Mark::kWritten;
+  }
+
+  [[gnu::always_inline]] void add(T increment) const {
+    if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kIncrement, increment);
     } else {
       detail::add(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(increment));
     }
   }
 
-  [[gnu::always_inline]] void log(detail::Write::Kind kind, T value) const {
+  [[gnu::always_inline]] void add_wide(double increment) const {
+    if (may_log_increment()) [[likely]] {
+      log(detail::Write::Kind::kWideIncrement, increment);
+    } else {
+      detail::add_wide(slot_, index_[0], index_[1], index_[2], index_[3], increment);
+    }
+  }
+
+  template <class Number>
+  [[gnu::always_inline]] void log(detail::Write::Kind kind, Number value) const {
     detail::context.log.add({slot_, kind, static_cast<std::uint32_t>(block_),
                              static_cast<std::uint32_t>(place_), detail::to_bits(value)});
     detail::context.written |= bit();
@@ -194,22 +207,26 @@ class Element : detail::mixed_math::Operand {
     return static_cast<decltype(T{} + std::declval<Number>())>(std::forward<Number>(number));
   }
 
-  // A wider floating-point number is not rounded before it is added: a body adds it in parts.
+  // A wider floating-point number is not rounded before it is added: a body adds it as doubles.
   template <class Number>
   [[gnu::always_inline]] void add_number(Number number) const {
     static_assert(std::is_floating_point_v<T> || !std::is_floating_point_v<Number>,
                   "an integer element can't take a floating-point increment, as the sum would "
                   "depend on the order. Convert the increment, or write a(i) = a(i) + x");
-    T part = static_cast<T>(number);
     if constexpr (std::is_floating_point_v<T> && !std::is_same_v<Number, T>) {
-      if (part != number && std::isfinite(part)) {
-        if (!detail::context.in_body)
-          return update([number](T value) { return static_cast<T>(value + number); });
-        for (; part != 0; part = static_cast<T>(number -= part)) add(part);
+      if (detail::context.in_body) {
+        auto part = static_cast<double>(number);
+        add_wide(part);
+        if constexpr (!std::is_same_v<Number, double>) {
+          while (std::isfinite(part) && (part = static_cast<double>(number -= part)) != 0)
+            add_wide(part);
+        }
         return;
       }
+      if (static_cast<T>(number) != number && !std::isnan(static_cast<T>(number)))
+        return update([number](T value) { return static_cast<T>(value + number); });
     }
-    add(part);
+    add(static_cast<T>(number));
   }
 
   template <class Number>

@@ -71,6 +71,21 @@ TEST_F(Paging, KeepsFourTimesItsAllowanceAndLeavesNothingBehind) {
       [&] { return file_size(spill_file()) == 0 && block_bytes_in_use() == 0; }));
 }
 
+TEST_F(Paging, GivesUpExpendablePagesOnlyWhenTheDiskIsFull) {
+  start(kPages * kSize * 5 / 4);
+  std::vector<Page> saved = many_pages();
+  for (Page& page : saved) page = page.expendable();
+  for (std::size_t k = 0; k < kPages; ++k) EXPECT_TRUE(has(saved[k], k));
+  std::vector<Page> unsaved;
+  for (std::size_t k = 0; k < kPages; ++k) {
+    const Result<Page> page = page_of(k);
+    ASSERT_TRUE(page.ok()) << page.status().message;
+    unsaved.push_back(*page);
+  }
+  for (std::size_t k = 0; k < kPages; ++k) EXPECT_TRUE(has(unsaved[k], k));
+  EXPECT_EQ(saved.front().hold().status().code, Code::kNotFound);
+}
+
 TEST_F(Paging, KeepsWhatThreadsWriteToPagesOfAnySize) {
   start();
   std::vector<std::jthread> threads;

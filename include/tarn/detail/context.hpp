@@ -90,7 +90,8 @@ struct Window {
 
 // A `+=`, or an assignment of the iteration's own element, as a body notes it.
 struct Write {
-  enum class Kind : std::uint32_t { kIncrement, kAssignment };
+  // The bits are an element's, but a wide increment's are a double's, whichever float it is for.
+  enum class Kind : std::uint32_t { kIncrement, kWideIncrement, kAssignment };
   Slot slot;
   Kind kind;
   std::uint32_t block;
@@ -135,6 +136,8 @@ struct Context {
 Bits read(Slot slot, Index i, Index j, Index k, Index l);
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value);
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment);
+// Only in a body, and for an element of either float type.
+void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment);
 
 // In a body: an element that the iteration has not written, of a block that is not in its table.
 // `place` is from the block's shifted address.

@@ -50,6 +50,13 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
   return in_caller("a read", slot, {i, j, k, l}, {.kind = Kind::kRead}, true);
 }
 
+void add_in_body(Slot slot, const Point4& index, Write::Kind kind, Bits increment) {
+  const worker::InRuntime in_runtime;
+  library::LocalLoop* local = library::LocalLoop::current;
+  local != nullptr ? local->add(slot, index, kind, increment)
+                   : worker::ThreadScheduler::current().writes().add(slot, index, kind, increment);
+}
+
 }  // namespace
 
 Bits read(Slot slot, Index i, Index j, Index k, Index l) {
@@ -86,13 +93,14 @@ void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
 }
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
+  if (context.in_body) return add_in_body(slot, {i, j, k, l}, Write::Kind::kIncrement, increment);
   const worker::InRuntime in_runtime;
-  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
-    return local->add(slot, {i, j, k, l}, increment);
-  if (context.in_body)
-    return worker::ThreadScheduler::current().writes().add(slot, {i, j, k, l}, increment);
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
             false);
+}
+
+void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {
+  add_in_body(slot, {i, j, k, l}, Write::Kind::kWideIncrement, to_bits(increment));
 }
 
 Bits fetch_add(Slot slot, const Point4& index, Bits increment) {

@@ -162,9 +162,11 @@ void LocalLoop::assign(Slot slot, const Point4& index, Bits value) {
   note_write(slot);
 }
 
-void LocalLoop::add(Slot slot, const Point4& index, Bits increment) {
+void LocalLoop::add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment) {
   const loops::KnownArray& array = array_in(slot);
-  own_writes_.add(array, locate(slot, index), workspace::term_of(array.spec.type, increment));
+  own_writes_.add(
+      array, locate(slot, index),
+      workspace::term_of(array.spec.type, detail::Write{.kind = kind, .bits = increment}));
   note_write(slot);
 }
 

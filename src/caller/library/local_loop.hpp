@@ -25,7 +25,8 @@ class LocalLoop {
   detail::Bits read(detail::Slot slot, const detail::Point4& index);
   detail::Bits read_absent(detail::Slot slot, BlockNumber block, std::uint64_t shifted);
   void assign(detail::Slot slot, const detail::Point4& index, detail::Bits value);
-  void add(detail::Slot slot, const detail::Point4& index, detail::Bits increment);
+  void add(detail::Slot slot, const detail::Point4& index, detail::Write::Kind kind,
+           detail::Bits increment);
   void end_iteration();
   void place_call(const detail::Anchor& anchor) { locate(anchor.slot, anchor.index); }
   std::byte* result_space(std::size_t size);

@@ -1,5 +1,6 @@
 #include "caller/loops/open_step.hpp"
 
+#include "base/exact/modes.hpp"
 #include "base/layout/overlap.hpp"
 #include "caller/loops/sums.hpp"
 #include "worker/workspace/outbox.hpp"
@@ -80,6 +81,12 @@ Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits 
 
 Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits increment) {
   if (Status status = make_room(array); !status.ok()) return status;
+  // Terms are added later and elsewhere, rounding to nearest. In other modes it takes a read.
+  if (workspace::is_float(array->spec.type) && exact::current_modes() != exact::Modes::kDefault) {
+    const Result<Bits> value = read(*array, place);
+    if (!value.ok()) return value.status();
+    return assign(array, place, add_as_is(array->spec.type, *value, increment));
+  }
   const Bits term = workspace::term_of(array->spec.type, increment);
   const Element element{array->spec.slot, place.block, place.offset};
   const auto* earlier = writes_.find(array->spec.slot, place);

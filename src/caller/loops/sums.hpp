@@ -13,6 +13,14 @@ inline detail::Bits add_in_turn(ElementType type, detail::Bits value,
   return value;
 }
 
+// In the thread's own floating-point modes.
+inline detail::Bits add_as_is(ElementType type, detail::Bits value, detail::Bits increment) {
+  using detail::from_bits;
+  return type == ElementType::float32
+             ? detail::to_bits(from_bits<float>(value) + from_bits<float>(increment))
+             : detail::to_bits(from_bits<double>(value) + from_bits<double>(increment));
+}
+
 // Lists terms whose exact sum with `before` is `after`, which came of adding to it.
 inline void add_difference(ElementType type, detail::Bits before, detail::Bits after,
                            std::uint32_t offset, workspace::TermList& list) {

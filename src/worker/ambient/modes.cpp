@@ -1,7 +1,5 @@
 #include "worker/ambient/modes.hpp"
 
-#include <fpu_control.h>
-
 #include <algorithm>
 #include <cfenv>
 #include <cstring>
@@ -16,23 +14,6 @@ namespace {
 using Code = std::span<const std::uint8_t>;
 
 #ifdef __x86_64__
-// The upper half is MXCSR, and the lower the x87's control word.
-constexpr std::uint32_t kFlags = 0x003f'0000;
-constexpr std::uint32_t kTraps = 0x1f80'003f;
-constexpr std::uint32_t kInitial = 0x1f80'0000 | _FPU_DEFAULT;
-
-std::uint32_t read_registers() {
-  fpu_control_t x87 = 0;
-  _FPU_GETCW(x87);
-  return __builtin_ia32_stmxcsr() << 16 | x87;
-}
-
-void write_registers(std::uint32_t bits) {
-  const auto x87 = static_cast<fpu_control_t>(bits);
-  _FPU_SETCW(x87);
-  __builtin_ia32_ldmxcsr(bits >> 16);
-}
-
 // LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix. Other bytes may look like it.
 [[gnu::no_sanitize("address", "thread")]] bool sets_modes(Code code) {
   for (std::size_t at = 1; at + 1 < code.size(); ++at) {
@@ -43,18 +24,6 @@ void write_registers(std::uint32_t bits) {
   return false;
 }
 #else
-constexpr std::uint32_t kFlags = 0;
-constexpr std::uint32_t kTraps = 0x9f00;
-constexpr std::uint32_t kInitial = _FPU_DEFAULT;
-
-std::uint32_t read_registers() {
-  fpu_control_t bits = 0;
-  _FPU_GETCW(bits);
-  return bits;
-}
-
-void write_registers(std::uint32_t bits) { _FPU_SETCW(bits); }
-
 // MSR FPCR, from any register.
 bool sets_modes(Code code) {
   const std::span words(reinterpret_cast<const std::uint32_t*>(code.data()), code.size() / 4);
@@ -75,12 +44,6 @@ bool sets_modes(const globals::Object& object) {
 
 }  // namespace
 
-Modes current_modes() { return Modes{(read_registers() & ~kFlags) ^ kInitial}; }
-
-void set_modes(Modes modes) {
-  write_registers((read_registers() & kFlags) | (static_cast<std::uint32_t>(modes) ^ kInitial));
-}
-
 int enabled_traps() {
 #ifdef __x86_64__
   // fegetexcept() looks only at the x87.
@@ -89,8 +52,6 @@ int enabled_traps() {
   return fegetexcept();
 #endif
 }
-
-Modes without_traps(Modes modes) { return Modes{static_cast<std::uint32_t>(modes) & ~kTraps}; }
 
 bool program_sets_modes_inline() {
   static const bool kOwnSets = std::ranges::any_of(

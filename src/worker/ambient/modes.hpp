@@ -1,22 +1,17 @@
-// The processor's floating-point modes: how it rounds, and whether it flushes tiny numbers to zero.
+// What a program may do with the processor's floating-point modes.
 #pragma once
 
-#include <cstdint>
+#include "base/exact/modes.hpp"
 
 namespace tarn::ambient {
 
-// The bits in which the control registers differ from a new process's.
-enum class Modes : std::uint32_t { kDefault };
-
-// This thread's. Each takes about 5 ns.
-Modes current_modes();
-void set_modes(Modes modes);
+using exact::current_modes;
+using exact::Modes;
+using exact::set_modes;
+using exact::without_traps;
 
 // The exception flags that raise SIGFPE.
 int enabled_traps();
-
-// The same modes, but no operation raises SIGFPE.
-Modes without_traps(Modes modes);
 
 // Whether the executable or a library that travels may hold an instruction that sets them, as
 // _MM_SET_FLUSH_ZERO_MODE compiles to. Otherwise only a call of <cfenv> can.

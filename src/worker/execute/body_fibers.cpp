@@ -17,7 +17,10 @@ namespace tarn::worker {
 namespace {
 
 using detail::context;
+using globals::heap::tally;
 using Kind = FiberState::Kind;
+
+constexpr std::size_t kMostRoom = std::size_t{32} << 20;
 
 // The Itanium C++ ABI's __cxa_eh_globals.
 struct ExceptionState {
@@ -64,6 +67,7 @@ BodyFibers::BodyFibers(ThreadScheduler& thread)
 template <void (BodyFibers::*kBody)()>
 void BodyFibers::enter(void* self) {
   auto& fibers = *static_cast<BodyFibers*>(self);
+  tally = {.is_counting = true};
   try {
     (fibers.*kBody)();
   } catch (...) {
@@ -182,6 +186,14 @@ void BodyFibers::detach_iteration() {
   context.attention = true;
 }
 
+std::size_t BodyFibers::room() const { return std::min(kMostRoom, launch_.working_bytes() / 2); }
+
+std::size_t BodyFibers::bytes_held() const {
+  return tally.bytes + (state_.writes != nullptr ? state_.writes->bytes() : 0);
+}
+
+bool BodyFibers::may_suspend() { return memory_.admits(bytes_held(), suspended_, room()); }
+
 const void* BodyFibers::suspend(Parked& into) {
   detach_iteration();
   thread_.writes().set_logged_aside();
@@ -197,7 +209,12 @@ const void* BodyFibers::suspend(Parked& into) {
   if (!thread_.ambient().note_suspension()) [[unlikely]]
     fibers_.finish();
 
+  const std::size_t held = bytes_held();
+  const globals::heap::Tally own_tally = std::exchange(tally, {});
+  memory_.add(held, suspended_);
   const void* value = fibers_.suspend(into);
+  memory_.remove(held);
+  tally = own_tally;
 
   state_ = saved.state;
   context.index = saved.index;
@@ -211,6 +228,7 @@ const void* BodyFibers::suspend(Parked& into) {
 }
 
 void BodyFibers::stopped(Fibers::Ending ending) {
+  tally = {};
   statics::check_for_writes(launch_);
   thread_.ambient().note_stop();
   if (thread_.ambient().has_objection()) [[unlikely]]

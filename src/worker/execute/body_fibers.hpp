@@ -4,6 +4,7 @@
 #include "worker/ambient/ambient.hpp"
 #include "worker/execute/cursor.hpp"
 #include "worker/execute/fiber.hpp"
+#include "worker/execute/suspended_memory.hpp"
 #include "worker/globals/allocate.hpp"
 #include "worker/workspace/own_writes.hpp"
 
@@ -19,11 +20,15 @@ class InRuntime {
  public:
   InRuntime() = default;
   InRuntime(const InRuntime&) = delete;
-  ~InRuntime() { globals::heap::allocations = allocations_; }
+  ~InRuntime() {
+    globals::heap::allocations = allocations_;
+    globals::heap::tally.is_counting = was_counting_;
+  }
 
  private:
   const ambient::Kept kept_;
   const std::uint64_t allocations_ = globals::heap::allocations;
+  const bool was_counting_ = std::exchange(globals::heap::tally.is_counting, false);
 };
 
 // From a handler: the cause of a failure.
@@ -32,6 +37,10 @@ std::string describe_current_exception();
 // An iteration's writes that are neither in place nor in the shared log.
 struct HeldWrites : workspace::OwnWrites {
   std::vector<detail::Write> set_aside;  // From the log, and not looked at. They are the latest.
+
+  std::size_t bytes() const {
+    return OwnWrites::bytes() + set_aside.capacity() * sizeof(detail::Write);
+  }
 };
 
 // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
@@ -67,10 +76,15 @@ class BodyFibers {
   void start(FiberState state);
   void resume(Parked& parked, const void* value);
   std::size_t suspended() const { return suspended_; }
+  // Whether there is memory for another iteration to start and be suspended.
+  bool has_room() const { return memory_.has_room(suspended_, room()); }
+  std::size_t room() const;  // For what suspended iterations hold.
 
   // From a fiber.
   FiberState& state() { return state_; }
   bool is_in_shipped_call() const { return state_.kind == FiberState::Kind::kCall; }
+  // If not, it must do without, as in a serial loop: the whole thread waits for what it reads.
+  bool may_suspend();
   const void* suspend(Parked& into);
   // Leaves the rest of the row or list to another fiber.
   void detach_iteration();
@@ -100,6 +114,7 @@ class BodyFibers {
   template <void (BodyFibers::*kBody)()>
   static void enter(void* self);
   void set_context();
+  std::size_t bytes_held() const;  // By the running fiber, beside its stack.
   void warm_up();
   void run_rows();
   void run_records();
@@ -119,6 +134,7 @@ class BodyFibers {
   bool is_warming_up_;  // For a segment of a serial loop.
   FiberState state_;
   std::size_t suspended_ = 0;
+  SuspendedMemory memory_;
 };
 
 }  // namespace tarn::worker

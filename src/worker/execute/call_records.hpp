@@ -12,14 +12,18 @@ namespace tarn::worker {
 
 // Followed by `size` bytes, and then by the writes that the iteration has made so far.
 struct CallHeader {
-  enum class State : std::uint32_t { kOk, kFailed, kCrashed };
-  State state = State::kOk;  // In a result. Unless kOk, the bytes are the cause.
+  // kDeclined: the reply had no room for the result, and the caller must make the call itself.
+  enum class State : std::uint16_t { kOk, kFailed, kCrashed, kDeclined };
+  State state = State::kOk;  // In a result. After a failure, the bytes are the cause.
+  std::uint16_t copies = 0;  // In a call: whether to copy its block before running it.
   std::uint32_t size = 0;
   std::uint32_t writes = 0;
-  // In a call: the block that it names, and whether to copy that before running it.
+  // In a call: the block that it names.
   detail::Slot slot = detail::kNoSlot;
   std::uint32_t block = 0;
-  std::uint32_t copies = 0;
+  // In a call: how large a result its caller expects. In a declined result: how large it was, or 0
+  // if the call was not made.
+  std::uint32_t result_bytes = 0;
 };
 
 struct CallRecord {
@@ -60,6 +64,16 @@ class CallRecords {
     std::byte* start = grow(sizeof header + header.size);
     std::memcpy(start, &header, sizeof header);
     return start + sizeof header;
+  }
+
+  // Where the last record begins.
+  std::size_t last() const { return last_; }
+  // Drops the records from there on, and frees their memory.
+  void cut_at(std::size_t size) {
+    const MutableBuffer kept(size);
+    std::copy_n(bytes_.data(), size, kept.data());
+    bytes_ = kept;
+    size_ = size;
   }
 
   // Adds to the last record.

@@ -15,6 +15,18 @@ constexpr std::size_t kLargestCallInWindow = 1024;
 constexpr double kLongCallNs = 2000;
 constexpr std::size_t kCallsPerFirstAnswer = 32;
 
+// Of the calls that were made, whether or not their results were sent.
+std::size_t mean_result_bytes(const RunCalls::Reply& reply) {
+  std::size_t bytes = reply.records.size();
+  std::size_t made = reply.offsets.size();
+  for (const std::uint32_t offset : reply.offsets) {
+    const CallHeader header = CallRecord(reply.records.data() + offset).header;
+    bytes += header.result_bytes;
+    made -= header.state == CallHeader::State::kDeclined && header.result_bytes == 0 ? 1 : 0;
+  }
+  return bytes / std::max<std::size_t>(made, 1);
+}
+
 }  // namespace
 
 std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor& anchor,
@@ -33,7 +45,7 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
 
   const InRuntime in_runtime;
   Site& site = site_of(kernel, anchor.source, size);
-  if (!thread_.ambient().may_move()) {
+  if (!thread_.ambient().may_move() || !fibers.may_suspend()) {
     count(site, {Kind::kHere});
     thread_.meter().begin_call(*site.estimates);
     return nullptr;
@@ -96,20 +108,29 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
   batch.load_ns += site.estimates->body_ns.value();
   thread_.model().assign(choice.node, site.estimates->body_ns.value());
   shipping_ = &batch;
-  return batch.records.begin({.size = static_cast<std::uint32_t>(size),
-                              .slot = anchor.slot,
-                              .block = static_cast<std::uint32_t>(block),
-                              .copies = copies});
+  return batch.records.begin(
+      {.copies = copies,
+       .size = static_cast<std::uint32_t>(size),
+       .slot = anchor.slot,
+       .block = static_cast<std::uint32_t>(block),
+       .result_bytes = static_cast<std::uint32_t>(site.estimates->result_bytes.value())});
 }
 
 const std::byte* Calls::ship_call() {
   if (shipping_ == nullptr) return call_at_block();
   Batch& batch = *shipping_;
+  std::optional<InRuntime> in_runtime(std::in_place);
   thread_.writes().export_to(batch.records);
   if (batch.fibers.count() + 1 >= kBatchCalls ||
       batch.records.size() + result_bytes(batch) >= kBatchBytes || batch.load_ns >= kBatchWorkNs)
     full_ = &batch;
+  const std::size_t offset = batch.records.last();
   const CallRecord result(static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers)));
+  if (result.header.state == CallHeader::State::kDeclined) [[unlikely]] {
+    in_runtime.reset();
+    const CallRecord call(thread_.replies().request_answered().data() + offset);
+    return call_here(*batch.site, call.bytes, std::nullopt);
+  }
   if (result.header.state != CallHeader::State::kOk) [[unlikely]]
     thread_.fibers().refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
                             result.header.state == CallHeader::State::kCrashed);
@@ -120,15 +141,18 @@ const std::byte* Calls::ship_call() {
 
 // The call is copied to the stack, because it may be suspended and then have to start again.
 const std::byte* Calls::call_at_block() {
-  const Site& site = *last_site_;
   const std::byte* call = arguments_.data();
   const bool is_small = arguments_.size() <= kLargestCallInWindow;
   if (is_small)
     call = static_cast<std::byte*>(std::memcpy(alloca(arguments_.size()), call, arguments_.size()));
+  return call_here(*last_site_, call, is_small ? std::optional(block_) : std::nullopt);
+}
+
+const std::byte* Calls::call_here(const Site& site, const std::byte* call,
+                                  std::optional<workspace::BlockKey> block) {
   thread_.meter().begin_call(*site.estimates, false);
   try {
-    if (!is_small || !thread_.windows().try_call(*site.kernel, workspace::BlockKey(block_), call))
-      site.kernel->call(call);
+    if (!block || !thread_.windows().try_call(*site.kernel, *block, call)) site.kernel->call(call);
   } catch (...) {
     thread_.meter().end_call();
     thread_.fibers().fail_with_current_exception();
@@ -141,7 +165,8 @@ const std::byte* Calls::call_at_block() {
 std::byte* Calls::result_space(std::size_t size) {
   thread_.fibers().check_size("a call's results", size);
   const FiberState& fiber = thread_.fibers().state();
-  if (fiber.kind == FiberState::Kind::kCall) return fiber.batch->begin_result(fiber.position, size);
+  if (fiber.kind == FiberState::Kind::kCall && fiber.depth == 1)
+    return fiber.batch->begin_result(fiber.position, size);
   result_.resize(std::max(result_.size(), size));
   return result_.data();
 }
@@ -227,10 +252,10 @@ void Calls::send(Batch& batch) {
       batch.node, calls,
       {std::move(batch.fibers), std::exchange(batch.load_ns, 0), calls.records.size(), reply_bytes},
       [this, &batch, is_nested, estimates = batch.site->estimates,
-       sent = calls.records.size()](RunCalls::Reply& reply) {
+       sent = calls.records](RunCalls::Reply& reply) {
         --batch.requests;
         if (batch.node != thread_.launch().host().self.node)
-          batch.site->report.bytes_shipped += sent + reply.records.size();
+          batch.site->report.bytes_shipped += sent.size() + reply.records.size();
         if (reply.given_up) {
           thread_.launch().report(std::move(*reply.given_up));
           return Answers{};
@@ -238,11 +263,12 @@ void Calls::send(Batch& batch) {
         diagnostics::add_output(reply.output);
         if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
-        estimates->result_bytes.add(static_cast<double>(
-            reply.records.size() / reply.offsets.size()));  // NOLINT(bugprone-integer-division)
+        estimates->result_bytes.add(static_cast<double>(mean_result_bytes(reply)));
         for (const workspace::BlockKey& key : reply.read) thread_.reads().note(key, is_nested);
         known_[{batch.node, is_nested}] = reply.known;
-        return Answers{.values = std::move(reply.records), .offsets = std::move(reply.offsets)};
+        return Answers{.values = std::move(reply.records),
+                       .offsets = std::move(reply.offsets),
+                       .request = sent};
       });
 }
 

@@ -61,6 +61,9 @@ class Calls {
   std::byte* choose(Site& site, const View& view, const detail::Anchor& anchor, BlockNumber block,
                     std::size_t size);
   const std::byte* call_at_block();
+  // Gives the packed result. Only a call that has a block may run in a window.
+  const std::byte* call_here(const Site& site, const std::byte* call,
+                             std::optional<workspace::BlockKey> block);
   Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
   static void count(Site& site, const placement::Choice& choice);
   static std::size_t result_bytes(const Batch& batch);

@@ -10,6 +10,9 @@ Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
   if (!space.ok()) return space.status();
   dense[slot] = std::move(*space);
+  const std::size_t taken = array.shape.elements() * (array.element_size + sizeof(detail::Mark));
+  bytes += taken;
+  total_bytes += taken;
   if (array.layout.is_cyclic()) return {};
   const std::uint64_t shift = array.layout.shift_of(*block);
   inlined[slot] = {
@@ -67,6 +70,7 @@ OpenPiece& Cursor::open(const Piece& piece) {
   opened.piece = piece;
   opened.results.resize(std::max(
       opened.results.size(), piece.iterations.count * value_size_ / sizeof(std::max_align_t) + 1));
+  piece_bytes_ = std::max(piece_bytes_, std::span(opened.results).size_bytes());
   return opened;
 }
 
@@ -82,7 +86,7 @@ bool Cursor::open_next_piece() {
 
   piece_ = &open(*next);
   if (!targets_ || targets_->block != next->block)
-    targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots);
+    targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots, target_bytes_);
   piece_->targets = targets_;
   piece_->holders = 1;
   const auto& [lattice, begin, count, listed] = next->iterations;
@@ -111,6 +115,12 @@ bool Cursor::find_row() {
   }
   detail::context.index = {index_[0], index_[1], index_[2], row_.first};
   return !follows_failure();
+}
+
+std::size_t Cursor::bytes_left_behind() const {
+  const std::size_t open = pieces_.size() - spare_.size();
+  if (open <= 1) return 0;
+  return (open - 1) * piece_bytes_ + target_bytes_ - (targets_ ? targets_->bytes : 0);
 }
 
 OpenPiece* Cursor::take_ended() {

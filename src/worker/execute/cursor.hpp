@@ -12,8 +12,11 @@ namespace tarn::worker {
 
 // Where the iterations in one block write their own elements, by slot.
 struct BlockTargets {
-  BlockTargets(std::optional<BlockNumber> number, Slot slots)
-      : block(number), inlined(slots), dense(slots) {}
+  // The space that it holds is counted in `total`.
+  BlockTargets(std::optional<BlockNumber> number, Slot slots, std::size_t& total)
+      : block(number), inlined(slots), dense(slots), total_bytes(total) {}
+  BlockTargets(const BlockTargets&) = delete;
+  ~BlockTargets() { total_bytes -= bytes; }
 
   // Makes sure of the space for an array that is laid out like the loop. It may wait for the disk.
   Status open(Launch& launch, const workspace::OpenArray& array);
@@ -21,6 +24,8 @@ struct BlockTargets {
   std::optional<BlockNumber> block;
   std::vector<detail::Target> inlined;
   std::vector<std::optional<workspace::DenseWrites>> dense;
+  std::size_t bytes = 0;
+  std::size_t& total_bytes;
 };
 
 // A piece with iterations that have not ended.
@@ -73,6 +78,9 @@ class Cursor {
   // A piece whose iterations have all ended, or null. It is valid until the next is opened.
   OpenPiece* take_ended();
   bool has_open_pieces() const { return spare_.size() < pieces_.size(); }
+  // What suspended iterations keep in memory for their pieces and blocks, beyond the latest of
+  // each.
+  std::size_t bytes_left_behind() const;
 
  private:
   std::optional<Piece> next_piece();
@@ -85,6 +93,8 @@ class Cursor {
 
   Launch& launch_;
   const std::size_t value_size_;
+  std::size_t target_bytes_ = 0;  // Of all BlockTargets.
+  std::size_t piece_bytes_ = 0;   // The most that a piece's results have taken.
   std::list<OpenPiece> pieces_;
   std::vector<OpenPiece*> ended_;
   std::vector<OpenPiece*> spare_;

@@ -12,7 +12,9 @@ Executor::Executor(IdlePoll& idle_poll) : idle_poll_(idle_poll) {
 
 void Executor::start(std::shared_ptr<Launch> launch, bool first) {
   enqueue([this, launch = std::move(launch), first] {
-    launches_.push_back(std::make_shared<ThreadScheduler>(*this, launch, first));
+    const auto place = std::ranges::upper_bound(
+        launches_, launch->ref(), {}, [](const auto& part) { return part->launch().ref(); });
+    launches_.insert(place, std::make_shared<ThreadScheduler>(*this, launch, first));
   });
 }
 
@@ -52,7 +54,12 @@ void Executor::work() {
       return true;
     });
     busy = false;
-    for (const auto& part : launches_) busy |= part->advance();
+    std::size_t loops = 0;
+    for (const auto& part : launches_) {
+      const bool must_wait =
+          part->has_loop_to_run() && ++loops > part->launch().pager().affordable_loops();
+      busy |= part->advance(must_wait);
+    }
   }
 }
 

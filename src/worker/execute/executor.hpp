@@ -1,5 +1,6 @@
 // One thread that runs bodies. It takes turns among launches, so that none waits for another to
-// end.
+// end, unless there are more loops than memory allows. Then the oldest go first, as on every other
+// worker, and the rest only serve calls and finish the iterations that they have started.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -57,7 +58,7 @@ class Executor {
   placement::Links links_;
   std::mt19937_64 random_{std::random_device{}()};
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;
-  std::vector<std::shared_ptr<ThreadScheduler>> launches_;
+  std::vector<std::shared_ptr<ThreadScheduler>> launches_;  // Oldest workspace first.
 };
 
 }  // namespace tarn::worker

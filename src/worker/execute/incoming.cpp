@@ -1,6 +1,11 @@
 #include "worker/execute/incoming.hpp"
 
 namespace tarn::worker {
+namespace {
+
+constexpr std::size_t kUnexpectedBytes = std::size_t{1} << 20;
+
+}  // namespace
 
 Incoming::Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel,
                    std::uint32_t count, Buffer records, std::function<void(RunCalls::Reply)> reply)
@@ -13,6 +18,10 @@ Incoming::Incoming(std::shared_ptr<Launch> launch, const detail::Kernel& kernel,
   for (const std::byte* next = records_.data(); calls_.size() < count;
        next = CallRecord(next).end())
     calls_.push_back(next);
+  // The writes that came with the calls go back with their results.
+  std::size_t expected = records_.size();
+  for (const std::byte* call : calls_) expected += CallRecord(call).header.result_bytes;
+  most_reply_bytes_ = std::min(kUnexpectedBytes + 2 * expected, kMaxPackedBytes);
 }
 
 Incoming::~Incoming() {
@@ -30,6 +39,14 @@ std::byte* Incoming::begin_result(std::uint32_t position, std::size_t size) {
   return results_.begin({.size = static_cast<std::uint32_t>(size)});
 }
 
+void Incoming::decline(std::uint32_t position, std::size_t result_bytes) {
+  offsets_[position] = results_.size();
+  results_.begin(
+      {.state = CallHeader::State::kDeclined,
+       .result_bytes = static_cast<std::uint32_t>(std::min(result_bytes, kMaxPackedBytes))});
+  ended_bytes_ = results_.size();
+}
+
 bool Incoming::end(std::uint32_t position) {
   if (const auto failed = failures_.empty() ? failures_.end() : failures_.find(position);
       failed != failures_.end()) {
@@ -40,6 +57,12 @@ bool Incoming::end(std::uint32_t position) {
          .size = static_cast<std::uint32_t>(failure.cause.size())});
     std::memcpy(cause, failure.cause.data(), failure.cause.size());
   }
+  if (const std::size_t size = results_.size(); size > std::max(most_reply_bytes_, ended_bytes_)) {
+    is_full_ = true;
+    results_.cut_at(ended_bytes_);
+    decline(position, size - ended_bytes_);
+  }
+  ended_bytes_ = results_.size();
   return ++ended_ == offsets_.size();
 }
 

@@ -1,4 +1,7 @@
 // A batch of calls that was shipped here, and its results so far.
+//
+// Its reply may be only so much larger than its caller expects. The first result that doesn't fit
+// is *declined*, as is every call that has not started by then.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,6 +28,11 @@ class Incoming {
   // Counts the calls towards this worker's backlog.
   void expect(double body_ns);
 
+  // For the call of a program's `on`, which nobody else could make.
+  void never_decline() { most_reply_bytes_ = std::numeric_limits<std::size_t>::max(); }
+  bool is_full() const { return is_full_; }
+  void decline(std::uint32_t position, std::size_t result_bytes = 0);
+
   std::uint32_t count() const { return calls_.size(); }
   CallRecord call(std::uint32_t position) const { return CallRecord(calls_[position]); }
 
@@ -49,6 +57,9 @@ class Incoming {
   std::int64_t expected_ns_ = 0;
   std::vector<std::uint32_t> offsets_;
   CallRecords results_;
+  std::size_t ended_bytes_ = 0;  // Of the results of calls that have ended.
+  std::size_t most_reply_bytes_ = 0;
+  bool is_full_ = false;
   absl::flat_hash_map<std::uint32_t, Failure> failures_;
 };
 

@@ -12,6 +12,7 @@ using Kind = FiberState::Kind;
 
 constexpr std::size_t kLoggedWrites = 512;
 constexpr std::size_t kMostSetAside = 4096;  // More are merged by element, to bound their memory.
+constexpr std::size_t kMostPooledBytes = 1024;  // For each of many iterations.
 
 }  // namespace
 
@@ -44,12 +45,13 @@ void IterationWrites::assign(const View& view, Place place, Bits value) {
   context.written |= bit_of(slot);
 }
 
-void IterationWrites::add(Slot slot, const Point4& index, Bits increment) {
+void IterationWrites::add(Slot slot, const Point4& index, Write::Kind kind, Bits increment) {
   const workspace::OpenArray& array = *thread_.fibers().checked_view(slot, index).array;
   const Place place = array.layout.place_of(index);
   may_increment_[slot] = detail::Mark::kWritten;
-  if (!log(array, place, Write::Kind::kIncrement, increment))
-    own_writes(slot).add(array, place, workspace::term_of(array.spec.type, increment));
+  if (!log(array, place, kind, increment))
+    own_writes(slot).add(
+        array, place, workspace::term_of(array.spec.type, Write{.kind = kind, .bits = increment}));
 }
 
 // False if the iteration may not use the log.
@@ -110,13 +112,14 @@ void IterationWrites::drain_log() {
   Write* own = log.next - log.own;
   pass_on(std::span(log_.data(), own));
   log.next = std::copy(own, log.next, log_.data());
+  make_room();
 }
 
 void IterationWrites::pass_on(std::span<const Write> logged) {
   RecordOutbox& records = thread_.record_outbox();
   for (const Write& write : logged) {
-    write.kind == Write::Kind::kIncrement ? outbox_.add(write, launch_.workspace())
-                                          : records.add_write(write);
+    write.kind != Write::Kind::kAssignment ? outbox_.add(write, launch_.workspace())
+                                           : records.add_write(write);
   }
 }
 
@@ -138,8 +141,8 @@ void IterationWrites::take_back() {
     const workspace::OpenArray& array = *launch_.view(write.slot)->array;
     const Place place{write.block, write.place - workspace::low_shift(array, write.block)};
     workspace::OwnWrites& writes = own_writes(write.slot);
-    write.kind == Write::Kind::kIncrement
-        ? writes.add(array, place, workspace::term_of(array.spec.type, write.bits))
+    write.kind != Write::Kind::kAssignment
+        ? writes.add(array, place, workspace::term_of(array.spec.type, write))
         : writes.assign(write.slot, place, write.bits);
   }
   logged.clear();
@@ -208,9 +211,18 @@ void IterationWrites::pass_on(Index iteration) {
     outbox_.add(*launch_.view(entry.slot)->array, entry, iteration);
   pass_on(fiber_.writes->set_aside);
   release_own_writes();
+  make_room();
+}
+
+// Thousands of iterations may end before the scheduler next has a turn.
+void IterationWrites::make_room() {
+  send_if_full();
+  launch_.exchange().wait_while_overdrawn();
 }
 
 void IterationWrites::release_own_writes() {
+  if (thread_.fibers().suspended() > 0 && fiber_.writes->bytes() > kMostPooledBytes)
+    *fiber_.writes = {};
   fiber_.writes->clear();
   fiber_.writes->set_aside.clear();
   own_writes_.give(std::exchange(fiber_.writes, nullptr));

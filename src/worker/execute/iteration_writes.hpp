@@ -21,7 +21,7 @@ class IterationWrites {
 
   // From a fiber.
   void assign(Slot slot, const Point4& index, Bits value);
-  void add(Slot slot, const Point4& index, Bits increment);
+  void add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment);
   // An element of an array that the iteration may have written.
   Bits read(const View& view, layout::Place place);
   // Whether the iteration has written that element, or any. Context::written may say so when it has
@@ -80,6 +80,7 @@ class IterationWrites {
            Bits bits);
   void drain_log();
   void pass_on(std::span<const detail::Write> logged);
+  void make_room();
   void set_aside();
   void take_back();
   HeldWrites& held_writes();

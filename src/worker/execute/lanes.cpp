@@ -23,7 +23,8 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
 
 const std::byte* Lanes::join() {
   Batch& batch = *joining_;
-  if (thread_.launch().is_serial()) return (result_in_place_ = compute(batch, 1)).data();
+  if (thread_.launch().is_serial() || !thread_.fibers().may_suspend())
+    return (result_in_place_ = compute(batch, batch.fibers.count(), 1)).data();
   thread_.ambient().note_move();
   if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
   const void* result = thread_.fibers().suspend(batch.fibers);
@@ -42,17 +43,18 @@ bool Lanes::run_all() {
 }
 
 void Lanes::run(Batch& batch) {
-  Buffer results = compute(batch, batch.fibers.count());
+  Buffer results = compute(batch, 0, batch.fibers.count());
   thread_.replies().wake(std::move(batch.fibers),
                          {.values = std::move(results), .stride = batch.kernel->result_size});
 }
 
-Buffer Lanes::compute(Batch& batch, std::size_t count) {
+Buffer Lanes::compute(Batch& batch, std::size_t first, std::size_t count) {
   const MutableBuffer results(count * batch.kernel->result_size);
   const Scheduler& clock = thread_.launch().host().loop;
   const Time start = clock.now();
   batch.kernel->run[detail::vector_level()](
-      {batch.arguments.data(), results.data(), static_cast<int>(count)});
+      {batch.arguments.data() + first * batch.kernel->argument_size, results.data(),
+       static_cast<int>(count)});
   if (count == kBatchCalls)
     batch.ns_per_call = static_cast<float>((clock.now() - start).count()) / kBatchCalls;
   return results.freeze();

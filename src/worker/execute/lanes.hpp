@@ -35,7 +35,7 @@ class Lanes {
   };
 
   void run(Batch& batch);
-  Buffer compute(Batch& batch, std::size_t count);
+  Buffer compute(Batch& batch, std::size_t first, std::size_t count);
 
   ThreadScheduler& thread_;
   std::list<Batch> batches_;

@@ -32,7 +32,8 @@ FetchParts::Part box_for(const Part& part, const placement::Site& site, const Po
 const std::byte* Parts::fetch(Part& part, const placement::Site& site, const View& view,
                               const Point4& index) {
   const workspace::OpenArray& array = *view.array;
-  if (part.fetches == kMostFetches || array.layout.is_cyclic()) return nullptr;
+  if (part.fetches == kMostFetches || array.layout.is_cyclic() || !thread_.fibers().may_suspend())
+    return nullptr;
   const BlockNumber block = array.layout.place_of(index).block;
   if (block != array.layout.place_of(part.anchor).block) return nullptr;
   Point4 anchor{};

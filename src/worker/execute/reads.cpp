@@ -93,7 +93,7 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
   const FiberState& fiber = thread_.fibers().state();
   const bool may_recur = known.batch != nullptr && !known.kept && !thread_.launch().is_paging() &&
                          fiber.depth == 0 && fiber.kind <= FiberState::Kind::kIteration &&
-                         fiber.piece != nullptr;
+                         fiber.piece != nullptr && thread_.fibers().may_suspend();
   const std::optional<Bits> prefetched =
       may_recur ? find_prefetched(view, place, known) : std::nullopt;
   if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
@@ -130,6 +130,11 @@ Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known
 }
 
 Bits Reads::await(Batch& batch, layout::Place place) {
+  if (!thread_.fibers().may_suspend()) [[unlikely]] {
+    if (thread_.fibers().state().kind == FiberState::Kind::kRecords)
+      thread_.fibers().detach_iteration();
+    return fetch_alone(*thread_.launch().view(batch.slot), place);
+  }
   batch.addresses.push_back(address_of(place));
   ++awaited_;
   last_route_->spent_ns += miss_ns_ / 2;  // Suspending costs more.
@@ -180,6 +185,7 @@ Bits Reads::fetch_alone(const View& view, layout::Place place) {
       {launch.ref(), view.array->spec.slot, AddressForm(*view.array).pack(addresses)},
       [value](Gather::Reply reply, Duration) { value->set_value(std::move(reply.values)); });
   ++thread_.moved(view).elements_fetched;
+  thread_.meter().note_wait();
   while (coming.wait_for(kLookForFaults) != std::future_status::ready) {
     if (launch.is_over()) thread_.fibers().quit();
   }
@@ -197,7 +203,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   if (launch.bring(key)) return;
   known.kept = false;
   thread_.meter().note_wait();
-  if (known.batch == nullptr) {
+  if (known.batch == nullptr || !thread_.fibers().may_suspend()) {
     if (!launch.load(key).ok()) thread_.fibers().quit();
     return;
   }

@@ -34,6 +34,7 @@ class RecordOutbox {
   // These return whether there were any.
   bool send_all() { return send_all(true); }
   bool send_iterations() { return send_all(false); }
+  void free_if_empty();
 
  private:
   exchange::RecordSorter& with_room(exchange::RecordType type);

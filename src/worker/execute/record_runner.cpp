@@ -117,7 +117,7 @@ bool RecordRunner::run_some() {
   tables_ = launch_.tables();
   const bool is_blind = logs_ || list_.words > RecordType{}.words();
   list_.tables = is_blind ? empty_tables_.data() : tables_;
-  while (list_.next != list_.end && !launch_.is_over() &&
+  while (list_.next != list_.end && !launch_.is_over() && thread_.fibers().has_room() &&
          launch_.lowest_failure() == filtered_below_) {
     context.index = {};
     thread_.fibers().start({.kind = FiberState::Kind::kRecords, .targets = targets_.data()});

@@ -18,6 +18,7 @@ struct Answers {
   Buffer values;
   std::size_t stride = 0;
   std::vector<std::uint32_t> offsets;  // If not empty, instead of the stride.
+  Buffer request;                      // If they may need it again.
 };
 
 class Replies {
@@ -51,6 +52,9 @@ class Replies {
   }
   // Resumes some that have been woken, and returns whether there were any.
   bool resume_ready();
+
+  // For a fiber that has just been resumed.
+  const Buffer& request_answered() const { return ready_.front().answers.request; }
 
   std::uint64_t answers() const { return answers_; }
   std::size_t bytes_awaited() const { return bytes_awaited_; }

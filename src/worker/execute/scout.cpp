@@ -46,6 +46,10 @@ void Scout::note_miss(const View& view, BlockNumber block, bool calls) {
   if (is_own) return;
   if (!placement::is_worth_probing(launch_.pieces()->left(), launch_.is_on_disk(slot)))
     return back_off(slot);
+  // Shipped iterations end in any order, so every chunk might be open at once. For an array on disk
+  // their values wait in the queues instead.
+  if (launch_.kernel().ordered && !launch_.is_on_disk(slot) && !launch_.exchange().values_fit())
+    return back_off(slot);
   state_ = State::kProbing;
   target_.slot = slot;
   listed_ = timed_ = 0;

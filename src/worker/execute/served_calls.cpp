@@ -44,8 +44,10 @@ void ServedCalls::begin_single_call() {
     thread_.writes().import_from(result);
     thread_.writes().pass_on(0);
   };
-  add(std::make_shared<Incoming>(launch.shared_from_this(), launch.kernel(), 1, call.take(),
-                                 ended));
+  const auto batch =
+      std::make_shared<Incoming>(launch.shared_from_this(), launch.kernel(), 1, call.take(), ended);
+  batch->never_decline();
+  add(batch);
 }
 
 bool ServedCalls::start_some() {
@@ -53,6 +55,11 @@ bool ServedCalls::start_some() {
   for (; turn < kCallsPerTurn && !thread_.launch().is_over(); ++turn) {
     const std::optional<CallQueue::Call> call = unstarted_.take();
     if (!call) break;
+    if (call->batch->is_full()) {
+      call->batch->decline(call->position);
+      end(*call->batch, call->position);
+      continue;
+    }
     thread_.fibers().start(
         {.kind = FiberState::Kind::kCall, .position = call->position, .batch = call->batch});
   }

@@ -3,8 +3,7 @@
 namespace tarn::worker {
 namespace {
 
-// No iteration starts while this much is suspended, or on its way from other workers.
-constexpr std::size_t kMostParkedBytes = std::size_t{32} << 20;
+// No iteration starts while this much is on its way from other workers.
 constexpr std::size_t kMostBytesAwaited = std::size_t{32} << 20;
 
 constexpr int kFibersPerTurn = 256;
@@ -26,7 +25,7 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
     served_calls_.begin_single_call();
 }
 
-bool ThreadScheduler::advance() {
+bool ThreadScheduler::advance(bool must_wait) {
   if (ambient::has_stranded_threads() && !launch_->is_serial()) [[unlikely]] {
     launch_->give_up(fault(Code::kBusy, "a body has left a thread running in its worker"));
     return true;
@@ -44,7 +43,7 @@ bool ThreadScheduler::advance() {
   // Both get a turn, or a node in demand would start its own iterations only after everybody
   // else's.
   const bool served = served_calls_.start_some();
-  if (start_tile() || start_work() || served) return true;
+  if ((!must_wait && (start_tile() || start_work())) || served) return true;
   // Held back until the waiting iterations have ended, these would follow them in small groups,
   // each with all its round trips to itself.
   if (reads_.awaited() > 0 && cursor_.is_exhausted() && !scout_.is_active() &&
@@ -53,7 +52,17 @@ bool ThreadScheduler::advance() {
   if (!scout_.is_active() || !launch_->exchange().has_credit()) launch_->exchange().flush();
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
-  return calls_.send_all() || lanes_.run_all() || sent || rest_if_done(epoch);
+  if (calls_.send_all() || lanes_.run_all() || sent) return true;
+  if (!must_wait) return rest_if_done(epoch);
+  make_way();
+  return false;
+}
+
+// Lets go of what other threads' loops may need the memory for.
+void ThreadScheduler::make_way() {
+  if (!launch_->is_paging() || !launch_->pager().is_shared()) return;
+  launch_->unpin();
+  record_outbox_.free_if_empty();
 }
 
 std::size_t ThreadScheduler::concurrency() const {
@@ -73,13 +82,12 @@ bool ThreadScheduler::waits_for_row() const {
   return launch_->kernel().works_by_rows && fibers_.suspended() > 0;
 }
 
-// The first test lets one iteration run however much other launches on this thread have parked.
 bool ThreadScheduler::has_room_to_wait() {
   const std::size_t room = launch_->working_bytes() / 2;
   writes_.send_if_full();
   if (waits_for_row()) return false;
-  return (fibers_.suspended() == 0 || Fibers::parked_bytes() < std::min(kMostParkedBytes, room)) &&
-         !reads_.is_crowded() && replies_.bytes_awaited() < std::min(kMostBytesAwaited, room) &&
+  return fibers_.has_room() && !reads_.is_crowded() &&
+         replies_.bytes_awaited() < std::min(kMostBytesAwaited, room) &&
          launch_->exchange().has_credit() && !calls_.has_enough_under_way();
 }
 
@@ -92,10 +100,13 @@ bool ThreadScheduler::start_work() {
 }
 
 bool ThreadScheduler::start_rows() {
-  if (cursor_.piece() == nullptr && !cursor_.open_next_piece()) return false;
-  for (int turn = 0; turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
-                     !waits_for_row() && replies_.bytes_awaited() < kMostBytesAwaited &&
-                     !reads_.is_crowded() && !calls_.has_enough_under_way() && !launch_->is_over();
+  if (cursor_.piece() == nullptr &&
+      (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))
+    return false;
+  for (int turn = 0;
+       turn < kFibersPerTurn && cursor_.piece() != nullptr && !scout_.is_active() &&
+       !waits_for_row() && fibers_.has_room() && replies_.bytes_awaited() < kMostBytesAwaited &&
+       !reads_.is_crowded() && !calls_.has_enough_under_way() && !launch_->is_over();
        ++turn)
     fibers_.start({.kind = FiberState::Kind::kRows,
                    .targets = cursor_.piece()->targets->inlined.data(),
@@ -138,6 +149,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
     outcome_.traffic.add({.threads = 1,
                           .round_trip_ns = model_.links().round_trip_ns(),
                           .ns_per_byte = model_.links().ns_per_byte()});
+  make_way();  // Its step may be in no hurry to go on.
   launch_->rest(epoch, std::exchange(outcome_, {}));
   return true;
 }

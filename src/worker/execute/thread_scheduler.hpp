@@ -33,8 +33,12 @@ class ThreadScheduler {
   // The one whose turn it is on this thread.
   static ThreadScheduler& current() { return *running; }
 
-  // Does a little of what can be done now, and returns whether there was any.
-  bool advance();
+  // Does a little of what can be done now, and returns whether there was any. If it must wait
+  // for other loops, it starts no iterations.
+  bool advance(bool must_wait);
+  bool has_loop_to_run() const {
+    return launch_->pieces() != nullptr && rested_at_ != launch_->work_epoch();
+  }
   // A function that any thread may call in order to run `task` here.
   Task later(std::function<void(ThreadScheduler&)> task) {
     return [executor = &executor_, launch = launch_, task = std::move(task)] {
@@ -79,6 +83,7 @@ class ThreadScheduler {
   bool start_rows();
   bool start_tile();
   bool fold_ended();
+  void make_way();
   bool rest_if_done(std::uint64_t epoch);
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local ThreadScheduler* running =

@@ -1,7 +1,9 @@
 #include "worker/globals/heap.hpp"
 
+#include <malloc.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 
@@ -9,6 +11,7 @@ namespace tarn::globals::heap {
 
 constinit thread_local std::uint64_t allocations = 0;
 constinit thread_local bool is_in_bodys_code = false;
+constinit thread_local Tally tally;
 
 namespace {
 
@@ -98,6 +101,15 @@ std::size_t size_of(const void* block) {
       .size();
 }
 
+// Tracked blocks are left out, as only a serial loop has them, and it suspends nothing.
+void Tally::add(void* block) {
+  if (is_counting) bytes += malloc_usable_size(block);
+}
+
+void Tally::remove(void* block) {
+  if (is_counting && bytes > 0) bytes -= std::min(bytes, malloc_usable_size(block));
+}
+
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
   if (const std::optional<Zone> zone = zone_for(address_of(caller))) {
     const Lock lock;
@@ -106,13 +118,21 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
       return block->area().data();
     }
   }
-  if (alignment <= alignof(std::max_align_t)) return std::malloc(size);
   void* block = nullptr;
-  return posix_memalign(&block, alignment, size) == 0 ? block : nullptr;
+  if (alignment <= alignof(std::max_align_t)) {
+    block = std::malloc(size);
+  } else if (posix_memalign(&block, alignment, size) != 0) {
+    return nullptr;
+  }
+  tally.add(block);
+  return block;
 }
 
 void release(void* block) {
-  if (!is_tracked(address_of(block))) return std::free(block);
+  if (!is_tracked(address_of(block))) {
+    tally.remove(block);
+    return std::free(block);
+  }
   const Lock lock;
   tracker.held->erase(address_of(block));
   if (!lock.arena().release(address_of(block)) && phase() == Phase::kInBodies)

@@ -64,7 +64,9 @@ void* __wrap_calloc(std::size_t count, std::size_t size) {
   std::size_t bytes = 0;
   if (!is_tracking() || __builtin_mul_overflow(count, size, &bytes)) {
     ++heap::allocations;
-    return std::calloc(count, size);
+    void* block = std::calloc(count, size);
+    heap::tally.add(block);
+    return block;
   }
   void* block = allocate(bytes, 1, __builtin_return_address(0));
   return block != nullptr && !is_tracked(block) ? std::memset(block, 0, bytes) : block;
@@ -83,7 +85,10 @@ void* __wrap_realloc(void* block, std::size_t size) {
   if (block == nullptr || is_tracked(block))
     return reallocate(block, size, __builtin_return_address(0));
   ++heap::allocations;
-  return std::realloc(block, size);
+  heap::tally.remove(block);
+  void* moved = std::realloc(block, size);
+  heap::tally.add(moved);
+  return moved;
 }
 
 void __wrap_free(void* block) { heap::release(block); }

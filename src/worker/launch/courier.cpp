@@ -7,7 +7,7 @@ namespace {
 
 using exchange::Parcel;
 
-constexpr std::size_t kWindowShare = 16;  // Of the worker's allowance.
+constexpr std::size_t kWindowShare = 16;  // Of the launch's share of memory.
 constexpr std::size_t kLargestWindowBytes = std::size_t{16} << 20;
 
 Status misfit(const char* what) {
@@ -34,7 +34,7 @@ exchange::Router& Courier::router() {
   };
   return router_.emplace(
       launch_.host().self.node, launch_.message().nodes,
-      std::min(launch_.pager().allowance() / kWindowShare, kLargestWindowBytes),
+      std::min(launch_.pager().launch_share() / kWindowShare, kLargestWindowBytes),
       exchange::Router::Ports{std::bind_front(&Courier::transmit, this), take_in});
 }
 

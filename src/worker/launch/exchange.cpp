@@ -1,6 +1,7 @@
 #include "worker/launch/exchange.hpp"
 
 #include <cmath>
+#include <thread>
 
 #include "placement/holding.hpp"
 #include "worker/launch/launch.hpp"
@@ -11,7 +12,8 @@ namespace {
 using exchange::Parcel;
 using Kind = exchange::RecordType::Kind;
 
-// These are shares of the worker's allowance.
+// These are parts of the launch's share of memory.
+constexpr std::size_t kOpenChunksShare = 4;
 constexpr std::size_t kLooseShare = 8;
 constexpr std::size_t kCreditShare = 16;
 constexpr std::size_t kMostLooseBytes = std::size_t{256} << 20;
@@ -33,11 +35,11 @@ constexpr std::size_t kLargestSample = 4096;
 Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
-      credit_bytes_(std::min(launch.pager().allowance() / kCreditShare,
+      credit_bytes_(std::min(launch.pager().launch_share() / kCreditShare,
                              kMostCreditBytes * launch.host().threads)) {}
 
 std::size_t Exchange::most_loose_bytes() const {
-  return std::min(launch_.pager().allowance() / kLooseShare, kMostLooseBytes);
+  return std::min(launch_.pager().launch_share() / kLooseShare, kMostLooseBytes);
 }
 
 bool Exchange::has_long_queues() const {
@@ -56,6 +58,10 @@ ValueGroups& Exchange::value_groups() {
                           launch_.kernel().value_size);
   });
   return *value_groups_;
+}
+
+bool Exchange::values_fit() {
+  return value_groups().bytes_per_runner() <= launch_.pager().launch_share() / kOpenChunksShare;
 }
 
 std::uint64_t Exchange::block_count(exchange::RecordType type) {
@@ -147,8 +153,17 @@ void Exchange::flush() {
       });
 }
 
+void Exchange::wait_while_overdrawn() {
+  while (unarrived_bytes_ / 2 > credit_bytes_ && !launch_.is_over()) {
+    flush();
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+}
+
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  if (launch_.is_on_disk(batch.type.slot) && (batch.type.is_iteration() || !is_own))
+  const bool must_wait =
+      launch_.is_on_disk(batch.type.slot) || (batch.type.kind == Kind::kValue && !values_fit());
+  if (must_wait && (batch.type.is_iteration() || !is_own))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   queues_.add(std::move(batch), is_own);
   launch_.add_work();

@@ -25,6 +25,8 @@ class Exchange {
   exchange::BlockQueues& queues() { return queues_; }
   // Only for an ordered reduction.
   ValueGroups& value_groups();
+  // Whether there is memory for all of this worker's chunks to be open at once.
+  bool values_fit();
   // How many blocks or groups such records may be for. None, if the loop has no such records.
   std::uint64_t block_count(exchange::RecordType type);
   // Whether so many records wait that running some should come before making more.
@@ -38,6 +40,8 @@ class Exchange {
   void flush();
   // Without credit, a thread should start nothing that makes more. It is woken when there is some.
   bool has_credit() const { return unarrived_bytes_ < credit_bytes_; }
+  // For a thread that makes more all the same. Parcels arrive without any such thread's help.
+  void wait_while_overdrawn();
   bool has_unarrived() const { return unarrived_bytes_ > 0; }
   std::uint64_t delivered() const { return delivered_; }
 

@@ -105,7 +105,7 @@ bool Launch::is_home_of(const BlockKey& key) const {
 }
 
 std::size_t Launch::working_bytes() const {
-  return std::min(pager_.allowance() / 4 / threads_, kMostWorkingBytes);
+  return std::min(pager_.launch_share() / 4 / threads_, kMostWorkingBytes);
 }
 
 bool Launch::is_on_disk(Slot slot) const {

@@ -1,16 +1,12 @@
 #include "worker/workspace/increments.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <optional>
-
-#include "tarn/detail/exact_sum.hpp"
 
 namespace tarn::workspace {
 namespace {
 
-using detail::from_bits;
 using detail::to_bits;
 
 // A counting sort, on as few of an offset's bits at a time as keep its counts in cache.
@@ -33,33 +29,18 @@ TermList by_offset(TermList list, std::size_t elements) {
   return list;
 }
 
+// Calls `visit(offset, terms)` for each element that has any.
+template <class Visit>
+void for_each_element(TermList list, std::size_t elements, Visit visit) {
+  const TermList sorted = by_offset(std::move(list), elements);
+  for (std::size_t first = 0, end = 0; first < sorted.terms.size(); first = end) {
+    const std::uint32_t offset = sorted.offsets[first];
+    while (end < sorted.terms.size() && sorted.offsets[end] == offset) ++end;
+    visit(offset, std::span(&sorted.terms[first], end - first));
+  }
+}
+
 }  // namespace
-
-Bits add_terms(ElementType type, Bits value, std::span<const Bits> terms) {
-  if (!is_float(type))
-    return std::accumulate(terms.begin(), terms.end(), value) &
-           (~Bits{0} >> (64 - 8 * size_of(type)));
-  absl::InlinedVector<double, 8> all{from_bits<double>(term_of(type, value))};
-  for (const Bits term : terms) all.push_back(from_bits<double>(term));
-  return type == ElementType::float32 ? to_bits(detail::exact_sum_to_float(all.data(), all.size()))
-                                      : to_bits(detail::exact_sum(all.data(), all.size()));
-}
-
-void merge_term(ElementType type, Terms& terms, Bits term) {
-  if (!terms.empty() && !is_float(type)) {
-    terms.front() += term;
-    return;
-  }
-  for (Bits& held : terms) {
-    auto sum = from_bits<double>(held);
-    const double dropped = add_exactly(sum, from_bits<double>(term));
-    if (!std::isfinite(sum) && to_bits(sum) == term) return;
-    held = to_bits(sum);
-    if (dropped == 0 && std::isfinite(sum)) return;
-    term = to_bits(dropped);
-  }
-  terms.push_back(term);
-}
 
 void TermList::append(const TermList& more) {
   if (!is_uniform() || !more.is_uniform() || terms != more.terms) {
@@ -90,7 +71,7 @@ void Increments::merge() {
     const std::size_t lows = is_float(type_) ? elements_ : 0;
     std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
     high_ = {reinterpret_cast<Bits*>(sums), elements_};
-    low_ = {reinterpret_cast<double*>(sums) + elements_, lows};
+    low_ = {reinterpret_cast<Bits*>(sums) + elements_, lows};
     std::ranges::fill(high_, nothing());
     std::ranges::fill(low_, 0);
   }
@@ -100,14 +81,23 @@ void Increments::merge() {
     if (k + kAhead < count) __builtin_prefetch(&high_[listed.offsets[k + kAhead]], 1);
     add_merged(listed.offsets[k], listed.term(k));
   }
+  condense_listed();
   ripe_at_ = elements_ + 8 * listed_.offsets.size();  // What is left may never merge.
+}
+
+void Increments::condense_listed() {
+  if (listed_.offsets.empty()) return;
+  for_each_element(std::exchange(listed_, {}), elements_,
+                   [this](std::uint32_t offset, std::span<const Bits> terms) {
+                     for (const Bits term : condensed(terms)) list(offset, term);
+                   });
 }
 
 TermList Increments::take() {
   if (is_merged()) merge();
   for (std::uint32_t offset = 0; offset < high_.size(); ++offset) {
     if (high_[offset] != nothing()) list(offset, high_[offset]);
-    if (!low_.empty() && low_[offset] != 0) list(offset, to_bits(low_[offset]));
+    if (!low_.empty() && low_[offset] != 0) list(offset, low_[offset]);
   }
   high_ = {};
   low_ = {};
@@ -125,12 +115,10 @@ void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
       store(all.offsets[k], (load(all.offsets[k]) + all.term(k)) & mask);
     return;
   }
-  const TermList sorted = by_offset(std::move(all), elements_);
-  for (std::size_t first = 0, end = 0; first < sorted.terms.size(); first = end) {
-    const std::uint32_t offset = sorted.offsets[first];
-    while (end < sorted.terms.size() && sorted.offsets[end] == offset) ++end;
-    store(offset, add_terms(type_, load(offset), {&sorted.terms[first], end - first}));
-  }
+  for_each_element(std::move(all), elements_,
+                   [&](std::uint32_t offset, std::span<const Bits> terms) {
+                     store(offset, add_terms(type_, load(offset), terms));
+                   });
 }
 
 }  // namespace tarn::workspace

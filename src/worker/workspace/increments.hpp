@@ -1,34 +1,17 @@
-// Sums of `+=` that lose nothing, so that their order doesn't matter.
-//
-// A *term* is an increment as it is summed: an integer's bits, or for both float types a double's.
+// The increments of a block, summed so that nothing is lost and their order doesn't matter.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <cmath>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/memory.hpp"
+#include "worker/workspace/terms.hpp"
 
 namespace tarn::workspace {
-
-inline bool is_float(ElementType type) { return type >= ElementType::float32; }
-
-inline Bits term_of(ElementType type, Bits value) {
-  return type == ElementType::float32 ? detail::to_bits<double>(detail::from_bits<float>(value))
-                                      : value;
-}
-
-// The element that results from adding terms to one.
-Bits add_terms(ElementType type, Bits value, std::span<const Bits> terms);
-
-// The terms for one element. Adding one keeps their number small.
-using Terms = absl::InlinedVector<Bits, 1>;
-void merge_term(ElementType type, Terms& terms, Bits term);
 
 struct TermList {
   std::vector<std::uint32_t> offsets;
@@ -41,18 +24,6 @@ struct TermList {
 };
 
 inline constexpr std::size_t kTermBytes = sizeof(std::uint32_t) + sizeof(Bits);
-
-// Adds `term` to `sum` and returns what rounding dropped, or changes nothing and returns the whole
-// term if the sum would not be finite.
-inline double add_exactly(double& sum, double term) {
-  const double rounded = sum + term;
-  const double from_term = rounded - sum;
-  const double dropped = (sum - (rounded - from_term)) + (term - from_term);
-  if (dropped != 0 && !std::isfinite(dropped)) [[unlikely]]
-    return term;
-  sum = rounded;
-  return dropped;
-}
 
 // The terms for one block. Once they are many they are merged by element, which bounds their
 // memory.
@@ -77,13 +48,10 @@ class Increments {
       high_[offset] += term;
       return true;
     }
-    auto high = detail::from_bits<double>(high_[offset]);
-    double dropped = add_exactly(high, detail::from_bits<double>(term));
-    high_[offset] = detail::to_bits(high);
-    if (dropped != 0) dropped = add_exactly(low_[offset], dropped);
-    if (dropped != 0) [[unlikely]]
-      list(offset, detail::to_bits(dropped));
-    return dropped == 0;
+    const Bits rest = add_to_pair(high_[offset], low_[offset], term);
+    if (rest != 0) [[unlikely]]
+      list(offset, rest);
+    return rest == 0;
   }
   // Lists them, and merges when it is time.
   void add(TermList more);
@@ -111,6 +79,7 @@ class Increments {
     return sizeof(std::uint32_t) + (terms.size() - before) * sizeof term;
   }
   Bits nothing() const;
+  void condense_listed();
 
   ElementType type_;
   std::size_t elements_;
@@ -118,7 +87,7 @@ class Increments {
   TermList listed_;
   // Each element's sum is high + low + its listed terms. Integers need only `high_`.
   std::span<Bits> high_;
-  std::span<double> low_;
+  std::span<Bits> low_;
   std::optional<BlockMemory> sums_;  // Holds both, in huge pages, as they are touched at random.
 };
 

@@ -33,7 +33,7 @@ class Outbox {
     Pending* pending = find(increment.slot, increment.block);
     if (pending == nullptr) [[unlikely]]
       pending = &start(*snapshot.array(increment.slot), increment.block);
-    add(*pending, increment.place - pending->shift, term_of(pending->type, increment.bits));
+    add(*pending, increment.place - pending->shift, term_of(pending->type, increment));
   }
 
   // Whether it is time to send, for one who may hold about this much.

@@ -46,6 +46,10 @@ class OwnWrites {
   }
 
   const std::vector<Entry>& entries() const { return entries_; }
+  std::size_t bytes() const {
+    return entries_.capacity() * sizeof(Entry) +
+           positions_.capacity() * (sizeof(Key) + sizeof(std::size_t));
+  }
   void clear() {
     entries_.clear();
     greatest_ = {};

@@ -68,6 +68,11 @@ unsigned Pager::affordable_threads() const {
   return std::clamp<std::size_t>(allowance_ / kBytesPerThread, 1, cores_);
 }
 
+std::size_t Pager::affordable_loops() const {
+  constexpr std::size_t kFewest = 4;
+  return std::max(allowance_ / kBytesPerThread / affordable_threads(), kFewest);
+}
+
 void Pager::watch_shortages(const std::shared_ptr<Task>& task) {
   const Lock lock(mutex_);
   std::erase_if(watching_, [](const auto& watcher) { return watcher.expired(); });
@@ -136,16 +141,16 @@ Result<Buffer> Pager::read_spilled(const SpillFile::Entry& entry) {
 }
 
 void Pager::settle(Frame& frame) {
-  if (frame.keepers == 0 && frame.spilled && !frame.moving)
+  if (!frame.is_kept() && frame.spilled && !frame.moving)
     spill_.erase(*std::exchange(frame.spilled, std::nullopt));
   if (frame.list != &others_) idle_bytes_ -= frame.size;
-  if (frame.keepers + frame.watchers + frame.holders == 0 && !frame.moving) {
+  if (frame.keepers + frame.lenders + frame.watchers + frame.holders == 0 && !frame.moving) {
     frame.list->erase(frame.position);
     return;
   }
   Frames* list = &others_;
   if (frame.memory && frame.holders == 0 && !frame.moving) {
-    list = frame.spilled || frame.keepers == 0 ? &droppable_ : &unwritten_;
+    list = frame.spilled || !frame.is_kept() ? &droppable_ : &unwritten_;
     idle_bytes_ += frame.size;
   }
   if (list == frame.list) return;
@@ -223,18 +228,36 @@ bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
     frame.moving = true;
     settle(frame);
     leaving_bytes_ += frame.size;
+    const std::uint64_t given_up = times_given_up_;
     stir();
     lock.unlock();
     const Result<SpillFile::Entry> entry = write_out(frame, encoder);
     lock.lock();
     leaving_bytes_ -= frame.size;
+    if (entry.ok()) {
+      frame.spilled = *entry;
+    } else if (!give_up_expendable() && given_up == times_given_up_) {
+      fault_ = entry.status();
+    }
     frame.moving = false;
-    entry.ok() ? void(frame.spilled = *entry) : void(fault_ = entry.status());
   }
-  if (frame.holders == 0 && (frame.spilled || frame.keepers == 0)) frame.memory.reset();
+  if (frame.holders == 0 && (frame.spilled || !frame.is_kept())) frame.memory.reset();
   settle(frame);
   progressed_.notify_all();
   return true;
+}
+
+bool Pager::give_up_expendable() {
+  std::vector<Frame*> expendable;
+  for (Frames* list : {&droppable_, &unwritten_, &others_})
+    for (Frame& frame : *list)
+      if (frame.keepers == 0 && frame.is_kept()) expendable.push_back(&frame);
+  for (Frame* frame : expendable) {
+    frame->is_given_up = true;
+    settle(*frame);
+  }
+  times_given_up_ += expendable.empty() ? 0 : 1;
+  return !expendable.empty();
 }
 
 bool Pager::read_one_ahead(Lock& lock) {
@@ -298,6 +321,12 @@ Page Page::loose() const {
   if (!frame_) return *this;
   const Pager::Lock lock(frame_->pager->mutex_);
   return {frame_->pager->share(*frame_, &Pager::Frame::watchers), size_};
+}
+
+Page Page::expendable() const {
+  if (!frame_) return *this;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  return {frame_->pager->share(*frame_, &Pager::Frame::lenders), size_};
 }
 
 Result<Buffer> Page::hold() const {

@@ -47,6 +47,22 @@ class Pager {
   void heed(std::shared_ptr<SpillForecast> forecast) { spill_.heed(std::move(forecast)); }
 
   std::size_t allowance() const { return allowance_; }
+  // Each workspace has one. What can't leave memory is bounded by parts of an equal share.
+  class Sharer {
+   public:
+    explicit Sharer(Pager& pager) : count_(pager.sharers_) { ++count_; }
+    Sharer(const Sharer&) = delete;
+    ~Sharer() { --count_; }
+
+   private:
+    std::atomic<std::size_t>& count_;
+  };
+  std::size_t sharers() const { return std::max<std::size_t>(sharers_, 1); }
+  // How many loops its memory lets work at once. It is their shares that count for a launch.
+  std::size_t affordable_loops() const;
+  std::size_t launch_share() const { return allowance_ / std::min(sharers(), affordable_loops()); }
+  bool is_shared() const { return sharers_ > 1; }
+  std::size_t share() const { return allowance_ / sharers(); }
   void set_allowance(std::size_t bytes);
   // Whether anything has had to leave memory, or soon will.
   bool is_paging() const { return paging_; }
@@ -73,13 +89,16 @@ class Pager {
     std::optional<BlockMemory> memory;
     std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
     std::uint32_t keepers = 0;
+    std::uint32_t lenders = 0;  // Keepers, until the disk is full.
     std::uint32_t watchers = 0;
     std::uint32_t holders = 0;
-    bool moving = false;  // To or from the disk.
+    bool is_given_up = false;  // By its lenders.
+    bool moving = false;       // To or from the disk.
     std::uint64_t used_at = 0;
     Frames* list = nullptr;
     Frames::iterator position;
 
+    bool is_kept() const { return keepers > 0 || (lenders > 0 && !is_given_up); }
     bool is_spilled_encoded() const { return spilled && spilled->size < size; }
   };
   using Count = std::uint32_t Frame::*;
@@ -104,6 +123,7 @@ class Pager {
   bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
   void stir();
   bool evict_one(Lock& lock, SpillEncoder& encoder);
+  bool give_up_expendable();  // Returns whether there were any.
   bool read_one_ahead(Lock& lock);
   void note_shortage(Lock& lock);
   void upkeep(Lock& lock);
@@ -112,6 +132,7 @@ class Pager {
   const unsigned cores_;
   SpillFile spill_;
   std::atomic<std::size_t> allowance_;
+  std::atomic<std::size_t> sharers_ = 0;
   std::atomic<bool> paging_ = false;
   std::atomic<std::uint64_t> shortages_ = 0;
 
@@ -128,6 +149,7 @@ class Pager {
   std::size_t room_ = 0;           // For all BlockMemory.
   std::size_t other_bytes_ = 0;    // The rest of the process, at its recent peak.
   std::uint64_t uses_ = 0;
+  std::uint64_t times_given_up_ = 0;
   Status fault_;  // Of the last write. No more are tried until somebody needs room.
   std::deque<Frame*> asked_ahead_;
   unsigned readers_ = 0;  // One reads while the others decode.
@@ -153,6 +175,8 @@ class Page {
   // The same bytes, for one who can get them elsewhere. Once only such pages refer to them they are
   // dropped rather than written, and hold() then fails with kNotFound.
   Page loose() const;
+  // Likewise, but they are dropped only when the disk has no room for other pages.
+  Page expendable() const;
 
   // These may wait for the disk. They hold the bytes until the result is dropped.
   Result<Buffer> hold() const;

@@ -13,9 +13,17 @@ constexpr std::size_t kMostWritesAtOnce = 256;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 constexpr std::size_t kMostSavedPerMemory = 8;
 
-void sort_without_repeats(std::vector<BlockKey>& keys) {
+std::vector<BlockKey> sorted(const absl::flat_hash_set<BlockKey>& set) {
+  std::vector<BlockKey> keys(set.begin(), set.end());
   std::ranges::sort(keys);
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  return keys;
+}
+
+// The caller then goes on in a new workspace, whose snapshot has what was saved.
+Result<Buffer> hold_contents(const Page& contents) {
+  Result<Buffer> held = contents.hold();
+  if (held.status().code != Code::kNotFound) return held;
+  return fault(Code::kLimit, "a worker's disk had no room for the steps that it has saved");
 }
 
 }  // namespace
@@ -34,11 +42,11 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
   if (!beneath.ok() || is_merged) return beneath;
   const Result<Page> contents = merged(key, *beneath, held.overlay);
   if (!contents.ok()) return contents.status();
-  held.contents = *contents;
+  held.contents = held.unsaved.empty() ? contents->expendable() : *contents;
   held.is_private = true;
   held.overlay = Overlay();
   recount(held);
-  return held.contents.hold();
+  return contents->hold();
 }
 
 Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
@@ -71,7 +79,7 @@ Status Workspace::add_writes(BlockWrites writes, Turn turn) {
   listed_bytes_ += all.listed_bytes() - before;
   if (before == 0 && all.listed_bytes() > 0) {
     const std::lock_guard listing(mutex_);
-    listed_.push_back(key);
+    listed_.insert(key);
   }
   const std::shared_ptr<Draft> draft = writes.box ? all.draft() : nullptr;
   lock.unlock();
@@ -95,11 +103,10 @@ bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
 
 std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
   std::unique_lock lock(mutex_);
-  std::vector<BlockKey> keys = std::move(written_[step]);
+  const absl::flat_hash_set<BlockKey> keys = std::move(written_[step]);
   written_.erase(step);
   lock.unlock();
-  sort_without_repeats(keys);
-  return keys;
+  return sorted(keys);
 }
 
 Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
@@ -110,8 +117,10 @@ Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std
   Edit edit = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
   recount(held);
-  if (held.unsaved.empty())
+  if (held.unsaved.empty()) {
     saved_bytes_ += held.contents.size() - std::exchange(held.saved_bytes, held.contents.size());
+    held.contents = held.contents.expendable();
+  }
   if (edit.whole.empty()) return edit;
 
   if (!edit.overlay.empty()) {
@@ -160,7 +169,7 @@ WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
     block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_));
     record_bytes_ += kBlockRecordBytes;
     const std::lock_guard lock(mutex_);
-    written_[turn.step].push_back(key);
+    written_[turn.step].insert(key);
   }
   return block.pending.back().second;
 }
@@ -189,7 +198,7 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
 }
 
 Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& block) {
-  if (!block.contents.empty()) return block.contents.hold();
+  if (!block.contents.empty()) return hold_contents(block.contents);
   return cache_.read(*array(key.first), key.second, index_of(key));
 }
 
@@ -201,7 +210,7 @@ Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
 // An overlay can't leave memory, and a whole block can.
 std::size_t Workspace::overlay_room(const BlockKey& key, const Block& block,
                                     std::uint32_t step) const {
-  const bool is_cramped = record_bytes_ > pager_.allowance() / 8;
+  const bool is_cramped = record_bytes_ > pager_.share() / 8;
   const std::size_t limit = overlay_limit(*array(key.first)) / (is_cramped ? 16 : 1);
   const auto edit = block.unsaved.find(step);
   return limit - std::min(limit, edit == block.unsaved.end() ? 0 : edit->second.overlay.size());
@@ -284,8 +293,16 @@ Status Workspace::check_limits(std::uint32_t step) {
   if (newest_step_.exchange(step) != step && memory != 0 &&
       saved_bytes_ > kMostSavedPerMemory * memory)
     return fault(Code::kLimit, "a worker still holds too much of the steps before it");
-  const std::size_t limit = memory / 4 * 3;
-  if (limit == 0 || record_bytes_ <= limit) return {};
+  return check_records(record_bytes_);
+}
+
+Status Workspace::check_room_for(std::uint64_t blocks) const {
+  return check_records(blocks * kBlockRecordBytes);
+}
+
+Status Workspace::check_records(std::size_t bytes) const {
+  const std::size_t limit = cache_.memory_bytes() / 4 * 3;
+  if (limit == 0 || bytes <= limit) return {};
   return fault(Code::kLimit,
                "it writes so many blocks that their records would take more than the {} MiB that a "
                "node has for them. It has written nothing. Write fewer blocks in one loop or step, "
@@ -293,7 +310,7 @@ Status Workspace::check_limits(std::uint32_t step) {
                limit >> 20);
 }
 
-bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.allowance() / 16; }
+bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.share() / 16; }
 
 // Neighbouring blocks' lists share a page. Applying the blocks in order then reads each page once,
 // as in merging the runs of a sort.
@@ -301,13 +318,12 @@ Status Workspace::pack_lists() {
   const std::lock_guard packing(packing_);
   if (!has_many_lists()) return {};
   std::unique_lock lock(mutex_);
-  std::vector<BlockKey> keys = std::exchange(listed_, {});
+  const absl::flat_hash_set<BlockKey> keys = std::exchange(listed_, {});
   lock.unlock();
-  sort_without_repeats(keys);
 
   std::optional<Pager::Fresh> pack;
   std::size_t used = 0;
-  for (const BlockKey& key : keys) {
+  for (const BlockKey& key : sorted(keys)) {
     if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
     Block& held = block(key);
     const std::lock_guard pending(held.pending_mutex);

@@ -6,6 +6,7 @@
 // and they are applied then.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <atomic>
@@ -41,6 +42,9 @@ class Workspace : public Snapshot {
 
   // Bounds the writes of one iteration, which are kept apart until it ends.
   std::size_t most_own_writes() const;
+
+  // Fails as writing so many blocks in the end would.
+  Status check_room_for(std::uint64_t blocks) const;
 
   // The block as this launch sees it.
   Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
@@ -105,12 +109,14 @@ class Workspace : public Snapshot {
   Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
   void recount(Block& block);
 
+  Status check_records(std::size_t bytes) const;
   Status check_limits(std::uint32_t step);
   bool has_many_lists() const;
   Status pack_lists();
 
   BlockCache& cache_;
   Pager& pager_;
+  const Pager::Sharer sharer_{pager_};
   std::atomic<std::size_t> record_bytes_ = 0;  // What can't leave memory.
   std::atomic<std::size_t> listed_bytes_ = 0;  // In write sets, and not yet packed.
   // Of contents that have been taken to be saved. They are kept, as the snapshot is older.
@@ -120,8 +126,8 @@ class Workspace : public Snapshot {
 
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
-  std::map<std::uint32_t, std::vector<BlockKey>> written_;  // By step, with repeats.
-  std::vector<BlockKey> listed_;  // Blocks that may have lists to pack, with repeats.
+  std::map<std::uint32_t, absl::flat_hash_set<BlockKey>> written_;  // By step.
+  absl::flat_hash_set<BlockKey> listed_;  // Blocks that may have lists to pack.
 };
 
 }  // namespace tarn::workspace

@@ -1,14 +1,4 @@
-"""A double that is added to a float element is cut to float's range first.
-
-Promise: docs/program/loops.md, increments "give the exact sum of the value and all increments, rounded once. A `double`
-is not first rounded to `float`".
-What happens: a million increments of 5e-46 leave 0, not 5e-40. Increments of 1e39 and -1e39 leave NaN.
-Expected: the exact sum, rounded once.
-How often: always.
-Cause: include/tarn/element.hpp, Element::add_number, splits the double into floats, although terms travel as doubles.
-"""
-
-# Open bug: expected to fail.
+"""A double that is added to a float element is not first cut to float's range."""
 
 from _serial import check
 

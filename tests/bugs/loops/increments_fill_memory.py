@@ -1,19 +1,4 @@
-"""Increments that are NaN take memory without bound, and the loop fails as its worker is killed.
-
-Promise (docs/guarantees.md): "Data beyond --memory changes time only". docs/program/errors.md: a block with many changes is
-held whole, and unsaved writes may take a node's memory and then its disk.
-
-What happens: `total(0) += x` for 80 million values of x, on nodes with --memory 64M. If x is 0.1 (the control), a worker needs
-about 11 MiB. If x is NaN, as missing data is, the element's home grows by 20 bytes for each, until its node kills it at twice
---memory plus 1 GiB. After some more tries and about a minute the loop fails: "its workers keep ending".
-
-Expected: the total is NaN, and no worker is killed. The case stops at the first that is. Shows every time.
-
-Cause: src/worker/workspace/increments.hpp, Increments::add_merged(): a term that two doubles can't absorb is listed for
-good. WriteSet::unpack() and Increments::apply() then hold all of them in memory at once.
-"""
-
-# Open bug: expected to fail.
+"""Eighty million increments that are NaN take no more memory than others."""
 
 import time
 from pathlib import Path

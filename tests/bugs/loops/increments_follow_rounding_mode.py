@@ -1,20 +1,4 @@
-"""A loop's floating-point increments are not summed exactly if the caller has set a rounding mode or flush-to-zero.
-
-Promise (docs/program/loops.md): increments "give the exact sum of the value and all increments, rounded once", under
-any policy or number of nodes, and a body may use the caller's rounding mode and flush-to-zero. docs/program/steps.md: a
-step's own increments "are rounded one at a time, as in any serial program".
-
-What happens: under FE_UPWARD, += 1, += 1e-40 and += -1 give 2.5e-32. Their exact sum is 1e-40, which any mode leaves
-as it is. Under flush-to-zero, increments that are all normal, with a normal exact sum of 3e-307, give 0. And in a step under
-FE_UPWARD, 1 += 1e-40 stays 1, where a serial program gets the next double.
-
-Expected: 1e-40 and 3e-307, as in the default mode (the control). The step's value is only printed. Shows every time.
-
-Cause: src/worker/workspace/increments.hpp, add_exactly(): its two-sum is exact only when rounding to nearest with
-subnormals, and Outbox and OwnWrites call it on the body's thread, in the body's mode.
-"""
-
-# Open bug: expected to fail.
+"""A loop's floating-point increments are summed exactly under the caller's rounding mode and flush-to-zero."""
 
 import rig
 

@@ -1,18 +1,4 @@
-"""Steps that have been saved stay in the spill file, and another thread's small loop is refused for want of disk.
-
-Promise (docs/guarantees.md): "Data beyond --memory changes time only. Unsaved writes must fit a node's disk".
-
-What happens: with --memory 64M and --disk 160M, overlapped steps each fill a slab of 24 MiB. Once a slab is saved, another
-thread sets it to zeros again. So never more than one slab is unsaved. After some 20 slabs, that thread's loop throws that "its
-unsaved writes fit neither a node's memory nor its disk".
-
-Expected: no error, as with steps that don't overlap (the control). Showed in four runs of six.
-
-Cause: src/worker/workspace/workspace.cpp keeps a chain's saved blocks, up to eight times --memory, in the worker's one spill
-file. Chain::persist() drops them only when a step of the same chain finds it full.
-"""
-
-# Open bug: expected to fail.
+"""Steps that have been saved don't take the disk that another thread's unsaved writes need."""
 
 import rig
 

@@ -1,17 +1,4 @@
-"""Calls of `on` that each return 40 MB succeed if they fetch, and fail the loop if they are shipped, as they are by default.
-
-Promise: "Shipping or fetching never changes the output" (docs/guarantees.md, promise 4). A result of `on` may have 512 MiB (docs/program/errors.md, Limits).
-
-What happens: with TARN_POLICY=adaptive or ship the loop fails with "a message of 1280001245 bytes is over the limit of 1 GiB; send it in parts". With fetch, the control, it gives
-the right values. It shows in every run, and takes about 3 GiB of memory. Results of 5 MB do the same, if smaller ones came before them.
-
-Expected: the right values under every policy.
-
-Cause: Calls::ship_call (src/worker/execute/calls.cpp) fills a batch by the average size of earlier results, up to 32 calls if there were none and 256 otherwise, and Incoming::reply
-(execute/incoming.cpp) returns all of a batch's results, with their writes, in one message. The server should answer in parts once a reply is large.
-"""
-
-# Open bug: expected to fail.
+"""Calls of `on` that each return 40 MB give the same values under every policy."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,17 +1,4 @@
-"""A stencil on an array that is far too large is not refused: its workers are killed while they plan it.
-
-Promise: a loop whose writes are far too large gets "an error with the space needed and the space free", and past a limit "the operation throws at once"
-(docs/program/errors.md). "--memory covers a node and all its workers" (docs/internals/memory.md).
-
-What happens: the stencil fails with "its workers keep ending: the worker ... was killed for using more than 256 MiB of memory". The operator's workers reach 1.6 GiB each, six times over, in about 30 s.
-It shows in every run. The control, a forall that fills the same array, is refused properly.
-
-Expected: an error that says that it writes too much, for the disks or in blocks.
-
-Cause: Sweeps::Sweeps (src/worker/launch/sweeps.cpp) lists every block, tile and halo of the worker (stencil_form::regions_of) before anything is checked, and on the event loop.
-"""
-
-# Open bug: expected to fail.
+"""A stencil on an array that is far too large is refused, and no worker is killed."""
 
 from rig import SCRATCH, TARN, Cluster, must, program, undecided, verdict
 

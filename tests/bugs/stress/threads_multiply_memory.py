@@ -1,19 +1,4 @@
-"""Loops that a program's threads run at once each take a full share of the worker's memory, so together they get it killed.
-
-Promise: "Data beyond --memory changes time only" (docs/guarantees.md); "--memory covers a node and all its workers" (docs/internals/memory.md). No page limits a program's
-threads.
-
-What happens: 96 threads each sum scattered reads of an array of their own, of 16 MB. They fail with "its workers keep ending: the worker ... was killed for using
-more than 256 MiB of memory". With 32 threads and --memory 128M a node took 376 MiB. The control runs some of the same loops one after another.
-
-Expected: the right sums.
-
-Cause: every budget is a share of the whole allowance for one launch: Launch::working_bytes (src/worker/launch/launch.cpp), Exchange::most_loose_bytes and credit_bytes_
-(launch/exchange.cpp), and the blocks that each launch's PinnedBlocks hold, at least four for each thread. Nothing divides them among the launches that are open, or makes further
-launches wait.
-"""
-
-# Open bug: expected to fail.
+"""The loops of 96 threads of one program together run within --memory."""
 
 from _shared import must_fit
 

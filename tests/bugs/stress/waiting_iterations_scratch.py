@@ -1,20 +1,4 @@
-"""A body with 200 KB of scratch space and one scattered read gets its workers killed, as thousands of its iterations are alive at once.
-
-Promise: "Shipping or fetching never changes the output" and "Data beyond --memory changes time only" (docs/guarantees.md); TARN_POLICY "changes time only"
-(docs/program/loops.md), and the same page tells users to make scratch space local. The excuse in docs/internals/memory.md, that "a body that allocates for itself ... can take
-a worker past it", doesn't fit: a serial loop needs 200 KB, and it is the runtime that multiplies that by up to 16,384 for each thread.
-
-What happens: the loop fails with "its workers keep ending: the worker ... was killed for using more than 256 MiB of memory". With 800 KB of scratch and
---memory 1G, even the operator's workers, which may take 3 GiB, are killed. It shows in every run. With 80 KB it failed in two runs of three, and
-succeeded under TARN_POLICY=ship. The control makes the read before it allocates.
-
-Expected: the right values.
-
-Cause: ThreadScheduler::has_room_to_wait and start_rows (src/worker/execute/thread_scheduler.cpp) go on starting iterations while the suspended ones' stacks are small.
-They should also stop while the worker is over its allowance, which the pager already measures.
-"""
-
-# Open bug: expected to fail.
+"""A body with 200 KB of scratch space and one scattered read runs within --memory."""
 
 from _shared import must_fit
 

@@ -1,19 +1,4 @@
-"""The writes of suspended iterations are not counted, so a loop whose iterations each write a short row gets its workers killed.
-
-Promise: "Data beyond --memory changes time only" (docs/guarantees.md). One iteration may write "one [element] for each 512 bytes of a node's --memory", here
-half a million (docs/program/errors.md, Limits); these write 1,000. docs/internals/memory.md gives "parked fibers, buffered writes" a quarter of the allowance.
-
-What happens: each of 60,000 iterations writes a row of 1,000 floats, and then corrects its first element by one scattered read. Up to 16,384 iterations on
-each thread wait for that read, each with its row of unsent writes. The loop fails with "its workers keep ending: the worker ... was killed for using more than
-256 MiB of memory". It shows in every run. The control makes the read before the writes.
-
-Expected: the right rows.
-
-Cause: ThreadScheduler::has_room_to_wait (src/worker/execute/thread_scheduler.cpp) counts only Fibers::parked_bytes(), the copied stacks, and not the
-HeldWrites of the suspended iterations (src/worker/execute/iteration_writes.cpp).
-"""
-
-# Open bug: expected to fail.
+"""A loop whose iterations each write a row, and then wait for a scattered read, runs within --memory."""
 
 from _shared import must_fit
 
