@@ -9,7 +9,7 @@ leader, so with no leader it had none to force.
 **Fix.** The command takes the voters from the group's most up-to-date log. A node makes a damaged replica when a peer
 asks for its report or its vote as a voter's, unless it has dropped that group.
 
-**Tests.** Those cases, and `replication.Recovery.TwoEmptyDisksAreNotTakenForANewGroup`, whose nodes are no longer told
+**Tests.** The second case. `cli.Survey` stands in for the first, which has to kill the nodes at the right moment. And `replication.Recovery.TwoEmptyDisksAreNotTakenForANewGroup`, whose nodes are no longer told
 of their groups after a restart.
 
 **Cost.** None.

@@ -66,36 +66,6 @@ std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, Gr
   return reports;
 }
 
-// The map doesn't tell a group's voters while it moves, or once the catalog has gone back.
-GroupSurvey survey_group(const Survey& survey, GroupId id) {
-  const std::vector<NodeId>& mapped = catalog::replicas_of(survey.map, id);
-  const auto reports = reports_on(survey, id);
-  GroupSurvey group{.id = id, .preferred_leader = mapped.front(), .members = {mapped}};
-  std::pair<std::uint64_t, LogIndex> best;
-  std::uint64_t leader_term = 0;
-  for (const auto& [node, report] : reports) {
-    if (const std::pair last(report.last_term, report.last_index); last > best) {
-      best = last;
-      group.members = report.members;
-      group.has_log = true;
-    }
-    if (report.role == Role::kLeader && report.term >= leader_term) {
-      group.leader = node;
-      leader_term = report.term;
-    }
-  }
-  // A leader that has just lost its majority doesn't know it yet.
-  const auto is_ready = [&](NodeId node) {
-    return reports.contains(node) && reports.at(node).role != Role::kRecovering;
-  };
-  if (!replication::most_voters(group.members, is_ready)) group.leader.reset();
-  for (const NodeId node : group.leader ? mapped : group.members.voters) {
-    auto& report = group.replicas[node];
-    if (reports.contains(node)) report = reports.at(node);
-  }
-  return group;
-}
-
 // What the nodes that answer, and yet lack replicas, have to do with an outage.
 std::string explain_empty(const Survey& survey, std::vector<NodeId> nodes) {
   std::erase_if(nodes, [&](NodeId node) { return !survey.answers(node); });
@@ -125,6 +95,36 @@ void gather_programs(Survey& survey) {
 }
 
 }  // namespace
+
+// The map doesn't tell a group's voters while it moves, or once the catalog has gone back.
+GroupSurvey survey_group(const Survey& survey, GroupId id) {
+  const std::vector<NodeId>& mapped = catalog::replicas_of(survey.map, id);
+  const auto reports = reports_on(survey, id);
+  GroupSurvey group{.id = id, .preferred_leader = mapped.front(), .members = {mapped}};
+  std::pair<std::uint64_t, LogIndex> best;
+  std::uint64_t leader_term = 0;
+  for (const auto& [node, report] : reports) {
+    if (const std::pair last(report.last_term, report.last_index); last > best) {
+      best = last;
+      group.members = report.members;
+      group.has_log = true;
+    }
+    if (report.role == Role::kLeader && report.term >= leader_term) {
+      group.leader = node;
+      leader_term = report.term;
+    }
+  }
+  // A leader that has just lost its majority doesn't know it yet.
+  const auto is_ready = [&](NodeId node) {
+    return reports.contains(node) && reports.at(node).role != Role::kRecovering;
+  };
+  if (!replication::most_voters(group.members, is_ready)) group.leader.reset();
+  for (const NodeId node : group.leader ? mapped : group.members.voters) {
+    auto& report = group.replicas[node];
+    if (reports.contains(node)) report = reports.at(node);
+  }
+  return group;
+}
 
 std::vector<NodeId> GroupSurvey::silent() const {
   std::vector<NodeId> nodes;

@@ -47,6 +47,9 @@ struct Survey {
 // Needs no majority. Fails only if no node answers, and then says why.
 Result<Survey> survey(Connection& connection);
 
+// From the map and the nodes of `survey`.
+GroupSurvey survey_group(const Survey& survey, GroupId id);
+
 // Such as "node 2" or "nodes 0-5, 9".
 std::string name_of(std::vector<NodeId> nodes);
 // As `tarn status` shows it and `tarn cancel` takes it.

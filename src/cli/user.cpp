@@ -76,11 +76,12 @@ Status issue_key(StoreConnection& store, const UserOptions& options) {
   }
   const auto secret = config::read_node_key(store.file().node_key);
   if (!secret.ok()) return secret.status();
+  const bool had_key = store.map().users.contains(options.user);
   Status status = check_can_issue(*secret, options);
   if (status.ok()) status = apply(store, {ChangeUser::Kind::kIssueKey, options.user});
   if (!status.ok()) return status;
   const std::uint32_t generation = store.map().users.at(options.user).generation;
-  if (generation > 0) {
+  if (had_key) {
     fmt::print("The earlier key of {} is revoked.\n", options.user);
     warn_of_uninformed_nodes(store);
   }

@@ -8,6 +8,7 @@
 
 #include "history/history.hpp"
 #include "store/blocks/records.hpp"
+#include "store/catalog/numbering.hpp"
 #include "store/catalog/records.hpp"
 #include "store/client/client.hpp"
 
@@ -26,7 +27,7 @@ struct Block {
   auto operator<=>(const Block&) const = default;
   // In decimal, it reads as the array, the block and the offset.
   history::Cell cell(std::uint32_t offset) const {
-    return tarn::number(array) * 1000 + number * 10 + offset;
+    return tarn::number(array) % catalog::ArrayRuns::kCounted * 1000 + number * 10 + offset;
   }
 };
 

@@ -185,7 +185,7 @@ bool Drills::take_catalog_back() {
 
   cluster_.keep_drained_nodes();
   if (!audit_.cluster_recovers()) return false;
-  draw_ids();
+  const auto [lost_array, lost_user] = draw_ids();
   if (!change_members(std::nullopt, random_.pick(nodes)) || !audit_.cluster_recovers())
     return false;
 
@@ -196,7 +196,10 @@ bool Drills::take_catalog_back() {
   for (const NodeId node : nodes) cluster_.start(node);
   if (!watch_voters(3s) || !audit_.cluster_recovers()) return false;
 
-  draw_ids();
+  const auto [array, user] = draw_ids();
+  if (array == lost_array) ledger_.violate("array {} was created twice", number(array));
+  // A user's number has too few bits for a repeat to be a sign of anything.
+  if (user.generation == lost_user.generation) ledger_.violate("a lost key was issued again");
   return !ledger_.violation();
 }
 

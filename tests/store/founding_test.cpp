@@ -53,6 +53,7 @@ TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
       world.run_for(500ms);
     }
     create(connect(""), "of the other founding");
+    EXPECT_EQ(get(caller, array, kGroup).code(), Code::kNoMajority);
     for (const NodeId node : order) {
       restart_on({{node, real.at(node)}});
       if (node != order.front()) continue;

@@ -118,15 +118,18 @@ TEST_F(Rights, ARestartedNodeTakesNoKeyUntilItHasHeardFromTheCatalog) {
   const auto outside = std::ranges::find_if(first.members, [&](const catalog::Member& member) {
     return std::ranges::count(first.catalog, member.id) == 0;
   });
+  const auto users = servers.at(outside->id)->map().users;
   crash(outside->id);
   const ChangeUser revocation{ChangeUser::Kind::kRevokeKey, "bob"};
   ASSERT_THAT(run(admin, &Client::change_user, revocation), IsOk());
-  for (const auto& [id, server] : servers) EXPECT_FALSE(server->check_key("bob", 0).ok());
+  for (const auto& [id, server] : servers)
+    EXPECT_FALSE(server->check_key("bob", users.at("bob").generation).ok());
   start_node(outside->id);
-  EXPECT_FALSE(servers.at(outside->id)->check_key("bob", 0).ok());
+  EXPECT_FALSE(servers.at(outside->id)->check_key("bob", users.at("bob").generation).ok());
   world.run_for(1s);
-  EXPECT_EQ(servers.at(outside->id)->check_key("bob", 0).code, Code::kDenied);
-  EXPECT_THAT(servers.at(outside->id)->check_key("ann", 0), IsOk());
+  EXPECT_EQ(servers.at(outside->id)->check_key("bob", users.at("bob").generation).code,
+            Code::kDenied);
+  EXPECT_THAT(servers.at(outside->id)->check_key("ann", users.at("ann").generation), IsOk());
 }
 
 TEST_F(Rights, NorDoesItGoByTheMapOnItsOwnDisk) {

@@ -41,7 +41,8 @@ Status extend(ArrayInfo& array, const Extend& change) {
 Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   if (entries_.contains(array.name)) return {taken(array.name)};
   if (bytes_ + weight_of(array) > kMaxCatalogBytes) return {full(array.name)};
-  const ArrayId id{++last_id_};
+  last_id_ = runs_.next_after(last_id_);
+  const ArrayId id{last_id_};
   array.id = id;
   array.owner = origin.user;
   array.shares.clear();

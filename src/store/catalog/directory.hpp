@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
 
 namespace tarn::catalog {
@@ -71,6 +72,10 @@ class Directory {
   // kNoSpace if the user's arrays and `array` together would pass the quota.
   Status check_quota(const ArrayInfo& array, const std::string& user, std::uint64_t quota) const;
 
+  void renumber(FoundingTag tag, std::uint64_t salt) {
+    last_id_ = runs_.begin_run(last_id_, tag, salt);
+  }
+
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
   void mark_dropped(ArrayId array) {
@@ -91,7 +96,7 @@ class Directory {
   // For the replay of older logs.
   void sweep_as_format_3(std::uint32_t now_s);
 
-  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_)
+  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_)
 
  private:
   struct Later {
@@ -124,6 +129,7 @@ class Directory {
   std::uint64_t last_id_ = 0;
   std::uint64_t bytes_ = 0;
   Later later_;
+  ArrayRuns runs_;
 };
 
 }  // namespace tarn::catalog

@@ -54,7 +54,7 @@ Grant Directory::grant_of(const ArrayInfo& array) const {
 
 Grant Directory::grant_of(ArrayId array) const {
   const auto found = grants_.find(array);
-  if (found == grants_.end()) return {.dropped = number(array) <= last_id_};
+  if (found == grants_.end()) return {.dropped = runs_.includes(array, last_id_)};
   for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
     if (entry->array.id == array) return grant_of(entry->array);
   return found->second;

@@ -20,7 +20,7 @@ class Monitor {
 
   const Health& health() const { return health_; }
   // The groups whose leaders, in the last probe, found that the map was wrong about them.
-  const std::set<GroupId>& astray() const { return astray_; }
+  const Moves& astray() const { return astray_; }
 
  private:
   struct Contact {
@@ -35,7 +35,7 @@ class Monitor {
   Duration repair_after_;
   std::map<NodeId, Contact> contacts_;
   Health health_;
-  std::set<GroupId> astray_;
+  Moves astray_;
 };
 
 }  // namespace tarn::catalog

@@ -197,8 +197,9 @@ struct FinishRemoval {
 struct ProbeReply {
   std::uint64_t version = 0;  // Of the node's cached map.
   bool can_write = true;      // A node whose log can't be written counts as silent.
-  // The groups that it leads whose members are not those of that map, though they aren't moving.
-  std::vector<GroupId> astray;
+  // The groups that it leads whose members are not those of that map, though they aren't moving,
+  // and the replicas that each should be moved to.
+  std::map<GroupId, std::vector<NodeId>> astray;
   TARN_FIELDS(version, can_write, astray)
 };
 

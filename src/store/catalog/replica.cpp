@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "store/blocks/protocol.hpp"
+#include "store/catalog/gather.hpp"
 
 namespace tarn::catalog {
 namespace {
 
 constexpr Duration kFoundingPause = std::chrono::milliseconds(100);
+constexpr Duration kGatheringPatience = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -38,7 +40,9 @@ class Replica::Machine final : public replication::StateMachine {
 
   void on_leadership(bool leading) override {
     replica_.elected_ = leading;
-    replica_.found();
+    replica_.begun_ = false;
+    ++replica_.tenure_;
+    replica_.begin();
     replica_.update();
   }
 
@@ -46,9 +50,14 @@ class Replica::Machine final : public replication::StateMachine {
   Replica& replica_;
 };
 
-Replica::Replica(replication::Host& host, Scheduler& scheduler, MapCache& cache,
-                 std::function<void()> on_leadership)
-    : host_(host), scheduler_(scheduler), cache_(cache), on_leadership_(std::move(on_leadership)) {}
+Replica::Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
+                 std::function<FoundingTag()> tag, std::function<void()> on_leadership)
+    : host_(host),
+      transport_(transport),
+      scheduler_(transport.scheduler()),
+      cache_(cache),
+      tag_(std::move(tag)),
+      on_leadership_(std::move(on_leadership)) {}
 
 std::unique_ptr<replication::StateMachine> Replica::make_state_machine() {
   state_ = {};
@@ -57,17 +66,47 @@ std::unique_ptr<replication::StateMachine> Replica::make_state_machine() {
   return std::make_unique<Machine>(*this);
 }
 
-void Replica::found() {
-  if (!elected_ || state_.map().version > 0) return;
-  host_.propose(kCatalogGroup, encode_entry(entry::Found{cache_.map()}),
-                [this](const Result<Buffer>& applied) {
-                  if (!applied.ok()) scheduler_.after(kFoundingPause, [this] { found(); });
-                });
+void Replica::begin() {
+  const std::optional<replication::Tenure> tenure = host_.tenure(kCatalogGroup);
+  if (!elected_ || !tenure) return;
+  if (state_.map().version == 0) return propose_first(entry::Found{cache_.map()});
+  entry::Begin first{tag_(), scheduler_.random(), replication::epoch_of(tenure->term)};
+  if (first.epoch == state_.epoch()) return propose_first(first);
+  gather_maps([this, first, tenure = tenure_]() mutable {
+    first.newest = cache_.map();
+    if (tenure == tenure_) propose_first(first);
+  });
+}
+
+void Replica::gather_maps(Task then) {
+  std::vector<net::Request> requests;
+  for (const Member& member : cache_.map().members)
+    requests.push_back(net::request({.node = member.id}, GetMap{cache_.map().version}));
+  const auto one_done =
+      gather(requests.size(), [then = std::move(then)](const Status&) { then(); });
+  transport_.call_each(std::move(requests), {.timeout = kGatheringPatience},
+                       [this, one_done](std::size_t, Result<Buffer> reply) {
+                         const auto map = net::parse<GetMap::Reply>(std::move(reply));
+                         if (map.ok() && *map) cache_.learn(**map);
+                         one_done({});
+                       });
+}
+
+void Replica::propose_first(const Entry& entry) {
+  const bool is_last = std::holds_alternative<entry::Begin>(entry);
+  const auto go_on = [this, tenure = tenure_](bool begun) {
+    if (tenure != tenure_) return;
+    begun_ = begun;
+    begun ? update() : begin();
+  };
+  host_.propose(kCatalogGroup, encode_entry(entry), [=, this](const Result<Buffer>& applied) {
+    applied.ok() ? go_on(is_last) : scheduler_.after(kFoundingPause, [go_on] { go_on(false); });
+  });
 }
 
 void Replica::update() {
   cache_.learn(state_.map());
-  const bool leading = elected_ && state_.map().version > 0;
+  const bool leading = elected_ && begun_;
   if (std::exchange(leading_, leading) != leading) on_leadership_();
 }
 

@@ -14,14 +14,14 @@ namespace tarn::catalog {
 class Replica {
  public:
   // `on_leadership` is called whenever leading() changes.
-  Replica(replication::Host& host, Scheduler& scheduler, MapCache& cache,
-          std::function<void()> on_leadership);
+  Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
+          std::function<FoundingTag()> tag, std::function<void()> on_leadership);
 
   // Empties the state, and gives the host's handle on it.
   std::unique_ptr<replication::StateMachine> make_state_machine();
 
   const State& state() const { return state_; }
-  // True if this replica believes that it leads, and the cluster has been founded.
+  // True if this replica believes that it leads, and has logged its first entry.
   bool leading() const { return leading_; }
 
   // Gives what the entry's application did. After kNotLeader it may yet be applied.
@@ -32,17 +32,23 @@ class Replica {
  private:
   class Machine;
 
-  void found();
+  void begin();
+  void gather_maps(Task then);
+  void propose_first(const Entry& entry);
   void update();
   Status not_leader() const;
   Status for_caller(const Status& failure) const;
 
   replication::Host& host_;
+  net::Transport& transport_;
   Scheduler& scheduler_;
   MapCache& cache_;
+  std::function<FoundingTag()> tag_;
   std::function<void()> on_leadership_;
   State state_;
+  std::uint64_t tenure_ = 0;  // Counts the times that it was elected or deposed.
   bool elected_ = false;
+  bool begun_ = false;
   bool leading_ = false;
 };
 

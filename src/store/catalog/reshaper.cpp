@@ -28,6 +28,23 @@ bool share_machine(const ClusterMap& map, NodeId one, NodeId other) {
          !on_one_machine(map);
 }
 
+// A catalog that has gone back may place a group where it has left no trace, and could not reach
+// its leader to move it there. The map must then follow the group.
+std::vector<NodeId> within_reach(const ClusterMap& map, const std::vector<NodeId>& mapped,
+                                 const Membership& members, NodeId leader) {
+  if (contains(mapped, leader)) return mapped;
+  const Topology topology(map.members);
+  std::vector<NodeId> replicas;
+  for (const std::vector<NodeId>& nodes : {{leader}, members.voters, mapped}) {
+    for (const NodeId node : nodes) {
+      if (replicas.size() < mapped.size() && find_member(map, node) != nullptr &&
+          topology.may_join(node, replicas))
+        replicas.push_back(node);
+    }
+  }
+  return replicas.size() == mapped.size() ? replicas : mapped;
+}
+
 }  // namespace
 
 std::optional<MembershipChange> next_change(const ClusterMap& map, const Membership& members,
@@ -152,14 +169,14 @@ void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
       });
 }
 
-std::vector<GroupId> Reshaper::astray() const {
+std::map<GroupId, std::vector<NodeId>> Reshaper::astray() const {
   const ClusterMap& map = cache_.map();
-  std::vector<GroupId> groups;
+  std::map<GroupId, std::vector<NodeId>> groups;
   for (const replication::ReplicaStatus& replica : host_.status()) {
     const GroupId group = replica.group;
     if (replica.role == replication::Role::kLeader && has_group(map, group) &&
         !map.moves.contains(group) && next_change(map, replica.members, replicas_of(map, group))) {
-      groups.push_back(group);
+      groups[group] = within_reach(map, replicas_of(map, group), replica.members, self_);
     }
   }
   return groups;

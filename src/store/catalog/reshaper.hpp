@@ -31,7 +31,7 @@ class Reshaper {
   void has_left(const HasLeft& request, const Done<bool>& done);
 
   // See ProbeReply.
-  std::vector<GroupId> astray() const;
+  std::map<GroupId, std::vector<NodeId>> astray() const;
   void drop_departed();
 
  private:

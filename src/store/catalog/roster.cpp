@@ -4,6 +4,7 @@
 
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -25,15 +26,41 @@ Status Roster::change(const ChangeUser& change) {
     if (map_.users.size() == kMaxUsers) {
       return fault(Code::kLimit, "a cluster can have {} users. No key was issued", kMaxUsers);
     }
-    map_.users.emplace(change.user, User{static_cast<UserNumber>(map_.users.size() + 1)});
+    map_.users.emplace(change.user, User{unused_number(), leap_from(0)});
   } else if (User& user = found->second; change.kind == ChangeUser::Kind::kSetQuota) {
     user.quota_bytes = change.quota_bytes;
   } else {
+    if (change.kind == ChangeUser::Kind::kIssueKey && user.generation == UINT32_MAX)
+      return fault(Code::kLimit, "{} has had all the keys that a user can have", change.user);
     user.revoked = change.kind == ChangeUser::Kind::kRevokeKey;
-    if (!user.revoked) ++user.generation;
+    if (!user.revoked) user.generation += 1 + leap_from(user.generation);
   }
   ++map_.version;
   return {};
+}
+
+UserNumber Roster::unused_number() const {
+  std::set<UserNumber> used{UserNumber{}};
+  for (const auto& [name, user] : map_.users) used.insert(user.number);
+  auto candidate = static_cast<std::uint16_t>(tenure_.salt >> 48);
+  while (used.contains(UserNumber{candidate})) ++candidate;
+  return UserNumber{candidate};
+}
+
+// Up to a thousandth of the generations that are left.
+std::uint32_t Roster::leap_from(std::uint32_t generation) const {
+  return static_cast<std::uint32_t>(tenure_.salt % std::max((UINT32_MAX - generation) / 1024, 1U));
+}
+
+void Roster::resume(std::uint64_t epoch, const ClusterMap& newest) {
+  if (epoch <= tenure_.epoch) return;
+  tenure_.epoch = epoch;
+  if (newest.version > map_.version && !newest.members.empty()) {
+    map_ = newest;
+    highest_id_ = std::max(highest_id_, newest.members.back().id);
+  }
+  map_.version = std::max(map_.version, epoch << replication::kEpochShift);
+  note_unsharing();
 }
 
 void Roster::found(const ClusterMap& first) {

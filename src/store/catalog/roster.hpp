@@ -22,6 +22,12 @@ class Roster {
   // Only the first has an effect.
   void found(const ClusterMap& first);
 
+  // From now on, users' numbers and keys' generations depend on `salt`.
+  void renumber(std::uint64_t salt) { tenure_.salt = salt; }
+  // Takes back what `newest` remembers and the catalog has lost, and passes every lost version.
+  void resume(std::uint64_t epoch, const ClusterMap& newest);
+  std::uint64_t epoch() const { return tenure_.epoch; }
+
   // kInvalid, kExists or kNotFound, with nothing changed.
   Status change(const ChangeMembers& change);
 
@@ -35,14 +41,25 @@ class Roster {
   // Ends the group's move, if it is still to `replicas`.
   void finish(GroupId group, const std::vector<NodeId>& replicas);
 
-  TARN_FIELDS(map_, highest_id_)
+  TARN_FIELDS(map_, highest_id_, tenure_)
 
  private:
+  struct Tenure {
+    static constexpr std::uint32_t kSinceFormat = 4;
+
+    std::uint64_t salt = 0;  // With 0, numbers and generations count up, as in older logs.
+    std::uint64_t epoch = 0;
+    TARN_FIELDS(salt, epoch)
+  };
+
+  UserNumber unused_number() const;
+  std::uint32_t leap_from(std::uint32_t generation) const;
   Status check(const ChangeMembers& change) const;
   void publish();
 
   ClusterMap map_;
   NodeId highest_id_{};
+  Tenure tenure_;
 };
 
 }  // namespace tarn::catalog

@@ -30,7 +30,7 @@ struct Service::Parts {
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
         rights(transport, cache),
-        replica(host, transport.scheduler(), cache, [this] { on_leadership(); }),
+        replica(host, transport, cache, options.tag, [this] { on_leadership(); }),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         janitor(transport, replica, cache, arbiter),
         reshaper(transport, host, self, cache, router, options) {
@@ -185,6 +185,12 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
 }
 
 const ClusterMap& Service::map() const { return parts_->cache.map(); }
+
+// A store whose mark was lost has tag 0 too, and must go on serving its arrays.
+bool Service::is_foreign(ArrayId array) const {
+  const FoundingTag own = parts_->options.tag();
+  return own != FoundingTag{} && tag_of(array) != own;
+}
 
 Rights& Service::rights() { return parts_->rights; }
 

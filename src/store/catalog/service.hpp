@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/transport.hpp"
+#include "store/catalog/numbering.hpp"
 #include "store/catalog/records.hpp"
 
 namespace tarn::replication {
@@ -26,6 +27,8 @@ struct ServiceOptions {
   std::function<void(GroupId)> on_drop;
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
+  // Of the founding that this node belongs to.
+  std::function<FoundingTag()> tag = [] { return FoundingTag{}; };
 };
 
 // Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes
@@ -46,6 +49,8 @@ class Service {
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
   Rights& rights();
+  // Whether the array was created in another founding of the cluster.
+  bool is_foreign(ArrayId array) const;
 
  private:
   struct Parts;

@@ -45,6 +45,13 @@ Outcome State::on(const entry::Found& found) {
   return {};
 }
 
+Outcome State::on(const entry::Begin& begin) {
+  directory_.renumber(begin.tag, begin.salt);
+  roster_.renumber(begin.salt);
+  if (begin.newest) roster_.resume(begin.epoch, *begin.newest);
+  return {};
+}
+
 Outcome State::on(const entry::Apply& apply) {
   const Change& change = apply.change;
   const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, apply.user);

@@ -76,11 +76,21 @@ struct EndHour {
   TARN_FIELDS(hour, born_before_s)
 };
 
+// A leader's first entry. See numbering.hpp.
+struct Begin {
+  FoundingTag tag{};
+  std::uint64_t salt = 0;
+  std::uint64_t epoch = 0;           // Of its term. It rises when the catalog resumes after a loss.
+  std::optional<ClusterMap> newest;  // In a new epoch, the newest map that any node has.
+  TARN_FIELDS(tag, salt, epoch, newest)
+};
+
 }  // namespace entry
 
-using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
-                           entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
-                           entry::Apply, entry::Conclude, entry::Tick, entry::EndHour>;
+using Entry =
+    std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
+                 entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove, entry::Apply,
+                 entry::Conclude, entry::Tick, entry::EndHour, entry::Begin>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -89,6 +99,7 @@ Result<Entry> decode_entry(Buffer bytes);
 class State {
  public:
   const ClusterMap& map() const { return roster_.map(); }
+  std::uint64_t epoch() const { return roster_.epoch(); }
   const Directory& directory() const { return directory_; }
   const Outcomes& outcomes() const { return outcomes_; }
 
@@ -102,6 +113,7 @@ class State {
 
  private:
   Outcome on(const entry::Found& found);
+  Outcome on(const entry::Begin& begin);
   Outcome on(const entry::Apply& apply);
   Outcome on(const entry::Settle& settle);
   Outcome on(const entry::Dropped& dropped);

@@ -73,10 +73,8 @@ void Steward::plan() {
   const std::pair situation{map.version, monitor_.health()};
   Moves moves = situation == settled_ ? Moves{} : plan_moves(map, monitor_.health());
   if (moves.empty()) settled_ = situation;
-  for (const GroupId group : monitor_.astray()) {
-    if (has_group(map, group) && !map.moves.contains(group)) {
-      moves.try_emplace(group, replicas_of(map, group));
-    }
+  for (const auto& [group, replicas] : monitor_.astray()) {
+    if (has_group(map, group) && !map.moves.contains(group)) moves.try_emplace(group, replicas);
   }
   if (moves.empty()) return;
   for (const auto& [group, replicas] : moves) {

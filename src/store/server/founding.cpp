@@ -60,6 +60,11 @@ void Founding::start(bool holds_blobs) {
   tick();
 }
 
+catalog::FoundingTag Founding::tag() const {
+  if (own_.founding == kUnmarkedFounding) return {};
+  return static_cast<catalog::FoundingTag>(1 + number(own_.founding) % catalog::kMostFoundingTags);
+}
+
 void Founding::tick() {
   write_mark();
   review();

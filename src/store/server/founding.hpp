@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "store/catalog/numbering.hpp"
 #include "store/catalog/records.hpp"
 #include "store/server/door.hpp"
 #include "store/server/mark.hpp"
@@ -37,7 +38,7 @@ class Founding {
   // Why the store doesn't serve, unless it only waits to hear from other nodes.
   const Status& refusal() const { return refusal_; }
   // Only while the door is open.
-  FoundingId id() const { return own_.founding; }
+  catalog::FoundingTag tag() const;
 
  private:
   using Stage = Allegiance::Stage;

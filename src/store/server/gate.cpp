@@ -123,6 +123,16 @@ Rule rule_for(net::Method method) {
   };
 }
 
+// A group knows nothing of such an array, and would give zeros. The caller waits as for a majority,
+// since the nodes may yet get their own folders back.
+Status check_founding(const catalog::Service& catalog, const catalog::Needs& needs) {
+  const auto is_foreign = [&](const auto& need) { return catalog.is_foreign(need.first); };
+  if (std::ranges::none_of(needs.arrays, is_foreign)) return {};
+  return fault(Code::kNoMajority,
+               "the cluster has been founded again since the array was opened: its nodes were "
+               "started on empty or other folders");
+}
+
 Status check_calls(const catalog::ClusterMap& map, const std::string& user,
                    const std::vector<CallId>& calls) {
   const UserNumber own = map.number_of(user);
@@ -144,8 +154,13 @@ void Gate::serve(net::Method method, net::Handler handler) {
   }
   transport_.serve(method, [this, rule = rule_for(method), handler = std::move(handler)](
                                const net::Caller& caller, Buffer bytes, net::Responder respond) {
+    Result<Demand> demand =
+        caller.role == net::Caller::Role::kNode && caller.user.empty() ? Demand{} : rule(bytes);
+    if (demand.ok()) {
+      if (Status status = check_founding(catalog_(), demand->needs); !status.ok())
+        return respond(status);
+    }
     if (caller.user.empty()) return handler(caller, std::move(bytes), std::move(respond));
-    Result<Demand> demand = rule(bytes);
     if (!demand.ok()) return respond(demand.status());
     // A node that has just started knows no users, and is still sent their requests by other nodes.
     demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();

@@ -27,7 +27,7 @@ struct Server::Parts {
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
-        catalog(transport, *host, self, first, with_blob_cleanup(std::move(options.catalog))),
+        catalog(transport, *host, self, first, with_hooks(std::move(options.catalog))),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks),
@@ -39,7 +39,8 @@ struct Server::Parts {
     return options;
   }
 
-  catalog::ServiceOptions with_blob_cleanup(catalog::ServiceOptions options) {
+  catalog::ServiceOptions with_hooks(catalog::ServiceOptions options) {
+    options.tag = [this] { return founding.tag(); };
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.groups_with_blobs = [this] {
       std::vector<GroupId> groups;

@@ -1,17 +1,4 @@
-"""After `tarn recover --accept-loss`, a new array of one user's holds another user's private data instead of zeros.
-
-Promise: `create` "makes an array of zeros" (docs/program/arrays.md), and an array "is private" (docs/operate/users.md).
-`--accept-loss` is only said to risk "the last saved writes" (docs/operate/commands.md).
-What happens: Ann makes and fills an array while node 2, one of the catalog's three, is down. The other two lose their disks, and the
-catalog resumes from node 2, which never heard of the array. The groups on other nodes still hold its blocks. The next array that
-anybody creates gets the same ID, so Bob's new array is full of Ann's values, and no error says so.
-Expected: Bob's array is all zeros.
-How often: every time.
-Cause: Directory::create (store/catalog/directory.cpp) counts IDs from last_id_, which goes back with the catalog, and data groups
-know an array by that number alone. Users' numbers, key generations and the map's version go back in the same way.
-"""
-
-# Open bug: expected to fail.
+"""After `tarn recover --accept-loss` has taken the catalog back, a new array is all zeros, and holds nothing of another user's."""
 
 from _nodes import client, kill, lose_disk, prepare, replicas, start, status, until
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
