@@ -108,6 +108,10 @@ TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
     EXPECT_EQ(servers.at(node)->host().leader_of(kGroup), NodeId{0});
     EXPECT_THAT(get(caller, array, kGroup), Gives(2));
   }
+  // The next leader can then commit nothing until one of the two has its snapshot.
+  restart_on(lost);
+  world.run_for(3s);
+  EXPECT_THAT(get(caller, array, kGroup), Gives(2));
 }
 
 TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {

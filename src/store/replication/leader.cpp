@@ -207,7 +207,9 @@ void Leader::note_progress(Follower& follower, const AppendReply& reply) {
 void Leader::note_rejection(Follower& follower, const Rejection& rejection) {
   if (rejection.diverged) {
     // Only a snapshot of this epoch can replace what it has applied.
-    if (established() && follower.can_write && follower.mode != Mode::kSendingSnapshot)
+    const Term committed = local_.entries.position(local_.commit).term;
+    if (epoch_of(committed) == epoch_of(local_.term) && follower.can_write &&
+        follower.mode != Mode::kSendingSnapshot)
       follower.mode = Mode::kWantsSnapshot;
     return;
   }
