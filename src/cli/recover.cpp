@@ -27,8 +27,7 @@ std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
   std::set<NodeId> nodes;
   for (const GroupSurvey& group : survey.groups) {
     const std::vector<NodeId>& voters = group.members.voters;
-    const auto answers = [&](NodeId node) { return survey.answers(node); };
-    if (accept_loss && !group.leader && std::ranges::all_of(voters, answers)) {
+    if (accept_loss && !group.leader && group.all_take_part) {
       nodes.insert(voters.begin(), voters.end());
     } else if (group.can_be_vouched_for()) {
       for (const NodeId node : group.recovering()) nodes.insert(node);
@@ -39,9 +38,7 @@ std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
 
 // Those of which no log is left, not even on a node that is silent.
 std::map<GroupId, std::vector<NodeId>> lost_groups(const Survey& survey) {
-  const auto takes_part = [&](NodeId node) {
-    return survey.answers(node) && survey.nodes.at(node)->store.refusal.ok();
-  };
+  const auto takes_part = [&](NodeId node) { return survey.takes_part(node); };
   const bool map_is_current = survey.groups.front().leader.has_value();
   if (!map_is_current && !std::ranges::all_of(survey.map.members, takes_part, &catalog::Member::id))
     return {};

@@ -75,8 +75,9 @@ std::string explain_empty(const Survey& survey, std::vector<NodeId> nodes) {
     if (!refusal.ok()) return fmt::format(". On {}, {}", name_of({node}), refusal.message);
   }
   return fmt::format(
-      ". There is no replica yet on {}. A new cluster starts once all its nodes are up. In an old "
-      "one, see that each has its proper folder, and else `tarn recover --help`",
+      ". The folders of {} hold no replica yet. A new cluster starts once all its nodes are up. In "
+      "an old "
+      "one they are the wrong folders, or damaged or empty: see `tarn recover --help`",
       name_of(nodes));
 }
 
@@ -114,6 +115,8 @@ GroupSurvey survey_group(const Survey& survey, GroupId id) {
       leader_term = report.term;
     }
   }
+  group.all_take_part = std::ranges::all_of(group.members.voters,
+                                            [&](NodeId node) { return survey.takes_part(node); });
   // A leader that has just lost its majority doesn't know it yet.
   const auto is_ready = [&](NodeId node) {
     return reports.contains(node) && reports.at(node).role != Role::kRecovering;
@@ -144,11 +147,15 @@ std::vector<NodeId> GroupSurvey::recovering() const {
 
 bool GroupSurvey::can_be_vouched_for() const {
   const auto is_held = [this](NodeId node) { return replicas.at(node).has_value(); };
-  return !leader && !silent().empty() && !recovering().empty() &&
+  return !leader && !all_take_part && !recovering().empty() &&
          replication::most_voters(members, is_held);
 }
 
 bool Survey::answers(NodeId node) const { return nodes.contains(node) && nodes.at(node).ok(); }
+
+bool Survey::takes_part(NodeId node) const {
+  return answers(node) && nodes.at(node)->store.refusal.ok();
+}
 
 Result<Survey> survey(Connection& connection) {
   Survey survey{.nodes = connection.ask_each(connection.node_ids(), node::GetStatus{})};

@@ -20,6 +20,7 @@ struct GroupSurvey {
   NodeId preferred_leader{};
   replication::Membership members;  // By its most up-to-date log, or by the map if none has one.
   bool has_log = false;
+  bool all_take_part = false;  // All its voters do, though some may hold no replica yet.
 
   std::vector<NodeId> silent() const;
   std::vector<NodeId> recovering() const;
@@ -42,6 +43,8 @@ struct Survey {
   std::map<ProgramId, ProgramSurvey> programs;
 
   bool answers(NodeId node) const;
+  // It answers, and its store is not another founding's.
+  bool takes_part(NodeId node) const;
 };
 
 // Needs no majority. Fails only if no node answers, and then says why.
