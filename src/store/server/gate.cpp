@@ -154,19 +154,19 @@ void Gate::serve(net::Method method, net::Handler handler) {
   }
   transport_.serve(method, [this, rule = rule_for(method), handler = std::move(handler)](
                                const net::Caller& caller, Buffer bytes, net::Responder respond) {
-    Result<Demand> demand =
-        caller.role == net::Caller::Role::kNode && caller.user.empty() ? Demand{} : rule(bytes);
-    if (demand.ok()) {
-      if (Status status = check_founding(catalog_(), demand->needs); !status.ok())
-        return respond(status);
-    }
-    if (caller.user.empty()) return handler(caller, std::move(bytes), std::move(respond));
+    if (caller.role == net::Caller::Role::kNode && caller.user.empty())
+      return handler(caller, std::move(bytes), std::move(respond));
+    Result<Demand> demand = rule(bytes);
+    const Status founding = demand.ok() ? check_founding(catalog_(), demand->needs) : Status{};
+    if (caller.user.empty())
+      return founding.ok() ? handler(caller, std::move(bytes), std::move(respond))
+                           : respond(founding);
     if (!demand.ok()) return respond(demand.status());
     // A node that has just started knows no users, and is still sent their requests by other nodes.
     demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
     const auto pass = [=, this, calls = std::move(demand->calls)](const Status& allowed) {
-      const Status status =
-          allowed.ok() ? check_calls(catalog_().map(), caller.user, calls) : allowed;
+      Status status = allowed.ok() ? founding : allowed;
+      if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
       status.ok() ? handler(caller, bytes, respond) : respond(status);
     };
     catalog_().rights().check(caller.user, std::move(demand->needs), pass);
