@@ -33,6 +33,12 @@ Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> rep
   }
   // The map doesn't show the IDs of nodes that have left, and those are never reused.
   member.id = map().members.back().id;
+  config::Cluster grown = file_;
+  grown.nodes.push_back(
+      {NodeId{number(member.id) + 1}, member.host, member.port, member.machine, member.rack});
+  if (Status valid = config::check_cluster(store_->connection().cluster_file(), grown); !valid.ok())
+    return fault(valid.code, "the node was not added, as it could not be listed in {}",
+                 valid.message);
   Status status;
   do {
     member.id = NodeId{number(member.id) + 1};
@@ -66,10 +72,30 @@ Status Membership::refresh() {
   const auto refreshed = store_->ask(&store::Client::refresh_map);
   if (!refreshed.ok()) return refreshed.status();
   std::vector<config::Node> members = config::with_local_ports(file_, node::nodes_of(map()));
+  leave_out_misfit(members);
   if (members == file_.nodes) return {};
   if (file_.founders.empty()) file_.founders = file_.nodes;
   file_.nodes = std::move(members);
   return config::write_cluster(store_->connection().cluster_file(), file_);
+}
+
+// An earlier version, or two operators at once, may have added a member that no file can list. It
+// has never run, and must not keep the commands from draining it.
+void Membership::leave_out_misfit(std::vector<config::Node>& members) const {
+  const auto fit = [this](std::vector<config::Node> nodes) {
+    config::Cluster cluster = file_;
+    cluster.nodes = std::move(nodes);
+    return config::check_cluster(store_->connection().cluster_file(), cluster).ok();
+  };
+  if (members == file_.nodes || fit(members)) return;
+  for (auto misfit = members.end(); misfit != members.begin();) {
+    --misfit;
+    std::vector<config::Node> others = members;
+    std::erase(others, *misfit);
+    if (!fit(others)) continue;
+    members = std::move(others);
+    return;
+  }
 }
 
 Status Membership::stop_former_members() const {

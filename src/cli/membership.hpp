@@ -31,6 +31,7 @@ class Membership {
   Status change(const std::optional<catalog::Member>& added, std::optional<NodeId> drained);
   // Reads the map anew, and rewrites the file if it lists other nodes.
   Status refresh();
+  void leave_out_misfit(std::vector<config::Node>& members) const;
   Status stop_former_members() const;
 
   std::unique_ptr<StoreConnection> store_;

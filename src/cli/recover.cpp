@@ -89,7 +89,7 @@ Status recover(const RecoverOptions& options) {
   if (!state.ok()) return state.status();
   const std::string outage = describe_outage(*state);
   if (outage.empty()) {
-    fmt::print("Every group serves: there is nothing to recover.\n");
+    fmt::print("Every group serves: there is nothing to recover from the logs.\n");
     return {};
   }
   const std::vector<NodeId> nodes = nodes_to_trust(*state, options.accept_loss);

@@ -11,10 +11,11 @@ constexpr int kIdleTicks = 20;
 }  // namespace
 
 IdleExit::IdleExit(Scheduler& scheduler, os::Descriptor shared_file,
-                   std::function<bool()> has_clients, Task exit)
+                   std::function<bool()> has_clients, Task tidy, Task exit)
     : scheduler_(scheduler),
       shared_file_(std::move(shared_file)),
       has_clients_(std::move(has_clients)),
+      tidy_(std::move(tidy)),
       exit_(std::move(exit)) {
   tick();
 }
@@ -31,6 +32,7 @@ void IdleExit::tick() {
   }
   idle_ticks_ = used_here || os::lock_holder(shared_file_) ? 0 : idle_ticks_ + 1;
   if (idle_ticks_ >= kIdleTicks) return exit_();
+  if (idle_ticks_ >= kIdleTicks / 2 && idle_ticks_ % 2 == 0) tidy_();
   scheduler_.after(kTick, [this] { tick(); });
 }
 

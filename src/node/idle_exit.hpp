@@ -12,10 +12,10 @@ namespace tarn::node {
 // while it has a client. If the file is not empty, the cluster has been told to stay up.
 class IdleExit {
  public:
-  // Calls `exit` once no node has had a client for two seconds. It must outlive the loop's last
-  // task.
+  // Calls `exit` once no node has had a client for two seconds, and `tidy` a few times in the
+  // last of them. It must outlive the loop's last task.
   IdleExit(Scheduler& scheduler, os::Descriptor shared_file, std::function<bool()> has_clients,
-           Task exit);
+           Task tidy, Task exit);
 
   // A client was here, perhaps too briefly to be seen.
   void note_use();
@@ -26,6 +26,7 @@ class IdleExit {
   Scheduler& scheduler_;
   os::Descriptor shared_file_;
   std::function<bool()> has_clients_;
+  Task tidy_;
   Task exit_;
   bool used_since_tick_ = true;
   int idle_ticks_ = 0;

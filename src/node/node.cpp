@@ -179,6 +179,9 @@ class Node {
     if (!file.ok()) return file.status();
     idle_exit_.emplace(
         loop_, std::move(*file), [this] { return transport_->clients() > 0; },
+        [this] {
+          if (server_) server_->tidy();
+        },
         [] { leave("no program uses the cluster"); });
     return {};
   }

@@ -126,10 +126,25 @@ std::map<NodeId, double> Judge::fresh_processors(Time now) const {
   return rates;
 }
 
+std::vector<NodeId> Judge::weigh_hung_disks(std::size_t members, Time now) {
+  std::vector<NodeId> hung;
+  for (const auto& [node, report] : reports_) {
+    if (report.measurements.disk_hangs && now - report.heard <= kFreshFor) hung.push_back(node);
+  }
+  if (2 * hung.size() >= members) hung.clear();
+  for (const auto& [node, report] : reports_) {
+    const bool hangs = std::ranges::binary_search(hung, node);
+    if (hangs || (usual_.disk <= 0 && now - report.heard <= kFreshFor))
+      cases_[{node, Resource::kDisk}].weigh(Resource::kDisk, hangs ? kLeastSpeed : 1, now);
+  }
+  return hung;
+}
+
 void Judge::review(const std::vector<NodeId>& members, Time now) {
   const auto has_left = [&](NodeId node) { return !std::ranges::binary_search(members, node); };
   std::erase_if(reports_, [&](const auto& entry) { return has_left(entry.first); });
   std::erase_if(cases_, [&](const auto& entry) { return has_left(entry.first.first); });
+  const std::vector<NodeId> hung = weigh_hung_disks(members.size(), now);
   for (const Resource resource : kResources) {
     const std::map<NodeId, double> rates = fresh_rates(resource, now);
     const double median = usual_of(rates, members.size());
@@ -141,6 +156,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
     if (usual <= 0) continue;
     const bool all_busy = resource == Resource::kProcessors && usual < kLeastUsualProcessors;
     for (const auto& [node, rate] : rates) {
+      if (resource == Resource::kDisk && std::ranges::binary_search(hung, node)) continue;
       const double speed = all_busy ? 1 : std::max(rate / usual, kLeastSpeed);
       cases_[{node, resource}].weigh(resource, speed, now);
     }

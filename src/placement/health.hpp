@@ -41,7 +41,8 @@ struct Measurements {
   std::optional<ProcessorUse> processors;
   std::string machine;       // Whose nodes share one link.
   std::uint64_t device = 0;  // The same for those of its nodes that share a disk.
-  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device)
+  bool disk_hangs = false;
+  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs)
 };
 
 struct Slowness {
@@ -103,6 +104,8 @@ class Judge {
   };
 
   std::map<NodeId, double> fresh_rates(Resource resource, Time now) const;
+  // Needs no usual rate, of which an idle cluster has none. Gives the nodes whose disks hang.
+  std::vector<NodeId> weigh_hung_disks(std::size_t members, Time now);
   std::map<NodeId, double> fresh_processors(Time now) const;
 
   Health health_;

@@ -72,6 +72,23 @@ TEST(Planner, RedirectsAMoveWhoseTargetStaysAway) {
   EXPECT_THAT(moves.at(GroupId{0}), ElementsAre(NodeId{0}, NodeId{1}, testing::Ne(NodeId{4})));
 }
 
+TEST(Planner, GivesUpBalancingOntoAFullNode) {
+  Roster roster = roster_of(std::vector(6, 1));
+  const std::vector<NodeId> present = roster.map().groups[0];
+  NodeId other{};
+  while (std::ranges::count(present, other) > 0) other = NodeId{number(other) + 1};
+  roster.start(1, {{GroupId{0}, {present[0], present[1], other}}});
+  EXPECT_THAT(plan_moves(roster.map(), {.full = {other}}), ElementsAre(Pair(GroupId{0}, present)));
+}
+
+TEST(Planner, RepairsOntoFullNodesIfThereAreNoOthers) {
+  Health health = away(0);
+  health.full = {NodeId{1}, NodeId{2}, NodeId{3}};
+  Roster roster = roster_of(std::vector(4, 1));
+  settle(roster, health);
+  EXPECT_FALSE(replica_counts(roster.map()).contains(NodeId{0}));
+}
+
 TEST(Planner, StartsARepairWhileBalancingIsUnderWay) {
   Roster roster = roster_of(std::vector(16, 1));
   ASSERT_TRUE(roster.change({member_on(16, 16)}).ok());

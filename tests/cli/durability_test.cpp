@@ -2,6 +2,7 @@
 
 #include "cli/checks.hpp"
 #include "cli/connection.hpp"
+#include "cli/store_connection.hpp"
 #include "store/client/client.hpp"
 
 namespace tarn::testing {
@@ -152,6 +153,17 @@ TEST(MembershipTest, WritesOutliveEveryFoundingNode) {
   EXPECT_EQ(states_of(cluster.folder()), "up up up");
   EXPECT_EQ(status_of(cluster.folder())["nodes"][0]["id"], 3);
   EXPECT_THAT(Counters(cluster).read_all(), all_are(2));
+}
+
+TEST(MembershipTest, AMemberThatNoFileCanListIsDrained) {
+  const LocalCluster cluster;
+  const auto store = std::move(*cli::StoreConnection::open(cluster.config()));
+  catalog::Member misfit = store->map().members.front();
+  misfit.id = NodeId{3};
+  misfit.rack = "another";
+  ASSERT_TRUE(store->ask(&store::Client::change_members, std::optional(misfit), std::nullopt).ok());
+  ASSERT_THAT(cluster.tarn({"drain", "3"}), succeeds());
+  EXPECT_EQ(cluster.tarn({"add"}).out, "Added node 4.\n");
 }
 
 TEST(MembershipTest, NeverReusesAnId) {

@@ -57,6 +57,16 @@ TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSecondsEachTime) {
   }
 }
 
+TEST_F(Judged, AHungDiskIsSetAsideThoughNoDiskIsInUseUnlessMostHang) {
+  for (auto& [node, measurements] : nodes) measurements.disk_bytes_per_s.reset();
+  nodes[kVictim].disk_hangs = true;
+  run_for(2s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+  for (auto& [node, measurements] : nodes) measurements.disk_hangs = true;
+  run_for(10s);
+  EXPECT_THAT(aside(), IsEmpty());
+}
+
 TEST_F(Judged, ALinkThatFlapsStaysAside) {
   for (const Duration spell : {2s, 5s, 7s}) {
     const std::uint64_t before = changes();

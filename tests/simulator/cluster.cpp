@@ -69,6 +69,9 @@ void Cluster::start(NodeId node) {
   if (machines_[number(node)].on_own_folder)
     options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
   for (const catalog::Member& member : map_.members) options.nodes.push_back(member.id);
+  options.blobs.on_stored = [this, node](GroupId group, const BlobId& blob) {
+    machines_[number(node)].stored.insert({group, blob});
+  };
   auto& server = process.make<server::Server>(node, process, disk(node), first_, options);
   server.start([this, node, &server](Result<Nothing> started) {
     on_started(node, server, started.status());

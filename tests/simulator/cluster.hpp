@@ -1,6 +1,7 @@
 // Simulated machines, each with a disk and, while it is up, the server that a real node runs.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "simulator/ledger.hpp"
@@ -20,6 +21,11 @@ class Cluster {
   server::Server* server(NodeId node) const { return machines_[number(node)].server; }
   // The newest that any node has had.
   const catalog::ClusterMap& map() const { return map_; }
+
+  // Whether the node's disk has ever held the blob, though a fault may have destroyed that copy.
+  bool has_stored(NodeId node, GroupId group, const BlobId& blob) const {
+    return machines_[number(node)].stored.contains({group, blob});
+  }
 
   // Adds a machine, which is down and no member yet.
   catalog::Member add_machine();
@@ -50,6 +56,7 @@ class Cluster {
     Disk* disk = nullptr;
     server::Server* server = nullptr;
     std::chrono::seconds wall_clock_error{};
+    std::set<storage::BlobKey> stored{};
     bool lost = false;
     bool on_own_folder = true;
     bool retired = false;  // It has been drained, and its operator has turned it off.

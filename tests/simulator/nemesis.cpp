@@ -56,9 +56,7 @@ void Nemesis::strike_again() {
 
 void Nemesis::strike(Fault fault) {
   workload_.ledger.reach("fault: " + name_of(fault));
-  const bool loses_data = fault == Fault::kCorruptSector || fault == Fault::kEmptyDisk ||
-                          fault == Fault::kRolledBackDisk || fault == Fault::kLostNode;
-  const NodeId node = loses_data ? plan_.fragile : choose_victim();
+  const NodeId node = loses_data(fault) ? plan_.fragile : choose_victim();
   spdlog::info("FAULT: {} (node {})", name_of(fault), number(node));
   strike_node(fault, node);
   strike_disk(fault, node);

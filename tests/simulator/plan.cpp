@@ -85,6 +85,11 @@ std::string name_of(Fault fault) {
   return kNames.at(static_cast<std::size_t>(fault));
 }
 
+bool loses_data(Fault fault) {
+  return fault == Fault::kCorruptSector || fault == Fault::kEmptyDisk ||
+         fault == Fault::kRolledBackDisk || fault == Fault::kLostNode;
+}
+
 bool Plan::has(Fault fault) const { return std::ranges::count(faults, fault) > 0; }
 
 Plan make_plan(Random& random) {
@@ -117,6 +122,8 @@ Plan make_plan(Random& random) {
     std::ranges::replace(plan.work, Work::kNamedTransaction, Work::kTransaction);
     std::ranges::replace(plan.work, Work::kAskAboutName, Work::kFetchAdd);
   }
+  plan.replaces_disks = !plan.gentle && random.chance(0.12);
+  if (plan.replaces_disks) std::erase_if(plan.faults, loses_data);
   return plan;
 }
 
@@ -130,6 +137,7 @@ std::string describe(const Plan& plan) {
       duration_cast<std::chrono::seconds>(plan.server.catalog.repair_after),
       duration_cast<std::chrono::seconds>(plan.length), plan.gentle ? "gentle" : "harsh");
   for (const Fault fault : plan.faults) text += fmt::format(" {};", name_of(fault));
+  if (plan.replaces_disks) text += " disks replaced in turn;";
   return text;
 }
 

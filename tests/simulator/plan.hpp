@@ -54,6 +54,8 @@ enum class Work : std::uint8_t {
 };
 
 std::string name_of(Fault fault);
+// Whether it takes away what a disk had synced.
+bool loses_data(Fault fault);
 
 struct Plan {
   std::uint32_t nodes = 3;
@@ -64,6 +66,8 @@ struct Plan {
   // Faults strike one node at a time and leave a majority, so callers may get no error but a
   // conflict.
   bool gentle = false;
+  // Beside the faults, an operator empties one disk after another. No fault then loses data.
+  bool replaces_disks = false;
   std::vector<Fault> faults;  // Repeats make one likelier.
   std::vector<Work> work;
   Duration length{};  // Of the time under faults.

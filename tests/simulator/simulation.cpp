@@ -5,6 +5,8 @@
 #include <map>
 
 #include "simulator/audit.hpp"
+#include "simulator/custody.hpp"
+#include "simulator/disk_swapper.hpp"
 #include "simulator/drills.hpp"
 #include "simulator/nemesis.hpp"
 #include "simulator/trace.hpp"
@@ -40,9 +42,12 @@ class Simulation {
 
  private:
   bool suffer_faults() {
+    custody_.start();
     nemesis_.start();
+    if (plan_.replaces_disks) swapper_.start();
     world_.run_until([&] { return ledger_.violation().has_value(); }, plan_.length);
     workload_.stopping = true;
+    swapper_.stop();
     nemesis_.heal();
     return !ledger_.violation();
   }
@@ -62,6 +67,7 @@ class Simulation {
     digest_ += world_.now().count();
     for (const Buffer& piece : request.payload)
       digest_ = XXH3_64bits_withSeed(piece.data(), piece.size(), digest_);
+    custody_.on_request(request);
     nemesis_.on_request(sender, request);
   }
 
@@ -72,6 +78,8 @@ class Simulation {
   Cluster cluster_{world_, plan_, ledger_};
   Workload workload_{world_, plan_, ledger_};
   Nemesis nemesis_{workload_, cluster_};
+  DiskSwapper swapper_{world_, ledger_, cluster_};
+  Custody custody_{world_, ledger_, cluster_};
   Audit audit_{workload_, cluster_};
   Drills drills_{workload_, cluster_, audit_};
   std::map<net::Method, std::uint64_t> requests_;

@@ -43,6 +43,9 @@ class Disk final : public storage::Disk {
   // This puts a crash in the middle of one piece of offloaded work.
   void stop_after(std::uint64_t changes, Task stopped);
 
+  // What longest_wait() gives. Process::slow_down is what makes the calls wait.
+  void report_wait(Duration wait) { wait_ = wait; }
+
   bool failed() const { return failed_; }
   // Holes are not counted.
   std::uint64_t bytes_stored(const std::string& prefix = "") const;
@@ -54,6 +57,7 @@ class Disk final : public storage::Disk {
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& name) override;
   Result<std::uint64_t> free_bytes() override;
+  Duration longest_wait() const override { return wait_; }
 
  private:
   class File;
@@ -64,6 +68,7 @@ class Disk final : public storage::Disk {
   Random& random_;
   std::map<std::string, std::shared_ptr<FileContents>> files_;
   std::uint64_t capacity_ = kAmple;
+  Duration wait_{};
   bool sync_will_fail_ = false;
   bool failed_ = false;
   std::uint64_t changes_left_ = 0;

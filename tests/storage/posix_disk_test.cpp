@@ -3,10 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "simworld/world.hpp"
 #include "storage/sample_blobs.hpp"
 #include "store/storage/blob_store.hpp"
+#include "store/storage/stopwatch.hpp"
 
 namespace tarn::storage {
 namespace {
@@ -35,6 +37,19 @@ TEST_P(PosixDiskTest, OnlyOneNodeMayUseAFolder) {
   EXPECT_EQ(open_posix_disk(folder()).code(), Code::kBusy);
   disk.reset();
   EXPECT_TRUE(open_posix_disk(folder()).ok());
+}
+
+TEST(Stopwatch, TimesTheOldestCallThatIsUnderWay) {
+  constexpr Duration kPause = std::chrono::milliseconds(20);
+  Stopwatch watch;
+  {
+    const Stopwatch::Lap first(watch);
+    std::this_thread::sleep_for(kPause);
+    { const Stopwatch::Lap second(watch); }
+    const Stopwatch::Lap third(watch);
+    EXPECT_GE(watch.longest(), kPause);
+  }
+  EXPECT_EQ(watch.longest(), Duration{});
 }
 
 TEST_P(PosixDiskTest, NamesFiles) {

@@ -218,7 +218,8 @@ TEST_F(Transactions, ASharedPollIsNotHeldUpByAnotherAskersGroup) {
 TEST_F(Transactions, ASnapshotDoesNotStarve) {
   for (int writer = 0; writer < 32; ++writer) keep_adding(array, writer % 2 == 0 ? kLeft : kRight);
   world.run_for(100ms);
-  ASSERT_THAT(snapshot(ann), IsOk());
+  // Now and then the writers pause together, and one needs no lock.
+  for (int taken = 0; taken < 10; ++taken) ASSERT_THAT(snapshot(ann), IsOk());
   EXPECT_GT(ann.tap.sent[blocks::Lock::kMethod], 0);
   EXPECT_THAT(add(ann, array, kLeft, 0), IsOk());
 }

@@ -235,10 +235,13 @@ Result<Cluster> read_cluster(const fs::path& file) {
   return cluster;
 }
 
+Status check_cluster(const fs::path& file, const Cluster& cluster) {
+  return parse_cluster(file, format_cluster(file, cluster)).status();
+}
+
 Status write_cluster(const fs::path& file, const Cluster& cluster) {
-  const std::string text = format_cluster(file, cluster);
-  if (const auto parsed = parse_cluster(file, text); !parsed.ok()) return parsed.status();
-  return replace_file(file, text, kReadableByAll);
+  if (Status valid = check_cluster(file, cluster); !valid.ok()) return valid;
+  return replace_file(file, format_cluster(file, cluster), kReadableByAll);
 }
 
 Result<Cluster> create_cluster(const fs::path& file, Cluster cluster) {

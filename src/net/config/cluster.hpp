@@ -44,6 +44,9 @@ struct Cluster {
 // Fails with kNotFound or kIo, or with kInvalid naming the file, the line and the cause.
 Result<Cluster> read_cluster(const std::filesystem::path& file);
 
+// kInvalid, with the cause, if read_cluster would refuse such a file.
+Status check_cluster(const std::filesystem::path& file, const Cluster& cluster);
+
 // Replaces the file atomically and durably. Refuses a cluster that read_cluster would refuse.
 Status write_cluster(const std::filesystem::path& file, const Cluster& cluster);
 

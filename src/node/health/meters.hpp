@@ -78,6 +78,7 @@ class DiskMeter {
   // `sharers` is how many nodes may have the same disk.
   void tick(std::size_t sharers, bool is_slow, double usual);
   std::optional<double> rate() const;
+  bool hangs() const { return disk_.longest_wait() >= storage::kHungAfter; }
 
  private:
   struct Probe {

@@ -68,7 +68,7 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
 }
 
 placement::Measurements Service::measurements() const {
-  return {link_.rate(), disk_.rate(), processors_.use(), machine_, device_};
+  return {link_.rate(), disk_.rate(), processors_.use(), machine_, device_, disk_.hangs()};
 }
 
 void Service::tick() {

@@ -36,7 +36,7 @@ void Fetcher::ask_next(const std::shared_ptr<Search>& search) {
   const NodeId peer = search->peers[search->asked++];
   net::call(replica_.transport, {peer}, Fetch{search->key}, kBlobCall,
             [this, search, peer](Result<Blob> reply) {
-              if (reply.code() == Code::kUnreachable) {
+              if (reply.code() == Code::kUnreachable || reply.code() == Code::kBusy) {
                 silent_.insert(peer);
               } else {
                 silent_.erase(peer);

@@ -28,6 +28,8 @@ struct ServiceOptions {
   Duration scrub_rest = std::chrono::minutes(1);
   // Host::caught_up. Until then a replica may have an old idea of its group's members.
   std::function<bool(GroupId)> caught_up = [](GroupId) { return true; };
+  // If it is set, it is told of each blob that is found on the disk or becomes durable there.
+  std::function<void(GroupId, const BlobId&)> on_stored;
 };
 
 }  // namespace tarn::blobs

@@ -85,7 +85,7 @@ struct Copy {
   TARN_FIELDS(key, blob, sequel)
 };
 
-// Reads the receiver's own copy.
+// Reads the receiver's own copy. kBusy if its disk is stuck.
 struct Fetch {
   static constexpr net::Method kMethod = 211;
   static constexpr net::Lane kLane = net::Lane::kBulk;

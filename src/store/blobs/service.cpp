@@ -1,5 +1,6 @@
 #include "store/blobs/service.hpp"
 
+#include "store/blobs/reads.hpp"
 #include "store/blobs/repair.hpp"
 #include "store/blobs/roll_call.hpp"
 #include "store/blobs/scrub.hpp"
@@ -10,6 +11,8 @@ namespace tarn::blobs {
 namespace {
 
 constexpr std::size_t kSecuredAtOnce = 4;
+// A node that gives up a replica for lack of room has some again, and must not be sent it at once.
+constexpr Duration kFullFor = std::chrono::minutes(10);
 
 // `handler(sender, message, done)` answers nodes. Anybody else is refused.
 template <class Message, class Function>
@@ -28,12 +31,15 @@ struct Service::Parts {
   Parts(NodeId self, net::Transport& transport, storage::Disk& disk, MembersOf members_of,
         const ServiceOptions& options)
       : store(transport.scheduler(), disk, options.max_bytes,
-              [this](const BlobKey& key) { references.review(key); }),
+              [this](const BlobKey& key) {
+                references.review(key);
+                if (replica.options.on_stored && replica.holds(key))
+                  replica.options.on_stored(key.group, key.id);
+              }),
         replica{self, transport, store, std::move(members_of), options} {}
 
   void serve_peers();
   Result<std::vector<BlobId>> list_unreferenced(const ListUnreferenced& request) const;
-  void get(const BlobKey& key, Done<Blob> done);
   // Gives the blobs that too few voters hold.
   void find_too_few(GroupId group, std::vector<BlobId> blobs,
                     std::function<void(std::vector<BlobId>)> done) const;
@@ -44,8 +50,11 @@ struct Service::Parts {
   References references{store, [this](const BlobKey& key) { repair.want(key); }};
   Fetcher fetcher{replica};
   Repair repair{replica, references, fetcher};
+  Reads reads{replica, references, fetcher};
   Uploads uploads{replica};
   Scrub scrub{replica};
+  std::uint64_t refusals_seen = 0;
+  Time full_until = Time::min();
 };
 
 void Service::Parts::serve_peers() {
@@ -53,7 +62,7 @@ void Service::Parts::serve_peers() {
     replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
-    store.get(fetch.key, std::move(done));
+    reads.get_own(fetch.key, std::move(done));
   });
   serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId, const ListUnreferenced& list,
                                                           const Done<std::vector<BlobId>>& done) {
@@ -77,22 +86,6 @@ Result<std::vector<BlobId>> Service::Parts::list_unreferenced(
   return ids;
 }
 
-void Service::Parts::get(const BlobKey& key, Done<Blob> done) {
-  store.get(key, [this, key, done = std::move(done)](const Result<Blob>& own) {
-    if (own.ok()) return done(own);
-    fetcher.fetch(key, [this, key, done, own = own.status()](const Result<Blob>& other, int) {
-      if (other.code() == Code::kNotFound && own.code != Code::kNotFound) {
-        return done(fault(own.code == Code::kCorrupt ? own.code : Code::kUnreachable, "{} {}",
-                          other.status().message, own.message));
-      }
-      // If this fails, the blob stays missing and is repaired in the usual way.
-      if (other.ok() && references.is_missing(key))
-        replica.keep(key, *other, [](const Result<replication::Membership>&) {});
-      done(other);
-    });
-  });
-}
-
 void Service::Parts::find_too_few(GroupId group, std::vector<BlobId> blobs,
                                   std::function<void(std::vector<BlobId>)> done) const {
   const auto too_few = [this, group](const RollCall& roll) {
@@ -114,7 +107,7 @@ void Service::Parts::upload_again(GroupId group, std::shared_ptr<std::vector<Blo
   for (std::size_t started = 0; started < count; ++started) {
     const BlobKey key{group, blobs->back()};
     blobs->pop_back();
-    get(key, [this, key, one_done](const Result<Blob>& blob) {
+    reads.get(key, [this, key, one_done](const Result<Blob>& blob) {
       if (!blob.ok()) return one_done(blob.status());
       uploads.start({key, *blob},
                     [one_done](const Result<Nothing>& stored) { one_done(stored.status()); });
@@ -182,7 +175,7 @@ void Service::find_lost(GroupId group, std::vector<BlobId> blobs, Done<std::vect
 }
 
 void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {
-  parts_->get({group, blob}, [done = std::move(done)](const Result<Blob>& found) {
+  parts_->reads.get({group, blob}, [done = std::move(done)](const Result<Blob>& found) {
     found.ok() ? done(found->bytes) : done(found.status());
   });
 }
@@ -232,6 +225,19 @@ std::uint64_t Service::owed(GroupId group) const { return parts_->references.cou
 
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;
+}
+
+bool Service::was_full_lately() {
+  const Time now = parts_->replica.scheduler().now();
+  if (std::exchange(parts_->refusals_seen, refused_for_space()) != refused_for_space())
+    parts_->full_until = now + kFullFor;
+  return now < parts_->full_until;
+}
+
+void Service::flush() { parts_->store.flush(); }
+
+void Service::measure_room(std::function<void(storage::Room)> done) {
+  parts_->store.measure_room(std::move(done));
 }
 
 NodeStatus Service::status() {

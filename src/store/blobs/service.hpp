@@ -7,6 +7,7 @@
 #include "net/transport.hpp"
 #include "store/blobs/options.hpp"
 #include "store/blobs/protocol.hpp"
+#include "store/storage/blob_file.hpp"
 #include "store/storage/disk.hpp"
 
 namespace tarn::blobs {
@@ -35,8 +36,9 @@ class Service {
   // Gives those of `blobs` that no member holds. kUnreachable if one doesn't say.
   void find_lost(GroupId group, std::vector<BlobId> blobs, Done<std::vector<BlobId>> done);
 
-  // Gives the verified bytes of this node's copy, or else of a peer's. kNotFound if every replica
-  // says that it has none, kCorrupt if all copies are damaged, and otherwise kUnreachable.
+  // Gives the verified bytes of this node's copy, or of a peer's if that is bad or the disk is
+  // stuck. kNotFound if every replica says that it has none, kCorrupt if all copies are damaged,
+  // and otherwise kUnreachable.
   void get(GroupId group, BlobId blob, Done<Buffer> done);
 
   // The group's state has gained or lost one reference to a blob. References are counted. These do
@@ -70,6 +72,11 @@ class Service {
   std::uint64_t owed(GroupId group) const;
   // How many blobs have found no room here since the node started.
   std::uint64_t refused_for_space() const;
+  // Whether one has in the last few minutes, as far as earlier calls of this can tell.
+  bool was_full_lately();
+  // As in BlobStore.
+  void flush();
+  void measure_room(std::function<void(storage::Room)> done);
   NodeStatus status();
 
  private:

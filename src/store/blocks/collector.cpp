@@ -17,6 +17,11 @@ void Collector::tick() {
   count_hours();
 }
 
+void Collector::hurry() {
+  if (applied_at_ticks_.size() >= 2) replica_->collect(applied_at_ticks_.end()[-2]);
+  if (replica_->node().host.caught_up(replica_->group())) collect_uploads();
+}
+
 void Collector::collect_versions() {
   const ServiceOptions& options = replica_->node().options;
   const LogIndex applied = replica_->state().applied();

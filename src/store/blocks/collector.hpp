@@ -13,6 +13,8 @@ class Collector : public std::enable_shared_from_this<Collector> {
   explicit Collector(std::shared_ptr<Replica> replica) : replica_(std::move(replica)) {}
 
   void tick();
+  // Collects with only a tick's grace.
+  void hurry();
 
  private:
   void collect_versions();

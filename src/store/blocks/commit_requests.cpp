@@ -6,6 +6,15 @@
 namespace tarn::blocks {
 namespace {
 
+Status check_room(const Replica& replica, const CallId& call,
+                  const std::vector<ArrayWrites>& writes) {
+  std::size_t elements = 0;
+  for (const ArrayWrites& array : writes) {
+    for (const auto& [block, patch] : array.patched) elements += patch.offsets.size();
+  }
+  return replica.check_room(call, elements);
+}
+
 // `blobs` are those that the entry names.
 void write(Replica& replica, Access access, std::optional<Duration> patience, const Entry& entry,
            std::vector<BlobId> blobs, Done<> done) {
@@ -26,6 +35,7 @@ void write(Replica& replica, Access access, std::optional<Duration> patience, co
 
 void answer(Replica& replica, Stage request, Done<> done) {
   const CallId call = request.transaction;
+  if (Status room = check_room(replica, call, request.writes); !room.ok()) return done(room);
   std::vector<BlobId> blobs = blobs_of(request.writes);
   replica.secure(call, std::move(blobs),
                  [self = replica.shared_from_this(), entry = Entry(std::move(request)),
@@ -40,6 +50,8 @@ void answer(Replica& replica, Prepare request, Done<> done) {
       !replica.node().router.knows(recorder)) {
     return done(fault(Code::kBusy, "this node has not heard of group {}", number(recorder)));
   }
+  if (Status room = check_room(replica, request.part.transaction, request.part.writes); !room.ok())
+    return done(room);
   Access access = replica.state().access_of(request.part);
   access.prepares = true;
   access.own = request.part.reads.own;
@@ -49,6 +61,8 @@ void answer(Replica& replica, Prepare request, Done<> done) {
 }
 
 void answer(Replica& replica, CommitAlone request, Done<> done) {
+  if (Status room = check_room(replica, request.part.transaction, request.part.writes); !room.ok())
+    return done(room);
   Access access = replica.state().access_of(request.part);
   std::vector<BlobId> blobs = blobs_of(request.part.writes);
   write(replica, std::move(access), replica.node().options.prepare_patience, std::move(request),

@@ -60,6 +60,7 @@ void make_entry(Replica& replica, const Element& request, Done<Buffer> done) {
 
 void answer(Replica& replica, const Element& request, Done<Bits> done) {
   if (request.op.kind == ElementOp::Kind::kRead) return read(replica, request.op, std::move(done));
+  if (Status room = replica.check_room(request.call, 1); !room.ok()) return done(std::move(room));
   replica.write(
       access_of(request.op, request.call), std::nullopt,
       [&replica, request](Done<Buffer> made) { make_entry(replica, request, std::move(made)); },

@@ -267,6 +267,12 @@ Status GroupState::validate(const Claim& claim) const {
   return versions_.holds(claim) ? Status{} : status_of(Fate::kAborted);
 }
 
+std::vector<BlobId> GroupState::blobs_in_use() const {
+  std::vector<BlobId> blobs = transactions_.blobs();
+  for (const auto& [blob, key] : versions_.current_blobs()) blobs.push_back(blob);
+  return blobs;
+}
+
 Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();

@@ -47,6 +47,9 @@ class GroupState {
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
 
+  // Those of current versions and of unresolved transactions. Takes time for every block.
+  std::vector<BlobId> blobs_in_use() const;
+
   LogIndex applied() const { return applied_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }

@@ -1,11 +1,13 @@
 #include "store/blocks/leases.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace tarn::blocks {
 namespace {
 
 constexpr Ticks kRememberFor = 8;
+constexpr Ticks kSilentWhenIdle = 2;
 // Renewals of anything new are ignored beyond this many of each kind.
 constexpr std::size_t kMaxLeases = std::size_t{1} << 18;
 
@@ -25,12 +27,12 @@ void Leases::renew(const CallId& call) {
 Ticks Leases::silence_of(const CallId& call) {
   Call& lease = calls_.try_emplace(call, Call{now_}).first->second;
   lease.used = now_;
-  return now_ - lease.renewed;
+  return lease.lapsed ? std::numeric_limits<Ticks>::max() : now_ - lease.renewed;
 }
 
 bool Leases::was_renewed(const CallId& call, Ticks within) const {
   const auto lease = calls_.find(call);
-  return lease != calls_.end() && now_ - lease->second.renewed <= within;
+  return lease != calls_.end() && !lease->second.lapsed && now_ - lease->second.renewed <= within;
 }
 
 void Leases::renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots) {
@@ -41,6 +43,13 @@ void Leases::renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Sna
   snapshots.resize(std::min(snapshots.size(), kMaxLeases - snapshots_.size()));
   snapshots_.insert(snapshots.begin(), snapshots.end());
   known = {sequence, now_, std::move(snapshots)};
+}
+
+// A program may be connecting at this very moment, so what was renewed just now is left alone.
+void Leases::note_idleness() {
+  was_idle_ = true;
+  for (auto& [id, call] : calls_) call.lapsed = now_ - call.renewed >= kSilentWhenIdle;
+  drop_holders(kSilentWhenIdle - 1);
 }
 
 void Leases::release(Holder& holder) {

@@ -30,8 +30,11 @@ class Leases {
   void renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
   // Lets the snapshots lapse whose holders have been silent for as long as a lock's may be.
   void drop_silent_holders() { drop_holders(options_.lease); }
+  // No program is connected to any node: the calls that are silent lapse now, and no holder is
+  // waited for.
+  void note_idleness();
   // Whether the node has been up for long enough to have heard from every holder that is running.
-  bool knows_holders() const { return now_ > options_.lease; }
+  bool knows_holders() const { return was_idle_ || now_ > options_.lease; }
   // Whether a leased snapshot reads the array at an index in [since, until).
   bool any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const;
 
@@ -39,6 +42,7 @@ class Leases {
   struct Call {
     Ticks renewed = 0;
     Ticks used = 0;
+    bool lapsed = false;
   };
 
   struct Holder {
@@ -52,6 +56,7 @@ class Leases {
 
   ServiceOptions options_;
   Ticks now_ = 0;
+  bool was_idle_ = false;
   std::map<CallId, Call> calls_;
   std::map<std::uint64_t, Holder> holders_;
   absl::btree_multiset<Snapshot> snapshots_;  // Of all the holders.

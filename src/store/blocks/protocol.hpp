@@ -6,6 +6,7 @@
 //   kNotLeader    Ask another replica; leader_in() may say which. The request may have reached the
 //                 log all the same, if the node led when it arrived.
 //   kBusy         Too many requests are waiting. Send it again after a pause.
+//   kNoSpace      The disks of most voters are full. Another copy of it may have reached the log.
 //   kInvalid      It is malformed.
 //   kDenied       Its user may not send it (server/gate.hpp).
 //   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.

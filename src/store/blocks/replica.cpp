@@ -50,6 +50,7 @@ Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
                      entry.status().message);
   }
   TARN_CHECK(entry.ok());
+  node_.room.count(bytes.size());
   const bool wakes = lets_go(*entry);
   const Outcome outcome = state_.apply(index, std::move(*entry));
   if (wakes) waiters_.wake();
@@ -76,6 +77,14 @@ void Replica::retire() {
 
 Status Replica::not_leader() const {
   return blocks::not_leader(group_, node_.host.leader_of(group_));
+}
+
+// A request that is repeated is told its outcome, and one that is misdirected where to go.
+Status Replica::check_room(const CallId& call, std::size_t elements) const {
+  if (elements == 0 || !leading_ || state_.is_closed(call) ||
+      state_.transactions().is_prepared(call))
+    return {};
+  return node_.room.admit(group_, state_.versions().patched_elements() + elements);
 }
 
 void Replica::append(Buffer entry, Done<Outcome> done) {
@@ -182,8 +191,7 @@ void Replica::take_stock(const replication::ReplicaStatus& status) {
   if (took_stock_ || status.role == replication::Role::kRecovering) return;
   stock_due_at_ = std::min(stock_due_at_.value_or(status.last_index), status.last_index);
   if (status.applied_index < *stock_due_at_) return;
-  for (const auto& [blob, key] : state_.versions().lacking()) node_.blobs.owe(group_, blob);
-  for (const BlobId& blob : state_.transactions().blobs()) node_.blobs.owe(group_, blob);
+  for (const BlobId& blob : state_.blobs_in_use()) node_.blobs.owe(group_, blob);
   took_stock_ = true;
 }
 

@@ -8,6 +8,7 @@
 #include "store/blocks/block_cache.hpp"
 #include "store/blocks/group_state.hpp"
 #include "store/blocks/leases.hpp"
+#include "store/blocks/room.hpp"
 #include "store/blocks/router.hpp"
 #include "store/blocks/waiters.hpp"
 #include "store/replication/host.hpp"
@@ -22,6 +23,7 @@ struct Surroundings {
   replication::Host& host;
   blobs::Service& blobs;
   Router router;
+  RoomGuard room;
   Leases leases{options};
   LoadBudget budget{options.loading_bytes};
   BlockCache cache{scheduler, blobs, budget, options.cache_bytes};
@@ -51,6 +53,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   bool retired() const { return retired_; }
   Status not_leader() const;
 
+  // kNoSpace if the call is to write this many single elements, and the disks have no room for
+  // them.
+  Status check_room(const CallId& call, std::size_t elements) const;
   // Gives the value of the entry's outcome.
   void propose(const Entry& entry, Done<Bits> done);
   // Proposes once nothing is in the way, and again if something got into the log first. kBusy if

@@ -20,7 +20,9 @@ class Salvager : public std::enable_shared_from_this<Salvager> {
       : replica_(replica.shared_from_this()), done_(std::move(done)) {}
 
   void start() {
-    lacking_ = replica_->state().versions().lacking();
+    for (const auto& [blob, key] : replica_->state().versions().current_blobs()) {
+      if (!replica_->node().blobs.holds(replica_->group(), blob)) lacking_[blob] = key;
+    }
     std::vector<BlobId> blobs = replica_->state().transactions().blobs();
     for (const auto& [blob, key] : lacking_) blobs.push_back(blob);
     replica_->node().blobs.find_lost(

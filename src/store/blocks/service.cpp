@@ -138,6 +138,7 @@ struct Service::Parts {
     const std::uint64_t refused = node.blobs.refused_for_space();
     if (std::exchange(refused_for_space, refused) != refused) node.leases.drop_silent_holders();
     node.cache.tick();
+    if (!members.empty()) node.room.tick();  // The blob service has started by then.
     hot.tick(node.scheduler.now());
     remove_retired();
     take_stock();
@@ -150,10 +151,15 @@ struct Service::Parts {
   }
 };
 
-Service::Service(NodeId /*self*/, net::Transport& transport, replication::Host& host,
+Service::Service(NodeId self, net::Transport& transport, replication::Host& host,
                  blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options)
-    : parts_(new Parts{{options, transport, transport.scheduler(), host, blobs,
-                        Router(transport, std::move(replicas_of), kDeadline)}}) {
+    : parts_(new Parts{{options,
+                        transport,
+                        transport.scheduler(),
+                        host,
+                        blobs,
+                        Router(transport, std::move(replicas_of), kDeadline),
+                        {self, transport, host, blobs}}}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
                 Salvage, ListLastWhole>(transport);
@@ -185,6 +191,19 @@ std::vector<ArrayId> Service::locked_by(const CallId& lock) const {
       if (holder == lock) arrays.push_back(array);
   }
   return arrays;
+}
+
+void Service::tidy() {
+  parts_->node.leases.note_idleness();
+  parts_->remove_retired();
+  for (const auto& [group, member] : parts_->members) member.collector->hurry();
+  parts_->node.blobs.flush();
+}
+
+std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
+  const auto member = parts_->members.find(group);
+  if (member == parts_->members.end()) return {};
+  return member->second.replica->state().blobs_in_use();
 }
 
 const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }

@@ -37,6 +37,13 @@ class Service {
   // the blobs that they then lacked or have found damaged since.
   std::set<GroupId> incomplete();
 
+  // See Server::tidy.
+  void tidy();
+
+  // The blobs of the group's current versions and unresolved transactions, as this replica has
+  // them.
+  std::vector<BlobId> blobs_in_use(GroupId group) const;
+
   const std::vector<HotBlock>& hot_blocks() const;
   // The arrays that a lock holds in this node's replicas.
   std::vector<ArrayId> locked_by(const CallId& lock) const;

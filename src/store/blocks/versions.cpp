@@ -220,11 +220,11 @@ std::vector<BlockKey> Versions::to_fold(std::size_t count, std::size_t patch_bud
   return keys;
 }
 
-std::map<BlobId, BlockKey> Versions::lacking() const {
-  std::map<BlobId, BlockKey> found;
+std::vector<std::pair<BlobId, BlockKey>> Versions::current_blobs() const {
+  std::vector<std::pair<BlobId, BlockKey>> found;
   for (const auto& [id, array] : arrays_) {
     for (const auto& [number, block] : array.blocks) {
-      if (block.blob && !references_.holds(*block.blob)) found[*block.blob] = {id, number};
+      if (block.blob) found.emplace_back(*block.blob, BlockKey{id, number});
     }
   }
   return found;

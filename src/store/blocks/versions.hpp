@@ -102,9 +102,10 @@ class Versions {
   bool holds(const Claim& claim) const;
   // Up to `count` blocks that are due for folding, the fullest first.
   std::vector<BlockKey> to_fold(std::size_t count, std::size_t patch_budget) const;
+  std::size_t patched_elements() const { return patched_elements_; }
   std::size_t superseded_count() const { return superseded_.size(); }
-  // The blocks whose current blobs this node lacks. Takes time for every block.
-  std::map<BlobId, BlockKey> lacking() const;
+  // Takes time for every block.
+  std::vector<std::pair<BlobId, BlockKey>> current_blobs() const;
   std::vector<Old> last_whole() const;
 
   Saved save() const;

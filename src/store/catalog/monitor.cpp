@@ -36,8 +36,9 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   if (contact.version == cache_.map().version) {
     astray_.insert(reply->astray.begin(), reply->astray.end());
   }
-  for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away})
+  for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away, &health_.full})
     nodes->erase(node);
+  if (reply.ok() && reply->is_full) health_.full.insert(node);
   const bool is_silent = !reply.ok() || !reply->can_write;
   if (!is_silent && !transport_.avoids(node)) return contact.unfit_since.reset();
   const Time now = transport_.scheduler().now();

@@ -37,6 +37,7 @@ class Planner {
   }
 
   Moves plan() && {
+    for (const auto& [group, replicas] : map_.moves) turn_from_full(group);
     for (const GroupId group : groups_) evacuate(group);
     if (!map_.moves.empty() || !planned_.empty() || any_holder_silent()) return std::move(planned_);
     while (active_ < kMovesAtOnce && (balance_replicas() || balance_leaders())) {
@@ -84,10 +85,40 @@ class Planner {
     return 2 * static_cast<std::size_t>(lost) < replicas.size();
   }
 
-  // A move that waits for a silent node must not keep others from starting.
+  // Whether the node would have to copy the group's blobs, and has no room for them.
+  bool lacks_room(GroupId group, NodeId node) const {
+    return group != kCatalogGroup && health_.full.contains(node) &&
+           !contains(replicas_of(map_, group), node);
+  }
+
+  // A move that waits for a silent or a full node must not keep others from starting.
   bool can_progress(GroupId group, const Replicas& replicas) const {
-    return has_majority(group) &&
-           std::ranges::none_of(replicas, [&](NodeId node) { return silent(node); });
+    return has_majority(group) && std::ranges::none_of(replicas, [&](NodeId node) {
+             return silent(node) || lacks_room(group, node);
+           });
+  }
+
+  // Several moves to a full node would share what room it has, and none might end.
+  bool may_take(GroupId group, NodeId node) const {
+    return !lacks_room(group, node) || std::ranges::none_of(groups_, [&](GroupId other) {
+      return lacks_room(other, node) && contains(wanted(other), node);
+    });
+  }
+
+  // Keeps the replica where it is if it can stay, and otherwise finds an heir with room.
+  void turn_from_full(GroupId group) {
+    Replicas replicas = wanted(group);
+    for (const NodeId node : wanted(group)) {
+      if (!lacks_room(group, node)) continue;
+      const Replicas others = without(replicas, node);
+      const Replicas& present = replicas_of(map_, group);
+      const auto stays = std::ranges::find_if(present, [&](NodeId holder) {
+        return usable(holder) && topology_.may_join(holder, others);
+      });
+      const auto heir = stays != present.end() ? std::optional(*stays) : best_heir(group, others);
+      if (heir && !lacks_room(group, *heir)) replicas = replaced(replicas, node, *heir);
+    }
+    if (replicas != wanted(group)) move(group, std::move(replicas));
   }
 
   bool any_holder_silent() {
@@ -100,7 +131,7 @@ class Planner {
     Replicas replicas = wanted(group);
     for (const NodeId node : wanted(group)) {
       if (!unwanted(node)) continue;
-      if (const auto heir = best_heir(without(replicas, node))) {
+      if (const auto heir = best_heir(group, without(replicas, node))) {
         replicas = replaced(replicas, node, *heir);
       } else if (replicas.size() > kReplicas && map_.leaving.contains(node)) {
         replicas = without(replicas, node);  // The cluster has become too small for five.
@@ -109,12 +140,13 @@ class Planner {
     if (replicas != wanted(group)) move(group, std::move(replicas));
   }
 
-  std::optional<NodeId> best_heir(const Replicas& others) {
-    std::optional<std::tuple<std::size_t, int, NodeId>> best;
+  std::optional<NodeId> best_heir(GroupId group, const Replicas& others) {
+    std::optional<std::tuple<bool, std::size_t, int, NodeId>> best;
     for (const Member& member : map_.members) {
       if (!usable(member.id) || !topology_.may_join(member.id, others)) continue;
-      const std::tuple cost{topology_.rack_mates(member.id, others), loads_[member.id].replicas,
-                            member.id};
+      if (!may_take(group, member.id)) continue;
+      const std::tuple cost{lacks_room(group, member.id), topology_.rack_mates(member.id, others),
+                            loads_[member.id].replicas, member.id};
       if (!best || cost < *best) best = cost;
     }
     if (!best) return std::nullopt;
@@ -129,6 +161,7 @@ class Planner {
     for (const auto& [node, load] : loads_) most = std::max(most, load.replicas);
     Replicas nodes;
     for (const Member& member : map_.members) {
+      if (health_.full.contains(member.id)) continue;
       if (usable(member.id) && loads_[member.id].replicas + 2 <= most) nodes.push_back(member.id);
     }
     std::ranges::stable_sort(nodes, {}, [&](NodeId node) { return loads_[node].replicas; });

@@ -14,6 +14,7 @@ struct Health {
   std::set<NodeId> silent;  // They did not answer when last asked.
   std::set<NodeId> away;  // Those that have been silent or slow for so long that they are replaced.
   std::set<NodeId> slow;  // They are set aside, but count towards majorities.
+  std::set<NodeId> full;  // They have lately had no room for a blob.
 
   bool operator==(const Health&) const = default;
 };
@@ -23,7 +24,8 @@ struct Health {
 // Replicas first leave the nodes that are away or leaving. Once there are none such to move, and no
 // node that holds any is silent, replicas and then leaders go from nodes that have many to those
 // that have at least two fewer. No plan puts two replicas of a group on one machine, unless there
-// is only one, and balancing never spreads a group over fewer racks.
+// is only one, and balancing never spreads a group over fewer racks. A full node is given a replica
+// only if no other can take it, and a move to one is redirected or given up if it can be.
 Moves plan_moves(const ClusterMap& map, const Health& health);
 
 }  // namespace tarn::catalog

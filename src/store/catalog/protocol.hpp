@@ -196,11 +196,20 @@ struct FinishRemoval {
 
 struct ProbeReply {
   std::uint64_t version = 0;  // Of the node's cached map.
+<<<<<<< HEAD
   bool can_write = true;      // A node whose log can't be written counts as silent.
   // The groups that it leads whose members are not those of that map, though they aren't moving,
   // and the replicas that each should be moved to.
   std::map<GroupId, std::vector<NodeId>> astray;
   TARN_FIELDS(version, can_write, astray)
+=======
+  bool can_write =
+      true;  // A node whose log can't be written, or whose disk hangs, counts as silent.
+  bool is_full = false;
+  // The groups that it leads whose members are not those of that map, though they aren't moving.
+  std::vector<GroupId> astray;
+  TARN_FIELDS(version, can_write, is_full, astray)
+>>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.
@@ -242,7 +251,7 @@ struct Reshape {
 };
 
 // Succeeds if the receiver's map is of `version` or newer and, unless `index` is 0, its replica
-// has applied and saved `index` and holds every blob that it should.
+// has applied and saved `index` and, if it `needs_blobs`, holds every blob that it should.
 struct CheckReplica {
   static constexpr net::Method kMethod = 412;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -250,7 +259,8 @@ struct CheckReplica {
   GroupId group{};
   std::uint64_t version = 0;
   LogIndex index = 0;
-  TARN_FIELDS(group, version, index)
+  bool needs_blobs = true;
+  TARN_FIELDS(group, version, index, needs_blobs)
 };
 
 // Gives whether the group has committed to going on without `node`, linearizably.

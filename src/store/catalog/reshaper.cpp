@@ -28,6 +28,7 @@ bool share_machine(const ClusterMap& map, NodeId one, NodeId other) {
          !on_one_machine(map);
 }
 
+<<<<<<< HEAD
 // A catalog that has gone back may place a group where it has left no trace, and could not reach
 // its leader to move it there. The map must then follow the group.
 std::vector<NodeId> within_reach(const ClusterMap& map, const std::vector<NodeId>& mapped,
@@ -43,6 +44,16 @@ std::vector<NodeId> within_reach(const ClusterMap& map, const std::vector<NodeId
     }
   }
   return replicas.size() == mapped.size() ? replicas : mapped;
+=======
+// A newcomer that has every blob makes up for any one voter that leaves, so a full disk among those
+// that stay holds nothing up. Any other removal needs the blobs on all that are wanted.
+std::vector<NodeId> who_needs_blobs(const std::vector<NodeId>& present, const Membership& members,
+                                    const std::vector<NodeId>& wanted,
+                                    const MembershipChange& change) {
+  std::vector<NodeId> newcomers = not_in(wanted, present);
+  const bool ends_move = std::ranges::is_permutation(not_in(members.voters, {change.node}), wanted);
+  return change.kind != Kind::kRemove || (ends_move && !newcomers.empty()) ? newcomers : wanted;
+>>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
 }
 
 }  // namespace
@@ -104,7 +115,7 @@ void Reshaper::step(const Reshape& request, const Done<bool>& done) {
   // The last change may not be committed yet. One that changes nothing succeeds only once it is.
   const auto change = needed.value_or(MembershipChange{Kind::kPrefer, request.replicas.front()});
 
-  // The voters change only while every replica that stays has the log and all the blobs.
+  // The voters change only while every replica that stays has the log, and enough have the blobs.
   const bool changes_voters =
       change.kind == Kind::kPromote || change.kind == Kind::kSwap ||
       (change.kind == Kind::kRemove && contains(members.voters, change.node));
@@ -112,7 +123,9 @@ void Reshaper::step(const Reshape& request, const Done<bool>& done) {
   const auto answer = [this, group, done, arrived = !needed](const Result<Nothing>& changed) {
     changed.ok() ? done(arrived) : done(for_caller(group, changed.status()));
   };
-  check_all(request.replicas, check, [=, this](const Status& ready) {
+  const std::vector<NodeId> need_blobs =
+      who_needs_blobs(replicas_of(cache_.map(), group), members, request.replicas, change);
+  check_all(request.replicas, check, need_blobs, [=, this](const Status& ready) {
     if (!ready.ok()) return done(Status{Code::kBusy, ready.message});
     if (Status status = check_current(request); !status.ok()) return done(status);
     if (host_.members(group) != members) return done(false);
@@ -127,10 +140,12 @@ LogIndex Reshaper::last_index(GroupId group) const {
   return found != replicas.end() ? found->last_index : 0;
 }
 
-void Reshaper::check_all(const std::vector<NodeId>& nodes, const CheckReplica& check,
+void Reshaper::check_all(const std::vector<NodeId>& nodes, CheckReplica check,
+                         const std::vector<NodeId>& need_blobs,
                          std::function<void(const Status&)> done) {
   const auto one_done = gather(nodes.size(), std::move(done));
   for (const NodeId node : nodes) {
+    check.needs_blobs = contains(need_blobs, node);
     net::call(transport_, {.node = node}, check, {},
               [one_done](const Result<Nothing>& reply) { one_done(reply.status()); });
   }
@@ -164,7 +179,7 @@ void Reshaper::check_replica(const CheckReplica& request, const Done<>& done) {
   // A replica that forgot the last change could later form a majority with one that has left.
   host_.await_saved(
       group, request.index, kCatchUpPatience, [=, this](const Result<Nothing>& applied) {
-        if (!applied.ok() || group == kCatalogGroup) return done(applied);
+        if (!applied.ok() || group == kCatalogGroup || !request.needs_blobs) return done(applied);
         net::call(transport_, {.node = self_}, blobs::CountMissing{group}, {}, on_count);
       });
 }

@@ -35,8 +35,8 @@ class Reshaper {
   void drop_departed();
 
  private:
-  void check_all(const std::vector<NodeId>& nodes, const CheckReplica& check,
-                 std::function<void(const Status&)> done);
+  void check_all(const std::vector<NodeId>& nodes, CheckReplica check,
+                 const std::vector<NodeId>& need_blobs, std::function<void(const Status&)> done);
   void step(const Reshape& request, const Done<bool>& done);
   LogIndex last_index(GroupId group) const;
   Status check_current(const Reshape& request) const;

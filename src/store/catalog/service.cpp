@@ -147,7 +147,8 @@ struct Service::Parts {
         rights.note_map_is_fresh();
       }
       reshaper.drop_departed();
-      done(ProbeReply{cache.map().version, host.log_health().ok(), reshaper.astray()});
+      done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
+                      options.disk_is_full(), reshaper.astray()});
     });
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);

@@ -15,7 +15,7 @@ namespace tarn::server {
 struct NodeStatus {
   NodeId node{};
   std::uint64_t map_version = 0;
-  Status log_health;  // While it is not ok, the node acknowledges nothing.
+  Status log_health;  // While it is not ok, the log can't be written or the disk hangs.
   std::vector<replication::ReplicaStatus> replicas;
   blobs::NodeStatus blobs;
   std::vector<blocks::HotBlock> hot_blocks;

@@ -17,6 +17,7 @@ struct Server::Parts {
   Parts(NodeId self, net::Transport& unguarded, storage::Disk& disk, catalog::ClusterMap first,
         ServerOptions options)
       : self(self),
+        disk(disk),
         door(unguarded),
         transport(
             door, [this]() -> catalog::Service& { return catalog; },
@@ -27,7 +28,11 @@ struct Server::Parts {
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
+<<<<<<< HEAD
         catalog(transport, *host, self, first, with_hooks(std::move(options.catalog))),
+=======
+        catalog(transport, *host, self, first, with_blobs(std::move(options.catalog))),
+>>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks),
@@ -39,9 +44,15 @@ struct Server::Parts {
     return options;
   }
 
+<<<<<<< HEAD
   catalog::ServiceOptions with_hooks(catalog::ServiceOptions options) {
     options.tag = [this] { return founding.tag(); };
+=======
+  catalog::ServiceOptions with_blobs(catalog::ServiceOptions options) {
+>>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
+    options.disk_hangs = [this] { return !disk_health().ok(); };
+    options.disk_is_full = [this] { return blobs.was_full_lately(); };
     options.groups_with_blobs = [this] {
       std::vector<GroupId> groups;
       if (!started) return groups;
@@ -70,11 +81,19 @@ struct Server::Parts {
     return host->force_recovery(request.accept_loss);
   }
 
+  Status disk_health() const {
+    const auto waited = std::chrono::duration_cast<std::chrono::seconds>(disk.longest_wait());
+    if (waited < storage::kHungAfter) return {};
+    return fault(Code::kIo, "the disk that holds {} has not answered for {} s", disk.path(),
+                 waited.count());
+  }
+
   Status starting() const {
     return fault(Code::kBusy, "node {} is still reading its disk. Try again shortly", number(self));
   }
 
   NodeId self;
+  storage::Disk& disk;
   Door door;
   Gate transport;
   blobs::Service blobs;
@@ -127,6 +146,10 @@ Status Server::check_key(const std::string& user, std::uint32_t generation) {
   return parts_->catalog.rights().check_key(user, generation);
 }
 
+void Server::tidy() {
+  if (parts_->started) parts_->blocks.tidy();
+}
+
 NodeStatus Server::status() {
   NodeStatus status{parts_->self,
                     map().version,
@@ -135,6 +158,7 @@ NodeStatus Server::status() {
                     parts_->blobs.status(),
                     parts_->blocks.hot_blocks(),
                     parts_->readiness.incomplete()};
+  if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {
     status.map_version = 0;
@@ -142,6 +166,10 @@ NodeStatus Server::status() {
     status.replicas.clear();
   }
   return status;
+}
+
+std::vector<BlobId> Server::blobs_in_use(GroupId group) const {
+  return parts_->blocks.blobs_in_use(group);
 }
 
 const replication::Host& Server::host() const { return *parts_->host; }

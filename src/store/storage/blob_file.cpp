@@ -10,6 +10,8 @@ constexpr const char* kName = "blobs.data";
 // The room kept for the log is a quarter of a small disk.
 constexpr std::uint64_t kLeastReserve = std::uint64_t{16} << 20;
 constexpr std::uint64_t kMostReserve = std::uint64_t{256} << 20;
+// Enough to start many times, and to remove arrays.
+constexpr std::uint64_t kLeastForLog = std::uint64_t{4} << 20;
 
 constexpr std::uint64_t kPlenty = 64;  // Many nodes may share the disk.
 
@@ -93,6 +95,12 @@ Status BlobFile::check_room(const std::vector<PlacedBlob>& blobs) const {
   return fault(Code::kNoSpace,
                "the disk that holds {} is full ({} MiB are free, and {} MiB are kept for the log)",
                disk_.path(), *free >> 20, reserve_ >> 20);
+}
+
+Room BlobFile::room() const {
+  const auto free = disk_.free_bytes();
+  if (!free.ok() || *free >= reserve_) return Room::kAmple;
+  return *free + disk_.reserve_bytes() >= kLeastForLog ? Room::kFull : Room::kExhausted;
 }
 
 void BlobFile::write(std::vector<PlacedBlob>& blobs) const {

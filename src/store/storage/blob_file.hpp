@@ -15,6 +15,12 @@ struct PlacedBlob {
   Status outcome;
 };
 
+enum class Room : std::uint8_t {
+  kAmple,
+  kFull,       // What is free is kept for the log.
+  kExhausted,  // Little is left even for that.
+};
+
 // Calls block. Those after open() may overlap, except that shrink() must not overlap write()
 // or prepare().
 class BlobFile {
@@ -29,6 +35,7 @@ class BlobFile {
   void write(std::vector<PlacedBlob>& blobs) const;
   // Makes later writes to `extent` quicker, if the disk has plenty of room.
   void prepare(Extent extent) const;
+  Room room() const;
   Status sync() const { return file_->sync(); }
 
   // kCorrupt unless the bytes match their checksum.

@@ -320,6 +320,22 @@ void BlobStore::start_shrink() {
       });
 }
 
+void BlobStore::flush() {
+  commit_due_ = commit_due_ || !deletions_.empty();
+  to_shed_ = space_.spare_bytes();
+  shrink_due_ = to_shed_ > 0;
+  advance();
+}
+
+void BlobStore::measure_room(std::function<void(Room)> done) {
+  const auto room = std::make_shared<Room>();
+  scheduler_.offload([this, room] { *room = file_.room(); },
+                     [this, room, done = std::move(done)] {
+                       if (*room != Room::kAmple) flush();
+                       done(*room);
+                     });
+}
+
 // No timer runs in a store that has nothing to tidy.
 void BlobStore::plan_upkeep() {
   if (upkeep_planned_ || (space_.spare_bytes() == 0 && deletions_.empty())) return;

@@ -26,7 +26,7 @@ struct BlobCounters {
 // kInvalid or kLimit unless a blob may have this size.
 Status check_blob_size(std::size_t size);
 
-// Used on the scheduler's loop, and must outlive the loop's last task. It keeps at most six calls
+// Used on the scheduler's loop, and must outlive the loop's last task. It keeps at most seven calls
 // offloaded, so a pool with more threads than that always has one for the log. No Done runs before
 // its call returns.
 class BlobStore {
@@ -55,11 +55,17 @@ class BlobStore {
   // Takes effect at once, and is durable within seconds. A put that is under way is not affected.
   void erase(const BlobKey& key);
 
+  // Makes deletions durable and gives their space back now, and not within seconds.
+  void flush();
+  // If there is little, it also flushes. Only one measurement may be under way.
+  void measure_room(std::function<void(Room)> done);
+
   Presence presence(const BlobKey& key) const;
   bool is_writing(const BlobKey& key) const { return puts_.contains(key); }
   std::vector<BlobId> writing_in(GroupId group) const;
   // The first held or damaged blob that is after `key`, or the first of all.
   std::optional<BlobKey> next(const std::optional<BlobKey>& key) const;
+  const Disk& disk() const { return disk_; }
   const BlobCounters& counters() const { return counters_; }
 
  private:

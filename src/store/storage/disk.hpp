@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/buffer.hpp"
+#include "base/scheduler.hpp"
 #include "base/status.hpp"
 
 namespace tarn::storage {
@@ -64,6 +65,9 @@ struct OpenOptions {
   Traffic traffic = Traffic::kOrdinary;
 };
 
+// A disk that has not finished a call in this long counts as hung, until it does.
+inline constexpr Duration kHungAfter = std::chrono::seconds(5);
+
 // The folder is flat, and each user keeps to names with its own prefix.
 class Disk {
  public:
@@ -85,6 +89,11 @@ class Disk {
 
   // How many more bytes the file system will take.
   virtual Result<std::uint64_t> free_bytes() = 0;
+  // How many more it will take from the log, out of space that was set aside for that.
+  virtual std::uint64_t reserve_bytes() { return 0; }
+
+  // How long the oldest read, write or sync that is under way has taken so far. It doesn't block.
+  virtual Duration longest_wait() const { return {}; }
 };
 
 }  // namespace tarn::storage

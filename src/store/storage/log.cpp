@@ -9,6 +9,7 @@ namespace tarn::storage {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+constexpr std::uint64_t kSmallCheckpoints = std::uint64_t{1} << 20;
 
 }  // namespace
 
@@ -93,7 +94,10 @@ void Log::end_write(const std::shared_ptr<Batch>& batch) {
 void Log::ask_for_checkpoints() {
   std::uint64_t needed = 0;
   for (const auto& [group, checkpoint] : checkpoints_) needed += checkpoint.bytes;
-  if (files_->bytes_in_use() <= 2 * (needed + segment_bytes_)) return;
+  // Checkpoints take room before they free any, so only small ones are hastened by a lack of it.
+  const std::uint64_t slack =
+      needed <= kSmallCheckpoints ? files_->segment_limit() : segment_bytes_;
+  if (files_->bytes_in_use() <= 2 * (needed + slack)) return;
   for (const auto& [group, checkpoint] : checkpoints_) {
     const auto renews = [group = group](const LogRecord& record) {
       return record.checkpoint && record.group == group;

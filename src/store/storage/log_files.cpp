@@ -13,6 +13,9 @@ constexpr std::size_t kMostSpares = 1;
 constexpr std::uint64_t kLeastGrowth = std::uint64_t{64} << 10;
 constexpr std::uint64_t kMostGrowth = std::uint64_t{1} << 20;
 
+constexpr std::uint64_t kCrampedBelow = std::uint64_t{16} << 20;
+constexpr std::uint64_t kCrampedSegment = std::uint64_t{256} << 10;
+
 }  // namespace
 
 Result<std::vector<LogFrame>> LogFiles::load() {
@@ -75,7 +78,7 @@ Status LogFiles::write(const LogFrame& frame) {
   std::uint64_t written_end = end;
   if (end > segment.size) {
     const std::uint64_t grown = segment.size + std::clamp(segment.size, kLeastGrowth, kMostGrowth);
-    written_end = std::max(end, std::min(grown, round_up_to_page(segment_bytes_)));
+    written_end = std::max(end, std::min(grown, round_up_to_page(segment_limit())));
   }
   const Buffer bytes = seal_frame(body, segment.name, written_end - segment.used);
   Status status = segment.file->write(segment.used, bytes.bytes());
@@ -86,6 +89,10 @@ Status LogFiles::write(const LogFrame& frame) {
   if (status.ok()) status = segment.file->sync();
   if (!status.ok()) return status;
 
+  if (written_end > segment.size || is_cramped_) {
+    const auto free = disk_.free_bytes();
+    is_cramped_ = free.ok() && *free < kCrampedBelow;
+  }
   segment.size = std::max(segment.size, written_end);
   segment.used = end;
   segment.last_sequence = frame.sequence;
@@ -96,7 +103,7 @@ Status LogFiles::write(const LogFrame& frame) {
 Status LogFiles::make_room(std::uint64_t size) {
   if (!segments_.empty()) {
     const std::uint64_t used = segments_.back().used;
-    if (used == 0 || used + size <= segment_bytes_) return {};
+    if (used == 0 || used + size <= segment_limit()) return {};
   }
   if (!spares_.empty()) {
     segments_.push_back(std::move(spares_.back()));
@@ -127,6 +134,10 @@ std::uint64_t LogFiles::bytes_in_use() const {
   std::uint64_t bytes = 0;
   for (const Segment& segment : segments_) bytes += segment.used;
   return bytes;
+}
+
+std::uint64_t LogFiles::segment_limit() const {
+  return is_cramped_ ? std::min(segment_bytes_, kCrampedSegment) : segment_bytes_;
 }
 
 std::uint64_t LogFiles::end_of_oldest_segment() const {

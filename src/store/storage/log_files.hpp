@@ -26,6 +26,8 @@ class LogFiles {
   Status write(const LogFrame& frame);
 
   std::uint64_t bytes_in_use() const;
+  // Segments are small while the disk is nearly full, so that they can be reused sooner.
+  std::uint64_t segment_limit() const;
   // The last frame of the oldest segment, or 0 if that is the only one.
   std::uint64_t end_of_oldest_segment() const;
 
@@ -45,6 +47,7 @@ class LogFiles {
   Disk& disk_;
   std::uint64_t segment_bytes_;
   std::uint64_t next_name_;
+  bool is_cramped_ = false;
   std::deque<Segment> segments_;  // Oldest first.
   std::vector<Segment> spares_;
 };

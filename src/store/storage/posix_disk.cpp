@@ -19,6 +19,7 @@
 #include "base/os/file.hpp"
 #include "store/storage/reserve.hpp"
 #include "store/storage/right_of_way.hpp"
+#include "store/storage/stopwatch.hpp"
 #include "store/storage/tenancy.hpp"
 
 namespace tarn::storage {
@@ -98,6 +99,7 @@ struct Device {
   Tenancy tenancy;
   Health health;
   RightOfWay right_of_way;
+  Stopwatch stopwatch;
 };
 
 class PosixFile final : public File {
@@ -137,6 +139,7 @@ class PosixFile final : public File {
   Status sync() override {
     // One at a time, since only one of two concurrent syncs would hear of a lost page.
     const std::lock_guard lock(syncing_);
+    const Stopwatch::Lap lap(device_->stopwatch);
     Status status =
         device_->health.sync(path_, device_->tenancy, [&] { return ::fdatasync(file_.get()); });
     if (traffic_ == Traffic::kUrgent) device_->right_of_way.end_urgent();
@@ -153,12 +156,14 @@ class PosixFile final : public File {
   }
 
   Status truncate(std::uint64_t size) override {
+    const Stopwatch::Lap lap(device_->stopwatch);
     return device_->health.change(
         "resize", path_, [&] { return ::ftruncate(file_.get(), static_cast<off_t>(size)); });
   }
 
  private:
   Status read_all(std::uint64_t offset, std::span<std::byte> out) {
+    const Stopwatch::Lap lap(device_->stopwatch);
     while (!out.empty()) {
       const ssize_t count = uninterrupted(
           [&] { return ::pread(file_.get(), out.data(), out.size(), static_cast<off_t>(offset)); });
@@ -172,6 +177,7 @@ class PosixFile final : public File {
 
   Status write_range(std::uint64_t offset, std::span<const Bytes> pieces, std::size_t from,
                      std::size_t to) {
+    const Stopwatch::Lap lap(device_->stopwatch);
     while (from < to) {
       const std::vector<iovec> vectors = vectors_for(pieces, from, to);
       ssize_t count = 0;
@@ -192,6 +198,7 @@ class PosixFile final : public File {
   // Does nothing on a file system that lacks the mode.
   Status fallocate(std::string_view action, int mode, std::uint64_t offset, std::uint64_t size) {
     if (size == 0) return {};
+    const Stopwatch::Lap lap(device_->stopwatch);
     return device_->health.change(action, path_, [&] {
       const int result =
           ::fallocate(file_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size));
@@ -272,10 +279,14 @@ class PosixDisk final : public RealDisk {
     return std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
+  std::uint64_t reserve_bytes() override { return device_->reserve.bytes(); }
+  Duration longest_wait() const override { return device_->stopwatch.longest(); }
+
  private:
   std::string path_of(const std::string& name) const { return path_ + "/" + name; }
 
   Status sync_names() {
+    const Stopwatch::Lap lap(device_->stopwatch);
     return device_->health.sync(path_, device_->tenancy, [&] { return ::fsync(folder_.get()); });
   }
 

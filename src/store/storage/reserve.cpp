@@ -30,6 +30,11 @@ bool Reserve::release(std::uint64_t bytes) {
   return true;
 }
 
+std::uint64_t Reserve::bytes() {
+  const std::lock_guard lock(mutex_);
+  return size_;
+}
+
 void Reserve::refill() {
   const std::lock_guard lock(mutex_);
   struct statvfs facts {};

@@ -21,6 +21,7 @@ class Reserve {
   bool release(std::uint64_t bytes);
   // Takes back what was released, if there is now plenty.
   void refill();
+  std::uint64_t bytes();
 
  private:
   const os::Descriptor file_;

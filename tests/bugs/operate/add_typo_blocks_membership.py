@@ -1,17 +1,4 @@
-"""After one mistyped `tarn add`, no node can ever be added, drained or replaced again.
-
-Promise: nodes can be added, drained and replaced (docs/guarantees.md, docs/operate/commands.md).
-What happens: in a cluster with racks, the operator adds a second node on a host and forgets --rack. The catalog takes it; then
-the command fails, as cluster.toml may not put one machine in two racks. Every later `tarn add` and `tarn drain`, even the one that
-would take the mistake back, first tries to write that same list to cluster.toml, and fails before it does anything. The new node
-can't be started either, as no file may list it.
-Expected: the mistake is refused and changes nothing, or can be undone with `tarn drain`. A proper `tarn add` then works.
-How often: always.
-Cause: catalog::Roster::check and catalog::check(ChangeMembers) accept members that config::parse_cluster refuses, and
-src/cli/membership.cpp, Membership::open, fails if refresh() can't write the file.
-"""
-
-# Open bug: expected to fail.
+"""A mistyped `tarn add` is refused or can be undone, and a proper one then works."""
 
 from _lab import Lab, free_port, said
 from rig import verdict

@@ -1,15 +1,4 @@
-"""Tarn alone can fill its disk so that no array can be removed again: scattered writes go on in the log when blocks are refused.
-
-Promise: "On a full disk nodes start, serve reads and remove arrays" (docs/operate/commands.md).
-What happens: arrays are saved until the disk is full and a write is refused. Scattered writes still succeed, as patches that can't be
-folded, until the logs have taken the space kept for them and the reserve. `tarn rm` then fails, and in some runs so do reads. The disk
-holds nothing but the cluster, so there is nothing that the operator could delete.
-Expected: the scattered writes are refused in time, and the large array can be removed.
-How often: every time. It needs `unshare -rm`, for a small file system of its own.
-Cause: nothing refuses a patch for lack of room (blocks::Replica::write, Folder), and PosixFile::write_range gives the reserve to any frame.
-"""
-
-# Open bug: expected to fail.
+"""On a disk that Tarn has filled, scattered writes are refused in time, so that an array can still be read and removed."""
 
 import os
 import sys

@@ -1,0 +1,159 @@
+// Disks that are full or hung stop neither reads, nor removals, nor repair.
+#include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+constexpr GroupId kGroup{0};
+constexpr std::uint64_t kMiB = 1 << 20;
+
+class BadDisks : public StoreTest {
+ protected:
+  void begin(const std::vector<int>& machines) {
+    found(machines);
+    admin.emplace(connect(""));
+    user.emplace(connect());
+    array = create(*user, "a");
+    replicas = first.groups[number(kGroup)];
+  }
+  void fill_every_group() {
+    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+      ASSERT_THAT(fill(*user, array, GroupId{group}, 7), IsOk());
+    world.run_for(1s);
+  }
+  // With under 16 MiB, it takes no blob.
+  void leave_room(NodeId node, std::uint64_t bytes) {
+    disk(node).set_capacity(disk(node).bytes_stored() + bytes);
+    world.run_for(1s);
+  }
+  // The node's reads of blobs never end, while its other work goes on.
+  void hang(NodeId node) {
+    world.run_for(1s);
+    world.node(node)->slow_down(1000h);
+    const blocks::Read read{kGroup, servers.at(node)->host().applied_index(kGroup), array, {{0}}};
+    for (int slot = 0; slot < 3; ++slot)
+      net::call(admin->process, {node}, read, {}, [](const Result<blocks::Read::Reply>&) {});
+    world.run_for(20ms);
+    world.node(node)->slow_down({});
+    disk(node).report_wait(storage::kHungAfter);
+  }
+  bool holds_data(NodeId node) {
+    EXPECT_THAT(run(*admin, &Client::refresh_map), IsOk());
+    return std::ranges::any_of(admin->client.map().groups, [&](const std::vector<NodeId>& holders) {
+      return catalog::contains(holders, node);
+    });
+  }
+  // Writes every element of a block singly.
+  Status scatter(BlockNumber block) {
+    Commit commit{user->client.begin(kGroup)};
+    blocks::Patch patch;
+    for (std::uint32_t offset = 0; offset < kShape.elements(); ++offset)
+      patch.offsets.push_back(offset);
+    patch.values.assign(patch.offsets.size(), 1);
+    commit.staged[kGroup].writes.push_back({array, kShape, {}, {{block, patch}}});
+    return run(*user, &Client::commit, std::move(commit)).status();
+  }
+
+  std::optional<Caller> admin;
+  std::optional<Caller> user;
+  ArrayId array{};
+  std::vector<NodeId> replicas;
+};
+
+TEST_F(BadDisks, PatchesThatCannotBeFoldedAreRefusedOnceTwoAreFull) {
+  begin({0, 1, 2});
+  leave_room(replicas[1], 12 * kMiB);
+  for (const BlockNumber block : {0, 1}) EXPECT_THAT(scatter(block), IsOk());
+  world.run_for(2s);
+  leave_room(replicas[2], 12 * kMiB);
+  EXPECT_THAT(scatter(2), IsOk());
+  EXPECT_EQ(scatter(3).code, Code::kNoSpace);
+  disk(replicas[2]).unlimit_capacity();
+  world.run_for(1s);
+  EXPECT_THAT(scatter(3), IsOk());
+}
+
+TEST_F(BadDisks, AProgramThatKeepsTryingToWriteCannotUseUpTheLastRoom) {
+  begin({0, 1, 2});
+  fill_every_group();
+  for (const NodeId node : replicas) leave_room(node, 3 * kMiB);
+  for (int attempt = 0; attempt < 1500; ++attempt)
+    ASSERT_EQ(add(*user, array, kGroup, 1).code(), Code::kNoSpace);
+  for (const NodeId node : replicas) crash(node);
+  for (const NodeId node : replicas) start_node(node);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(run(*user, &Client::remove, std::string("a")), Gives(true));
+}
+
+TEST_F(BadDisks, ANodeThatIsAboutToStopFreesReplacedBlocksAndAbandonedUploads) {
+  begin({0, 1, 2});
+  const Caller killed = connect();
+  const Transaction transaction = killed.client.begin(kGroup);
+  ASSERT_THAT(run(killed, &Client::upload, kGroup, BlobId{transaction.id, 0}, Buffer::copy_of("x"),
+                  storage::Sequel::kNone),
+              IsOk());
+  for (const blocks::Bits value : {1, 2, 3}) ASSERT_THAT(fill(*user, array, kGroup, value), IsOk());
+  killed.process.pause();
+  world.run_for(1s);
+  for (int round = 0; round < 5; ++round) {
+    for (const auto& [node, server] : servers) server->tidy();
+    world.run_for(200ms);
+  }
+  for (const NodeId node : replicas) crash(node);
+  for (const NodeId node : replicas) {
+    start_node(node);
+    EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
+  }
+  EXPECT_THAT(get(*user, array, kGroup), Gives(3));
+}
+
+TEST_F(BadDisks, RepairTurnsAwayFromAFullNode) {
+  begin({0, 1, 2, 3, 4, 5});
+  fill_every_group();
+  leave_room(NodeId{1}, 12 * kMiB);
+  crash(NodeId{4});
+  world.run_for(4 * kRepairAfter);
+  EXPECT_FALSE(holds_data(NodeId{4}));
+  EXPECT_THAT(admin->client.map().moves, testing::IsEmpty());
+}
+
+TEST_F(BadDisks, ADeadNodeIsReplacedThoughAFullOneLacksBlocks) {
+  begin({0, 1, 2});
+  leave_room(NodeId{2}, 12 * kMiB);
+  fill_every_group();
+  crash(NodeId{0});
+  ASSERT_THAT(run(*admin, &Client::change_members, start_new_node(3), NodeId{0}), IsOk());
+  world.run_for(60s);
+  EXPECT_FALSE(holds_data(NodeId{0}));
+  EXPECT_THAT(fill(connect(), array, kGroup, 8), IsOk());
+}
+
+TEST_F(BadDisks, AHungDiskHoldsUpNoReadAndItsNodeIsReplaced) {
+  begin({0, 1, 2, 3});
+  fill_every_group();
+  hang(replicas[0]);
+  const Duration began = world.now();
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_LT(world.now() - began, 1s);
+  EXPECT_FALSE(servers.at(replicas[0])->status().log_health.ok());
+  world.run_for(4 * kRepairAfter);
+  EXPECT_FALSE(holds_data(replicas[0]));
+}
+
+TEST_F(BadDisks, ACopyFromAPeerDoesNotWaitForAHungDisk) {
+  begin({0, 1, 2});
+  leave_room(replicas[0], 12 * kMiB);
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  hang(replicas[1]);
+  const Duration began = world.now();
+  const auto snapshot =
+      run(*user, &Client::snapshot, Scope{{array, {kGroup}}}, std::optional<CallId>());
+  for (int read = 0; read < 4; ++read)
+    EXPECT_THAT(read_at(*user, *snapshot, array, kGroup), Gives(7));
+  EXPECT_LT(world.now() - began, 2s);
+}
+
+}  // namespace
+}  // namespace tarn::store
