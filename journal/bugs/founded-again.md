@@ -12,6 +12,10 @@ a store said whose it was. And a new replica's first record said that it was dam
 are blank. See [the decision](../founding.md). A disk that returns after `--accept-loss` was the same kind of bug, since
 its entries had the terms and indices of new ones: a group that resumes after a loss now begins a new epoch.
 
+At first, founders with an older `cluster.toml` still served a new founding beside the nodes that had been added
+(`store/founded_again_beside_added_nodes`). Those now greet the witnesses that they miss, and that stops the founders.
+The empty cluster can serve for the second or so before. Running programs get errors from it, and not zeros.
+
 **Tests.** Those cases, `store.Founding`, and the simulator's drills of a first start and of wrong folders.
 
 **Cost.** A first start needs every node, where each group used to need only its own three. A restarted node waits for

@@ -63,6 +63,25 @@ TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST_F(Founding, FoundersOnEmptyFoldersDoNotServeBesideANodeThatWasAdded) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  const catalog::Member added = start_new_node(3);
+  ASSERT_THAT(run(caller, &Client::change_members, added, std::nullopt), IsOk());
+  world.run_for(20s);
+
+  const Images real = restart_on(empty(three));
+  for (int second = 0; second < 20; ++second) {
+    for (const NodeId node : three)
+      EXPECT_THAT(servers.at(node)->status().replicas, testing::IsEmpty());
+    world.run_for(1s);
+  }
+  restart_on(real);
+  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
+}
+
 TEST_F(Founding, AGroupOnEmptyFoldersWaitsUntilItsLossIsAccepted) {
   found({0, 1, 2, 3, 4, 5});
   const GroupId group{6};

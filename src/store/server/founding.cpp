@@ -13,6 +13,8 @@ constexpr std::size_t kMostWitnesses = 5;
 constexpr Duration kTick = std::chrono::milliseconds(200);
 // A node that serves greets those that it has not reached only this seldom.
 constexpr int kTicksBetweenReminders = 10;
+constexpr int kTicksBetweenDoubts = 2;
+constexpr int kTicksToForgetStranger = 3 * kTicksBetweenReminders;
 constexpr net::CallOptions kGreetOptions{.timeout = std::chrono::seconds(3)};
 
 }  // namespace
@@ -67,8 +69,11 @@ catalog::FoundingTag Founding::tag() const {
 
 void Founding::tick() {
   write_mark();
+  for (auto& [node, ticks] : strangers_) ++ticks;
+  std::erase_if(strangers_, [](const auto& item) { return item.second > kTicksToForgetStranger; });
   review();
   if (!door_.is_open() || ticks_ == 0) greet(nodes_to_greet());
+  if (door_.is_open() && ticks_ % kTicksBetweenDoubts == 0) greet(missed_witnesses());
   ticks_ = (ticks_ + 1) % kTicksBetweenReminders;
   transport_.scheduler().after(kTick, [this] { tick(); });
 }
@@ -85,6 +90,18 @@ std::vector<NodeId> Founding::nodes_to_greet() {
   }
   nodes.erase(self_);
   return {nodes.begin(), nodes.end()};
+}
+
+// They may be back on empty folders, with a cluster.toml from before this node was added.
+std::vector<NodeId> Founding::missed_witnesses() const {
+  std::set<NodeId> missed;
+  for (const replication::ReplicaStatus& replica : host_.status()) {
+    const std::vector<NodeId>& nodes =
+        replica.leader ? replica.waiting_for : replica.members.voters;
+    missed.insert(nodes.begin(), nodes.end());
+  }
+  std::erase_if(missed, [this](NodeId node) { return node == self_ || !is_witness(node); });
+  return {missed.begin(), missed.end()};
 }
 
 void Founding::greet(const std::vector<NodeId>& nodes) {
@@ -112,6 +129,7 @@ void Founding::greet(const std::vector<NodeId>& nodes) {
 
 void Founding::on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done) {
   heard_[from] = theirs;
+  if (from > self_ && others_.lower_bound(from) == others_.end()) strangers_[from] = 0;
   if (from == proposer_ && theirs.stage == Stage::kPledged && !own_.is_bound() && !unsaved_ &&
       own_ != theirs) {
     save(theirs);
@@ -159,12 +177,17 @@ void Founding::join() {
 }
 
 // Nothing tells which of two foundings is the real one, so the one with most witnesses serves.
+// But a node that was added to another founding is a witness that this one's file can't know of.
 void Founding::judge() {
   std::map<FoundingId, std::size_t> counts = tally();
   const std::size_t agreeing = counts[own_.founding];
   counts.erase(own_.founding);
   const bool outvoted =
-      std::ranges::any_of(counts, [&](const auto& count) { return count.second >= agreeing; });
+      std::ranges::any_of(counts, [&](const auto& count) { return count.second >= agreeing; }) ||
+      std::ranges::any_of(strangers_, [this](const auto& item) {
+        const Allegiance theirs = heard_.at(item.first).value_or(Allegiance{});
+        return theirs.is_bound() && theirs.founding != own_.founding;
+      });
   if (outvoted) {
     door_.shut();
     if (!refusal_.ok()) return;

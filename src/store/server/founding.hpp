@@ -45,6 +45,7 @@ class Founding {
 
   void tick();
   std::vector<NodeId> nodes_to_greet();
+  std::vector<NodeId> missed_witnesses() const;
   void greet(const std::vector<NodeId>& nodes);
   void on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done);
   void review();
@@ -79,6 +80,8 @@ class Founding {
   std::set<NodeId> untold_;             // They may not know of `own_`.
   std::set<NodeId> greeting_;           // They have been greeted, and have yet to answer.
   std::vector<Done<Allegiance>> owed_;  // Answers that wait for the mark to be saved.
+  // Nodes that were added after the file was written, and the ticks since each last greeted.
+  std::map<NodeId, int> strangers_;
   int ticks_ = 0;
   Status refusal_;
 };

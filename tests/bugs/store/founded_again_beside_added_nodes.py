@@ -1,14 +1,4 @@
-"""The first nodes of a grown cluster found it again on empty folders, and serve side by side with the nodes that were added.
-
-Promise: nodes on empty folders "count as having lost their disks", and a new cluster "is never mixed with the real one". Older copies
-of cluster.toml "work for as long as one of the nodes that they list is a member" (docs/operate/commands.md).
-What happens: nodes 0 to 2 still have the file from before `tarn add`, as on real machines, and restart on empty folders. Nodes 3 and 4
-run throughout. `tarn status` calls all five `up` and every group served, and the array is gone.
-Cause: Founding (store/server/founding.cpp) asks only the nodes in its own file for pledges. A node that serves never greets a witness
-again once it has told it, and only Raft's messages name their founding.
-"""
-
-# Open bug: expected to fail.
+"""The first nodes of a grown cluster, on empty folders and with their first cluster.toml, don't serve beside the added nodes."""
 
 import shutil
 
