@@ -196,20 +196,13 @@ struct FinishRemoval {
 
 struct ProbeReply {
   std::uint64_t version = 0;  // Of the node's cached map.
-<<<<<<< HEAD
-  bool can_write = true;      // A node whose log can't be written counts as silent.
+  // A node whose log can't be written, or whose disk hangs, counts as silent.
+  bool can_write = true;
+  bool is_full = false;
   // The groups that it leads whose members are not those of that map, though they aren't moving,
   // and the replicas that each should be moved to.
   std::map<GroupId, std::vector<NodeId>> astray;
-  TARN_FIELDS(version, can_write, astray)
-=======
-  bool can_write =
-      true;  // A node whose log can't be written, or whose disk hangs, counts as silent.
-  bool is_full = false;
-  // The groups that it leads whose members are not those of that map, though they aren't moving.
-  std::vector<GroupId> astray;
   TARN_FIELDS(version, can_write, is_full, astray)
->>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

@@ -28,7 +28,6 @@ bool share_machine(const ClusterMap& map, NodeId one, NodeId other) {
          !on_one_machine(map);
 }
 
-<<<<<<< HEAD
 // A catalog that has gone back may place a group where it has left no trace, and could not reach
 // its leader to move it there. The map must then follow the group.
 std::vector<NodeId> within_reach(const ClusterMap& map, const std::vector<NodeId>& mapped,
@@ -44,7 +43,8 @@ std::vector<NodeId> within_reach(const ClusterMap& map, const std::vector<NodeId
     }
   }
   return replicas.size() == mapped.size() ? replicas : mapped;
-=======
+}
+
 // A newcomer that has every blob makes up for any one voter that leaves, so a full disk among those
 // that stay holds nothing up. Any other removal needs the blobs on all that are wanted.
 std::vector<NodeId> who_needs_blobs(const std::vector<NodeId>& present, const Membership& members,
@@ -53,7 +53,6 @@ std::vector<NodeId> who_needs_blobs(const std::vector<NodeId>& present, const Me
   std::vector<NodeId> newcomers = not_in(wanted, present);
   const bool ends_move = std::ranges::is_permutation(not_in(members.voters, {change.node}), wanted);
   return change.kind != Kind::kRemove || (ends_move && !newcomers.empty()) ? newcomers : wanted;
->>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
 }
 
 }  // namespace

@@ -27,14 +27,11 @@ struct ServiceOptions {
   std::function<void(GroupId)> on_drop;
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
-<<<<<<< HEAD
   // Of the founding that this node belongs to.
   std::function<FoundingTag()> tag = [] { return FoundingTag{}; };
-=======
   // What the node tells the catalog's leader of its disk.
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
->>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
 };
 
 // Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes

@@ -28,11 +28,7 @@ struct Server::Parts {
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
-<<<<<<< HEAD
         catalog(transport, *host, self, first, with_hooks(std::move(options.catalog))),
-=======
-        catalog(transport, *host, self, first, with_blobs(std::move(options.catalog))),
->>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks),
@@ -44,12 +40,8 @@ struct Server::Parts {
     return options;
   }
 
-<<<<<<< HEAD
   catalog::ServiceOptions with_hooks(catalog::ServiceOptions options) {
     options.tag = [this] { return founding.tag(); };
-=======
-  catalog::ServiceOptions with_blobs(catalog::ServiceOptions options) {
->>>>>>> a8f3aa1 (Keep serving, removing and repairing beside full and hung disks)
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
