@@ -142,9 +142,12 @@ void define_writes(py::class_<Handle>& type) {
   type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
                         const NewElements& given) {
     const labels::NewElements more = exactly(given);
-    return call(kWrites, [=, held = self.record, memory = Memory(in, false)] {
-      // Its attributes may have changed, and must stay so.
-      const labels::Labelled now = labels::look_up(held.name);
+    return call(kWrites, [=, known = self, memory = Memory(in, false)] {
+      // Its attributes may have changed, and must stay so. If it has been renamed, the catalog
+      // checks what the handle knows.
+      const library::Record& held = known.record;
+      const std::optional<library::Record> named = library::find_record(held.name);
+      const labels::Labelled now = named ? labels::labelled(*named) : labels::Labelled(known);
       if (now.record.id != held.id || now.record.layout != held.layout)
         throw Conflict("\"" + held.name +
                        "\" has been extended or replaced since it was opened, so nothing was "

@@ -92,6 +92,7 @@ Opened extend(const Record& record, Index count, const detail::Fill& fill,
   const catalog::Amend amend{record.id, first, first + count, relabelling.changes,
                              relabelling.expected};
   Record longer = catalog::amended(longer_by(record, count), amend);
+  if (count > 0) longer.reservation = {};
   PrivateHandle handle(running.arrays, longer);
   save_with(running, record, amend, [&] { fill(handle_for(handle.array()), first); });
   return {std::move(longer), handle.keep()};

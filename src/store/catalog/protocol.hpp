@@ -18,7 +18,11 @@ namespace tarn::catalog {
 struct GetMap {
   static constexpr net::Method kMethod = 400;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = std::optional<ClusterMap>;
+  struct Reply {
+    std::optional<ClusterMap> map;
+    std::uint32_t now_s = 0;  // By the node's wall clock.
+    TARN_FIELDS(map, now_s)
+  };
   std::uint64_t known = 0;
   TARN_FIELDS(known)
 };

@@ -69,7 +69,9 @@ struct Service::Parts {
 
   void serve_reads() {
     net::serve<GetMap>(transport, [this](const net::Caller&, GetMap request, auto done) {
-      done(cache.map().version > request.known ? GetMap::Reply(cache.map()) : std::nullopt);
+      GetMap::Reply reply{.now_s = transport.scheduler().unix_seconds()};
+      if (cache.map().version > request.known) reply.map = cache.map();
+      done(std::move(reply));
     });
     serve_confirmed<ReadMap>([this](const std::string&, ReadMap, const Done<ClusterMap>& done) {
       done(replica.state().map());

@@ -77,12 +77,23 @@ void Cluster::ask_seeds(std::size_t wave, const Status& failure, Done<> done) {
   const auto state = std::make_shared<Wave>(Wave{requests.size(), failure, std::move(done)});
   link_.call_each(std::move(requests), {}, [this, wave, state](std::size_t, Result<Buffer> bytes) {
     const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
-    if (reply.ok() && reply->has_value()) cache_.learn(**reply);
+    if (reply.ok()) learn(*reply);
     if (!state->done) return;
     if (map().version > 0) return std::exchange(state->done, nullptr)(Nothing{});
     if (state->failure.code != Code::kDenied) state->failure = reply.status();
     if (--state->left == 0) ask_seeds(wave + 1, state->failure, state->done);
   });
+}
+
+void Cluster::learn(const catalog::GetMap::Reply& reply) {
+  if (reply.map) cache_.learn(*reply.map);
+  node_time_ = {reply.now_s, scheduler().now()};
+}
+
+std::uint32_t Cluster::unix_seconds() {
+  const auto [then_s, when] = node_time_;
+  const auto passed = std::chrono::floor<std::chrono::seconds>(scheduler().now() - when);
+  return std::max<std::uint32_t>(scheduler().unix_seconds(), then_s + passed.count());
 }
 
 void Cluster::refresh_map(Done<> done) {
@@ -103,7 +114,7 @@ void Cluster::suspect_map() {
       net::request({.node = options_.near.value_or(any)}, catalog::GetMap{map().version}),
       [this](Result<Buffer> bytes) {
         const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
-        if (reply.ok() && reply->has_value()) cache_.learn(**reply);
+        if (reply.ok()) learn(*reply);
       });
 }
 

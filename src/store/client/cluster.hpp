@@ -5,6 +5,7 @@
 
 #include "store/blocks/router.hpp"
 #include "store/catalog/map_cache.hpp"
+#include "store/catalog/protocol.hpp"
 #include "store/client/client.hpp"
 #include "store/client/link.hpp"
 
@@ -23,6 +24,10 @@ class Cluster {
   const catalog::ClusterMap& map() const { return cache_.map(); }
   blocks::Router& router() { return router_; }
   NodeId leader_of(GroupId group) const { return router_.leader_of(group); }
+
+  // The later of this machine's time and a node's. Groups refuse a session that seems to have been
+  // born when expired ones were, as it would by a clock that is a day slow.
+  std::uint32_t unix_seconds();
 
   void connect(Done<> done) { ask_seeds(0, {}, std::move(done)); }
   void refresh_map(Done<> done);
@@ -86,6 +91,7 @@ class Cluster {
   void attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> done);
   void on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done);
 
+  void learn(const catalog::GetMap::Reply& reply);
   void ask_seeds(std::size_t wave, const Status& failure, Done<> done);
 
   ClientOptions options_;
@@ -94,6 +100,7 @@ class Cluster {
   catalog::MapCache cache_;
   blocks::Router router_;
   Time next_map_check_{};
+  std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
 };
 
 // Adapts `done` to an operation whose value is of no interest.

@@ -11,7 +11,7 @@ constexpr std::int64_t kSessionSeconds = std::int64_t{60} * 60;
 }  // namespace
 
 CallId Sessions::open(GroupId group) {
-  const std::uint32_t now_s = cluster_.scheduler().unix_seconds();
+  const std::uint32_t now_s = cluster_.unix_seconds();
   if (current_ != 0 &&
       std::abs(std::int64_t{now_s} - sessions_.at(current_).born_s) >= kSessionSeconds) {
     retire_current();

@@ -1,16 +1,7 @@
-"""An array that is created with another's attributes has no coordinates, for good, if the other grew meanwhile.
-
-Promise: "An array created with another's attributes has those of its coordinates that fit its axes", and large ones outlast
+"""Promise: "An array created with another's attributes has those of its coordinates that fit its axes", and large ones outlast
 even a removal by a day "so that its attributes can still be given to a new array" (program/files.md).
-Happens: a program describes `sst`, the daily append runs, and the program creates its result as the manual shows. The append has
-removed the old `.coordinates/` array at once. create() succeeds, and the result's export exits 0 with no latitudes,
-and a note to ask for an array that no longer exists.
-Expected: the result has its latitudes, or create() throws, as Python's `like=` does.
-How often: always, for coordinates over 32 KiB.
-Cause: files/labels/stored.cpp: replace() calls release() on the old coordinates, and the catalog takes a name that dangles.
 """
 
-# Open bug: expected to fail.
 from _files import Lab, curvilinear_day
 from rig import TARN, program, undecided, verdict
 

@@ -1,16 +1,7 @@
-"""Setting a coordinate deletes attributes and coordinates that were saved and have nothing to do with it. A backup omits them too.
-
-Promise: `tarn set` sets what it is given, and an export has the arrays' attributes; only those that tell how a file stores
+"""Promise: `tarn set` sets what it is given, and an export has the arrays' attributes; only those that tell how a file stores
 values are left out. A coordinate whose dimension is renamed is "hidden" (program/files.md).
-Happens: `tarn set anomaly climatology=1991-2020 ancillary_variables=error` succeeds, and `tarn ls` shows both. An export, even
-with the array `error`, has neither, without a word. Any later `tarn set --coordinate`, or an append, deletes both from the
-array itself. It deletes a hidden coordinate too, so naming its axis again doesn't bring it back.
-Expected: they stay, or `tarn set` refuses them at the start.
-How often: always. The names are coordinates, bounds, climatology, grid_mapping, formula_terms, cell_measures and ancillary_variables.
-Cause: files/labels/stored.cpp: load() drops dangling references and labels that don't fit, and replace() saves that view.
 """
 
-# Open bug: expected to fail.
 from _files import Lab, read
 from rig import verdict
 

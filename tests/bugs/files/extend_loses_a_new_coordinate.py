@@ -1,15 +1,7 @@
-"""A coordinate that is set while the array is being extended is confirmed, and then is gone.
-
-Promise: `tarn set` is atomic (program/files.md). An array that has coordinates can't grow without them, and of two programs at once the one that
+"""Promise: `tarn set` is atomic (program/files.md). An array that has coordinates can't grow without them, and of two programs at once the one that
 is overtaken throws Conflict (program/growing.md).
-Happens: the plain tarn::extend checks for coordinates only at its start. `tarn set --coordinate time` exits 0 meanwhile, the array then grows, and
-the times no longer fit it, so they are hidden.
-Expected: one of the two fails.
-How often: always when the edit falls within the function.
-Cause: include/tarn/extend.hpp passes no expected attributes, where labels::extend() expects no `tarn:field`.
 """
 
-# Open bug: expected to fail.
 from _files import Lab
 from rig import TARN, program, verdict
 

@@ -1,16 +1,7 @@
-"""tarn::extend throws Conflict or Error, and yet its function's writes to other arrays are saved. A retry makes them twice.
-
-Promise: "Any Error but OutcomeUnknown means that nothing was written" (guarantees.md); after Conflict, "nothing was written: run
+"""Promise: "Any Error but OutcomeUnknown means that nothing was written" (guarantees.md); after Conflict, "nothing was written: run
 the step again" (program/errors.md).
-Happens: the function adds a day and adds 1 to a running total. Meanwhile somebody changes one of the array's attributes with
-`tarn set`. The step is saved, the catalog's edit then conflicts, and the program tries again: one day, and a total of 2. If the array is
-renamed meanwhile, it is the same with a plain Error.
-Expected: the total is the number of days. There is no fault, so no outcome is unknown.
-How often: always when the change falls within the function.
-Cause: caller/library/extend.cpp: Extension::run() calls edit(), which can fail, after write() has saved the step.
 """
 
-# Open bug: expected to fail.
 from _files import Lab
 from rig import TARN, program, undecided, verdict
 

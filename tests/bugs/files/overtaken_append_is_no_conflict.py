@@ -1,13 +1,6 @@
-"""tarn::append_files throws a plain Error when another program overtakes it.
-
-Promise: of two programs at once, "one that is overtaken throws Conflict" (program/growing.md).
-Happens: a program that catches Conflict in order to try again is ended by an Error.
-Expected: Conflict.
-How often: always.
-Cause: files/import.cpp: all_or_nothing() rewords every Error but OutcomeUnknown as a plain one.
+"""Promise: of two programs at once, "one that is overtaken throws Conflict" (program/growing.md).
 """
 
-# Open bug: expected to fail.
 from _files import Lab, days, nc
 from rig import TARN, program, undecided, verdict
 

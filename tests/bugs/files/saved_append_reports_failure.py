@@ -1,14 +1,6 @@
-"""`tarn import --append` saves its data, and then fails with a plain Error.
-
-Promise: "Any Error but OutcomeUnknown means that nothing was written" (guarantees.md); an append "is all or nothing" (program/growing.md).
-Happens: another program takes the array away by renaming it, as soon as it appears. The import, which is saved, then describes it,
-finds none, and exits 1. A script that tries again imports the data twice. An outage at that moment would do the same.
-Expected: an import that is saved exits 0.
-How often: 20 of 20.
-Cause: files/import.cpp: append_files() calls describe() after the commit, outside all_or_nothing().
+"""Promise: "Any Error but OutcomeUnknown means that nothing was written" (guarantees.md); an append "is all or nothing" (program/growing.md).
 """
 
-# Open bug: expected to fail.
 from _files import Lab, days, nc
 from rig import TARN, undecided, verdict
 

@@ -1,20 +1,7 @@
-"""Another thread sees an extension that has not happened, and what it writes there shows in the next one.
-
-Promise (docs/program/growing.md): "If the function throws, the array stays as it was", and "the new part starts at index
+"""Promise (docs/program/growing.md): "If the function throws, the array stays as it was", and "the new part starts at index
 `first`, and holds zeros". docs/guarantees.md: the catalog is linearizable.
-
-What happens: while one thread is in the function of tarn::extend, another opens the array in a step and adds 5 to all of it.
-It is given the new length, 3, which the array never gets, as the function then throws. The next extension's new part holds 5.
-Also, if the other thread merely opens the array outside a step, the extension's own handle dies and it fails.
-
-Expected: the other thread gets the length 2 (or an error), and the new part holds 0, as it does if that thread comes
-first (the control). Shows every time.
-
-Cause: src/caller/library/extend.cpp, LongerHandle: it replaces the array in the table that all threads share
-(loops::Arrays::add) before the extension is shown.
 """
 
-# Open bug: expected to fail.
 
 import rig
 

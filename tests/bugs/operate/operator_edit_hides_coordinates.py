@@ -1,18 +1,7 @@
-"""When the operator edits a user's array, its owner loses its coordinates.
-
-Promise: "Only the array's owner and the operator may run" `tarn set`, each command is atomic, and an array keeps its coordinates
+"""Promise: "Only the array's owner and the operator may run" `tarn set`, each command is atomic, and an array keeps its coordinates
 (docs/program/files.md); "an imported array's coordinates are shared along with it" (docs/operate/users.md).
-What happens: Ann imports a field whose coordinates take over 32 KiB, as any curvilinear grid's do. The operator corrects the units
-of one. The coordinates are stored again in a new array, which belongs to the operator and is private, and Ann's is removed. Her
-export now exits with 0 and has no coordinates. When she next sets any coordinate, that is stored in place of all the others,
-which are then gone for the operator too.
-Expected: the coordinates stay with the array and its owner, or the operator's edit is refused. The control is the same edit by Ann.
-How often: always.
-Cause: src/files/labels/stored.cpp: store() creates the array of coordinates as the caller, which Directory::coordinates_of then
-ignores; and stored_field() gives an empty field when it may not read them, which update() writes back.
 """
 
-# Open bug: expected to fail.
 
 from _lab import PYTHON, Lab, User
 from rig import TARN, must, undecided, verdict

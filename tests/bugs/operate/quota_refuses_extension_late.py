@@ -1,18 +1,7 @@
-"""A quota refuses an extension after its step was saved: the error is false, and the blocks stay on disk uncounted.
-
-Promise: "any Error but OutcomeUnknown means that nothing was written" (docs/guarantees.md); a quota refuses at the start, "and never a
+"""Promise: "any Error but OutcomeUnknown means that nothing was written" (docs/guarantees.md); a quota refuses at the start, "and never a
 loop halfway" (docs/operate/users.md); "the new part counts towards the owner's quota" (docs/program/growing.md).
-What happens: the function of tarn::extend makes a scratch array, fills the new part, and adds to a counter. The quota has room for the
-new part or for the scratch array, but not both. Both are let through. The step is saved; then the last edit is refused, and extend throws
-a plain Error. The counter has grown, and grows again at each retry. The new blocks stay on the disks and count toward nothing. Another
-program of the same user that creates an array meanwhile does the same.
-Expected: either the extension succeeds, or it throws and the counter is as it was. The control has a quota with room for both.
-How often: always.
-Cause: src/store/catalog/state.cpp, edit(SetAttributes), checks the quota again at the last edit, and Directory::check_quota doesn't
-count reservations.
 """
 
-# Open bug: expected to fail.
 
 from _lab import Lab
 from rig import TARN, program, undecided, verdict

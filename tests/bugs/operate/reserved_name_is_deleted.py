@@ -1,16 +1,7 @@
-"""An array whose name starts with `.pending/` or `.coordinates/` is accepted and saved, and deleted without a word a day later.
-
-Promise: an array "outlives the program that made it" (docs/program/arrays.md), and an acknowledged write is saved (docs/guarantees.md).
+"""Promise: an array "outlives the program that made it" (docs/program/arrays.md), and an acknowledged write is saved (docs/guarantees.md).
 No page for users reserves `.pending/`.
-What happens: a user creates and fills `.pending/results`. `tarn ls` never shows it, even to the operator, and `tarn user list` doesn't count
-it, though the quota does. A day later the catalog's sweep removes it. The case moves the nodes' clocks two days on.
-Expected: such a name is refused when a user gives it, or the array stays. The control is `pending/results`.
-How often: always.
-Cause: src/store/catalog/directory.cpp, abandoned() and unused_coordinates(), go by the name alone, and tarn::create, tarn::rename and
-`tarn import --as` take any name.
 """
 
-# Open bug: expected to fail.
 
 import time
 

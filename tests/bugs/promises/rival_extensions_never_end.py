@@ -1,14 +1,7 @@
-"""Two programs that each add one day to an array, and try again after Conflict, stop each other for ever.
-
-Promise (D52): "two programs at once: one that is overtaken throws Conflict, and adds nothing" (docs/program/growing.md), and after Conflict, "run the
+"""Promise (D52): "two programs at once: one that is overtaken throws Conflict, and adds nothing" (docs/program/growing.md), and after Conflict, "run the
 step again" (docs/program/errors.md). Here neither is overtaken: the array never grows.
-What happens: each extension's function takes a second. Each new try rules out the other program's step while that is still running, so every try of both fails, until one gives up.
-Expected: one gets through, and then the other, so that both days are there within seconds. One program alone is the control.
-How often: every run.
-Cause: Extension::write (src/caller/library/extend.cpp) settles whichever step holds the reservation, without asking whether its program is alive or came first.
 """
 
-# Open bug: expected to fail.
 
 import time
 

@@ -1,16 +1,7 @@
-"""A handle loses its time coordinate when another program appends, and then takes values of any dates.
-
-Promise: docs/program/python.md: `a.coords` describes the array "as it was when opened", and values with "other values of
+"""Promise: docs/program/python.md: `a.coords` describes the array "as it was when opened", and values with "other values of
   an axis's coordinate raise ValueError". docs/program/growing.md: handles in other programs "go on working".
-Happens: on a curvilinear grid, whose coordinates take over 32 KiB, "time" is gone from `a.coords` after another program's
-  append. `a[...] = other`, whose times are different ones, then overwrites the array with no error.
-Expected: the times that it had, and ValueError, as on a small grid (the control).
-How often: always.
-Cause: python/native/module.cpp, field_of, reads the coordinates anew at each use. The append has removed their array, so
-  src/files/labels/stored.cpp, stored_field, takes the longer ones, and `load` drops those that do not fit.
 """
 
-# Open bug: expected to fail.
 
 from _script import check
 

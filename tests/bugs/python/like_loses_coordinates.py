@@ -1,16 +1,7 @@
-"""A user's own array loses its coordinates when the array that it was made `like` is no longer shared with her.
-
-Promise: docs/program/python.md: with `like`, the new array "has that array's attributes and the coordinates that fit".
+"""Promise: docs/program/python.md: with `like`, the new array "has that array's attributes and the coordinates that fit".
   docs/operate/users.md: an array belongs to the user who created it.
-Happens: Ann makes her result like a shared array on a curvilinear grid, whose coordinates take over 32 KiB. Its owner stops
-  sharing it. Her own array then opens with no coordinates, and only a line on stderr says so.
-Expected: it keeps them, as it does on a small grid (the control).
-How often: always.
-Cause: python/native/module.cpp, "create", copies only the reference to the other user's `.coordinates/` array, and
-  src/files/labels/stored.cpp, stored_field, goes on without what it can't read.
 """
 
-# Open bug: expected to fail.
 
 import rig
 

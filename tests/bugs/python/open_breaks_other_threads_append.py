@@ -1,16 +1,7 @@
-"""An append fails if another thread merely opens the array meanwhile.
-
-Promise: docs/program/python.md: "threads may share an array". docs/program/growing.md: a handle throws only once the program
+"""Promise: docs/program/python.md: "threads may share an array". docs/program/growing.md: a handle throws only once the program
   "has extended the array or opened it again at a new length", and one that is overtaken gets Conflict.
-Happens: the only appender, with its newest handle, gets "an array's handle was used after the array was removed, or
-  extended and opened anew", while a second thread calls `tarn.open` and uses nothing.
-Expected: each append succeeds, as without that thread (the control).
-How often: most appends.
-Cause: src/caller/library/extend.cpp, LongerHandle, makes the longer array the program's only one of that ID while the step
-  runs. The other thread's open, at the old length, replaces it.
 """
 
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,15 +1,6 @@
-"""`tarn.save` raises tarn.Error, or ValueError, although it has saved everything.
-
-Promise: docs/guarantees.md: "Any Error but OutcomeUnknown means that nothing was written."
-Happens: a Dataset is saved under a prefix that holds an older array, whose latitude has its units spelt otherwise, or whose
-  times differ. The save raises, yet the new array is there, so that a second try fails with "already exists".
-Expected: the saved Dataset, or an error and no new array.
-How often: always.
-Cause: python/tarn/_datasets.py, save, ends with `open_dataset(folder)`, which merges all the arrays under the prefix and not
-  only those that it saved. Any other failure of that last open is likewise reported as the save's.
+"""Promise: docs/guarantees.md: "Any Error but OutcomeUnknown means that nothing was written."
 """
 
-# Open bug: expected to fail.
 
 from _script import check
 

@@ -1,17 +1,7 @@
-"""`tarn::extend` throws an Error, which means that nothing was written, after its function's other writes were saved.
-
-Promise: "Any Error but OutcomeUnknown means that nothing was written" (docs/guarantees.md, docs/program/errors.md). After
+"""Promise: "Any Error but OutcomeUnknown means that nothing was written" (docs/guarantees.md, docs/program/errors.md). After
 `rename`, "handles stay valid" (docs/program/arrays.md).
-What happens: the fill function adds a day and counts it in another array. Meanwhile another program renames the growing array. The
-call throws a plain Error and the array is as long as it was, but the counter has risen. A program that tries again counts twice.
-Whatever else fails the last edit of the catalog does the same.
-Expected: the day is added and counted, or neither is.
-How often: every time.
-Cause: Extension::run (caller/library/extend.cpp) commits the step and then edits the catalog, and passes on that edit's fault as
-if nothing had been saved.
 """
 
-# Open bug: expected to fail.
 
 from rig import Cluster, must, program, undecided, verdict
 

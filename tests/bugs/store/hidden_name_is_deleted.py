@@ -1,16 +1,7 @@
-"""An array that a program names ".pending/..." is accepted and saved, and a day later the cluster deletes it.
-
-Promise: an array "outlives the program that made it" (docs/program/arrays.md), and promise 1 of docs/guarantees.md. No page for
+"""Promise: an array "outlives the program that made it" (docs/program/arrays.md), and promise 1 of docs/guarantees.md. No page for
 users says that any name is special.
-What happens: `create` and `rename` take such names, in C++ and in Python, though `tarn import` refuses a name that starts with a dot.
-The cluster is stopped, and started two days later by its clock. The array has gone. So it goes with ".coordinates/...", and with
-".pending/leased/..." after ten minutes.
-Expected: the name is refused, or the array is kept, as the control is.
-How often: every time. It needs Debian's libfaketime.
-Cause: check_name (store/catalog/limits.cpp) reserves nothing, and Directory::abandoned knows the library's arrays by name alone.
 """
 
-# Open bug: expected to fail.
 
 import glob
 

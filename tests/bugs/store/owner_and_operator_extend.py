@@ -1,16 +1,7 @@
-"""An extension that throws Conflict overwrites the day that a rival has added and saved, if one is the owner and the other the operator.
-
-Promise: docs/program/growing.md: an array may be extended by "its owner, or the operator", and of two programs at once "one that
+"""Promise: docs/program/growing.md: an array may be extended by "its owner, or the operator", and of two programs at once "one that
 is overtaken throws Conflict, and adds nothing". Promise 1 of docs/guarantees.md.
-What happens: Ann's program is in its fill function when the operator appends a day of 2s, which returns. Ann's step then commits
-its 1s over that day, and her call throws Conflict. The array's last day is 1s for good.
-Expected: the day holds 2s, as it does when both programs are Ann's (the control).
-How often: every time.
-Cause: Extension::write (caller/library/extend.cpp) fences the rival with settle(reservation.step), but each user has their own
-names (make_private in store/blocks/service.cpp), so it rules out the name in the wrong user's space.
 """
 
-# Open bug: expected to fail.
 
 from rig import SCRATCH, TARN, Cluster, must, program, undecided, verdict
 
