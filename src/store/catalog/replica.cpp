@@ -86,8 +86,8 @@ void Replica::gather_maps(Task then) {
       gather(requests.size(), [then = std::move(then)](const Status&) { then(); });
   transport_.call_each(std::move(requests), {.timeout = kGatheringPatience},
                        [this, one_done](std::size_t, Result<Buffer> reply) {
-                         const auto map = net::parse<GetMap::Reply>(std::move(reply));
-                         if (map.ok() && *map) cache_.learn(**map);
+                         const auto news = net::parse<GetMap::Reply>(std::move(reply));
+                         if (news.ok() && news->map) cache_.learn(*news->map);
                          one_done({});
                        });
 }
