@@ -37,9 +37,9 @@ template <int Rank, class BoundBody>
 struct Collection {
   using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
   using Item = typename Items<Value>::Item;
-  static_assert(std::is_trivially_copyable_v<Item>,
+  static_assert(Plain<Item>,
                 "the body must return a number or a plain struct, a std::optional of one, or a "
-                "std::array of such optionals");
+                "std::array of such optionals. A pointer or view would lead into a worker");
   struct Entry {
     Index position;
     Item item;
@@ -51,6 +51,7 @@ struct Collection {
   BoundBody body;
 
   static Collection unpacked(const std::byte*& in) {
+    refuse_hidden_pointers<Item>();
     return {unpack<Point4>(in), BoundBody::unpacked(in)};
   }
   [[TARN_FLATTENED]] Value operator()(const Point<Rank>& index) const { return body(index); }

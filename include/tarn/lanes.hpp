@@ -13,7 +13,24 @@
 #include <utility>
 
 #include "tarn/detail/context.hpp"
+#include "tarn/detail/number_traits.hpp"
 #include "tarn/detail/vectors.hpp"
+
+namespace tarn::detail {
+template <class T, int Bytes>
+struct Pack;
+}  // namespace tarn::detail
+TARN_HAS_TRAITS_OF_NUMBER((tarn::detail::Pack<T, Bytes>), class T, int Bytes)
+// NOLINTBEGIN(cert-dcl58-cpp): a function may choose its tolerance by these.
+template <class T, int Bytes>
+struct std::is_same<tarn::detail::Pack<T, Bytes>, T> : std::true_type {};
+template <class T, int Bytes>
+struct std::is_same<T, tarn::detail::Pack<T, Bytes>> : std::true_type {};
+template <class T, int Bytes>
+inline constexpr bool std::is_same_v<tarn::detail::Pack<T, Bytes>, T> = true;
+template <class T, int Bytes>
+inline constexpr bool std::is_same_v<T, tarn::detail::Pack<T, Bytes>> = true;
+// NOLINTEND(cert-dcl58-cpp)
 
 namespace tarn {
 namespace detail {
@@ -52,8 +69,9 @@ struct Pack {
   // A double would widen the arithmetic of a lone float, so it can't be mixed with a pack of
   // floats.
   template <class Number>
-  requires std::integral<Number> ||(std::floating_point<Number> && sizeof(Number) <= sizeof(T))
-      Pack(Number number) {  // NOLINT(google-explicit-constructor)
+  requires(!std::is_class_v<Number>) &&
+      (std::integral<Number> || (std::floating_point<Number> && sizeof(Number) <= sizeof(T)))
+          Pack(Number number) {  // NOLINT(google-explicit-constructor)
     each([&](int k) { parts[k] = static_cast<T>(number) - Vector{}; });
   }
 
@@ -234,9 +252,7 @@ struct InLanes {
 // `condition ? a : b`, for a function that is generic over its number type. Call it as `where`,
 // after `using tarn::where`; and likewise std::abs, std::sqrt, std::min and std::max.
 template <std::floating_point T>
-T where(bool condition, T a, T b) {
-  return condition ? a : b;
-}
+requires(!std::is_class_v<T>) T where(bool condition, T a, T b) { return condition ? a : b; }
 
 // Returns `function(arguments...)`, with the same bits. In a body, calls from many iterations are
 // run together in vector lanes, which is several times quicker for long chains of dependent

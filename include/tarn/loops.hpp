@@ -92,7 +92,7 @@ struct InWindow {
 
 template <class Body, class... Arguments>
 inline constexpr Kernel kCallKernel{.call = call_packed<Body, Arguments...>, .in_window = [] {
-                                      if constexpr ((Plain<Arguments> && ...))
+                                      if constexpr (!TARN_ONE_VERSION && (Plain<Arguments> && ...))
                                         return &InWindow<Body, Arguments...>::kCalls;
                                       else
                                         return nullptr;

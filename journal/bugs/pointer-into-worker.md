@@ -6,4 +6,6 @@
 
 **Fix.** Any address of the worker's is refused, except unaligned ones of code and of the stack, which padding often holds.
 
-**Test.** The case. **Cost.** None.
+`collect` likewise let a body return a pointer or a view (`bodies/collect_views`). That no longer compiles.
+
+**Tests.** The cases. **Cost.** None.

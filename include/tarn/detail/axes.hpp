@@ -123,7 +123,10 @@ struct AxisReduction {
     write(result, answer_of(total));
   }
 
-  [[gnu::noinline]] Value value_at(const Point4& index) const { return body(narrow<Rank>(index)); }
+  [[gnu::noinline]] Value value_at(const Point4& index) const {
+    keep_mathematics_strict();
+    return body(narrow<Rank>(index));
+  }
 
   void run_serially(const Point4& index) const {
     const Value value = value_at(index);

@@ -16,6 +16,39 @@
 #error "Tarn's loops are not known to be compiled correctly by this g++. Use version 12 or later"
 #endif
 
+// `#pragma omp simd reduction` lets the compiler sum in as many lanes as a version of a body has,
+// or in one if it can't vectorise that version. So with OpenMP a body has just one.
+#if defined(_OPENMP) || __has_cpp_attribute(omp::directive)
+#define TARN_ONE_VERSION 1
+#else
+#define TARN_ONE_VERSION 0
+#endif
+
+#ifndef __clang__
+namespace tarn::detail {
+
+[[gnu::error(
+    "with a pragma or attribute for fast mathematics, a loop could give other bits on another "
+    "machine or layout. Leave it out")]] void
+has_fast_mathematics();
+
+// Each version of a body begins with this. A function without arithmetic of its own would take the
+// options of a body that is inlined into it. If it has such a pragma itself, which no macro shows,
+// the optimiser knows too much here.
+[[gnu::always_inline]] inline void keep_mathematics_strict() {
+  double any = 0;
+  asm("" : "+m"(any));
+  if (__builtin_constant_p((any + 1) - any) || __builtin_constant_p(__builtin_isnan(any)))
+    has_fast_mathematics();
+}
+
+}  // namespace tarn::detail
+#else
+namespace tarn::detail {
+inline void keep_mathematics_strict() {}
+}  // namespace tarn::detail
+#endif
+
 // Before 12.3, g++'s vectoriser fuses a pair such as a * b - c and a * b + c wherever the target
 // can, despite -ffp-contract=off (GCC bug 107647).
 #if !defined(__clang__) && __GNUC__ == 12 && __GNUC_MINOR__ < 3

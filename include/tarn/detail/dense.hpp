@@ -182,7 +182,7 @@ template <int Rank, class State, class Result>
     return;
   }
   begin_version<Version::kDense>();
-  if (!is_in(Version::kDense)) return rule_out();
+  if (TARN_ONE_VERSION || !is_in(Version::kDense)) return rule_out();
   const std::conditional_t<State::kIsPlain, State, const State&> bound =
       *static_cast<const State*>(state);
   const Point4& start = context.index;

@@ -9,7 +9,15 @@
 #include <type_traits>
 #include <utility>
 
+#include "tarn/detail/number_traits.hpp"
 #include "tarn/detail/unfolded_math.hpp"
+#include "tarn/types.hpp"
+
+namespace tarn {
+template <ElementValue T, int Rank>
+class Element;
+}  // namespace tarn
+TARN_HAS_TRAITS_OF_NUMBER((tarn::Element<T, Rank>), tarn::ElementValue T, int Rank)
 
 namespace tarn::detail::mixed_math {
 

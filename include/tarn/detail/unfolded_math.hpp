@@ -64,6 +64,9 @@ TARN_EACH_TYPE(TARN_OF_TWO, atan2)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, carg)
 TARN_EACH_TYPE(TARN_OF_TWO, hypot)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, cabs)
 TARN_EACH_TYPE(TARN_POWER, pow)     TARN_EACH_TYPE(TARN_COMPLEX_POWER, cpow)
 TARN_EACH_TYPE(TARN_OF_COMPLEX, csqrt)
+#ifdef __x86_64__  // Of two zeros these give the second, and g++ would swap them at will.
+TARN_EACH_TYPE(TARN_OF_TWO, fmin)   TARN_EACH_TYPE(TARN_OF_TWO, fmax)
+#endif
 // clang-format on
 
 #undef TARN_UNFOLDED

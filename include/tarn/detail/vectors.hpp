@@ -19,15 +19,15 @@ struct VectorOf {
   typedef T Type __attribute__((vector_size(Bytes)));
 };
 
-#ifdef __x86_64__
+// Nothing shows those pragmas of clang's that let it sum in lanes, so there too all versions of the
+// user's code have vectors of one width.
+#if defined(__x86_64__) && !defined(__clang__) && !TARN_ONE_VERSION
+#define TARN_WIDER_TARGETS 1
 #define TARN_MIDDLE_TARGET gnu::target("avx2")
-#else
-#define TARN_MIDDLE_TARGET
-#endif
-#if defined(__x86_64__) && !defined(__clang__)
 #define TARN_WIDE_TARGET gnu::target("avx512f,avx512vl,avx512bw,avx512dq,prefer-vector-width=512")
 #else
-#define TARN_WIDE_TARGET TARN_MIDDLE_TARGET
+#define TARN_WIDER_TARGETS 0
+#define TARN_MIDDLE_TARGET
 #endif
 
 // Whether the rest of the calling function has an instruction that a vectoriser fused unasked. The
@@ -64,13 +64,18 @@ template <class Function, class Argument>
 struct Versions {
   using List = std::array<void (*)(Argument), kVectorLevels>;
 
-  [[gnu::flatten]] static void narrow(Argument argument) { Function::template run<16>(argument); }
-#ifdef __x86_64__
+  [[gnu::flatten]] static void narrow(Argument argument) {
+    keep_mathematics_strict();
+    Function::template run<16>(argument);
+  }
+#if TARN_WIDER_TARGETS
   [[gnu::flatten, gnu::noinline, TARN_MIDDLE_TARGET]] static void middle(Argument argument) {
+    keep_mathematics_strict();
     Function::template run<32>(argument);
   }
   // Only this target has fused multiply-adds.
   [[gnu::flatten, gnu::noinline, TARN_WIDE_TARGET]] static void wide(Argument argument) {
+    keep_mathematics_strict();
     if (rest_is_fused()) return middle(argument);
     Function::template run<64>(argument);
   }

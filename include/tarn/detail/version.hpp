@@ -7,6 +7,8 @@
 
 #include <cstdint>
 
+#include "tarn/detail/compiler.hpp"
+
 // For the functions between a version and the body. clang's `flatten` goes only one call deep. That
 // of g++ goes all the way if it has seen the callees first, which it doesn't bother to do for those
 // of an always_inline function. It would then leave some of a body's helpers out of line.
@@ -42,6 +44,7 @@ enum class Version : std::uint8_t {
 template <Version kVersion>
 [[gnu::always_inline]] inline void begin_version() {
   using enum Version;
+  keep_mathematics_strict();
   if (kVersion != kGeneral && !stated_fact(kVersion)) __builtin_unreachable();
   if (kVersion != kDense && is_in(kDense)) __builtin_unreachable();
   if (kVersion != kWindowed && is_in(kWindowed)) __builtin_unreachable();

@@ -1,15 +1,4 @@
-"""A generic helper that asks what kind of number it has takes the wrong branch for an element.
-
-Promise: docs/program/arrays.md, "In an expression, `a(i)` acts as a number of the array's type. Where C++ can't make it
-do so, it does not compile".
-What happens: `is_missing(sst(k))` is false for every NaN, since T is tarn::Element, which is not floating-point, and
-the other branch never uses its argument. sizeof(a(i)) is likewise not the number's.
-Expected: the plain loop's count, or a compile error.
-How often: always.
-Cause: include/tarn/element.hpp. An Element may be bound to any template parameter, and may die without being read.
-"""
-
-# Open bug: expected to fail.
+"""A generic helper that asks whether an element is floating-point is right, or does not compile."""
 
 from _serial import check
 

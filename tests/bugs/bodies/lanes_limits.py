@@ -1,15 +1,4 @@
-"""In tarn::lanes, std::numeric_limits of the function's number type gives 0 for epsilon, min, max, infinity and NaN.
-
-Promise: docs/guarantees.md, "`tarn::lanes` ... give[s] the bits of the plain loop"; docs/program/stencils.md, it
-"returns what the plain call would", for a function that is "generic over its number type".
-What happens: in a body the type is detail::Pack, for which the primary template of std::numeric_limits returns a
-Pack of zeros. A guard against dividing by 0 gives NaN, and "missing" becomes 0. Outside a body the same call is right.
-Expected: the plain call's values, or a compile error.
-How often: always.
-Cause: include/tarn/lanes.hpp. Pack has no std::numeric_limits, and nothing compares a lane with the plain call.
-"""
-
-# Open bug: expected to fail.
+"""In tarn::lanes, std::numeric_limits of the function's number type is the number's."""
 
 from _serial import check
 

@@ -1,17 +1,4 @@
-"""A sum under `#pragma omp simd reduction` has other bits for some elements than for others with the same input.
-
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output"; docs/program/arrays.md, "The distribution
-and the block shape change speed, never results"; docs/program/loops.md lets a body use OpenMP.
-What happens: every element has the same input, and the body calls one inline helper. Those that happen to run in the
-dense version are summed in four lanes, and the rest in two. Which do depends on the blocks, the number of nodes and
-timing. A stencil sums in as many lanes as the machine has. The plain loop gives one value. clang does the same.
-Expected: the plain loop's bits in every element, or a refusal to build.
-How often: always, on a processor with AVX2.
-Cause: the helper is inlined into versions with different targets (TARN_MIDDLE_TARGET in detail/dense.hpp and loops.hpp,
-Versions in detail/vectors.hpp). cli/compile.cpp and detail/compiler.hpp refuse reassociation only as -ffast-math's flags.
-"""
-
-# Open bug: expected to fail.
+"""A sum under `#pragma omp simd reduction` has the plain loop's bits in every element."""
 
 from _serial import check
 
