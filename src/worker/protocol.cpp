@@ -52,6 +52,7 @@ void Outcome::add(Outcome other) {
   if (status.ok() && !other.statics.empty()) statics = std::move(other.statics);
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());
   output.add(other.output);
+  math_error = std::max(math_error, other.math_error);
   if (other.thread) thread = std::move(other.thread);
   if (status.ok() && !other.status.ok()) {
     status = std::move(other.status);

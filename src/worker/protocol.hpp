@@ -142,6 +142,15 @@ struct Segment {
   TARN_FIELDS(first, entry, exit)
 };
 
+// What a mathematical function has left in errno, in a parallel launch.
+struct MathError {
+  Index iteration = 0;  // By the end of this one.
+  int number = 0;
+  TARN_FIELDS(iteration, number)
+
+  auto operator<=>(const MathError&) const = default;
+};
+
 struct Outcome {
   // Not ok if the launch was given up, and is to be run again in another workspace.
   Status status;
@@ -158,12 +167,13 @@ struct Outcome {
   Traffic traffic;
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
+  MathError math_error;                        // The latest.
   std::vector<Segment> segments;
   diagnostics::Output output;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread, segments, output, census)
+              arrays_written, sites, traffic, statics, thread, math_error, segments, output, census)
 
   void add(Outcome other);
 };

@@ -53,6 +53,8 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   note_loop(what, program.connection->loop().now() - start, outcome);
   if (outcome.thread) outcome.thread->install();
   if (latest->has_run_in_parallel()) ambient::note_parallel_loop();
+  if (!outcome.thread && latest->has_run_in_parallel())
+    errno = outcome.math_error.number != 0 ? outcome.math_error.number : latest->callers_error();
   return std::move(outcome.partials);
 }
 

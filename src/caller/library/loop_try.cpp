@@ -122,6 +122,7 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
   has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
+  callers_error_ = operation.job.ambient.thread.error_number;
   total_.add(std::move(outcome));
   return {};
 }

@@ -44,6 +44,7 @@ class LoopTry {
   // After the save. Gives the sum of its operations' outcomes.
   worker::Outcome finish();
   bool has_run_in_parallel() const { return has_run_in_parallel_; }
+  int callers_error() const { return callers_error_; }  // errno, as the loop was called.
 
  private:
   Result<worker::Outcome> launch(loops::Operation& operation);
@@ -62,6 +63,7 @@ class LoopTry {
   bool has_changed_statics_ = false;
   bool has_run_in_parallel_ = false;
   int rehearsals_ = 0;
+  int callers_error_ = 0;
   worker::Outcome total_;
 };
 

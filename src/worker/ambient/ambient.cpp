@@ -100,7 +100,7 @@ std::optional<Left> take_left() {
 
 void Ambient::begin_watchfully() {
   if (!is_serial_) {
-    detail::context.attention |= thread_locals_.compares();
+    detail::context.attention |= looks_at_each_iteration();
     return;
   }
   if (left_environment_) {
@@ -137,7 +137,7 @@ void Ambient::end_iteration_watchfully() {
   }
   held = {};
   has_news |= thread_locals_.find_change() != nullptr;
-  detail::context.attention = thread_locals_.compares();
+  detail::context.attention = looks_at_each_iteration();
 }
 
 bool Ambient::is_as_it_began() const {

@@ -159,6 +159,7 @@ class Ambient {
 
  private:
   bool needs_look() const { return is_watchful_ | has_news | !held.is_empty(); }
+  bool looks_at_each_iteration() const { return thread_locals_.compares() || sets_modes_inline_; }
   void begin_watchfully();
   void end_watchfully();
   void end_iteration_watchfully();

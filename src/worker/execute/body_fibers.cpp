@@ -87,6 +87,7 @@ void BodyFibers::start(FiberState state) {
   context.written = 0;
   context.attention = false;
   set_context();
+  errno = 0;
   static constexpr std::array<void (*)(void*), 6> kEntries{
       enter<&BodyFibers::run_rows>, enter<&BodyFibers::run_records>, nullptr,
       enter<&BodyFibers::run_call>, enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>};
@@ -229,6 +230,12 @@ const void* BodyFibers::suspend(Parked& into) {
 
 void BodyFibers::stopped(Fibers::Ending ending) {
   tally = {};
+  if ((errno == EDOM || errno == ERANGE) && ending != Fibers::Ending::kSuspended) [[unlikely]] {
+    const Pieces* pieces = is_in_shipped_call() ? nullptr : launch_.pieces();
+    const MathError error{pieces != nullptr ? pieces->layout().position_of(context.index) : 0,
+                          errno};
+    thread_.outcome().math_error = std::max(thread_.outcome().math_error, error);
+  }
   statics::check_for_writes(launch_);
   thread_.ambient().note_stop();
   if (thread_.ambient().has_objection()) [[unlikely]]
