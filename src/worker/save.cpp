@@ -77,7 +77,8 @@ class Save : public std::enable_shared_from_this<Save> {
     const auto batch = std::make_shared<std::vector<Encoded>>();
     for (std::size_t bytes = 0; next_ < keys_.size() && bytes < wanted_bytes; ++next_) {
       batch->push_back({keys_[next_]});
-      bytes += workspace_->array(keys_[next_].first)->shape.bytes();
+      bytes += std::max(workspace_->array(keys_[next_].first)->shape.bytes(),
+                        store::kBytesOfUploadState);
     }
     ++encoding_;
     if (idle_encoders_.empty()) idle_encoders_.push_back(std::make_shared<codec::Encoder>());
@@ -160,7 +161,7 @@ class Save : public std::enable_shared_from_this<Save> {
     }
     const BlobId blob{request_.transaction, std::uint64_t{block.key.first} << 32 | number};
     writes.replaced.emplace_back(number, blob);
-    bytes_uploading_ += block.blob.size();
+    bytes_uploading_ += block.blob.size() + store::kBytesOfUploadState;
     const Unsent before = std::exchange(newest_[group], {blob, std::move(block.blob)});
     if (done_ && !before.bytes.empty()) upload(group, before, Sequel::kMoreSoon);
   }
@@ -169,7 +170,7 @@ class Save : public std::enable_shared_from_this<Save> {
     ++calls_;
     auto done = [self = shared_from_this(),
                  size = blob.bytes.size()](const Result<Nothing>& result) {
-      self->bytes_uploading_ -= size;
+      self->bytes_uploading_ -= size + store::kBytesOfUploadState;
       self->answered(result.status());
     };
     host_.store.upload(group, blob.id, blob.bytes, sequel, std::move(done));

@@ -87,6 +87,7 @@ std::vector<Setting> settings() {
   };
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
   all.push_back({"CorruptHeaps"});
+  all.push_back({"VastArrays", 3, "adaptive", 2, "256M"});
   // It writes 1.7 GiB, which takes too long under a sanitizer.
   all.push_back({"FullSpillFiles", 3, "adaptive", 2, "64M", "160M"});
 #endif

@@ -72,6 +72,9 @@ struct Commit {
   Naming naming;
 };
 
+// What an upload takes besides its blob, in its sender and in each replica, until it is answered.
+inline constexpr std::size_t kBytesOfUploadState = std::size_t{8} << 10;
+
 struct ClientOptions {
   // How long an operation is retried while a group that it needs has no majority.
   Duration deadline = std::chrono::seconds(30);
@@ -172,7 +175,8 @@ class Client {
              Done<Staged> done);
   // Succeeds once the writes are saved. After kConflict, kBusy, kExists (the name was applied
   // before), kNotFound (an array was removed) and any other fault but kOutcomeUnknown, they never
-  // will be.
+  // will be. If the reads are very scattered, a change between them may give kConflict too:
+  // validate() tells.
   void commit(Commit commit, Done<> done);
   // In place of a commit: frees, in the background, what was uploaded to these groups, so that it
   // doesn't fill their disks until the lease lapses.

@@ -4,7 +4,7 @@
 
 #include "store/catalog/gather.hpp"
 #include "store/client/call_text.hpp"
-#include "store/client/snapshots.hpp"
+#include "store/client/claims.hpp"
 #include "store/client/staging.hpp"
 #include "store/storage/checksum.hpp"
 
@@ -76,6 +76,7 @@ void Committer::commit(Commit commit, Done<> done) {
   if (const Status status = name.empty() ? Status{} : check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
+  commit.reads = coarsened(commit.reads);
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;

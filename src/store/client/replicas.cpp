@@ -71,7 +71,7 @@ void Replicas::start_uploads() {
     Upload upload = std::move(queued_.front());
     queued_.pop_front();
     const GroupId group = upload.key.group;
-    const std::size_t bytes = upload.encoded.size();
+    const std::size_t bytes = upload.encoded.size() + kBytesOfUploadState;
     bytes_in_flight_ += bytes;
     auto finish = [this, group, bytes, done = std::move(upload.done)](const Result<Buffer>& reply) {
       bytes_in_flight_ -= bytes;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/client/claims.hpp"
+
 namespace tarn::store {
 namespace {
 
@@ -9,12 +11,6 @@ constexpr int kRoundsBeforeLocking = 4;
 constexpr int kRoundsOnOneLease = 100;
 
 }  // namespace
-
-blocks::Claim claim_in(const Unchanged& claim, GroupId group) {
-  const auto since = claim.since.find(group);
-  if (since == claim.since.end()) return {.own = claim.own};
-  return {since->second, claim.blocks, claim.own};
-}
 
 struct Snapshots::Attempt {
   Scope scope;
@@ -110,7 +106,20 @@ Snapshot Snapshots::held(const Scope& scope, Indices indices) {
   return {std::move(indices), leases_.hold_snapshot(std::move(lease))};
 }
 
+// If a coarse claim fails, its halves show whether the change was to a block that is claimed.
 void Snapshots::validate(const Unchanged& claim, Done<> done) {
+  if (!is_too_large(claim)) return ask_groups(claim, std::move(done));
+  ask_groups(coarsened(claim), [this, exact = std::make_shared<const Unchanged>(claim),
+                                done = std::move(done)](const Result<Nothing>& coarse) {
+    if (coarse.code() != Code::kConflict) return done(coarse);
+    const auto halves = std::make_shared<std::pair<Unchanged, Unchanged>>(halves_of(*exact));
+    validate(halves->first, [this, halves, done](const Result<Nothing>& first) {
+      first.ok() ? validate(halves->second, done) : done(first);
+    });
+  });
+}
+
+void Snapshots::ask_groups(const Unchanged& claim, Done<> done) {
   std::vector<blocks::Validate> requests;
   requests.reserve(claim.since.size());
   for (const auto& [group, since] : claim.since)

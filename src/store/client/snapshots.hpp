@@ -8,10 +8,6 @@
 
 namespace tarn::store {
 
-// One group's part of a claim. A group that the claim doesn't name still learns `own`, since it
-// must know whose writes a patch lies on.
-blocks::Claim claim_in(const Unchanged& claim, GroupId group);
-
 class Snapshots {
  public:
   Snapshots(Cluster& cluster, Leases& leases, Locker& locker)
@@ -29,6 +25,7 @@ class Snapshots {
   using Indices = std::map<GroupId, LogIndex>;
   struct Attempt;
 
+  void ask_groups(const Unchanged& claim, Done<> done);
   void observe(const std::shared_ptr<Attempt>& attempt);
   void judge(const std::shared_ptr<Attempt>& attempt, const Observations& seen);
   void finish(Attempt& attempt, Snapshot snapshot);

@@ -246,11 +246,13 @@ std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block)
 Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   const Slot slot = view.array->spec.slot;
   ArrayReads& array = arrays_[slot];
-  if (array.routes.data() == nullptr)
+  const bool is_vast = view.array->layout.block_count() > workspace::kMostBlocksInSmallTable;
+  if (!is_vast && array.routes.data() == nullptr)
     array.routes = workspace::BlockTable<Route>(view.array->layout.block_count());
+  Route& known = is_vast ? array.sparse_routes[block] : array.routes[block];
+  if (known.located) return known;
   const workspace::Home* home = thread_.launch().home_of({slot, block});
   if (home == nullptr) thread_.fibers().quit();
-  Route& known = array.routes[block];
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = home->node;

@@ -96,6 +96,8 @@ class Reads {
   // What this thread knows of an array in this launch.
   struct ArrayReads {
     workspace::BlockTable<Route> routes;
+    // Instead, for a vast array. In a table, each scattered read would take a page.
+    absl::node_hash_map<BlockNumber, Route> sparse_routes;
     float copy_after_ns = 0;
     std::uint32_t blocks_missed = 0;  // Of other homes,
     std::uint32_t blocks_copied = 0;  // and how many of those have earned a copy.

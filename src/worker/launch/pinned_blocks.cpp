@@ -1,10 +1,17 @@
 #include "worker/launch/pinned_blocks.hpp"
 
+#include <sys/mman.h>
+
 namespace tarn::worker {
 namespace {
 
 // However large they are, or a body that reads a few arrays would do nothing but load them.
 constexpr std::ptrdiff_t kFewestBlocks = 4;
+constexpr std::size_t kEntriesInPage = 4096 / sizeof(std::uintptr_t);
+
+bool is_vast(const View& view) {
+  return view.array->layout.block_count() > workspace::kMostBlocksInSmallTable;
+}
 
 }  // namespace
 
@@ -36,9 +43,32 @@ void PinnedBlocks::take(const workspace::BlockKey& key, Buffer contents) {
   own.blocks[block] = contents.data();
   own.shifted[block] = reinterpret_cast<std::uintptr_t>(contents.data()) -
                        layout.shift_of(block) * view.array->element_size;
+  if (is_vast(view)) {
+    pages_used_.emplace(slot, block / kEntriesInPage);
+    newest_.emplace_back(key, contents);
+    if (std::ssize(newest_) > kFewestBlocks) newest_.pop_front();
+  }
   if (workspace::is_zero_block(contents)) return;
   bytes_ += contents.size();
   held_.emplace_back(key, std::move(contents));
+}
+
+void PinnedBlocks::clear_vast_tables() {
+  std::erase_if(held_, [&](const auto& entry) {
+    const bool goes = is_vast(views_[entry.first.first]);
+    if (goes) bytes_ -= entry.second.size();
+    return goes;
+  });
+  for (workspace::Slot slot = 0; slot < own_tables_.size(); ++slot) {
+    const Tables& own = own_tables_[slot];
+    if (own.blocks.data() == nullptr || !is_vast(views_[slot])) continue;
+    const std::size_t bytes = views_[slot].array->layout.block_count() * sizeof(std::uintptr_t);
+    TARN_CHECK(madvise(own.blocks.data(), bytes, MADV_DONTNEED) == 0 &&
+               madvise(own.shifted.data(), bytes, MADV_DONTNEED) == 0);
+  }
+  pages_used_.clear();
+  for (auto& [key, contents] : std::exchange(newest_, {})) take(key, std::move(contents));
+  detail::context.window = {};
 }
 
 void PinnedBlocks::let_go(const workspace::Pager& pager, std::size_t least_bytes) {
@@ -55,6 +85,9 @@ void PinnedBlocks::keep_at_most(std::size_t kept_bytes, std::ptrdiff_t fewest_bl
     bytes_ -= next->second.size();
   }
   held_.erase(held_.begin(), next);
+  std::erase_if(newest_, [&](const auto& entry) {
+    return views_[entry.first.first].find(entry.first.second) == nullptr;
+  });
   detail::context.window = {};
 }
 

@@ -2,6 +2,9 @@
 // thread sees them, so it can let a block go without asking any.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 #include <vector>
 
 #include "worker/workspace/workspace.hpp"
@@ -37,6 +40,8 @@ class PinnedBlocks {
   void heed(const workspace::Pager& pager, std::size_t least_bytes) {
     if (pager.shortages() != shortages_) [[unlikely]]
       let_go(pager, least_bytes);
+    if (pages_used_.size() > kMostPagesUsed) [[unlikely]]
+      clear_vast_tables();
   }
 
   void let_all_go() { keep_at_most(0, 0); }
@@ -49,6 +54,10 @@ class PinnedBlocks {
     workspace::BlockTable<std::uintptr_t> shifted;
   };
 
+  // Of the tables of vast arrays. An array of a million blocks needs no more.
+  static constexpr std::size_t kMostPagesUsed = 2048;
+
+  void clear_vast_tables();
   void let_go(const workspace::Pager& pager, std::size_t least_bytes);
   void keep_at_most(std::size_t kept_bytes, std::ptrdiff_t fewest_blocks);
 
@@ -59,6 +68,10 @@ class PinnedBlocks {
   std::vector<const std::uintptr_t*> tables_;
   std::vector<Tables> own_tables_;                            // Made for an array's first block.
   std::vector<std::pair<workspace::BlockKey, Buffer>> held_;  // Oldest first.
+  // Of vast arrays, where a block that is read by itself takes a page of each table, even if it has
+  // never been written.
+  absl::flat_hash_set<workspace::BlockKey> pages_used_;
+  std::deque<std::pair<workspace::BlockKey, Buffer>> newest_;
   std::size_t bytes_ = 0;
   std::uint64_t shortages_ = 0;
 };

@@ -36,6 +36,9 @@ inline bool is_zero_block(const Buffer& block) { return block.data() == zero_blo
 // If they are many, only the pages that are touched take memory or time.
 std::shared_ptr<void> writable_zeros(std::size_t size);
 
+// Beyond this, a table is whole pages of its own, and too large to be let fill up.
+inline constexpr std::size_t kMostBlocksInSmallTable = std::size_t{1} << 18;
+
 // One zeroed entry for each of an array's blocks.
 template <class T>
 class BlockTable {

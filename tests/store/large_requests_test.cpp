@@ -1,0 +1,82 @@
+// Commits that have read millions of scattered blocks, or that write very many small ones.
+#include "store/blobs/protocol.hpp"
+#include "store/client/claims.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+constexpr GroupId kRead{2};
+constexpr GroupId kUnread{3};
+constexpr GroupId kWritten{5};
+
+class LargeRequests : public StoreTest {
+ protected:
+  LargeRequests() : ann(found_and_connect()), array(create(ann, "a")) {}
+
+  Caller found_and_connect() {
+    found({0, 1, 2});
+    return connect();
+  }
+
+  // Every other block, from block 0.
+  Unchanged scattered(const Snapshot& snapshot, BlockNumber count) const {
+    Unchanged claim{snapshot.index};
+    for (BlockNumber k = 0; k < count; ++k) claim.blocks[array].add(2 * k);
+    return claim;
+  }
+  Snapshot snapshot() {
+    return *run(ann, &Client::snapshot, Scope{{array, {kRead, kUnread}}}, std::nullopt);
+  }
+
+  Caller ann;
+  ArrayId array;
+};
+
+TEST_F(LargeRequests, ReadsThatWouldFillALogEntryAreCommitted) {
+  const Snapshot before = snapshot();
+  Commit commit = patching(ann.client.begin(kWritten), array, {kWritten}, 7);
+  commit.reads = scattered(before, 2'200'000);
+  EXPECT_THAT(run(ann, &Client::commit, commit), IsOk());
+  EXPECT_THAT(get(ann, array, kWritten), Gives(7));
+}
+
+TEST_F(LargeRequests, ScatteredReadsAreValidatedExactly) {
+  const Snapshot before = snapshot();
+  const Unchanged claim = scattered(before, 300'000);
+  ASSERT_THAT(fill(ann, array, kUnread, 1), IsOk());
+  EXPECT_THAT(run(ann, &Client::validate, claim), IsOk());
+  ASSERT_THAT(fill(ann, array, kRead, 1), IsOk());
+  EXPECT_EQ(run(ann, &Client::validate, claim).code(), Code::kConflict);
+  Commit commit = patching(ann.client.begin(kWritten), array, {kWritten}, 7);
+  commit.reads = claim;
+  EXPECT_EQ(run(ann, &Client::commit, commit).code(), Code::kConflict);
+}
+
+TEST(CoarseClaims, AreSmallAndCoverAllThatWasRead) {
+  Unchanged claim;
+  std::uint64_t block = 0;
+  for (std::uint64_t k = 0; k < 200'000; ++k, block += 4 + k * k % 1009)
+    claim.blocks[ArrayId{1 + k % 2}].add(block, block + 1 + k % 3);
+  const Unchanged coarse = coarsened(claim);
+  std::size_t runs = 0;
+  for (const auto& [array, blocks] : claim.blocks) {
+    EXPECT_TRUE(blocks.without(coarse.blocks.at(array)).empty());
+    runs += coarse.blocks.at(array).runs().size();
+  }
+  EXPECT_THAT(runs, testing::AllOf(testing::Gt(60'000), testing::Lt(66'000)));
+}
+
+TEST_F(LargeRequests, TinyUploadsWaitTheirTurn) {
+  const Transaction transaction = ann.client.begin(kWritten);
+  ann.tap.lose_requests = {blobs::Upload::kMethod};
+  for (std::uint64_t k = 0; k < 20'000; ++k) {
+    ann.client.upload(kWritten, {transaction.id, k}, wire::encode_flat(k), storage::Sequel::kNone,
+                      [](const Result<Nothing>&) {});
+  }
+  EXPECT_THAT(ann.tap.sent[blobs::Upload::kMethod],
+              testing::AllOf(testing::Gt(0), testing::Le(4096)));
+}
+
+}  // namespace
+}  // namespace tarn::store
