@@ -34,6 +34,7 @@ class OutcomeUnknown : public Error {
 
 // Returns true if the call was applied, and false if it was not and now never will be. `id` comes
 // from an OutcomeUnknown, or is a name given to named(). The answer is kept for at least 24 hours.
+// For a name, false rules out the steps that have begun, and a later one may be saved.
 bool settle(const CallName& id);
 
 }  // namespace tarn

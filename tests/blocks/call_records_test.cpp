@@ -106,20 +106,60 @@ TEST_F(Calls, ANameLastsAsLongAsAnArrayThatItsCallWrote) {
   EXPECT_TRUE(state.calls().empty());
 }
 
-TEST_F(Calls, EntriesOfFormatTwoAreRead) {
-  const auto in_format_two = [](const Buffer& bytes, std::size_t last_list) {
-    return flatten(
-        {wire::encode_flat(kOlderFormatVersion), bytes.slice(1, bytes.size() - 1 - last_list)});
-  };
-  constexpr std::size_t kEmptyList = 8;
-  for (const auto& [entry, last_list] : std::vector<std::pair<Entry, std::size_t>>{
-           {Decide{kHome, call(1), 0, true, "a", {kOther}}, kEmptyList},
-           {CommitAlone{kHome, part(call(2), patching(0, 1)), "b"}, kEmptyList},
-           {Settle{kHome, {}, "c"}, 0}}) {
-    const auto read = decode_versioned<Entry>(in_format_two(encode_versioned(entry), last_list));
-    ASSERT_TRUE(read.ok());
-    EXPECT_EQ(encode_versioned(*read), encode_versioned(entry));
+// Its bytes, as a format that lacks the last few wrote them.
+Buffer in_format(std::uint8_t version, const Buffer& bytes, std::size_t lacking) {
+  return flatten({wire::encode_flat(version), bytes.slice(1, bytes.size() - 1 - lacking)});
+}
+
+constexpr std::size_t kEmptyList = 8;
+
+TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
+  const std::size_t attempt = wire::encode_flat(Try{}).size();
+  for (const auto& [entry, has_added] : std::vector<std::pair<Entry, bool>>{
+           {Decide{kHome, call(1), 0, true, "a", {kOther}}, true},
+           {CommitAlone{kHome, part(call(2), patching(0, 1)), "b"}, true},
+           {Settle{kHome, {}, "c"}, false}}) {
+    const Buffer bytes = encode_versioned(entry);
+    for (const Buffer& old : {in_format(2, bytes, has_added ? kEmptyList + attempt : 0),
+                              in_format(3, bytes, has_added ? attempt : 0)}) {
+      const auto read = decode_versioned<Entry>(old);
+      ASSERT_TRUE(read.ok());
+      EXPECT_EQ(encode_versioned(*read), bytes);
+    }
   }
+}
+
+TEST_F(Calls, AStateOfFormatThreeIsRead) {
+  succeed(Decide{kHome, call(1), 0, true, "a", {}, {{ArrayId{50}, "u"}}});
+  const Buffer saved = state.save();
+  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList)).ok());
+  EXPECT_EQ(state.save(), saved);
+}
+
+TEST_F(Calls, ADenialRulesOutJustTheTriesThatHaveBegun) {
+  const auto begin = [&] { return Try{state.record_of("a").as_of}; };
+  const Try first = begin();
+  EXPECT_EQ(value_of(Settle{kHome, {}, "a"}), 0U);
+  const Try second = begin();
+  EXPECT_EQ(value_of(Settle{kHome, {}, "a"}), 0U);
+  const Try third = begin();
+  restart();
+  EXPECT_EQ(code_of(Decide{kHome, call(1), 0, true, "a", {}, {}, first}), Code::kRuledOut);
+  EXPECT_EQ(code_of(CommitAlone{kHome, part(call(2), patching(0, 1)), "a", {}, second}),
+            Code::kRuledOut);
+  EXPECT_EQ(value_of(Decide{kHome, call(3), 0, true, "a", {}, {}, third}), 1U);
+  EXPECT_EQ(value_of(Settle{kHome, {}, "a"}), 1U);
+}
+
+TEST_F(Calls, TheNameOfAnIdleCallGoesToOneTryThatKnewOfIt) {
+  const Try unaware{state.record_of("a").as_of};
+  succeed(Decide{kHome, call(1), 0, true, "a", {}, {}, {unaware.begun, true}});
+  restart();
+  EXPECT_TRUE(state.record_of("a").is_idle);
+  const Try aware{state.record_of("a").as_of};
+  EXPECT_EQ(code_of(Decide{kHome, call(2), 0, true, "a", {}, {}, unaware}), Code::kExists);
+  EXPECT_EQ(value_of(Decide{kHome, call(3), 0, true, "a", {}, {}, aware}), 1U);
+  EXPECT_EQ(code_of(Decide{kHome, call(4), 0, true, "a", {}, {}, aware}), Code::kExists);
 }
 
 TEST_F(Calls, AnAbortLeavesItsNameFreeAndSettlingDoesNot) {

@@ -2,13 +2,12 @@
 
 #include "base/os/signals.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/step_names.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn {
 namespace library {
 namespace {
-
-using blocks::NameUse;
 
 // A chain holds on to its snapshot, and lists all its commits in each later one.
 constexpr std::uint32_t kLongestChain = 64;
@@ -49,45 +48,12 @@ Begun begin_step(loops::Program& program, const StepOptions& options, const loop
   return {chain, checked(kStep, chain->begin(step))};
 }
 
-// A job that is run again would go on as if the new array held the step's results.
-Status check_not_replaced(loops::Program& program, ArrayId written, const std::string& name) {
-  if (name.empty()) return {};
-  const Result<catalog::ArrayInfo> now = program.connection->ask<catalog::ArrayInfo>(
-      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
-  if (now.code() == Code::kNotFound || (now.ok() && now->id == written)) return {};
-  if (!now.ok()) return now.status();
-  return fault(Code::kInvalid,
-               "it was saved before, but the \"{0}\" that it wrote has since been renamed, and "
-               "another array is now \"{0}\". So it can neither be skipped nor run again, and has "
-               "written nothing. Give it a new name",
-               name);
-}
-
-NameUse use_of(loops::Program& program, const std::string& name) {
-  const std::string what = fmt::format("the step named \"{}\"", name);
-  const auto [use, wrote] = checked(
-      what, program.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
-        store.use_of_name(name, std::move(done));
-      }));
-  if (use == NameUse::kPartlyLapsed)
-    raise(what, fault(Code::kInvalid,
-                      "it was saved before, and some of the arrays that it wrote have since been "
-                      "removed, but not all. So it can neither be skipped nor run again, and has "
-                      "written nothing. Remove the others too, or give it a new name"));
-  if (use == NameUse::kApplied) {
-    for (const auto& [array, then] : wrote) check(what, check_not_replaced(program, array, then));
-  }
-  return use;
-}
-
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure) {
-  const NameUse use = options.name.empty() ? NameUse::kFree : use_of(program, options.name);
-  if (use == NameUse::kApplied) return {};
+  std::optional<NamedTry> named;
+  if (!options.name.empty() && named.emplace(program, options.name).is_skipped()) return {};
 
-  Begun begun = begin_step(
-      program, options,
-      {.name = options.name, .overlapped = overlapped, .name_has_lapsed = use == NameUse::kLapsed});
+  Begun begun = begin_step(program, options, {.name = options.name, .overlapped = overlapped});
   loops::OpenStep open(*begun.chain, *begun.step);
   const auto give_up = [&] {
     current_step = nullptr;
@@ -95,9 +61,12 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   };
   current_step = &open;
   current_begun = &begun;
+  std::optional<store::Naming> naming = store::Naming{};
   try {
     closure();
     check(kStep, open.flush());
+    if (named)
+      naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
   } catch (const Error&) {
     // The earlier step's own error says more, such as that its outcome is unknown.
     if (give_up()) finish_saves();
@@ -106,7 +75,12 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     give_up();
     throw;
   }
+  if (!naming) {
+    give_up();
+    return {};
+  }
   current_step = nullptr;
+  begun.step->naming = std::move(*naming);
   return begun;
 }
 

@@ -87,14 +87,6 @@ class Arrays {
     std::map<Slot, Pointer> live;
     Slot slots = 0;                 // More than any handle's.
     std::uint64_t most_blocks = 0;  // In any array, live or not.
-
-    std::map<ArrayId, std::string> names_of(const std::set<ArrayId>& ids) const {
-      std::map<ArrayId, std::string> names;
-      for (const ArrayId id : ids) names.try_emplace(id);
-      for (const auto& [slot, array] : live)
-        if (ids.contains(array->spec.id)) names[array->spec.id] = array->spec.name;
-      return names;
-    }
   };
   Census census() const {
     const std::lock_guard lock(mutex_);

@@ -245,8 +245,7 @@ Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& commi
       worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.lock_id()};
-  if (!step.name.empty())
-    commit.naming = {basis.arrays.names_of(step.effects.arrays_written), step.name_has_lapsed};
+  commit.naming = step.naming;
   if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);
   if (!outcome.status.ok()) {
     static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {

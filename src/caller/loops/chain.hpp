@@ -20,7 +20,7 @@ struct Step {
   std::string name;
   bool overlapped = false;  // Another step may begin before it is saved.
   bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
-  bool name_has_lapsed = false;
+  store::Naming naming;     // Set before a named one is saved.
   // Comes just before each attempt to commit, which is not made if it fails.
   std::function<Status(store::Commit&)> before_commit;
 

@@ -9,9 +9,9 @@
 namespace tarn::blocks {
 
 // Of entries and of saved states.
-inline constexpr std::uint8_t kFormatVersion = 3;
-// It is read too. It only lacks lists at the end: one of a Decide or CommitAlone, and two of a
-// state.
+inline constexpr std::uint8_t kFormatVersion = 4;
+// All from this one on are read. Version 3 lacks the records with a later kSinceFormat. This one
+// also lacks lists at the end: one of a Decide or CommitAlone, and two of a state.
 inline constexpr std::uint8_t kOlderFormatVersion = 2;
 inline constexpr int kMostAddedLists = 2;
 
@@ -66,19 +66,27 @@ template <class T>
 Result<T> decode_versioned(const Buffer& bytes) {
   if (bytes.empty()) return fault(Code::kCorrupt, "a data group's record is empty");
   const auto version = static_cast<std::uint8_t>(*bytes.data());
-  if (version != kFormatVersion && version != kOlderFormatVersion) {
+  if (version > kFormatVersion || version < kOlderFormatVersion) {
     return fault(
         Code::kInvalid,
-        "a data group's record has format {}, and this build reads only formats {} and {}. Run "
+        "a data group's record has format {}, and this build reads only formats {} to {}. Run "
         "the version of Tarn that wrote it",
         version, kOlderFormatVersion, kFormatVersion);
   }
+  const auto decode = [version](const Buffer& input) -> std::optional<T> {
+    wire::Reader reader(input);
+    reader.set_format(version);
+    T value{};
+    reader.get(value);
+    if (!reader.ok() || reader.remaining() > 0) return std::nullopt;
+    return value;
+  };
   Buffer fields = bytes.slice(1, bytes.size() - 1);
-  auto value = wire::decode<T>(fields);
+  auto value = decode(fields);
   for (int added = 0; !value && version == kOlderFormatVersion && added < kMostAddedLists;
        ++added) {
     fields = flatten({fields, wire::encode_flat(std::vector<Bits>{})});
-    value = wire::decode<T>(fields);
+    value = decode(fields);
   }
   if (!value) return fault(Code::kCorrupt, "a data group's record is malformed");
   return std::move(*value);

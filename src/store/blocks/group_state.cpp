@@ -17,8 +17,8 @@ Status status_of(Fate fate) {
       return {Code::kExists, "a call of this name was applied before. Nothing was written now"};
     case Fate::kNameRuledOut:
       return {Code::kRuledOut,
-              "settle() has answered that a call of this name will never be applied. Nothing was "
-              "written; give it a new name"};
+              "since this try began, settle() has answered that its name was not applied, so it "
+              "will never be applied. Nothing was written; run it again"};
     case Fate::kForgotten:
       return {Code::kExpired,
               "the call is too old for its outcome to be known. It will not be applied again"};
@@ -99,7 +99,7 @@ Outcome GroupState::on(Decide entry) {
   const CallId& id = entry.transaction;
   calls_.acknowledge(id, entry.oldest);
   const bool first = !is_closed(id);
-  const Fate fate = decide(id, entry.commit, entry.name, std::move(entry.wrote));
+  const Fate fate = decide(id, entry.commit, entry.name, std::move(entry.wrote), entry.attempt);
   if (first && fate == Fate::kApplied && !entry.others.empty()) {
     unresolved_[id] = std::move(entry.others);
   }
@@ -107,27 +107,35 @@ Outcome GroupState::on(Decide entry) {
   return entry.commit && name_refused ? Outcome{status_of(fate)} : verdict_of(fate);
 }
 
-Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, Written wrote) {
+Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, Written wrote,
+                        Try attempt) {
   if (unresolved_.contains(id)) return Fate::kApplied;
   Fate fate = commit ? Fate::kApplied : Fate::kAborted;
   if (const auto record = calls_.find(id)) {
     fate = record->fate;
   } else if (commit && !name.empty()) {
-    fate = fate_under(name);
+    fate = fate_under(name, attempt);
     if (fate == Fate::kApplied) {
       calls_.free_name(name);
       calls_.close_name(name, true);
       written_under_[name] = std::move(wrote);
+      history_.idle.erase(name);
+      if (attempt.is_idle) history_.idle[name] = applied_;
     }
   }
   finish(id, fate);
   return fate;
 }
 
-Fate GroupState::fate_under(const std::string& name) const {
-  const std::optional<bool> applied = calls_.find_name(name);
-  if (!applied || use_of(name) == NameUse::kLapsed) return Fate::kApplied;
-  return *applied ? Fate::kNameTaken : Fate::kNameRuledOut;
+Fate GroupState::fate_under(const std::string& name, Try attempt) const {
+  const NameUse use = use_of(name);
+  if (use != NameUse::kFree && use != NameUse::kLapsed &&
+      !history_.was_idle_before(name, attempt.begun))
+    return Fate::kNameTaken;
+  // Entries of format 3 don't say when they began, and must be replayed as they were first applied.
+  const bool is_denied = attempt.begun == 0 ? calls_.find_name(name) == false
+                                            : history_.is_denied_since(name, attempt.begun);
+  return is_denied ? Fate::kNameRuledOut : Fate::kApplied;
 }
 
 // Every group drops an array before its removal returns, whether or not it held any of its blocks.
@@ -143,7 +151,8 @@ NameUse GroupState::use_of(const std::string& name) const {
 
 NameRecord GroupState::record_of(const std::string& name) const {
   const auto written = written_under_.find(name);
-  return {use_of(name), written == written_under_.end() ? Written{} : written->second};
+  return {use_of(name), written == written_under_.end() ? Written{} : written->second,
+          history_.idle.contains(name), applied_ + 1};
 }
 
 void GroupState::finish(const CallId& id, Fate fate) {
@@ -157,11 +166,12 @@ void GroupState::finish(const CallId& id, Fate fate) {
 Outcome GroupState::on(CommitAlone entry) {
   const CallId id = entry.part.transaction;
   // A name that is taken matters more to the caller than a conflict, so it is looked at first.
-  const bool name_is_free = entry.name.empty() || fate_under(entry.name) == Fate::kApplied;
+  const bool name_is_free =
+      entry.name.empty() || fate_under(entry.name, entry.attempt) == Fate::kApplied;
   if (name_is_free) {
     if (Outcome prepared = prepare(std::move(entry.part)); !prepared.status.ok()) return prepared;
   }
-  return {status_of(decide(id, true, entry.name, std::move(entry.wrote)))};
+  return {status_of(decide(id, true, entry.name, std::move(entry.wrote), entry.attempt))};
 }
 
 Outcome GroupState::on(const Resolve& entry) {
@@ -192,7 +202,9 @@ Outcome GroupState::on(const Unlock& entry) {
 Outcome GroupState::on(const Settle& entry) {
   if (entry.name.empty()) return verdict_of(decide(entry.call, false, {}));
   calls_.close_name(entry.name, false);
-  return {{}, calls_.find_name(entry.name).value_or(false)};
+  const bool applied = calls_.find_name(entry.name).value_or(false);
+  if (!applied) history_.denied[entry.name] = {applied_, calls_.hour()};
+  return {{}, applied};
 }
 
 Outcome GroupState::on(const DropArray& entry) {
@@ -224,7 +236,12 @@ Outcome GroupState::on(const EndHour& entry) {
     return written != written_under_.end() && !written->second.empty() &&
            use_of(name) != NameUse::kLapsed;
   });
-  std::erase_if(written_under_, [this](const auto& item) { return !calls_.find_name(item.first); });
+  const auto is_forgotten = [this](const auto& item) { return !calls_.find_name(item.first); };
+  std::erase_if(written_under_, is_forgotten);
+  std::erase_if(history_.idle, is_forgotten);
+  std::erase_if(history_.denied, [this](const auto& item) {
+    return calls_.hour() - item.second.hour > CallRecords::kNameHours;
+  });
   return {};
 }
 
@@ -277,19 +294,20 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
-                                   dropped_, superseded, written_under_));
+                                   dropped_, superseded, written_under_, history_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& saved) {
   auto parts = decode_versioned<
       std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
-                 RangeSet, std::vector<Versions::Old>, decltype(written_under_)>>(saved);
+                 RangeSet, std::vector<Versions::Old>, decltype(written_under_), NameHistory>>(
+      saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_) = std::move(*parts);
+           written_under_, history_) = std::move(*parts);
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, applied_, blobs);
   transactions_.restore(std::move(transactions), blobs);

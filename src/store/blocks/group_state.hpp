@@ -8,6 +8,7 @@
 #include "store/blocks/call_records.hpp"
 #include "store/blocks/entries.hpp"
 #include "store/blocks/locks.hpp"
+#include "store/blocks/name_history.hpp"
 #include "store/blocks/transactions.hpp"
 #include "store/blocks/versions.hpp"
 
@@ -76,9 +77,10 @@ class GroupState {
 
   Outcome prepare(Part part);
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
-  Fate decide(const CallId& id, bool commit, const std::string& name, Written wrote = {});
+  Fate decide(const CallId& id, bool commit, const std::string& name, Written wrote = {},
+              Try attempt = {});
   // The fate of a commit that takes this name.
-  Fate fate_under(const std::string& name) const;
+  Fate fate_under(const std::string& name, Try attempt) const;
   // Resolves this group's part, and closes the call.
   void finish(const CallId& id, Fate fate);
   bool any_dropped(const BlockSets& blocks) const;
@@ -92,6 +94,7 @@ class GroupState {
   std::map<CallId, std::vector<GroupId>> unresolved_;
   RangeSet dropped_;
   std::map<std::string, Written> written_under_;  // By name, for applied calls.
+  NameHistory history_;
 };
 
 }  // namespace tarn::blocks

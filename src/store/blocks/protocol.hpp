@@ -187,7 +187,8 @@ struct Prepare {
 // `others` are the other groups that prepared: if no Forget comes within seconds, the recording
 // group resolves them itself. Names are private to each user.
 // These faults, given only when `commit` is set, mean that the decision is to abort:
-// kExists: `name` was applied before, and has not lapsed. kRuledOut: Settle has ruled `name` out.
+// kExists: `name` was applied before, and has not lapsed. kRuledOut: Settle has denied `name` since
+// this try began.
 struct Decide {
   static constexpr net::Method kMethod = 306;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -199,7 +200,8 @@ struct Decide {
   std::string name;  // Or empty.
   std::vector<GroupId> others;
   Written wrote;  // With a name: the transaction's arrays, in all groups.
-  TARN_FIELDS(group, transaction, oldest, commit, name, others, wrote)
+  Try attempt;
+  TARN_FIELDS(group, transaction, oldest, commit, name, others, wrote, attempt)
 };
 
 // Prepares, decides and resolves in one entry, for a transaction that touches only
@@ -213,7 +215,8 @@ struct CommitAlone {
   Part part;
   std::string name;  // Or empty.
   Written wrote;     // With a name.
-  TARN_FIELDS(group, part, name, wrote)
+  Try attempt;
+  TARN_FIELDS(group, part, name, wrote, attempt)
 };
 
 // Applies or drops a transaction's writes, and lets its unused blobs be deleted. It can't be staged
@@ -270,7 +273,7 @@ struct Unlock {
 };
 
 // To the recording group. Gives whether the call named `name`, or if that is empty `call`, was
-// applied. If it was not, it never will be. kExpired: the record is no longer kept.
+// applied. If it was not, no try that has begun will be. kExpired: the record is no longer kept.
 struct Settle {
   static constexpr net::Method kMethod = 312;
   static constexpr net::Lane kLane = net::Lane::kControl;

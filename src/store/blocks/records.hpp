@@ -69,10 +69,22 @@ struct BlockContents {
 // The arrays that a named transaction wrote, with the names that they had then.
 using Written = std::map<ArrayId, std::string>;
 
+// One try at a named transaction.
+struct Try {
+  static constexpr std::uint32_t kSinceFormat = 4;
+
+  // NameRecord::as_of, from when it began. A try that says 0 is older than anything.
+  LogIndex begun = 0;
+  // It writes nothing, and its Written are the arrays that it could have. A later try may then take
+  // the name all the same.
+  bool is_idle = false;
+  TARN_FIELDS(begun, is_idle)
+};
+
 // Whether a transaction of some name was applied. That is remembered while any array that it wrote
 // exists, and for at least a week.
 enum class NameUse : std::uint8_t {
-  kFree,  // None was, though Settle may have ruled the name out.
+  kFree,  // None was, though Settle may have ruled out the tries so far.
   kApplied,
   kPartlyLapsed,  // Some of the arrays that it wrote have been dropped since.
   kLapsed,        // All have, so another may take the name. Settle still says that it was applied.
@@ -81,7 +93,9 @@ enum class NameUse : std::uint8_t {
 struct NameRecord {
   NameUse use = NameUse::kFree;
   Written wrote;
-  TARN_FIELDS(use, wrote)
+  bool is_idle = false;
+  LogIndex as_of = 0;  // Above every entry that had been applied.
+  TARN_FIELDS(use, wrote, is_idle, as_of)
 };
 
 }  // namespace tarn::blocks

@@ -57,6 +57,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   note_use(entries_.at(name).array, origin);
   const ArrayId id = extract(name).id;
   dropping_.insert(id);
+  later_.former_names.forget(id);
   later_.claims.erase(id);
   return {.array = id};
 }
@@ -66,6 +67,7 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
+  if (!from.starts_with(kPendingPrefix)) later_.former_names.add(id, from);
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};
@@ -196,6 +198,16 @@ void Directory::insert(ArrayInfo array, const Origin& origin) {
   bytes_ += weight_of(array);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
+}
+
+NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::string& user) const {
+  NamesOf::Reply names;
+  for (const auto& [name, entry] : entries_) {
+    const ArrayId id = entry.array.id;
+    if (!arrays.contains(id) || grants_.at(id).right_of(user) == Right::none) continue;
+    (names[id] = later_.former_names.of(id)).push_back(name);
+  }
+  return names;
 }
 
 ArrayInfo Directory::extract(const std::string& name) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "store/catalog/former_names.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
 
@@ -68,6 +69,7 @@ class Directory {
   // `user` is empty for the operator. These leave claims out of account.
   Result<ArrayInfo> open(const std::string& name, const std::string& user) const;
   Result<std::vector<ArrayInfo>> list(const std::string& prefix, const std::string& user) const;
+  NamesOf::Reply names_of(const std::set<ArrayId>& arrays, const std::string& user) const;
   Grant grant_of(ArrayId array) const;
   // kNoSpace if the user's arrays and `array` together would pass the quota.
   Status check_quota(const ArrayInfo& array, const std::string& user, std::uint64_t quota) const;
@@ -104,7 +106,8 @@ class Directory {
 
     std::map<ArrayId, Claim> claims;
     std::uint32_t now_s = 0;
-    TARN_FIELDS(claims, now_s)
+    FormerNames former_names;
+    TARN_FIELDS(claims, now_s, former_names)
   };
 
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;

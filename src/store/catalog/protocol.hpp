@@ -58,6 +58,17 @@ struct List {
   TARN_FIELDS(prefix)
 };
 
+// For each of these arrays that exists, and that the caller may read: the latest names that it has
+// had, in order, up to its present one. Linearizable.
+struct NamesOf {
+  static constexpr net::Method kMethod = 407;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::map<ArrayId, std::vector<std::string>>;
+  static constexpr GroupId group = kCatalogGroup;
+  std::set<ArrayId> arrays;
+  TARN_FIELDS(arrays)
+};
+
 struct Create {
   ArrayInfo array;
   TARN_FIELDS(array)

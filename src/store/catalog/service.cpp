@@ -84,6 +84,10 @@ struct Service::Parts {
             arrays.ok() ? done(std::move(arrays->front())) : done(arrays.status());
           });
         });
+    serve_confirmed<NamesOf>(
+        [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
+          done(replica.state().directory().names_of(asked.arrays, user));
+        });
     serve_confirmed<List>(
         [this](const std::string& user, const List& list, const Done<List::Reply>& done) {
           Result<List::Reply> arrays = replica.state().directory().list(list.prefix, user);

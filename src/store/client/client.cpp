@@ -97,6 +97,10 @@ void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   parts_->cluster.call(catalog::List{std::move(prefix)}, std::move(done));
 }
 
+void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done) {
+  parts_->cluster.call(catalog::NamesOf{std::move(arrays)}, std::move(done));
+}
+
 void Client::share(std::string name, std::string user, Right right, Done<> done) {
   parts_->calls.edit(catalog::Share{std::move(name), std::move(user), right},
                      ignoring_value<Outcome>(std::move(done)));

@@ -62,6 +62,7 @@ struct Naming {
   // The name has lapsed before. Settling it would give the earlier call's outcome, so an unknown
   // one carries the transaction's own ID.
   bool is_reused = false;
+  blocks::Try attempt;
 };
 
 struct Commit {
@@ -119,6 +120,7 @@ class Client {
   void amend(catalog::Amend amend, Done<> done);
   void publish(catalog::Publish publish, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
+  void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
   // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
   // return, from every node that the catalog can reach. kNotFound: no such array or user.
   void share(std::string name, std::string user, Right right, Done<> done);
@@ -137,8 +139,8 @@ class Client {
   // kOutcomeUnknown's message is that of outcome_unknown(); kNotFound if the array was removed.
   void element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done);
 
-  // Gives whether the call was applied. If it was not, it never will be. `call` is the text of a
-  // runtime call ID, or a caller's own name.
+  // Gives whether the call was applied. If it was not, no try that has begun will be. `call` is the
+  // text of a runtime call ID, or a caller's own name.
   void settle(std::string call, Done<bool> done);
   // Gives whether a transaction of this name was applied, and changes nothing.
   void use_of_name(std::string name, Done<blocks::NameRecord> done);

@@ -99,7 +99,7 @@ void Committer::commit(Commit commit, Done<> done) {
 
 void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
   const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name,
-                                    attempt->naming.wrote};
+                                    attempt->naming.wrote, attempt->naming.attempt};
   cluster_.call(request, attempt->busy_for, [this, attempt](const Result<Nothing>& reply) {
     if (reply.ok() || is_final(reply.code())) return conclude(attempt, reply.status(), true);
     decide_abort(attempt, reply.status());
@@ -113,7 +113,8 @@ void Committer::decide(const AttemptPtr& attempt) {
                                .commit = true,
                                .name = attempt->transaction.name,
                                .others = attempt->others(),
-                               .wrote = attempt->naming.wrote};
+                               .wrote = attempt->naming.wrote,
+                               .attempt = attempt->naming.attempt};
   cluster_.call(request, [this, attempt](const Result<bool>& committed) {
     if (committed.ok())
       return conclude(attempt, *committed ? Status{} : aborted_by_another(), true);

@@ -1,20 +1,4 @@
-"""A named step is skipped though its array has been replaced, if the program had renamed that array before the step.
-
-Promise (docs/program/steps.md, "Named steps"): if, since the step was saved, one of its arrays "has been renamed, and
-another array has its old name", a step of that name throws. Otherwise it is skipped.
-
-What happens: a job builds "draft", renames it to "state", opens "state", and advances it in a named step. Later "state"
-is renamed to "old", and a new, empty "state" is made. The job is run again: the step returns false, as if "state" held its
-results, and the job goes on with zeros. The converse is wrong too: with nothing renamed since the step, a new array
-called "draft" makes the step throw instead of being skipped.
-
-Expected: the first throws, as it does without the early rename (the control), and the second is skipped. Shows every time.
-
-Cause: src/caller/loops/arrays.hpp, Arrays::add() keeps the name that an array had when the program first saw it, and
-neither rename nor open updates that. Chain::commit() records that name with the step.
-"""
-
-# Open bug: expected to fail.
+"""A named step goes by the names that its arrays had when it was saved."""
 
 import rig
 

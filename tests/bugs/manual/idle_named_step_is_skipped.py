@@ -1,17 +1,4 @@
-"""A job that removes and creates its arrays silently skips each named step that happened to write nothing in an earlier run.
-
-Promise: docs/program/steps.md, "Named steps": a name belongs to the arrays that its step wrote, "so a job that removes and
-creates its arrays starts afresh".
-What happens: a job counts the days above a threshold, one named step a day, into an array that it removes and creates. With a
-threshold of 6, the steps of days 0 to 6 write nothing. Run again with a threshold of -1, those seven steps return false without
-running, and the job prints 3 where the answer is 10. There is no error, and nothing that can be removed frees those names.
-Expected: 10, as in the other order (the control), or an error.
-How often: every time.
-Cause: the name is recorded with an empty list of arrays, of which none has ever been removed, so use_of
-(src/caller/library/steps.cpp) finds it kApplied. Such a name could be left unrecorded, or belong to what the step may use.
-"""
-
-# Open bug: expected to fail.
+"""A named step that wrote nothing is not skipped once the job's arrays are new."""
 
 from rig import Cluster, program, undecided, verdict
 

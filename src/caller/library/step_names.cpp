@@ -1,0 +1,105 @@
+#include "caller/library/step_names.hpp"
+
+#include <algorithm>
+
+#include "caller/library/runtime.hpp"
+#include "store/blocks/protocol.hpp"
+
+namespace tarn::library {
+namespace {
+
+using blocks::NameUse;
+
+Status partly_lapsed() {
+  return fault(Code::kInvalid,
+               "it was saved before, and some of the arrays that it wrote have since been removed, "
+               "but not all. So it can neither be skipped nor run again, and has written nothing. "
+               "Remove the others too, or give it a new name");
+}
+
+Status replaced(const std::string& name) {
+  return fault(Code::kInvalid,
+               "it was saved before, but the \"{0}\" that it wrote has since been renamed, and "
+               "another array is now \"{0}\". So it can neither be skipped nor run again, and has "
+               "written nothing. Give it a new name",
+               name);
+}
+
+Result<catalog::NamesOf::Reply> names_of(loops::Program& program, std::set<ArrayId> arrays) {
+  if (arrays.empty()) return catalog::NamesOf::Reply{};
+  return program.connection->ask<catalog::NamesOf::Reply>(
+      [&](store::Client& store, auto done) { store.names_of(std::move(arrays), std::move(done)); });
+}
+
+}  // namespace
+
+// A step that wrote nothing gives no sign of which arrays are its job's. So if any that it could
+// have written is gone, it runs, and what it writes now decides.
+NamedTry::NamedTry(loops::Program& program, const std::string& name)
+    : program_(program),
+      what_(fmt::format("the step named \"{}\"", name)),
+      record_(checked(
+          what_, program.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
+            store.use_of_name(name, std::move(done));
+          }))) {
+  if (record_.use == NameUse::kPartlyLapsed && !record_.is_idle) raise(what_, partly_lapsed());
+  if (record_.use != NameUse::kApplied) return;
+  // A job that is run again would go on as if the new array held the step's results.
+  const std::optional<std::string> replacement = find_replacement();
+  if (replacement && !record_.is_idle) raise(what_, replaced(*replacement));
+  is_skipped_ = !record_.is_idle || (!replacement && !record_.wrote.empty());
+}
+
+std::optional<std::string> NamedTry::find_replacement() const {
+  std::set<ArrayId> arrays;
+  for (const auto& [array, then] : record_.wrote) arrays.insert(array);
+  catalog::NamesOf::Reply histories = checked(what_, names_of(program_, std::move(arrays)));
+  for (const auto& [array, then] : record_.wrote) {
+    const std::vector<std::string>& names = histories[array];
+    std::set<std::string> since(std::find(names.rbegin(), names.rend(), then).base(), names.end());
+    if (!then.empty()) since.insert(then);
+    if (!names.empty()) since.erase(names.back());
+    for (const std::string& name : since) {
+      const Result<catalog::ArrayInfo> now = program_.connection->ask<catalog::ArrayInfo>(
+          [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+      if (now.code() != Code::kNotFound && checked(what_, now).id != array) return name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& written) const {
+  store::Naming naming{.is_reused = record_.use != NameUse::kFree,
+                       .attempt = {record_.as_of, written.empty()}};
+  if (written.empty()) {
+    std::set<ArrayId> open;
+    for (const auto& [slot, array] : program_.arrays.census().live)
+      if (open.size() < blocks::kMaxNamedArrays) open.insert(array->spec.id);
+    naming.wrote = with_names(open);
+    if (record_.is_idle && naming.wrote == record_.wrote) return std::nullopt;
+    return naming;
+  }
+  const auto is_old = [&](ArrayId array) {
+    return record_.is_idle && record_.wrote.contains(array);
+  };
+  if (std::ranges::all_of(written, is_old)) return std::nullopt;
+  if (std::ranges::any_of(written, is_old))
+    raise(what_, fault(Code::kInvalid,
+                       "it was saved before, when it wrote nothing, and of the arrays that it "
+                       "writes now some are new since then, but not all. So it can neither be "
+                       "skipped nor saved, and has written nothing. Remove the others too, or give "
+                       "it a new name"));
+  naming.wrote = with_names(written);
+  for (const ArrayId array : written) naming.wrote.try_emplace(array);
+  return naming;
+}
+
+// Any program may have renamed them since this one opened them. It leaves out those that are gone.
+blocks::Written NamedTry::with_names(const std::set<ArrayId>& arrays) const {
+  blocks::Written named;
+  for (auto& [array, names] : checked(what_, names_of(program_, arrays)))
+    if (!names.empty()) named[array] = std::move(names.back());
+  return named;
+}
+
+}  // namespace tarn::library

@@ -1,0 +1,31 @@
+// When names were denied, or taken by a transaction that wrote nothing. That decides which tries
+// may still take them.
+#pragma once
+
+#include "store/blocks/records.hpp"
+
+namespace tarn::blocks {
+
+struct NameHistory {
+  static constexpr std::uint32_t kSinceFormat = 4;
+
+  struct Denial {
+    LogIndex at = 0;
+    std::uint32_t hour = 0;
+    TARN_FIELDS(at, hour)
+  };
+  std::map<std::string, Denial> denied;  // The latest "no" of Settle.
+  std::map<std::string, LogIndex> idle;
+  TARN_FIELDS(denied, idle)
+
+  bool is_denied_since(const std::string& name, LogIndex begun) const {
+    const auto found = denied.find(name);
+    return found != denied.end() && begun <= found->second.at;
+  }
+  bool was_idle_before(const std::string& name, LogIndex begun) const {
+    const auto found = idle.find(name);
+    return found != idle.end() && found->second < begun;
+  }
+};
+
+}  // namespace tarn::blocks
