@@ -1,4 +1,5 @@
-// Commits that have read millions of scattered blocks, or that write very many small ones.
+// Commits that have read millions of scattered blocks, or write very many small ones; and
+// crowds of writers.
 #include "store/blobs/protocol.hpp"
 #include "store/client/claims.hpp"
 #include "store/fixture.hpp"
@@ -76,6 +77,21 @@ TEST_F(LargeRequests, TinyUploadsWaitTheirTurn) {
   }
   EXPECT_THAT(ann.tap.sent[blobs::Upload::kMethod],
               testing::AllOf(testing::Gt(0), testing::Le(4096)));
+}
+
+TEST_F(LargeRequests, MoreWritersThanAGroupHasRoomForOutwaitALock) {
+  constexpr blocks::Bits kWriters = 4110;
+  Locks locks = *run(ann, &Client::lock, Scope{{array, {kWritten}}});
+  blocks::Bits added = 0;
+  for (blocks::Bits k = 0; k < kWriters; ++k) {
+    ann.client.element(kWritten, op(blocks::ElementOp::Kind::kFetchAdd, array, kWritten, 1),
+                       [&](const Result<blocks::Bits>& before) { added += before.ok() ? 1 : 0; });
+  }
+  world.run_for(40s);
+  EXPECT_EQ(added, 0U);
+  locks.hold.reset();
+  world.run_for(20s);
+  EXPECT_EQ(added, kWriters);
 }
 
 }  // namespace

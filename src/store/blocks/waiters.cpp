@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/blocks/no_room_to_wait.hpp"
+
 namespace tarn::blocks {
 
 Obstacle Waiters::obstacle_to(std::uint64_t number, const Access& access) const {
@@ -27,9 +29,7 @@ void Waiters::admit(Ticket ticket, Access access, Resume resume) {
   if (obstacle == Obstacle::kNone) return resume({});
   // Those behind a lock can't fill the room that its holder needs.
   const std::size_t room = options_.max_waiters * (obstacle == Obstacle::kLock ? 1 : 2);
-  if (waiters_.size() >= room) {
-    return resume({Code::kBusy, "too many requests are waiting for a lock or a commit"});
-  }
+  if (waiters_.size() >= room) return resume(no_room_to_wait());
   waiters_.emplace(ticket.number, Waiter{ticket.issued, std::move(access), std::move(resume)});
 }
 

@@ -6,6 +6,9 @@
 
 #include "store/catalog/protocol.hpp"
 
+#include "store/blocks/no_room_to_wait.hpp"
+#include "store/blocks/protocol.hpp"
+
 namespace tarn::store {
 namespace {
 
@@ -15,6 +18,7 @@ constexpr Duration kPauseStep = 5ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kMapCheckInterval = 250ms;
 // A node finds that its disk has room again only at its next try, and its leader later still.
+constexpr Duration kPauseForRoomToWait = std::chrono::milliseconds(250);
 constexpr Duration kPauseForSpace = 250ms;
 constexpr int kMostPausesForSpace = 4;
 
@@ -141,7 +145,13 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
 
 void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
   Duration pause = kPauseForSpace;
-  if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
+  const net::Method method = call.request.method;
+  if ((method == blocks::Element::kMethod || method == blocks::Lock::kMethod) &&
+      blocks::is_no_room_to_wait(reply.status())) {
+    // These wait their turn however long, so they wait here if they can't there.
+    pause = kPauseForRoomToWait;
+    call.busy_until = scheduler().now() + options_.deadline;
+  } else if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
     pause = pause_after(++call.refusals);
   } else if (reply.code() != Code::kNoSpace || ++call.pauses_for_space > kMostPausesForSpace) {
     return done(std::move(reply));
