@@ -83,7 +83,8 @@ bool Drills::run_some() {
 
 bool Drills::start_on_wrong_folders() {
   ledger_.reach("drill: wrong folders");
-  Process& process = world_.start_client();
+  // A user would be stopped by the check of rights, which needs the real catalog.
+  Process& process = world_.start_client("");
   auto& client = process.make<store::Client>(process, members(), store::ClientOptions{300ms});
   auto& reader = process.make<Caller>(workload_, process, client, false);
   reading_ = true;
