@@ -9,7 +9,8 @@ emptied had no replicas at all, and so was `up` at once.
 
 **Fix.** A replica notes which blobs it lacks once it has applied its recovered log. The node reports the groups that still
 lack those, have damaged ones, or that the catalog's current map gives it and it doesn't hold. All three displays use that one list.
-`tarn up` waits for it to empty, outside the folder's lock, and shows progress.
+`tarn up` waits for it to empty, outside the folder's lock, and shows progress. At first it dropped a node that fell silent meanwhile, and so
+succeeded (`operate/up_succeeds_when_copying_node_dies`); now it goes on waiting for it, and then fails.
 
 Counting every missing blob lost: a busy node's third copies are always a moment behind, and a restart replays
 references to blobs that were rightly deleted.

@@ -1,5 +1,7 @@
 #include "cli/missing_blocks.hpp"
 
+#include <algorithm>
+
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
 #include "store/blocks/router.hpp"
@@ -16,14 +18,19 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kBetweenReports = 1s;
 
 struct Backlog {
-  std::vector<NodeId> nodes;  // Those that are not complete.
+  std::vector<NodeId> nodes;   // Those that are not complete.
+  std::vector<NodeId> silent;  // Those among them that have stopped answering.
   std::uint64_t missing = 0;
   std::uint64_t copied = 0;
 };
 
-Backlog backlog_of(const Survey& survey) {
+Backlog backlog_of(const Survey& survey, const Backlog& last) {
   Backlog backlog;
   for (const auto& [id, status] : survey.nodes) {
+    if (!status.ok() && std::ranges::count(last.nodes, id) > 0) {
+      backlog.nodes.push_back(id);
+      backlog.silent.push_back(id);
+    }
     if (!status.ok() || status->store.incomplete.empty()) continue;
     backlog.nodes.push_back(id);
     backlog.missing += status->store.blobs.total_missing();
@@ -33,6 +40,12 @@ Backlog backlog_of(const Survey& survey) {
 }
 
 Status explain_standstill(const Backlog& backlog) {
+  if (!backlog.silent.empty()) {
+    return fault(Code::kUnreachable,
+                 "{} stopped answering while blocks were still to be copied there. Take no disk "
+                 "away, and run `tarn up` again",
+                 name_of(backlog.silent));
+  }
   if (backlog.missing == 0) {
     return fault(Code::kBusy, "{} did not catch up. See `tarn status`, and take no disk away",
                  name_of(backlog.nodes));
@@ -76,7 +89,7 @@ Status await_blocks(const os::Path& cluster_file) {
   while (true) {
     const auto state = survey(**connection);
     if (!state.ok()) return state.status();
-    const Backlog backlog = backlog_of(*state);
+    const Backlog backlog = backlog_of(*state, last);
     if (backlog.nodes.empty()) return {};
     if (backlog.copied != last.copied || backlog.nodes != last.nodes) progressed = clock.now();
     if (clock.now() - progressed > kPatience) return explain_standstill(backlog);

@@ -51,6 +51,8 @@ std::vector<NodeId> who_needs_blobs(const std::vector<NodeId>& present, const Me
                                     const std::vector<NodeId>& wanted,
                                     const MembershipChange& change) {
   std::vector<NodeId> newcomers = not_in(wanted, present);
+  // A catalog that has gone back may take it for a present replica.
+  if (change.kind != Kind::kRemove) newcomers.push_back(change.node);
   const bool ends_move = std::ranges::is_permutation(not_in(members.voters, {change.node}), wanted);
   return change.kind != Kind::kRemove || (ends_move && !newcomers.empty()) ? newcomers : wanted;
 }

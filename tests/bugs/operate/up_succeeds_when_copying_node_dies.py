@@ -1,11 +1,4 @@
-"""`tarn up` exits with 0 if the emptied node that it is waiting for dies, or is silent for two seconds.
-
-Promise: "go on only once `tarn up` has succeeded" to the next disk (docs/operate/commands.md).
-What happens: node 0 is emptied, and killed while `tarn up` shows how many blocks it has left to copy. The command succeeds at once.
-Cause: backlog_of (cli/missing_blocks.cpp) skips the nodes that don't answer, also one that lacked blocks a moment ago.
-"""
-
-# Open bug: expected to fail.
+"""`tarn up` fails if the emptied node that it is waiting for dies."""
 
 import signal
 import sys
