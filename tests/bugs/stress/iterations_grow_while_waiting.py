@@ -17,7 +17,8 @@ bool is_right(bool control) {
   for (const int kind : {0, 1, 2}) {
     const Index length = control ? 2 : kind == 2 ? 1'500'000 : 50'000, every = kind == 2 ? 20 : 1;
     tarn::forall(totals.domain(), [=](Index k) {
-      const std::vector<double> first(2, table(scramble(k) % kTable));
+      std::vector<double> first(2);  // Having allocated, the iteration is suspended and not shipped.
+      first[k % 2] = table(scramble(k) % kTable);
       if (k % every != 0) return;
       std::vector<double> days(length, first[k % 2]);
       const Index next = scramble(k + kStations) % kTable;
