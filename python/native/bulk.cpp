@@ -113,7 +113,7 @@ void read_outer(const dynamic::Array& array, const std::vector<Shape>& indices,
   const auto read_all = [&] {
     dynamic::for_each_cell(dynamic::whole(run_counts), Shape(runs.size(), 1), read_chosen);
   };
-  dynamic::count_of(run_counts) == 1 ? read_all() : dynamic::in_one_snapshot({array}, read_all);
+  dynamic::count_of(run_counts) == 1 ? read_all() : dynamic::in_one_snapshot(read_all);
 }
 
 void write_box(const dynamic::Array& array, const Region& box, std::span<const std::byte> values) {

@@ -8,6 +8,7 @@
 
 #include "base/os/process.hpp"
 #include "cli/survey.hpp"
+#include "net/refusal.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -43,9 +44,9 @@ class Startup {
       if (outstanding.count < least) progressed = clock.now();
       least = std::min(least, outstanding.count);
       const Duration patience =
-          outstanding.verdict.code == Code::kDenied ? kPatienceForRefusal : outstanding.patience;
+          net::is_refusal(outstanding.verdict) ? kPatienceForRefusal : outstanding.patience;
       if (outstanding.count == 0 || clock.now() - progressed > patience) {
-        if (outstanding.verdict.code == Code::kDenied) return take_back(outstanding.verdict);
+        if (net::is_refusal(outstanding.verdict)) return take_back(outstanding.verdict);
         if (!outstanding.verdict.ok()) return outstanding.verdict;
         return started_.size();
       }
@@ -58,7 +59,7 @@ class Startup {
     for (const auto& [id, status] : connection_.ask_each(nodes_, node::GetStatus{})) {
       if (status.ok()) continue;
       ++outstanding.count;
-      if (outstanding.verdict.code != Code::kDenied)
+      if (!net::is_refusal(outstanding.verdict))
         outstanding.verdict = no_answer(id, status.status());
     }
     return outstanding;
@@ -83,7 +84,7 @@ class Startup {
     }
     for (const auto& [id, status] : state->nodes) {
       // One that is not ours to start may be paused, and the others serve without it.
-      if (status.code() == Code::kDenied)
+      if (net::is_refusal(status.status()))
         return {SIZE_MAX, kPatience, no_answer(id, status.status())};
       if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
       outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};

@@ -115,6 +115,7 @@ void merge_attributes(Field& whole, const Field& next, bool is_array, Warnings& 
     warnings.add(R"(the files differ in cell_methods, such as "{}" and "{}")", methods,
                  text_of(others, "cell_methods"));
   }
+  if (is_array) return;
   std::erase_if(whole.file_attributes, [&](const auto& entry) {
     return text_of(entry.second) != text_of(next.file_attributes, entry.first);
   });

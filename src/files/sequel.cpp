@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "files/agreement.hpp"
+#include "files/calendar.hpp"
 #include "files/decoder.hpp"
 #include "files/joining.hpp"
 #include "files/time_axis.hpp"
@@ -20,6 +21,13 @@ std::string times_to_grow_along(const Field& field) {
         fmt::join(field.variable.dimensions, ", "));
   }
   return time->coordinate;
+}
+
+// Bounds may leave their units to their coordinate.
+bool holds_times(const Field& field, const std::string& name, const std::string& times) {
+  const auto& described = field.labels.at(times).variable.attributes;
+  return has_origin(text_of(field.labels.at(name).variable.attributes, "units")) ||
+         text_of(described, "bounds") == name || text_of(described, "climatology") == name;
 }
 
 // Missing values for `count` more times.
@@ -71,6 +79,9 @@ void append_to(Field& array, Field later, Warnings& warnings) {
     if (own == array.labels.end()) {
       warnings.add("the coordinate \"{}\" was not kept, as the array lacks it", name);
     } else if (const auto axis = axis_of(own->second.variable, time)) {
+      if (holds_times(array, name, times))
+        fail("the files do not have the array's coordinate \"{}\", and times can't be missing",
+             name);
       warnings.add("the coordinate \"{}\" is missing at the new times, as the files don't share it",
                    name);
       later.labels[name] = blank_for(own->second, *axis, count);

@@ -280,7 +280,7 @@ class Admitting final : public Exchange {
     if (hello_.home != 0 && own.home != 0 && hello_.home != own.home) {
       return Status{Code::kDenied,
                     "it serves another copy of this cluster's folder; start this copy's own nodes "
-                    "with `tarn up`"};
+                    "with `tarn up`, or use the cluster.toml and key in that one"};
     }
     if (hello_.to != own.self.address.node) {
       return fault(Code::kUnreachable, "node {} answers there; check cluster.toml",

@@ -1,5 +1,7 @@
 #include "net/peers.hpp"
 
+#include "net/refusal.hpp"
+
 #include <algorithm>
 
 #include "net/tcp.hpp"
@@ -69,8 +71,9 @@ std::shared_ptr<void> Peers::dial(const config::Node& node, Lane lane, Shortcut 
                    [this, done = std::move(done)](Result<Connection> connection) {
                      was_admitted_ = was_admitted_ || connection.ok();
                      if (connection.code() != Code::kInvalid) return done(std::move(connection));
-                     done(Status{was_admitted_ ? Code::kUnreachable : Code::kDenied,
-                                 connection.status().message});
+                     const std::string& why = connection.status().message;
+                     done(was_admitted_ ? Status{Code::kUnreachable, kRefuses + why}
+                                        : Status{Code::kDenied, why});
                    });
 }
 

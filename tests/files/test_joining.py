@@ -325,6 +325,7 @@ def test_appending_equals_joining(tmp_path: Path) -> None:
     for message, dataset in {
         "32 would follow 32": part([32]).transpose("time", ...),
         'values of the coordinate "lat"': late.assign_coords(lat=[1.0, 2, 3]),
+        'coordinate "edges"': late.drop_vars("edges"),
         "would round": part([90.5]).transpose("time", ...),
         "(lat, time)": part([90]),
     }.items():
@@ -335,3 +336,13 @@ def test_appending_equals_joining(tmp_path: Path) -> None:
     xr.testing.assert_equal(
         xr.load_dataset(tmp_path / "grown.nc", decode_times=False), joined(files)
     )
+
+
+def test_an_append_keeps_the_attributes_of_the_first_file(tmp_path: Path) -> None:
+    first, second = (part([day]).transpose("time", ...) for day in (0, 1))
+    first.attrs, second.attrs = {"license": "CC BY 4.0"}, {}
+    name = new_name()
+    for file in save(tmp_path, first, second):
+        run(TARN, "import", "--append", file, "--var", "v", "--as", name)
+    run(TARN, "export", name, tmp_path / "grown.nc")
+    assert xr.load_dataset(tmp_path / "grown.nc").license == "CC BY 4.0"

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "caller/library/private_results.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "tarn/error.hpp"
 #include "tarn/step.hpp"
@@ -57,13 +58,15 @@ Point<kMaxRank> widened(const Shape& shape, Index fill) {
   return wide;
 }
 
-void in_one_snapshot(const std::vector<Array>& read, const std::function<void()>& work) {
-  try {
-    step(work);
-  } catch (const Conflict&) {
-    StepOptions locks;
-    for (const Array& array : read) locks = locks | exclusive(array);
-    step(locks, work);
+void in_one_snapshot(const std::function<void()>& work) {
+  while (true) {
+    try {
+      return step([&] {
+        library::keep_results_of_snapshot();
+        work();
+      });
+    } catch (const Conflict&) {  // A fault has cost it its snapshot.
+    }
   }
 }
 

@@ -60,9 +60,9 @@ Shape growing_block(const Shape& extents);
 // `shape`, with `fill` for the leading axes that it lacks.
 Point<kMaxRank> widened(const Shape& shape, Index fill);
 
-// Runs `work` as a step, and runs it again if it conflicts. The second try keeps writers out of
-// `read`, so that it can't conflict too.
-void in_one_snapshot(const std::vector<Array>& read, const std::function<void()>& work);
+// Runs `work` as a step, and again if need be, but never inside another. It may write only hidden
+// arrays of its own.
+void in_one_snapshot(const std::function<void()>& work);
 
 // Text that no other call, in any process, returns.
 std::string unique_token();

@@ -24,11 +24,12 @@ void check(const Array& array, const std::vector<Index>& places, std::size_t byt
     throw Error("each place must be inside the array, and have one value");
 }
 
-// Calls `loop(first, some_places)` for them all, in one step if it takes several calls.
+// Calls `loop(first, some_places)` for them all, within `as_one` if it takes several calls.
 template <class Loop>
-void in_batches(const std::vector<Index>& places, const StepOptions& options, const Loop& loop) {
+void in_batches(const std::vector<Index>& places, void (*as_one)(const std::function<void()>&),
+                const Loop& loop) {
   if (places.size() <= kMostPlacesInLoop) return loop(0, places);
-  step(options, [&] {
+  as_one([&] {
     for (std::size_t first = 0; first < places.size(); first += kMostPlacesInLoop) {
       const auto some =
           std::span(places).subspan(first, std::min(kMostPlacesInLoop, places.size() - first));
@@ -54,7 +55,7 @@ void gather(const Array& array, const std::vector<Index>& places, std::span<std:
     }
     const PendingName name;
     const auto found = create<T>(name.text(), Domain(places.size()));
-    in_batches(places, exclusive(source), [&](Index first, const std::vector<Index>& some) {
+    in_batches(places, in_one_snapshot, [&](Index first, const std::vector<Index>& some) {
       const auto read = [=](Index k, const std::vector<Index>& wanted) {
         found(first + k) = at(source, wanted[k]);
       };
@@ -69,7 +70,7 @@ void scatter(const Array& array, const std::vector<Index>& places,
   check(array, places, values.size());
   if (places.empty()) return;
   array.visit([&]<class T>(const tarn::Array<T, kMaxRank>& target) {
-    in_batches(places, {}, [&](Index first, const std::vector<Index>& some) {
+    in_batches(places, step, [&](Index first, const std::vector<Index>& some) {
       std::vector<T> typed(some.size());
       std::memcpy(typed.data(), &values[first * sizeof(T)], some.size() * sizeof(T));
       const auto write = [=](Index k, const std::vector<Index>& wanted,

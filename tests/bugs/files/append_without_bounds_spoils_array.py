@@ -1,13 +1,5 @@
-"""After one file without time bounds is appended, xarray can't open the array any more. 0.2.0 refused that file.
+"""An append of a file with no bounds for its times leaves an array that xarray can open."""
 
-Promise: program/xarray.md: `tarn.open_dataset` opens an array, with its coordinates.
-Happens: the bounds of that day are stored as NaN. In a calendar such as noleap, decoding them raises TypeError.
-Expected: the append is refused, or the array opens, with no false bounds.
-How often: always.
-Cause: files/sequel.cpp: append_to() gives blank_for() to every coordinate that the files lack, also to one that holds times.
-"""
-
-# Open bug: expected to fail.
 from _files import Lab, days, nc
 from rig import verdict
 

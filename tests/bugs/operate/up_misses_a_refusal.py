@@ -1,14 +1,5 @@
-"""`tarn up` no longer notices that running nodes refuse it, once a node that it started has let it in.
+"""`tarn up` stops the node that it started, and says why, if the running nodes refuse it."""
 
-Promise: "If a node refuses `tarn up`, as one of another version does, the command stops the nodes that it started"
-(docs/operate/commands.md).
-What happens: one node is down, and the other two refuse the command. They do so here for their key, and in an upgrade for their
-version. The command waits 30 s, says only that groups wait for those two, and leaves its node running.
-Cause: Peers::dial (net/peers.cpp) turns a refusal into kUnreachable once any node has admitted this end, and Startup
-(cli/startup.cpp) looks for kDenied.
-"""
-
-# Open bug: expected to fail.
 
 import shutil
 import sys

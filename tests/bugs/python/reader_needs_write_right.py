@@ -1,16 +1,5 @@
-"""A user who may only read an array can't compute from it: the error says that she needs the right to write it.
+"""A user who may only read an array can compute from it, and gather many points, beside a writer."""
 
-Promise: docs/operate/users.md: a reader's "snapshots and short loops get through" while an array is written.
-  docs/program/python.md: "a key is any NumPy index".
-Happens: while its owner changes one element, `float((tas - tas.mean("time")).std())` fails at once with "tarn::exclusive
-  needs the right to write each array". So does a read of over 2^20 scattered points, with no writer at all.
-Expected: the values. With no writer, and with fewer points, they come (the controls).
-How often: nearly always, and always.
-Cause: src/caller/dynamic/array.cpp, in_one_snapshot, answers a Conflict by locking its inputs for writing.
-  src/caller/dynamic/points.cpp, gather, always does so for more than one batch.
-"""
-
-# Open bug: expected to fail.
 
 import rig
 
@@ -47,6 +36,11 @@ writer = cluster.start(
 )
 writer.stdout.readline()
 errors["a spread beside a writer"] = error_of(SPREAD)
+errors["a Dataset beside a writer"] = error_of(
+    "import xarray as xr; tas = tarn.open_dataarray('tas')[:, :200, :200]\n"
+    "data = xr.Dataset({'mean': tas.mean('time'), 'most': tas.max('time')})\n"
+    "for k in range(3): tarn.load(data), tarn.save(data, f'summary{k}')"
+)
 writer.kill()
 rig.verdict(
     not any(errors.values()),

@@ -61,7 +61,6 @@ class Plan {
  public:
   // An array that will hold the values.
   Array add(const Expression& expression, const std::string& name) {
-    note_arrays(expression);
     return staged(prepared(expression), name);
   }
 
@@ -69,7 +68,6 @@ class Plan {
   void add(const Reading& reading) {
     if (count_of(reading.expression->extents) == 0) return;
     if (const auto box = box_of(*reading.expression)) {
-      note_arrays(reading.expression);
       stages_.emplace_back([=] { box->first.get(box->second, reading.values); });
     } else {
       results_.emplace_back(add(reading.expression, names_.emplace_back().text()), reading.values);
@@ -84,7 +82,7 @@ class Plan {
       }
     };
     // A single loop that conflicts is run again by itself.
-    stages_.size() <= 1 ? run_all() : in_one_snapshot(read_, run_all);
+    stages_.size() <= 1 ? run_all() : in_one_snapshot(run_all);
     for (const auto& [array, values] : results_) array.get(whole(array.extents()), values);
   }
 
@@ -100,11 +98,6 @@ class Plan {
       std::ranges::transform(node.values, values.begin(), [](double v) { return T(v); });
       typed.put(values);
     });
-  }
-
-  void note_arrays(const Expression& expression) {
-    for (const Expression& node : nodes_of(expression))
-      if (node->kind == kArray) read_.push_back(node->array);
   }
 
   Array staged(const Expression& ready, const std::string& name) {
@@ -184,7 +177,6 @@ class Plan {
   std::map<std::string, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
-  std::vector<Array> read_;
   std::vector<std::function<void()>> stages_;
   std::vector<std::pair<Array, std::span<std::byte>>> results_;
   std::deque<PendingName> names_;
