@@ -97,8 +97,16 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
 // shut out more values than they let in.
 void Decoder::check_whole() const {
   const std::lock_guard lock(evidence_->mutex);
-  const std::size_t shut_out = evidence_->only_within_unpacked.size();
-  const bool look_stored = shut_out <= evidence_->within_stored.size() && shut_out < kMostEvidence;
+  const std::set<Number>& beyond = evidence_->only_within_unpacked;
+  const std::size_t within = evidence_->within_stored.size();
+  // A day with little or no data may have more codes than other values. Codes are few, and close.
+  constexpr std::size_t kMostCodes = 16;
+  constexpr Number kWidestCodes = 255;
+  const bool may_be_codes = encoding_.ranges == Encoding::Ranges::likely_unpacked &&
+                            !beyond.empty() && beyond.size() <= kMostCodes &&
+                            (within > 0 || *beyond.rbegin() - *beyond.begin() <= kWidestCodes);
+  const bool look_stored =
+      may_be_codes || (beyond.size() <= within && beyond.size() < kMostEvidence);
   if (evidence_->disputed && look_stored != (encoding_.ranges == Encoding::Ranges::likely_stored))
     ask_about(*evidence_->disputed);
 }

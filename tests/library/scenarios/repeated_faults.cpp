@@ -35,7 +35,7 @@ TEST(RepeatedFaults, FromOutsideNeverFailALoop) {
     const std::string node = std::to_string(
         std::stoi(testing::read_text(folder / ("node-" + std::to_string(round % 4) + ".pid"))));
     std::istringstream children(
-        testing::read_text("/proc/" + node + "/task/" + node + "/children"));
+        testing::read_text(std::filesystem::path("/proc") / node / "task" / node / "children"));
     for (pid_t worker = 0; children >> worker;) kill(worker, round % 3 == 0 ? SIGTERM : SIGKILL);
   }
   EXPECT_EQ(error_from([&] { loop.get(); }), "no error");
