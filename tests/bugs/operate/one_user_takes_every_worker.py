@@ -1,6 +1,6 @@
 """One user's idle programs take every place for a worker, and nobody else, not even the operator, can run a loop.
 
-Promise: the cluster is shared by about 200 users (the brief), whose keys, quotas and limits keep them apart (docs/operate/users.md). No page
+Promise: keys, quotas and limits keep a cluster's users apart (docs/operate/users.md). No page
 for users or operators has this limit.
 What happens: Ann's job array starts 256 tasks. Each runs one tiny loop and then waits, keeping its worker on every node. Every loop of every
 other user now fails with "running 256 programs, which is its limit", and so do `tarn stats` and a fill from Python. Adding nodes doesn't help.

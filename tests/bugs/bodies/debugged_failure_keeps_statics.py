@@ -1,0 +1,31 @@
+"""Under TARN_DEBUG, a loop that fails leaves the statics that it changed.
+
+Promise: docs/program/loops.md, "`main` sees the changes if the loop succeeds".
+Cause: the bodies run in the caller, on main's own variables.
+"""
+
+# Open bug: expected to fail.
+
+from _serial import check
+
+check(
+    r"""
+#include <stdexcept>
+
+int visits;
+
+void test() {
+  try {
+    tarn::forall(Domain(10), [](Index k) {
+#ifndef CONTROL
+      ++visits;
+#endif
+      if (k == 5) throw std::runtime_error("no data");
+    });
+  } catch (const tarn::Error&) {
+  }
+  compare("visits", visits, 0);
+}
+""",
+    env={"TARN_DEBUG": "1"},
+)

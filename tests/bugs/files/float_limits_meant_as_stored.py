@@ -1,0 +1,22 @@
+"""Codes come in as values if a packed variable's limits are floats, within the packing's reach, and meant as stored.
+
+Promise: docs/program/files.md, if a value has two readings "the import fails and names the option that settles it".
+Cause: files/limits.cpp takes such limits as unpacked, as NCEP's files need. `--limits stored` is the control.
+"""
+
+# Open bug: expected to fail.
+
+import numpy as np
+from _files import NAN, Lab, close, nc
+from rig import undecided, verdict
+
+attributes = dict(scale_factor=0.01, valid_range=np.float32([0, 100]))
+file, expected = nc(v=("x", np.int16([0, 50, 100, 254]), attributes)), [0, 0.5, 1, NAN]
+lab = Lab()
+out, said = lab.imported(file, options=("--limits", "stored"))
+if out is None or not close(out["v"][:], expected):
+    undecided(f"the control failed: {said}")
+out, said = lab.imported(file)
+if out is None:
+    verdict("--limits" in said, said)
+verdict(close(out["v"][:], expected), f"it gave {out['v'][:]} for {expected}")

@@ -1,0 +1,28 @@
+"""A Zarr export of 0.2.0 that has lost a chunk is restored with fill values.
+
+Promise: docs/program/files.md, "A Zarr export that has lost a chunk or another file is refused".
+Cause: such an export doesn't say that it has every chunk, and in Zarr an absent one is legal. The case removes that mark.
+"""
+
+# Open bug: expected to fail.
+
+import json
+import os
+from pathlib import Path
+
+from _files import Lab
+from rig import verdict
+
+
+def unmarked(entries):
+    return {key: value for key, value in entries.items() if not key.startswith("_NC_tarn_")}
+
+
+lab = Lab()
+lab.py('tarn.create("rain", (4, 2), "i4", dims=("y", "x"))[...] = 1')
+lab.ok("export", "rain", "a.zarr", "--chunks", "y=2", "--zarr-version", "3")
+for path in Path("a.zarr").rglob("zarr.json"):
+    path.write_text(json.dumps(json.loads(path.read_text(), object_hook=unmarked)))
+os.remove("a.zarr/rain/c/1/0")
+out, said = lab.imported("a.zarr", var="rain")
+verdict(out is None, said if out is None else f"a column of ones came back as {out['v'][:, 0]}")
