@@ -8,6 +8,9 @@ and `python/same_times_refused` refused the array's own times.
 **Fix:** values and masks go through one check. It takes each side's numbers with their units and calendar, decodes both if those
 differ, and compares dates whatever their class or resolution.
 
+That first fix missed places that are named only by another coordinate, such as `name(station)`
+(`python/stations_in_another_order`). Those now count along axes that have none of their own.
+
 **Tests:** the cases, and `tests/python/test_alignment.py`, with sources in memory, stored and computed.
 
 **Cost:** a named mask reads the array's coordinates. Times in differing units need xarray. **Failed attempts:** none.

@@ -31,6 +31,7 @@ def lined_up(values: NDArray[Any], own: Sequence[str], dims: Sequence[str | None
 
 
 class Coordinate(NamedTuple):
+    dims: tuple[str, ...]
     values: NDArray[Any]
     attributes: Mapping[str, Any]
 

@@ -2,7 +2,7 @@
 
 import math
 import operator
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from types import MappingProxyType
 from typing import Any, Literal, TypeAlias
 
@@ -264,11 +264,22 @@ class Array(Shaped):
     def _check_coordinates(
         self, source: Any, selection: Selection, dims: Sequence[str | None]
     ) -> None:
-        given = {dim: one for dim, one in _coordinates_of(source).items() if dim in dims}
-        own = _coordinates_of(self) if given else {}
-        for dim in sorted(given.keys() & own.keys()):
-            wanted = Coordinate(own[dim].values[selection.along(dim)], own[dim].attributes)
-            check_coordinate(dim, given[dim], wanted)
+        names = getattr(source, "coords", {})
+        own = _coordinates_of(self, names) if len(names) else {}
+        given = _coordinates_of(source, own)
+        shared = {name: own[name].dims for name in sorted(given.keys() & own.keys())}
+        indexed = {name for name, axes in shared.items() if axes == (name,)}
+        for name, axes in shared.items():
+            # Another coordinate counts where it is all that tells an axis's places apart.
+            names_places = name in indexed or indexed.isdisjoint(axes)
+            if names_places and set(axes) <= set(dims) and set(axes) == set(given[name].dims):
+                wanted = own[name].values[np.ix_(*map(selection.along, axes))]
+                found = lined_up(given[name].values, given[name].dims, axes)
+                check_coordinate(
+                    name,
+                    given[name]._replace(values=found.ravel()),
+                    own[name]._replace(values=wanted.ravel()),
+                )
 
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
@@ -306,19 +317,18 @@ def _may_be_rounded(value: object, given: NDArray[Any]) -> bool:
     return bool(np.isfinite(given).all() and (abs(given) >= 2**53).any())
 
 
-def _coordinates_of(source: Any) -> dict[str, Coordinate]:
-    """Those of its axes."""
+def _coordinates_of(source: Any, wanted: Container[str]) -> dict[str, Coordinate]:
+    """Those of these names that lie along one or more of its axes."""
     if isinstance(source, Array):
         return {
-            name: Coordinate(numbers_of(values), attributes_of(attributes))
-            for name, (dims, _, values, attributes) in source._handle.field()[1].items()
-            if dims == [name] and name in source.dims
+            name: Coordinate(tuple(dims), numbers_of(values).reshape(shape), attributes_of(attrs))
+            for name, (dims, shape, values, attrs) in source._handle.field()[1].items()
+            if dims and set(dims) <= set(source.dims) and name in wanted
         }
-    coords = getattr(source, "coords", {})
     return {
-        dim: Coordinate(np.asarray(coords[dim]), getattr(coords[dim], "attrs", {}))
-        for dim in names_of(source)
-        if dim in coords
+        name: Coordinate(dims, np.asarray(one), getattr(one, "attrs", {}))
+        for name, one in getattr(source, "coords", {}).items()
+        if (dims := tuple(getattr(one, "dims", [name]))) and name in wanted
     }
 
 

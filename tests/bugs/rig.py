@@ -110,11 +110,11 @@ class Cluster:
 
     def down(self) -> None:
         for file in self.dir.glob("node-*.pid"):
-            pid = int(file.read_text())
             try:
+                pid = int(file.read_text())  # On a full disk it may be empty.
                 if str(self.dir) in Path(f"/proc/{pid}/cmdline").read_text():
                     os.kill(pid, signal.SIGCONT)
-            except OSError:
+            except (OSError, ValueError):
                 pass
         run(TARN, "down", "--dir", self.dir)
 

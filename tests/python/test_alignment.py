@@ -126,3 +126,16 @@ def test_a_dataset_that_is_refused_saves_nothing(odd: Any) -> None:
     with pytest.raises((TypeError, ValueError)):
         tarn.save(xr.Dataset({"a": ("x", [1.0]), **odd}), name)
     assert tarn.names(name) == []
+
+
+def test_other_coordinates_count_only_where_an_axis_has_none() -> None:
+    lat = ("y", "x"), [[1.0, 2], [3, 4]]
+    plain = xr.DataArray(np.zeros((2, 2)), {"lat": lat}, ["y", "x"])
+    array = stored(plain)
+    array[...] = plain.T + 1
+    array[1] = plain[1] + 2
+    with pytest.raises(ValueError, match="another coordinate 'lat'"):
+        array[...] = plain[:, ::-1]
+    assert array[...].tolist() == [[1, 1], [2, 2]]
+    indexed = plain.assign_coords(y=[5, 6], x=[7, 8])
+    stored(indexed)[...] = indexed.assign_coords(lat=indexed.lat + 1)

@@ -1,13 +1,5 @@
-"""A mask or values whose places are named by a coordinate that is not an axis's own go to the wrong cells.
+"""Values and masks whose places are named by `name(station)` or `lat(y, x)` don't go to other cells."""
 
-Promise: docs/program/python.md: a DataArray is lined up with the array, and so is a mask in a key.
-Happens: the stations have `name(station)`, and the grid has `lat(y, x)`. Values and masks in the reverse order are taken by position.
-Expected: ValueError, as where the coordinate has its axis's name, or the cells that are named.
-How often: always.
-Cause: python/tarn/_array.py, _coordinates_of, gives only the coordinates that have an axis's name.
-"""
-
-# Open bug: expected to fail.
 
 import rig
 
