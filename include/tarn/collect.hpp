@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "tarn/loops.hpp"
@@ -37,7 +38,9 @@ template <int Rank, class BoundBody>
 struct Collection {
   using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
   using Item = typename Items<Value>::Item;
-  static_assert(Plain<Item>,
+  // Plain would also refuse a struct that has an optional or a union.
+  static_assert(std::is_trivially_copyable_v<Item> && !std::is_pointer_v<Item> &&
+                    !std::ranges::borrowed_range<Item>,
                 "the body must return a number or a plain struct, a std::optional of one, or a "
                 "std::array of such optionals. A pointer or view would lead into a worker");
   struct Entry {

@@ -8,7 +8,7 @@
 | `bodies/relative_glob` | the other functions that take a path are interposed. The list was made from glibc 2.36's headers |
 | `bodies/mains_tmpdir` | a serial launch returns the files that it missed in its `$TMPDIR`, and the loop fails if the caller has one |
 | `bodies/shared_c_buffer` | `fcvt` and its kin make a loop serial. Seeding a generator, and `hsearch`, fail it |
-| `bodies/cout_state` | the fill character and the error state travel. Printing to a stream that has main's own buffer or locale fails |
+| `bodies/cout_state` | the fill character and the error state travel. So do a named locale, and another standard stream's buffer. Printing to a stream that has main's own buffer or facets fails |
 | `bodies/fortran_byte_order` | workers start with the caller's `GFORTRAN_` variables, and take on what a Fortran main program set from its flags |
 
 **Tests:** the cases, the `ProcessState` scenarios, and `tests/examples/test_fortran.py`.
@@ -16,7 +16,8 @@
 **Cost:** a launch carries a few more bytes. A body that prints to a redirected stream now fails, where its text went elsewhere.
 
 **What failed:** passing a redirected call on hid its caller from the interposed function, so relative paths went unseen. The
-caller is now handed on.
+caller is now handed on. Refusing every changed stream caught sound programs (`bodies/print_after_imbue`), and counting `mkstemp` as a
+use of `$TMPDIR` made loops with Fortran's scratch files serial. ThreadSanitizer calls `mkdir` before it has started.
 
 **Still unseen:** `syscall()`, `poll`, asynchronous I/O, and descriptors in a thread that a body started. A system-call filter
 would need no list, but it can't tell a body's call from the runtime's without walking the stack in a signal handler.

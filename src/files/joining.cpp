@@ -82,8 +82,8 @@ void require_increasing(const std::vector<Number>& times, const Variable& coordi
     fail("the times do not increase: one is missing");
   const auto clash = std::ranges::adjacent_find(times, std::greater_equal());
   if (clash != times.end()) {
-    fail("the times do not increase: {} would follow {} ({})", clash[1], clash[0],
-         text_of(coordinate.attributes, "units"));
+    fail("the times do not increase: {} would follow {} ({}). An array's times must increase",
+         clash[1], clash[0], text_of(coordinate.attributes, "units"));
   }
 }
 

@@ -1,6 +1,7 @@
 // The interposed functions that take a path, or read a file.
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,9 @@
 
 namespace tarn::ambient {
 namespace {
+
+bool has_loaded = false;
+[[gnu::constructor]] void note_loaded() { has_loaded = true; }
 
 // A system call reports EFAULT where a body's own write would fault, and be dealt with.
 template <class Result>
@@ -73,6 +77,17 @@ int checked_paths(const void* code, std::initializer_list<const char*> paths, in
   return result;
 }
 
+// No other iteration can come upon a file with a new name, or one that has been removed.
+int checked_unless_private(const void* code, const char* path, int result) {
+  const bool is_private = result >= 0 && ambient_of(code) != nullptr && is_in_workers_folder(path);
+  return is_private ? result : checked_path(code, path, result);
+}
+
+int made_unique(const void* code, const char* path, int descriptor) {
+  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
+  return checked_unless_private(code, path, descriptor);
+}
+
 // A folder's entries are as if each had been looked for, as main's $TMPDIR may have others.
 void check_listing(const void* code, const char* folder) {
   if (folder == nullptr || ambient_of(code) == nullptr) return;
@@ -126,6 +141,14 @@ TARN_PATH(std::FILE*, freopen, (const char* path, const char* mode, std::FILE* f
           (path, mode, file))
 TARN_PATH(ssize_t, readlink, (const char* path, char* out, std::size_t size), (path, out, size))
 
+// A sanitizer calls it as it starts, when none of the code that it has instrumented may run.
+[[gnu::no_sanitize("address", "thread", "undefined")]] int interposed_mkdir(
+    const char* path, mode_t mode) __asm__("mkdir");
+int interposed_mkdir(const char* path, mode_t mode) {
+  const auto result = static_cast<int>(syscall(SYS_mkdirat, AT_FDCWD, path, mode));
+  return has_loaded ? checked_path(__builtin_return_address(0), path, result) : result;
+}
+
 #define TARN_WORDS(name, ...)                                                 \
   TARN_INTERPOSE(int, name, (Word a, Word b, Word c, Word d, Word e, Word f), \
                  const int result = real(a, b, c, d, e, f);                   \
@@ -133,6 +156,7 @@ TARN_PATH(ssize_t, readlink, (const char* path, char* out, std::size_t size), (p
 #define TARN_USES(name) TARN_WORDS(name, checked_path(caller, path_of(a), result))
 #define TARN_USES_AT(name) TARN_WORDS(name, checked_path(caller, path_of(a, b), result))
 #define TARN_MAKES(name) TARN_WORDS(name, opened(caller, path_of(a), result))
+#define TARN_MAKES_UNIQUE(name) TARN_WORDS(name, made_unique(caller, path_of(a), result))
 #define TARN_LISTS(name) TARN_WORDS(name, listed(caller, path_of(a), result))
 
 TARN_USES(eaccess)
@@ -141,10 +165,9 @@ TARN_USES(statfs)
 TARN_USES(statfs64)
 TARN_USES(statvfs)
 TARN_USES(statvfs64)
-TARN_USES(remove)
-TARN_USES(unlink)
+TARN_WORDS(remove, checked_unless_private(caller, path_of(a), result))
+TARN_WORDS(unlink, checked_unless_private(caller, path_of(a), result))
 TARN_USES(rmdir)
-TARN_USES(mkdir)
 TARN_USES(mkfifo)
 TARN_USES(mknod)
 TARN_USES(truncate)
@@ -175,14 +198,14 @@ TARN_USES_AT(utimensat)
 TARN_USES_AT(futimesat)
 TARN_MAKES(creat)
 TARN_MAKES(creat64)
-TARN_MAKES(mkstemp)
-TARN_MAKES(mkstemp64)
-TARN_MAKES(mkstemps)
-TARN_MAKES(mkstemps64)
-TARN_MAKES(mkostemp)
-TARN_MAKES(mkostemp64)
-TARN_MAKES(mkostemps)
-TARN_MAKES(mkostemps64)
+TARN_MAKES_UNIQUE(mkstemp)
+TARN_MAKES_UNIQUE(mkstemp64)
+TARN_MAKES_UNIQUE(mkstemps)
+TARN_MAKES_UNIQUE(mkstemps64)
+TARN_MAKES_UNIQUE(mkostemp)
+TARN_MAKES_UNIQUE(mkostemp64)
+TARN_MAKES_UNIQUE(mkostemps)
+TARN_MAKES_UNIQUE(mkostemps64)
 TARN_LISTS(scandir)
 TARN_LISTS(scandir64)
 TARN_LISTS(ftw)

@@ -2,6 +2,7 @@
 
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/saves.hpp"
 #include "worker/diagnostics/backtrace.hpp"
 #include "worker/globals/globals.hpp"
 
@@ -128,7 +129,10 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
 }
 
 void LoopTry::take_turn() {
-  if (!turn_) turn_ = std::unique_lock(turns);
+  if (turn_) return;
+  // They may be waiting for locks, whose holder needs the turn, and this loop would wait for them.
+  await_saves();
+  turn_ = std::unique_lock(turns);
 }
 
 bool LoopTry::has_latest_statics() {

@@ -1,18 +1,20 @@
 #include "worker/ambient/streams.hpp"
 
+#include <unistd.h>
+
 #include <array>
 #include <ext/stdio_filebuf.h>
 #include <ext/stdio_sync_filebuf.h>
 #include <iostream>
+#include <locale>
+#include <optional>
 
 #include "worker/ambient/ambient.hpp"
 
 namespace tarn::ambient {
 namespace {
 
-std::array<std::pair<std::ostream*, std::FILE*>, 3> streams() {
-  return {{{&std::cout, stdout}, {&std::cerr, stderr}, {&std::clog, stderr}}};
-}
+std::array<std::ostream*, 3> streams() { return {&std::cout, &std::cerr, &std::clog}; }
 
 // sync_with_stdio(false) replaces the one kind of buffer with the other.
 std::FILE* file_of(std::streambuf* buffer) {
@@ -20,6 +22,20 @@ std::FILE* file_of(std::streambuf* buffer) {
     return synced->file();
   auto* own = dynamic_cast<__gnu_cxx::stdio_filebuf<char>*>(buffer);
   return own != nullptr ? own->file() : nullptr;
+}
+
+int descriptor_of(std::streambuf* buffer) {
+  const std::FILE* file = file_of(buffer);
+  return file == stdout ? STDOUT_FILENO : file == stderr ? STDERR_FILENO : -1;
+}
+
+// Empty if it has facets of main's own, or this node lacks it.
+std::optional<std::locale> locale_named(const std::string& name) {
+  try {
+    return std::locale(name);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 class RefusingBuffer : public std::streambuf {
@@ -36,11 +52,10 @@ class RefusingBuffer : public std::streambuf {
 
 std::vector<StreamState> capture_streams() {
   std::vector<StreamState> states;
-  for (const auto& [stream, file] : streams()) {
-    states.push_back(
-        {static_cast<int>(stream->flags()), stream->precision(), stream->fill(),
-         static_cast<int>(stream->rdstate()),
-         file_of(stream->rdbuf()) != file || stream->getloc() != std::locale::classic()});
+  for (const std::ostream* stream : streams()) {
+    states.push_back({static_cast<int>(stream->flags()), stream->precision(), stream->fill(),
+                      static_cast<int>(stream->rdstate()), descriptor_of(stream->rdbuf()),
+                      stream->getloc().name()});
   }
   return states;
 }
@@ -50,10 +65,13 @@ void adopt(const std::vector<StreamState>& states) {
   for (std::size_t k = 0; k < std::min(states.size(), streams().size()); ++k) {
     static const std::array kOwn{new __gnu_cxx::stdio_sync_filebuf<char>(stdout),
                                  new __gnu_cxx::stdio_sync_filebuf<char>(stderr)};
-    const auto [stream, file] = streams()[k];
+    std::ostream* stream = streams()[k];
+    const std::optional<std::locale> locale = locale_named(states[k].locale);
     stream->exceptions(std::ios::goodbit);
-    stream->rdbuf(states[k].is_changed ? static_cast<std::streambuf*>(&refusing)
-                                       : kOwn[file == stdout ? 0 : 1]);
+    stream->rdbuf(states[k].descriptor < 0 || !locale
+                      ? static_cast<std::streambuf*>(&refusing)
+                      : kOwn[states[k].descriptor == STDOUT_FILENO ? 0 : 1]);
+    if (locale) stream->imbue(*locale);
     stream->flags(static_cast<std::ios::fmtflags>(states[k].flags));
     stream->precision(states[k].precision);
     stream->fill(static_cast<char>(states[k].fill));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/wire.hpp"
@@ -12,15 +13,16 @@ struct StreamState {
   int flags = 0;
   std::int64_t precision = 0;
   int fill = ' ';
-  int errors = 0;           // A stream that has failed prints nothing.
-  bool is_changed = false;  // It has a buffer or a locale of main's own, which can't travel.
-  TARN_FIELDS(flags, precision, fill, errors, is_changed)
+  int errors = 0;       // A stream that has failed prints nothing.
+  int descriptor = -1;  // That it prints to, or -1 if it has a buffer of main's own.
+  std::string locale;
+  TARN_FIELDS(flags, precision, fill, errors, descriptor, locale)
 
   bool operator==(const StreamState&) const = default;
 };
 
 std::vector<StreamState> capture_streams();
-// In a worker. A body that prints to a stream which main has changed fails its loop.
+// In a worker. A body that prints to a stream whose buffer or locale can't travel fails its loop.
 void adopt(const std::vector<StreamState>& states);
 
 }  // namespace tarn::ambient

@@ -1,11 +1,5 @@
-"""`collect` of a struct without pointers doesn't compile if it has a std::optional, std::variant or union in it.
+"""`collect` takes a struct that has an optional."""
 
-Promise: a program that was right with 0.2.0 keeps working, and only pointers and views are refused.
-What happens: the compiler says that "a pointer or view would lead into a worker".
-Cause: include/tarn/collect.hpp asks for `Plain`, which finds pointers by a constant bit_cast. That rejects unions too.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 

@@ -1,12 +1,5 @@
-"""A body that prints a word fails its loop if main has given std::cout the locale C.UTF-8.
+"""A body may print to a stream that main has given a named locale."""
 
-Promise: a refusal does not catch an ordinary body that was right. 0.2.0 prints what a plain loop does.
-What happens: "the body printed to std::cout, std::cerr or std::clog, which main has given a buffer or a locale of its
-own". So it does after std::clog.rdbuf(std::cout.rdbuf()).
-Cause: worker/ambient/streams.cpp refuses any locale but the classic one, though a named one could travel.
-"""
-
-# Open bug: expected to fail.
 
 from _serial import check
 

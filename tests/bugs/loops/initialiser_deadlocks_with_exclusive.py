@@ -1,13 +1,5 @@
-"""Two threads whose loops each initialise a static constant wait for each other for ever.
+"""Loops that initialise statics end, beside an exclusive step that another thread's save waits for."""
 
-Promise (docs/program/steps.md): other writers of an exclusive step's arrays wait for it, and then go on.
-What happens: one thread's overlapped save waits for the locks of another's exclusive step, and holds its chain's mutex
-meanwhile. Its next step's loop takes the turn for statics, and then waits for that mutex. The exclusive step's loop
-waits for the turn. The control has the same loops with plain constants. 0.2.0 ends with the right sums.
-Cause: caller/library/loop_try.cpp keeps `turns` across launches, which may wait for locks in Chain::rebuild.
-"""
-
-# Open bug: expected to fail.
 
 import rig
 

@@ -106,5 +106,33 @@ TEST(ProcessState, StreamsAreAsMainHasSetThem) {
   EXPECT_EQ(::testing::internal::GetCapturedStderr(), "day 7\n");
 }
 
+TEST(ProcessState, AStreamMayHaveAnothersBufferAndANamedLocale) {
+  std::streambuf* const before = std::clog.rdbuf(std::cout.rdbuf());
+  const std::locale locale = std::clog.imbue(std::locale("C.UTF-8"));
+  ::testing::internal::CaptureStdout();
+  const std::string error =
+      refusal_of([] { return (std::clog << std::clog.getloc().name()).good(); });
+  const std::string printed = ::testing::internal::GetCapturedStdout();
+  std::clog.imbue(locale);
+  std::clog.rdbuf(before);
+  EXPECT_EQ(error, "no error");
+  EXPECT_EQ(printed, "C.UTF-8");
+}
+
+TEST(ProcessState, AScratchFileLeavesItsLoopParallel) {
+  const auto write_one = [](Index) {
+    std::string path = std::string(std::getenv("TMPDIR")) + "/scratch-XXXXXX";
+    const int file = mkstemp(path.data());
+    unlink(path.c_str());
+    const Index written = write(file, "x", 1);
+    close(file);
+    return written;
+  };
+  ::testing::internal::CaptureStderr();
+  const Index total = reduce(Domain(20), sum, write_one);
+  EXPECT_EQ(::testing::internal::GetCapturedStderr(), "");
+  EXPECT_EQ(total, 20);
+}
+
 }  // namespace
 }  // namespace tarn::scenario
