@@ -1,0 +1,56 @@
+"""Arrays can be removed from disks that element writes have filled."""
+
+
+import os
+import sys
+
+if "OWN_MOUNTS" not in os.environ:
+    os.execvpe(
+        "unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"}
+    )
+
+import atexit
+
+from _nodes import client, prepare, settle
+from rig import SCRATCH, Cluster, must, run, undecided, verdict
+
+must("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", SCRATCH)
+atexit.register(run, "umount", "--lazy", SCRATCH)
+os.chdir(SCRATCH)
+cluster = Cluster(3)
+prepare(
+    cluster,
+    "save('big', 32); save('keep', 1); tarn.create('control', (1,)); tarn.create('count', (1,), 'int64')",
+)
+settle(cluster)
+
+
+def fill_disk() -> None:
+    run("dd", "if=/dev/zero", f"of={SCRATCH}/other", "bs=4k", "oflag=append", "conv=notrunc")
+
+
+fill_disk()
+if (control := cluster.tarn("rm", "control")).returncode:
+    undecided(f"on a disk that has just filled: {control.stderr}")
+saved = client(
+    cluster,
+    """
+import os, threading, time
+count, saved = tarn.open('count'), 0
+def add():
+    global saved
+    while saved < 20000: saved = count.fetch_add(0, 1) + 1
+threading.Thread(target=add, daemon=True).start()
+while (before := saved) < 20000 and (time.sleep(3) or saved > before): pass
+print(saved, flush=True)
+os._exit(0)
+""",
+)
+removed = cluster.tarn("rm", "big", limit=40)
+cluster.down()
+up = cluster.tarn("up", "--dir", cluster.dir, limit=50)
+found = client(cluster, "print(check('keep', 1))", limit=15)
+verdict(
+    removed.returncode == 0 and found == "whole",
+    f"after {saved} element writes, tarn rm exited with {removed.returncode} ({removed.stderr[:90]}), tarn up with {up.returncode}, and a read gave: {found}",
+)
