@@ -5,11 +5,11 @@
 **Cause.** Each node hid only its own folder.
 
 **Fix.** A node also hides the folders beside its own that have a node's mark, and the folders and keys of the account's running nodes, which it looks up in
-`/proc` every two seconds. It keeps links to them, for when they are down, and ends workers that started before it knew.
+`/proc` every two seconds and before it starts a user's worker. Without that second look the case failed now and then. It keeps links to them, for when they are down, and ends workers that started before it knew.
 
 Searching all readable trees for marks lost, as they may be whole file systems. Refusing such a folder would stop nodes that are safe today.
 
-**Tests.** The case and `NeighboursTest`. **Cost.** One pass over `/proc` every two seconds, except under `tarn up`.
+**Tests.** The case and `NeighboursTest`. **Cost.** One pass over `/proc` every two seconds and for each user's worker, except under `tarn up`.
 
-**Left.** A node that starts in a readable folder elsewhere is exposed for up to two seconds. One that never ran together with this
+**Left.** A node that starts in a readable folder elsewhere is exposed for up to two seconds to the workers that were running. One that never ran together with this
 node, and is not beside it, is not known.

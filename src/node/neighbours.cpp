@@ -61,6 +61,7 @@ bool add_running(const os::Path& process, std::vector<os::Path>& paths) {
 }  // namespace
 
 std::vector<os::Path> Neighbours::find_new() {
+  const std::lock_guard lock(mutex_);
   std::error_code error;
   const os::Path own = fs::canonical(folder_, error);
   std::vector<os::Path> paths;

@@ -2,6 +2,7 @@
 // either.
 #pragma once
 
+#include <mutex>
 #include <set>
 #include <vector>
 
@@ -10,7 +11,7 @@
 namespace tarn::node {
 
 // A neighbour is a node that runs here, or ran while this one did, or whose folder is beside this
-// one's. One thread at a time may use it.
+// one's. Any thread may use it.
 class Neighbours {
  public:
   // What it finds is kept as links in `folder`, which is the node's own.
@@ -24,6 +25,7 @@ class Neighbours {
  private:
   os::Path folder_;
   WorkerOptions options_;
+  std::mutex mutex_;
   std::set<os::Path> known_;
   std::set<os::Path> examined_;  // The nodes' folders in /proc.
 };

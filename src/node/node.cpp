@@ -241,6 +241,7 @@ class Node {
                         [this](const std::string& user) { return key_of(user); });
     if (options_.own_cores) return {};  // All its neighbours are in the cluster's folder.
     supervisor_->hide(neighbours_.emplace(options_.folder, options).find_new());
+    supervisor_->hide_at_launch([this] { return neighbours_->find_new(); });
     look_for_neighbours_later();
     return {};
   }

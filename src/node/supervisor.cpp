@@ -252,6 +252,7 @@ void Supervisor::clean_up(const os::Path& scratch) {
 
 void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
                        const os::Path& scratch) {
+  if (find_hidden_ && !is_trusted(*worker)) hide(find_hidden_());
   share_memory();
   auto started = launch_worker(loop_, options_,
                                {{self_, worker->program},

@@ -8,7 +8,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from conftest import TARN, run
+from conftest import IS_SANITIZED, TARN, run
+
+pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="it needs the Python package")
 
 PRELUDE = """
 import numpy as np, pytest, subprocess, tarn

@@ -146,12 +146,7 @@ TEST(Statics, AConstantOfAReductionAlongAxesIsThatOfTheFirstIndexToReachIt) {
 }
 
 TEST(Statics, MayBeFilledBySystemCalls) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  const std::string cause = "a system call";  // Their read() comes before the one that names it.
-#else
-  const std::string cause = "header";
-#endif
-  EXPECT_EQ(run_statics("system_calls", cause), "4 4 4 1000\n");
+  EXPECT_EQ(run_statics("system_calls", "header"), "4 4 4 1000\n");
 }
 
 TEST(Flags, ThatAParallelLoopMayHaveRaisedCannotBeTested) {

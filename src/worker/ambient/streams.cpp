@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <ext/stdio_filebuf.h>
 #include <ext/stdio_sync_filebuf.h>
@@ -15,6 +16,11 @@ namespace tarn::ambient {
 namespace {
 
 std::array<std::ostream*, 3> streams() { return {&std::cout, &std::cerr, &std::clog}; }
+
+// A stream works out its fill character when it is first asked, which no two threads may do at
+// once.
+[[maybe_unused]] const bool kHaveFills =
+    std::ranges::all_of(streams(), [](const std::ostream* stream) { return stream->fill() != 0; });
 
 // sync_with_stdio(false) replaces the one kind of buffer with the other.
 std::FILE* file_of(std::streambuf* buffer) {
