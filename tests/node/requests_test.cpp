@@ -67,6 +67,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::ReadMap::kMethod, "is public"},
     {catalog::Open::kMethod, "the directory checks the user's right"},
     {catalog::List::kMethod, "the directory checks the user's right"},
+    {catalog::NamesOf::kMethod, "the directory checks the user's right"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
 
 class RequestsTest : public ::testing::Test {
