@@ -114,12 +114,16 @@ void Versions::drop(ArrayId array) {
 }
 
 void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsMissing& is_missing) {
-  absl::erase_if(last_whole_, [this](const auto& item) {
-    const auto& [key, version] = item;
-    if (is_last_whole(key, version)) return false;
+  // Not erase_if: the test searches this map, which that leaves unsound until it has finished.
+  for (auto kept = last_whole_.begin(); kept != last_whole_.end();) {
+    const auto& [key, version] = *kept;
+    if (is_last_whole(key, version)) {
+      ++kept;
+      continue;
+    }
     if (version.blob) references_.release(*version.blob);
-    return true;
-  });
+    kept = last_whole_.erase(kept);
+  }
   absl::erase_if(superseded_, [&](const auto& item) {
     const auto& [version, until] = item.second;
     // Its blob may have arrived only after it was superseded.
