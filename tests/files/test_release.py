@@ -10,8 +10,6 @@ from pathlib import Path
 import pytest
 from conftest import IS_SANITIZED, TARN, run
 
-pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="it needs the Python package")
-
 PRELUDE = """
 import numpy as np, pytest, subprocess, tarn
 places, state = [], 1
@@ -42,6 +40,8 @@ def python_as(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Python]:
         shutil.copy(file, old)
 
     def python(user: str, code: str) -> None:
+        if IS_SANITIZED:
+            pytest.skip("the nodes have opened their stores, but there is no Python package")
         key = f"TARN_CLUSTER={folder / user / 'cluster.toml'}"
         run("env", key, sys.executable, "-c", PRELUDE + code)
 
