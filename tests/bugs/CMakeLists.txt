@@ -20,4 +20,7 @@ foreach(case ${cases})
     add_test(NAME ${name} COMMAND ${command})
   endif()
   set_tests_properties(${name} PROPERTIES TIMEOUT 450 ENVIRONMENT VERBOSE=1)
+  if(name MATCHES "\\.grid_")  # Its many nodes keep several cores busy.
+    set_tests_properties(${name} PROPERTIES PROCESSORS 4)
+  endif()
 endforeach()
