@@ -112,14 +112,27 @@ TEST_F(Custody, AnEmptiedNodeThatJoinedLaterIsNotUpBeforeItKnowsItsGroups) {
   EXPECT_EQ(servers.at(heir.id)->status().blobs.blobs_held, 1);
 }
 
+// A leader may have counted the lost copy already, and be about to name the upload in its log.
+TEST_F(Custody, AnEmptiedNodeIsNotUpBeforeItHoldsUploadsThatAwaitTheirCommit) {
+  begin({0, 1, 2});
+  upload(7);
+  world.run_for(1s);
+  replace_disk(replicas[2]);
+  await_up(replicas[2]);
+  EXPECT_EQ(servers.at(replicas[2])->status().blobs.blobs_held, 1);
+}
+
 TEST_F(Custody, ACommitCopiesAnUploadThatHasLostAHolder) {
   begin({0, 1, 2});
   Commit commit = upload(7);
   world.run_for(1s);
   for (const NodeId node : {replicas[1], replicas[2]}) {
+    refuse_blobs(node);
     replace_disk(node);
-    await_up(node);
+    world.run_for(3s);
   }
+  for (const NodeId node : replicas) disk(node).unlimit_capacity();
+  ASSERT_EQ(servers.at(replicas[1])->status().blobs.blobs_held, 0);
   ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
   replace_disk(replicas[0]);
   EXPECT_THAT(get(*user, array, kGroup), Gives(7));
@@ -127,15 +140,39 @@ TEST_F(Custody, ACommitCopiesAnUploadThatHasLostAHolder) {
 
 TEST_F(Custody, ACommitWhoseUploadIsGoneWritesNothing) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(add(*user, array, kGroup, 6), IsOk());
   Commit commit = upload(7);
   world.run_for(1s);
   for (const NodeId node : replicas) {
-    replace_disk(node);
-    await_up(node);
+    crash(node);
+    ASSERT_THAT(disk(node).remove("blobs.index"), IsOk());
   }
+  for (const NodeId node : replicas) start_node(node);
+  for (const NodeId node : replicas) await_up(node);
   EXPECT_EQ(run(*user, &Client::commit, std::move(commit)).code(), Code::kConflict);
   EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+}
+
+TEST_F(Custody, AnEmptiedVoterThatARedirectedMoveLeftBehindAwaitsItsBlocks) {
+  begin({0, 1, 2, 3});
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  const server::Server& leader = *servers.at(replicas[0]);
+  const auto voters = [&] { return servers.at(replicas[0])->host().members(kGroup).voters; };
+  const catalog::Member spare = start_new_node(5);
+  ASSERT_THAT(run(*admin, &Client::change_members, spare, replicas[2]), IsOk());
+  ASSERT_TRUE(world.run_until([&] { return voters().size() == 4; }, 60s));
+  const NodeId stray = voters().back();
+  // The move turns to the node that is left, and can't end.
+  for (const NodeId node : {NodeId{3}, spare.id}) refuse_blobs(node);
+  ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, stray), IsOk());
+  ASSERT_TRUE(world.run_until(
+      [&] { return !catalog::contains(catalog::holders_of(leader.map(), kGroup), stray); }, 60s));
+  replace_disk(stray);
+  world.run_for(5s);
+  ASSERT_THAT(voters(), testing::Contains(stray));
+  EXPECT_THAT(servers.at(stray)->status().incomplete, testing::Contains(kGroup));
+  disk(stray).unlimit_capacity();
+  await_up(stray);
 }
 
 TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {

@@ -90,6 +90,18 @@ bool Repair::has_searched(GroupId group) {
   return search->done;
 }
 
+void Repair::owe(const BlobKey& key) {
+  if (!references_.is_missing(key)) return;
+  references_.owe(key);
+  hurry(key);
+}
+
+void Repair::owe_uploads(GroupId group, std::function<void(bool)> done) {
+  if (replica_.peers_in(group).empty()) return done(false);
+  start_search(group, std::make_shared<Search>(Search{.members = replica_.members_of(group),
+                                                      .on_owed = std::move(done)}));
+}
+
 // Each acknowledged blob is on most voters, so most of them must answer. One that knows of these
 // members has no part in a later upload that doesn't reach most of them.
 void Repair::start_search(GroupId group, const std::shared_ptr<Search>& search) {
@@ -101,12 +113,16 @@ void Repair::start_search(GroupId group, const std::shared_ptr<Search>& search) 
               [this, group, search, peer](Result<std::vector<BlobId>> ids) {
                 if (ids.ok() && replica_.check_member(group).ok()) {
                   search->listed.push_back(peer);
-                  for (const BlobId& id : *ids) references_.adopt({group, id});
+                  for (const BlobId& id : *ids) {
+                    references_.adopt({group, id});
+                    if (search->on_owed) owe({group, id});
+                  }
                 }
                 search->done = --search->unanswered == 0 &&
                                replication::most_voters(search->members, [&](NodeId voter) {
                                  return replication::contains(search->listed, voter);
                                });
+                if (search->unanswered == 0 && search->on_owed) search->on_owed(search->done);
               });
   }
 }

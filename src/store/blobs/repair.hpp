@@ -19,11 +19,16 @@ class Repair {
   void want(const BlobKey& key);
   // Spares a missing blob the delay.
   void hurry(const BlobKey& key);
+  // See Service::owe.
+  void owe(const BlobKey& key);
 
   // A blob that was uploaded before a replica joined may be named in the log after one of its two
   // holders has left. So at each step of a change of members, replicas adopt the unreferenced blobs
   // of their peers. Gives whether that search is over, and starts it if need be.
   bool has_searched(GroupId group);
+  // The same holds of an upload that lay on a disk which has been emptied. So a replica that has
+  // started adopts its peers' uploads, and owes them. `done` is told whether most voters answered.
+  void owe_uploads(GroupId group, std::function<void(bool)> done);
   void forget(GroupId group) { searches_.erase(group); }
 
   std::uint64_t blobs_copied_in() const { return blobs_copied_in_; }
@@ -38,6 +43,7 @@ class Repair {
     std::size_t unanswered = 0;
     std::vector<NodeId> listed;
     bool done = false;
+    std::function<void(bool)> on_owed;  // Set if what it finds is owed.
   };
 
   void advance_soon();

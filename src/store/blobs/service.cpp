@@ -215,10 +215,10 @@ bool Service::holds(GroupId group, BlobId blob) const {
   return parts_->replica.holds({group, blob});
 }
 
-void Service::owe(GroupId group, BlobId blob) {
-  if (!is_missing(group, blob)) return;
-  parts_->references.owe({group, blob});
-  parts_->repair.hurry({group, blob});
+void Service::owe(GroupId group, BlobId blob) { parts_->repair.owe({group, blob}); }
+
+void Service::owe_uploads(GroupId group, std::function<void(bool)> done) {
+  parts_->repair.owe_uploads(group, std::move(done));
 }
 
 std::uint64_t Service::owed(GroupId group) const { return parts_->references.count_owed(group); }

@@ -68,6 +68,9 @@ class Service {
   bool holds(GroupId group, BlobId blob) const;
   // If the blob is missing, it is copied without delay, and counts in owed() until then.
   void owe(GroupId group, BlobId blob);
+  // Owes the blobs that peers hold and nothing refers to yet. `done` is told whether most voters
+  // listed theirs.
+  void owe_uploads(GroupId group, std::function<void(bool)> done);
   // How many missing blobs are damaged, or were given to owe().
   std::uint64_t owed(GroupId group) const;
   // How many blobs have found no room here since the node started.

@@ -189,8 +189,29 @@ void Replica::collect(LogIndex horizon) {
 // What is written later is on two other replicas, if it is not here.
 void Replica::take_stock(const replication::ReplicaStatus& status) {
   if (took_stock_ || status.role == replication::Role::kRecovering) return;
-  stock_due_at_ = std::min(stock_due_at_.value_or(status.last_index), status.last_index);
-  if (status.applied_index < *stock_due_at_) return;
+  // An accepted loss may have cut the log short.
+  if (std::exchange(stock_term_, status.term) != status.term) stock_due_at_.reset();
+  if (!stock_due_at_) return find_stock();
+  if (status.applied_index >= *stock_due_at_) owe_stock();
+}
+
+// In this order, so that no upload is missed that enters the log meanwhile.
+void Replica::find_stock() {
+  if (std::exchange(finding_stock_, true)) return;
+  const auto self = shared_from_this();
+  const auto note_index = [self, term = stock_term_](const Result<Observation>& seen) {
+    self->finding_stock_ = false;
+    if (!seen.ok() || self->retired_ || term != self->stock_term_) return;
+    self->stock_due_at_ = seen->applied;
+    if (self->state_.applied() >= seen->applied) self->owe_stock();
+  };
+  node_.blobs.owe_uploads(group_, [self, note_index](bool listed) {
+    if (listed) return self->node_.router.call(Observe{self->group_}, note_index);
+    self->finding_stock_ = false;
+  });
+}
+
+void Replica::owe_stock() {
   for (const BlobId& blob : state_.blobs_in_use()) node_.blobs.owe(group_, blob);
   took_stock_ = true;
 }

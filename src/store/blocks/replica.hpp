@@ -74,8 +74,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // Forgets the versions superseded at or before `horizon` that no leased snapshot sees.
   void collect(LogIndex horizon);
 
-  // Notes the blobs that it lacks, once it has caught up with the log for the first time. Call it
-  // from time to time until has_taken_stock().
+  // Notes the blobs and uploads that it lacks, once it has caught up with the log for the first
+  // time. Call it from time to time until has_taken_stock().
   void take_stock(const replication::ReplicaStatus& status);
   bool has_taken_stock() const { return took_stock_; }
   // Whether it has copied those, and any that have been found damaged.
@@ -85,6 +85,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   struct Write;
 
   Versions::Wanted leased() const;
+  void find_stock();
+  void owe_stock();
   void watch_for_deadlock(std::weak_ptr<Write> pending);
   void attempt(const std::shared_ptr<Write>& write);
   void submit(const std::shared_ptr<Write>& write, Buffer entry);
@@ -98,7 +100,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   GroupState state_;
   Waiters waiters_;
   LogIndex restored_at_ = 0;
-  std::optional<LogIndex> stock_due_at_;  // Where its log ended when it had recovered.
+  std::optional<LogIndex> stock_due_at_;  // What the leader of `stock_term_` had applied.
+  std::uint64_t stock_term_ = 0;
+  bool finding_stock_ = false;
   bool took_stock_ = false;
   bool leading_ = false;
   bool retired_ = false;

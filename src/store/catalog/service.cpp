@@ -199,6 +199,10 @@ bool Service::is_foreign(ArrayId array) const {
   return own != FoundingTag{} && tag_of(array) != own;
 }
 
+void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
+  parts_->router.call(HasLeft{group, node}, std::move(done));
+}
+
 Rights& Service::rights() { return parts_->rights; }
 
 }  // namespace tarn::catalog

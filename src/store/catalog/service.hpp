@@ -52,6 +52,8 @@ class Service {
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
   Rights& rights();
+  // Asks the group's leader whether the group has committed to going on without `node`.
+  void has_left(GroupId group, NodeId node, Done<bool> done);
   // Whether the array was created in another founding of the cluster.
   bool is_foreign(ArrayId array) const;
 

@@ -14,13 +14,28 @@ constexpr Duration kPause = std::chrono::milliseconds(250);
 void Readiness::confirm_map() {
   catalog_.rights().check({}, {.newest_map = true}, [this](const Status& heard) {
     knows_map_ = heard.ok();
-    if (!knows_map_) scheduler_.after(kPause, [this] { confirm_map(); });
+    if (!knows_map_) return scheduler_.after(kPause, [this] { confirm_map(); });
+    for (const auto& [group, replicas] : catalog_.map().moves) {
+      maybe_left_here_.insert(group);
+      rule_out(group);
+    }
+  });
+}
+
+// A move that was redirected may have left a voter here, which the map does not name.
+void Readiness::rule_out(GroupId group) {
+  catalog_.has_left(group, self_, [this, group](const Result<bool>& left) {
+    if ((left.ok() && *left) || !catalog_.map().moves.contains(group)) {
+      maybe_left_here_.erase(group);
+    } else {
+      scheduler_.after(kPause, [this, group] { rule_out(group); });
+    }
   });
 }
 
 std::set<GroupId> Readiness::incomplete() {
   const catalog::ClusterMap& map = catalog_.map();
-  std::set<GroupId> groups;
+  std::set<GroupId> groups = maybe_left_here_;
   // An emptied node knows nothing of a group that had moved to it, until its leader calls.
   for (const GroupId group : catalog::all_groups(map)) {
     if (catalog::contains(catalog::holders_of(map, group), self_)) groups.insert(group);

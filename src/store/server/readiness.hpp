@@ -21,6 +21,7 @@ class Readiness {
   std::set<GroupId> incomplete();
 
  private:
+  void rule_out(GroupId group);
   bool is_only_coming(const replication::ReplicaStatus& replica) const;
 
   NodeId self_;
@@ -29,6 +30,7 @@ class Readiness {
   catalog::Service& catalog_;
   blocks::Service& blocks_;
   bool knows_map_ = false;
+  std::set<GroupId> maybe_left_here_;  // Of those that were moving when this node started.
 };
 
 }  // namespace tarn::server
