@@ -22,12 +22,7 @@ Connection::Connection(os::Path cluster_file, config::Cluster cluster, const con
       user_(key.user),
       transport_(net::make_client_transport(loop_, cluster_, key)) {}
 
-std::vector<NodeId> Connection::node_ids() const {
-  std::vector<NodeId> ids;
-  ids.reserve(cluster_.nodes.size());
-  for (const config::Node& node : cluster_.nodes) ids.push_back(node.id);
-  return ids;
-}
+std::vector<NodeId> Connection::node_ids() const { return config::ids_of(cluster_.nodes); }
 
 void Connection::set_nodes(std::vector<config::Node> nodes) {
   cluster_.nodes = config::with_local_ports(cluster_, std::move(nodes));

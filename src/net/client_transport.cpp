@@ -1,4 +1,6 @@
 // A client connects straight to each node that it calls, and to the workers that it calls often.
+#include <algorithm>
+
 #include "base/os/process.hpp"
 #include "net/peers.hpp"
 #include "net/shortcuts.hpp"
@@ -17,13 +19,30 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
         shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
   void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
-  void set_nodes(std::vector<config::Node> nodes) override { peers_.set_nodes(std::move(nodes)); }
+  void set_nodes(std::vector<config::Node> nodes) override {
+    nodes_ = std::move(nodes);
+    std::ranges::sort(nodes_, {}, &config::Node::id);
+    list_peers();
+  }
+  void set_seeds(std::vector<config::Node> seeds) override {
+    seeds_ = std::move(seeds);
+    list_peers();
+  }
   bool is_time_to_give_up(Duration spent, Duration deadline) const override {
     return spent >= deadline ||
            (spent >= kLongestWaitForDescriptor && !os::check_spare_descriptors().ok());
   }
 
  private:
+  // IDs only grow.
+  void list_peers() {
+    std::vector<config::Node> peers = nodes_;
+    std::ranges::copy_if(seeds_, std::back_inserter(peers), [this](const config::Node& seed) {
+      return nodes_.empty() || nodes_.back().id < seed.id;
+    });
+    peers_.set_nodes(std::move(peers));
+  }
+
   void route(CallNumber call, Envelope envelope) override {
     if (Link* shortcut = shortcuts_.link_for(envelope.request)) {
       return transmit_or_reroute(*shortcut, call, std::move(envelope));
@@ -62,6 +81,8 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
 
   std::string name_of(Address address) const override { return peers_.name_of(address); }
 
+  std::vector<config::Node> nodes_;  // In order of ID.
+  std::vector<config::Node> seeds_;
   Peers peers_;
   Shortcuts shortcuts_;
 };
@@ -76,7 +97,7 @@ std::unique_ptr<ClientTransport> make_client_transport(EventLoop& loop,
   auto client = std::make_unique<ClientEndpoint>(
       loop,
       Credentials{cluster.id, self, key.generation, key.secret, std::move(options), cluster.home});
-  client->set_nodes(cluster.nodes);
+  client->set_seeds(cluster.nodes);
   return client;
 }
 

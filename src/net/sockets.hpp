@@ -51,12 +51,15 @@ class ClientTransport : public Transport {
   // Replaces the nodes that it avoids(), as relays and in trees too.
   virtual void set_avoided(std::vector<NodeId> nodes) = 0;
   // Replaces the list of nodes. Calls to a node that left it, or moved, fail with kUnreachable.
+  // Seeds that joined after all of these can still be called, as the list may be out of date.
   virtual void set_nodes(std::vector<config::Node> nodes) = 0;
+  // Replaces the seeds, which are at first the nodes of cluster.toml.
+  virtual void set_seeds(std::vector<config::Node> seeds) = 0;
 };
 
 class NodeTransport : public Transport {
  public:
-  // As for a client.
+  // As for a client, with no seeds.
   virtual void set_avoided(std::vector<NodeId> nodes) = 0;
   virtual void set_nodes(std::vector<config::Node> nodes) = 0;
 

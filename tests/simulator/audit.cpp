@@ -54,8 +54,7 @@ void Audit::recover_from_lost_node() {
 
 bool Audit::run(const char* goal, Routine<> (Audit::*routine)(Caller&)) {
   Process& process = world_.start_client();
-  auto& caller = process.make<Caller>(workload_, process,
-                                      process.make<store::Client>(process, cluster_.nodes()), true);
+  auto& caller = process.make<Caller>(workload_, process, cluster_.make_client(process), true);
   caller.start(connect_and(routine, caller));
   return await(goal, [&] {
     return caller.idle() ? "" : "the last thing asked for was " + caller.activity();

@@ -45,6 +45,11 @@ catalog::Member Cluster::add_machine() {
   return {node, machine, 7000, machine, ""};
 }
 
+store::Client& Cluster::make_client(Process& process, store::ClientOptions options) const {
+  options.find_seeds = [this](const Done<std::vector<NodeId>>& done) { done(nodes_); };
+  return process.make<store::Client>(process, nodes_, std::move(options));
+}
+
 void Cluster::on_map(const catalog::ClusterMap& map) {
   if (map.version <= map_.version) return;
   for (const catalog::Member& member : map_.members) {

@@ -7,6 +7,7 @@
 #include "simulator/ledger.hpp"
 #include "simulator/plan.hpp"
 #include "simworld/world.hpp"
+#include "store/client/client.hpp"
 #include "store/server/server.hpp"
 
 namespace tarn::sim {
@@ -16,6 +17,8 @@ class Cluster {
   Cluster(World& world, const Plan& plan, Ledger& ledger);
 
   const std::vector<NodeId>& nodes() const { return nodes_; }
+  // Its cluster.toml is kept up to date.
+  store::Client& make_client(Process& process, store::ClientOptions options = {}) const;
   Disk& disk(NodeId node) { return *machines_[number(node)].disk; }
   // Null until the node has started, and while it is down.
   server::Server* server(NodeId node) const { return machines_[number(node)].server; }

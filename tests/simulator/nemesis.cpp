@@ -234,7 +234,7 @@ void Nemesis::change_members() {
   }
   if (!change.add && !change.drain) return;
   Process& process = world_.start_client("");
-  auto& client = process.make<store::Client>(process, cluster_.nodes());
+  auto& client = cluster_.make_client(process);
   client.connect([&client, change](const Result<Nothing>& connected) {
     if (connected.ok()) client.change_members(change.add, change.drain, [](const auto&) {});
   });
@@ -290,7 +290,7 @@ void Nemesis::pause(Process& process) {
 void Nemesis::start_callers() {
   while (callers_.size() < plan_.callers) {
     Process& process = world_.start_client();
-    auto& client = process.make<store::Client>(process, cluster_.nodes(), plan_.client);
+    auto& client = cluster_.make_client(process, plan_.client);
     do {
       auto& caller = process.make<Caller>(workload_, process, client, plan_.gentle);
       process.post([&caller] { caller.start(caller.work()); });

@@ -7,7 +7,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
   if (!cluster.ok()) return cluster.status();
   const Result<config::ClientKey> key = config::read_client_key(cluster->client_key);
   if (!key.ok()) return key.status();
-  std::unique_ptr<Connection> connection(new Connection(*cluster, *key));
+  std::unique_ptr<Connection> connection(new Connection(cluster_file, *cluster, *key));
   const Result<Nothing> connected = connection->ask([&](store::Client& store, const Done<>& done) {
     store.connect([&, done](const Result<Nothing>& result) {
       if (result.ok()) connection->learn(store.map());
@@ -18,16 +18,31 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
   return connection;
 }
 
-Connection::Connection(const config::Cluster& cluster, const config::ClientKey& key)
-    : file_(cluster),
+Connection::Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
+                       const config::ClientKey& key)
+    : path_(std::filesystem::absolute(cluster_file)),
+      file_(cluster),
       worker_memory_bytes_(cluster.memory_bytes),
       user_(key.user),
       transport_(net::make_client_transport(loop_, cluster, key)) {
-  std::vector<NodeId> seeds;
-  for (const config::Node& node : cluster.nodes) seeds.push_back(node.id);
   store_ = std::make_unique<store::Client>(
-      *transport_, std::move(seeds),
-      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); }, .user = key.user});
+      *transport_, config::ids_of(cluster.nodes),
+      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); },
+                           .user = key.user,
+                           .find_seeds = [this](auto done) { find_seeds(std::move(done)); }});
+}
+
+void Connection::find_seeds(Done<std::vector<NodeId>> done) {
+  const auto nodes = std::make_shared<std::vector<config::Node>>(file_.nodes);
+  loop_.offload(
+      [nodes, path = path_, id = file_.id] {
+        const Result<config::Cluster> cluster = config::read_cluster(path);
+        if (cluster.ok() && cluster->id == id) *nodes = cluster->nodes;
+      },
+      [this, nodes, done = std::move(done)] {
+        transport_->set_seeds(*nodes);
+        done(config::ids_of(*nodes));
+      });
 }
 
 void Connection::learn(const catalog::ClusterMap& map) {

@@ -35,9 +35,12 @@ class Connection {
   void tell_each(std::vector<net::Request> requests);
 
  private:
-  Connection(const config::Cluster& cluster, const config::ClientKey& key);
+  Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
+             const config::ClientKey& key);
   void learn(const catalog::ClusterMap& map);
+  void find_seeds(Done<std::vector<NodeId>> done);
 
+  const std::filesystem::path path_;
   const config::Cluster file_;
   const std::size_t worker_memory_bytes_;
   const std::string user_;

@@ -227,6 +227,12 @@ std::vector<Node> with_local_ports(const Cluster& cluster, std::vector<Node> mem
   return members;
 }
 
+std::vector<NodeId> ids_of(const std::vector<Node>& nodes) {
+  std::vector<NodeId> ids(nodes.size());
+  std::ranges::transform(nodes, ids.begin(), &Node::id);
+  return ids;
+}
+
 Result<Cluster> read_cluster(const fs::path& file) {
   const auto text = read_text(file);
   if (!text.ok()) return text.status();

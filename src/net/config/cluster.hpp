@@ -41,6 +41,8 @@ struct Cluster {
   bool operator==(const Cluster&) const = default;
 };
 
+std::vector<NodeId> ids_of(const std::vector<Node>& nodes);
+
 // Fails with kNotFound or kIo, or with kInvalid naming the file, the line and the cause.
 Result<Cluster> read_cluster(const std::filesystem::path& file);
 

@@ -87,6 +87,9 @@ struct ClientOptions {
   // Whose key the transport has, or empty for the operator's. Only a client that begins calls or
   // transactions needs it.
   std::string user;
+  // Gives the seeds that a new client would have. It is asked while members of the map are silent,
+  // since all of them may have been replaced.
+  std::function<void(Done<std::vector<NodeId>>)> find_seeds;
 };
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and

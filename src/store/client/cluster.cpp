@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPauseStep = 5ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kMapCheckInterval = 250ms;
+constexpr Duration kSeedCheckInterval = 1s;
 // A node finds that its disk has room again only at its next try, and its leader later still.
 constexpr Duration kPauseForRoomToWait = std::chrono::milliseconds(250);
 constexpr Duration kPauseForSpace = 250ms;
@@ -112,14 +113,27 @@ void Cluster::suspect_map() {
   const Time now = scheduler().now();
   if (map().members.empty() || now < next_map_check_) return;
   next_map_check_ = now + kMapCheckInterval;
-  const NodeId any = map().members[scheduler().random() % map().members.size()].id;
+  // A node that has just started gives the cluster's first map, so seeds may be newer than it.
+  std::vector<NodeId> nodes;
+  for (const catalog::Member& member : map().members) nodes.push_back(member.id);
+  std::ranges::copy_if(seeds_, std::back_inserter(nodes),
+                       [this](NodeId seed) { return map().members.back().id < seed; });
+  const NodeId any = nodes[scheduler().random() % nodes.size()];
   // Quietly, or its failure would lead to another check, and so on while the client is idle.
   link_.call_quietly(
       net::request({.node = options_.near.value_or(any)}, catalog::GetMap{map().version}),
       [this](Result<Buffer> bytes) {
         const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
-        if (reply.ok()) learn(*reply);
+        reply.ok() ? learn(*reply) : find_seeds();
       });
+}
+
+void Cluster::find_seeds() {
+  if (!options_.find_seeds || std::exchange(finding_seeds_, true)) return;
+  options_.find_seeds(lifetime_.guard([this](Result<std::vector<NodeId>> seeds) {
+    if (seeds.ok()) seeds_ = std::move(*seeds);
+    scheduler().after(kSeedCheckInterval, [this] { finding_seeds_ = false; });
+  }));
 }
 
 void Cluster::attempt(const Call& call, Done<Buffer> done) {

@@ -93,6 +93,7 @@ class Cluster {
 
   void learn(const catalog::GetMap::Reply& reply);
   void ask_seeds(std::size_t wave, const Status& failure, Done<> done);
+  void find_seeds();
 
   ClientOptions options_;
   std::vector<NodeId> seeds_;
@@ -101,6 +102,8 @@ class Cluster {
   blocks::Router router_;
   Time next_map_check_{};
   std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
+  bool finding_seeds_ = false;
+  Lifetime lifetime_;
 };
 
 // Adapts `done` to an operation whose value is of no interest.

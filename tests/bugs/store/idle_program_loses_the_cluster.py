@@ -1,15 +1,4 @@
-"""A program that is idle while the nodes are replaced one by one never reaches the cluster again.
-
-Promise: "Nodes can be added, drained, replaced and restarted in turn, with no error to any program" (docs/guarantees.md).
-What happens: a Python session opens an array and waits. Each node is replaced with `tarn add --replace`. The session's next read
-waits 30 s and fails, and so does every later call, though the cluster is healthy and the session's cluster.toml lists the new nodes.
-Expected: it reads the value, as a program that starts then does.
-How often: every time.
-Cause: an idle client hears of no new map, and Cluster::suspect_map (store/client/cluster.cpp) asks only the members of the map that
-it has. A node that leaves does not tell its clients, and the file is not read again.
-"""
-
-# Open bug: expected to fail.
+"""A program that is idle while all nodes are replaced finds the new ones in its cluster.toml."""
 
 from _nodes import VALUES, client, prepare
 from rig import TARN, Cluster, must, undecided, verdict

@@ -1,16 +1,4 @@
-"""Once the founders have been replaced, a program that starts just after some node restarted may never find the cluster.
-
-Promise: "Nodes can be added, drained, replaced and restarted in turn, with no error to any program" (docs/guarantees.md).
-What happens: the three founders were replaced long ago. Node 6, which holds no replica of the catalog, is restarted. For up to 5 s it
-serves the map with which the cluster began. A program that asks it first takes that map, forgets the nodes in its own cluster.toml,
-waits 30 s for nodes 0 to 2, and fails, as do all its later calls. A node that has just been added does the same.
-Expected: all the programs read the value, as they do before the restart (the control).
-How often: nearly every run; about one program in six.
-Cause: a node does not save its map, and GetMap (store/catalog/service.cpp) serves the first one. Connection::learn
-(caller/loops/connection.cpp) then drops the seeds, and Cluster::suspect_map asks only that map's members.
-"""
-
-# Open bug: expected to fail.
+"""A program finds the cluster though a node that has just restarted gives it the map of founders that are long gone."""
 
 from _nodes import VALUES, kill, prepare, replicas, settle, start
 from rig import TARN, Cluster, must, undecided, verdict
