@@ -55,8 +55,12 @@ void RoomGuard::tell_peers() {
 }
 
 Status RoomGuard::admit(GroupId group, std::size_t patched) const {
+  return admit_entry(group, patched <= kPatchedWhenFull);
+}
+
+Status RoomGuard::admit_entry(GroupId group, bool stays_tiny) const {
   if (own_ == Room::kAmple && peers_.empty()) return {};
-  const Room least = patched <= kPatchedWhenFull ? Room::kFull : Room::kAmple;
+  const Room least = stays_tiny ? Room::kFull : Room::kAmple;
   std::set<std::uint32_t> full;
   const bool has_room = replication::most_voters(host_.members(group), [&](NodeId voter) {
     const auto report = peers_.find(voter);

@@ -1,4 +1,5 @@
-// Keeps writes of single elements and patches, which go to the log, from filling the disks.
+// Keeps what goes to the log, such as single elements, patches and attributes, from filling the
+// disks.
 #pragma once
 
 #include <map>
@@ -28,6 +29,8 @@ class RoomGuard {
   // kNoSpace unless most of the group's voters have room for a write after which its patches may
   // hold `patched` elements. Without room for blobs, patches can't be folded.
   Status admit(GroupId group, std::size_t patched) const;
+  // The same for any entry, after which the group's saved state is, or is not, still tiny.
+  Status admit_entry(GroupId group, bool stays_tiny) const;
 
  private:
   struct Report {

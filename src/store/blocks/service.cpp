@@ -206,6 +206,8 @@ std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
   return member->second.replica->state().blobs_in_use();
 }
 
+RoomGuard& Service::room() { return parts_->node.room; }
+
 const std::vector<HotBlock>& Service::hot_blocks() const { return parts_->hot.hottest(); }
 
 }  // namespace tarn::blocks

@@ -19,6 +19,8 @@ class StateMachine;
 
 namespace tarn::blocks {
 
+class RoomGuard;
+
 // Serves the methods of blocks/protocol.hpp, and collects old versions and unused blobs. It is used
 // on the transport's loop, and must outlive the loop's last task. It and the host may be destroyed
 // in either order.
@@ -44,6 +46,7 @@ class Service {
   // them.
   std::vector<BlobId> blobs_in_use(GroupId group) const;
 
+  RoomGuard& room();
   const std::vector<HotBlock>& hot_blocks() const;
   // The arrays that a lock holds in this node's replicas.
   std::vector<ArrayId> locked_by(const CallId& lock) const;

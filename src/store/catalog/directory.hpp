@@ -71,6 +71,8 @@ class Directory {
   Result<std::vector<ArrayInfo>> list(const std::string& prefix, const std::string& user) const;
   NamesOf::Reply names_of(const std::set<ArrayId>& arrays, const std::string& user) const;
   Grant grant_of(ArrayId array) const;
+  // The weight of all arrays' descriptions.
+  std::uint64_t bytes() const { return bytes_; }
   // kNoSpace if the user's arrays and `array` together would pass the quota.
   Status check_quota(const ArrayInfo& array, const std::string& user, std::uint64_t quota) const;
 

@@ -23,6 +23,7 @@ class Replica::Machine final : public replication::StateMachine {
     // leave this replica with a state of its own.
     if (!entry.ok()) spdlog::critical("{}", entry.status().message);
     TARN_CHECK(entry.ok());
+    replica_.on_logged_(bytes.size());
     const Outcome outcome = replica_.state_.apply(*entry);
     replica_.update();
     return wire::encode_flat(outcome);
@@ -51,13 +52,15 @@ class Replica::Machine final : public replication::StateMachine {
 };
 
 Replica::Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-                 std::function<FoundingTag()> tag, std::function<void()> on_leadership)
+                 std::function<FoundingTag()> tag, std::function<void()> on_leadership,
+                 std::function<void(std::size_t)> on_logged)
     : host_(host),
       transport_(transport),
       scheduler_(transport.scheduler()),
       cache_(cache),
       tag_(std::move(tag)),
-      on_leadership_(std::move(on_leadership)) {}
+      on_leadership_(std::move(on_leadership)),
+      on_logged_(std::move(on_logged)) {}
 
 std::unique_ptr<replication::StateMachine> Replica::make_state_machine() {
   state_ = {};

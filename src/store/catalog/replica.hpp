@@ -13,9 +13,10 @@ namespace tarn::catalog {
 // Every node has one. On a node that is not a replica of the catalog it is empty, and never leads.
 class Replica {
  public:
-  // `on_leadership` is called whenever leading() changes.
+  // `on_leadership` is called whenever leading() changes, and `on_logged` with each entry's size.
   Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-          std::function<FoundingTag()> tag, std::function<void()> on_leadership);
+          std::function<FoundingTag()> tag, std::function<void()> on_leadership,
+          std::function<void(std::size_t)> on_logged);
 
   // Empties the state, and gives the host's handle on it.
   std::unique_ptr<replication::StateMachine> make_state_machine();
@@ -45,6 +46,7 @@ class Replica {
   MapCache& cache_;
   std::function<FoundingTag()> tag_;
   std::function<void()> on_leadership_;
+  std::function<void(std::size_t)> on_logged_;
   State state_;
   std::uint64_t tenure_ = 0;  // Counts the times that it was elected or deposed.
   bool elected_ = false;

@@ -10,6 +10,21 @@ namespace tarn::catalog {
 namespace {
 
 constexpr Duration kRouterDeadline = std::chrono::seconds(3);
+// The catalog may grow to this on disks that are too full for blobs.
+constexpr std::size_t kTinyBytes = std::size_t{256} << 10;
+
+// Room is made, and rights are taken away, however full the disks are.
+bool is_always_taken(const Edit& edit) {
+  const auto* share = std::get_if<Share>(&edit);
+  return std::holds_alternative<Remove>(edit) || std::holds_alternative<ChangeMembers>(edit) ||
+         std::holds_alternative<ChangeUser>(edit) ||
+         (share != nullptr && share->right != Right::write);
+}
+
+bool adds_attributes(const Edit& edit) {
+  return std::holds_alternative<Create>(edit) || std::holds_alternative<SetAttributes>(edit) ||
+         std::holds_alternative<Amend>(edit);
+}
 
 ReadGrants::Reply read_grants(const State& state, const ReadGrants& request) {
   ReadGrants::Reply reply{state.map().version};
@@ -30,7 +45,8 @@ struct Service::Parts {
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
         rights(transport, cache),
-        replica(host, transport, cache, options.tag, [this] { on_leadership(); }),
+        replica(
+            host, transport, cache, options.tag, [this] { on_leadership(); }, options.on_logged),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         janitor(transport, replica, cache, arbiter),
         reshaper(transport, host, self, cache, router, options) {
@@ -98,6 +114,7 @@ struct Service::Parts {
   void serve_edits() {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
       if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
+      if (Status room = check_room(change); !room.ok()) return done(std::move(room));
       apply(std::make_shared<const entry::Apply>(entry::Apply{std::move(change), caller.user}),
             done);
     });
@@ -112,6 +129,17 @@ struct Service::Parts {
                               [this](const net::Caller&, FinishRemoval request, auto done) {
                                 janitor.finish_removal(request.array, done);
                               });
+  }
+
+  // A change that is repeated is told its outcome, and one that is misdirected where to go.
+  Status check_room(const Change& change) const {
+    const State& state = replica.state();
+    if (!replica.leading() || is_always_taken(change.edit) ||
+        !state.outcomes().is_open(change.call))
+      return {};
+    return options.check_room(!adds_attributes(change.edit) ||
+                              state.directory().bytes() + wire::encode_flat(change.edit).size() <=
+                                  kTinyBytes);
   }
 
   void apply(const std::shared_ptr<const entry::Apply>& entry, const Done<Outcome>& done) {

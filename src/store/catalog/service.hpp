@@ -32,6 +32,9 @@ struct ServiceOptions {
   // What the node tells the catalog's leader of its disk.
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
+  // As blocks::RoomGuard's admit_entry() and count().
+  std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
+  std::function<void(std::size_t)> on_logged = [](std::size_t) {};
 };
 
 // Serves the methods of catalog/protocol.hpp. While this node leads the catalog, it also finishes

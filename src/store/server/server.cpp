@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/blobs/service.hpp"
+#include "store/blocks/room.hpp"
 #include "store/blocks/service.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/rights.hpp"
@@ -45,6 +46,10 @@ struct Server::Parts {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
+    options.check_room = [this](bool stays_tiny) {
+      return blocks.room().admit_entry(kCatalogGroup, stays_tiny);
+    };
+    options.on_logged = [this](std::size_t bytes) { blocks.room().count(bytes); };
     options.groups_with_blobs = [this] {
       std::vector<GroupId> groups;
       if (!started) return groups;

@@ -91,6 +91,8 @@ class Disk {
   virtual Result<std::uint64_t> free_bytes() = 0;
   // How many more it will take from the log, out of space that was set aside for that.
   virtual std::uint64_t reserve_bytes() { return 0; }
+  // Asks for this much more than the least to be set aside, when there is room. It doesn't block.
+  virtual void widen_reserve(std::uint64_t /*bytes*/) {}
 
   // How long the oldest read, write or sync that is under way has taken so far. It doesn't block.
   virtual Duration longest_wait() const { return {}; }

@@ -16,6 +16,7 @@ constexpr std::uint64_t kSmallCheckpoints = std::uint64_t{1} << 20;
 Log::Log(Scheduler& scheduler, Disk& disk, std::uint64_t segment_bytes,
          std::function<void(GroupId)> checkpoint_wanted)
     : scheduler_(scheduler),
+      disk_(disk),
       segment_bytes_(segment_bytes),
       checkpoint_wanted_(std::move(checkpoint_wanted)),
       files_(std::make_shared<LogFiles>(disk, segment_bytes, scheduler.random())) {}
@@ -40,10 +41,8 @@ Log::Histories Log::replay(std::vector<LogFrame> frames) {
     for (LogRecord& record : frame.records) {
       GroupHistory& history =
           histories.try_emplace(record.group, GroupHistory{.damaged = true}).first->second;
-      if (record.checkpoint) {
-        history = {};
-        checkpoints_[record.group] = {frame.sequence, record.bytes.size()};
-      }
+      if (record.checkpoint) history = {};
+      note(record, frame.sequence);
       if (!history.damaged) history.records.push_back(std::move(record.bytes));
     }
   }
@@ -57,13 +56,19 @@ void Log::append(LogRecord record, Task saved) {
   scheduler_.post(lifetime_.guard([this] { begin_write(); }));
 }
 
+void Log::note(const LogRecord& record, std::uint64_t sequence) {
+  if (record.checkpoint) {
+    checkpoints_[record.group] = {sequence, record.bytes.size()};
+  } else if (const auto last = checkpoints_.find(record.group); last != checkpoints_.end()) {
+    last->second.bytes_since += record.bytes.size();
+  }
+}
+
 void Log::begin_write() {
   const auto batch = std::make_shared<Batch>(std::exchange(waiting_, {}));
   LogFrame& frame = batch->frame;
   frame.sequence = next_sequence_++;
-  for (const LogRecord& record : frame.records) {
-    if (record.checkpoint) checkpoints_[record.group] = {frame.sequence, record.bytes.size()};
-  }
+  for (const LogRecord& record : frame.records) note(record, frame.sequence);
   frame.oldest_needed = frame.sequence;
   for (const auto& [group, checkpoint] : checkpoints_) {
     frame.oldest_needed = std::min(frame.oldest_needed, checkpoint.sequence);
@@ -93,10 +98,16 @@ void Log::end_write(const std::shared_ptr<Batch>& batch) {
 
 void Log::ask_for_checkpoints() {
   std::uint64_t needed = 0;
-  for (const auto& [group, checkpoint] : checkpoints_) needed += checkpoint.bytes;
-  // Checkpoints take room before they free any, so only small ones are hastened by a lack of it.
-  const std::uint64_t slack =
-      needed <= kSmallCheckpoints ? files_->segment_limit() : segment_bytes_;
+  std::uint64_t next = 0;  // About the most that new checkpoints could take.
+  for (const auto& [group, checkpoint] : checkpoints_) {
+    needed += checkpoint.bytes;
+    next += checkpoint.bytes + checkpoint.bytes_since;
+  }
+  // The log grows to twice its checkpoints, and then takes new ones before it frees the old.
+  disk_.widen_reserve(3 * next);
+  // So a lack of room hastens only those that fit.
+  const bool fit = needed <= kSmallCheckpoints || next < files_->room_left();
+  const std::uint64_t slack = fit ? files_->segment_limit() : segment_bytes_;
   if (files_->bytes_in_use() <= 2 * (needed + slack)) return;
   for (const auto& [group, checkpoint] : checkpoints_) {
     const auto renews = [group = group](const LogRecord& record) {

@@ -43,6 +43,7 @@ class Log {
   struct Checkpoint {
     std::uint64_t sequence = 0;
     std::uint64_t bytes = 0;
+    std::uint64_t bytes_since = 0;  // Of the group's later records.
   };
   struct Batch {
     LogFrame frame;
@@ -51,12 +52,14 @@ class Log {
   };
 
   Histories replay(std::vector<LogFrame> frames);
+  void note(const LogRecord& record, std::uint64_t sequence);
   void begin_write();
   void write(const std::shared_ptr<Batch>& batch);
   void end_write(const std::shared_ptr<Batch>& batch);
   void ask_for_checkpoints();
 
   Scheduler& scheduler_;
+  Disk& disk_;
   std::uint64_t segment_bytes_;
   std::function<void(GroupId)> checkpoint_wanted_;
   std::shared_ptr<LogFiles> files_;  // Lent to offloaded work while `writing_`.

@@ -92,6 +92,7 @@ Status LogFiles::write(const LogFrame& frame) {
   if (written_end > segment.size || is_cramped_) {
     const auto free = disk_.free_bytes();
     is_cramped_ = free.ok() && *free < kCrampedBelow;
+    room_left_ = is_cramped_ ? *free + disk_.reserve_bytes() : 0;
   }
   segment.size = std::max(segment.size, written_end);
   segment.used = end;

@@ -28,6 +28,8 @@ class LogFiles {
   std::uint64_t bytes_in_use() const;
   // Segments are small while the disk is nearly full, so that they can be reused sooner.
   std::uint64_t segment_limit() const;
+  // While segments are small: what the disk would still take from the log.
+  std::uint64_t room_left() const { return room_left_; }
   // The last frame of the oldest segment, or 0 if that is the only one.
   std::uint64_t end_of_oldest_segment() const;
 
@@ -48,6 +50,7 @@ class LogFiles {
   std::uint64_t segment_bytes_;
   std::uint64_t next_name_;
   bool is_cramped_ = false;
+  std::uint64_t room_left_ = 0;
   std::deque<Segment> segments_;  // Oldest first.
   std::vector<Segment> spares_;
 };

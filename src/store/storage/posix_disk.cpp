@@ -280,6 +280,7 @@ class PosixDisk final : public RealDisk {
   }
 
   std::uint64_t reserve_bytes() override { return device_->reserve.bytes(); }
+  void widen_reserve(std::uint64_t bytes) override { device_->reserve.widen(bytes); }
   Duration longest_wait() const override { return device_->stopwatch.longest(); }
 
  private:

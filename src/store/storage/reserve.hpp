@@ -1,6 +1,7 @@
 // Space that a node sets aside, so that it can still log when something else has filled its disk.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 
@@ -21,12 +22,15 @@ class Reserve {
   bool release(std::uint64_t bytes);
   // Takes back what was released, if there is now plenty.
   void refill();
+  // From the next refill() on, it is this much larger than its least size. It doesn't block.
+  void widen(std::uint64_t bytes);
   std::uint64_t bytes();
 
  private:
   const os::Descriptor file_;
   std::mutex mutex_;
   std::uint64_t size_ = 0;
+  std::atomic<std::uint64_t> wanted_;
 };
 
 }  // namespace tarn::storage

@@ -1,13 +1,7 @@
-"""On a full disk, creating and labelling arrays uses up the log's reserve, and then no array can be removed.
+"""On a full disk, creating and labelling arrays does not use up the log's reserve, so arrays can still be read and removed.
 
-Promise: "On a full disk nodes start, serve reads and remove arrays, with 8 MiB that each keeps for this" (docs/operate/commands.md).
-What happens: another file fills the disk of a local cluster. A program goes on creating arrays with attributes until that fails.
-Then `tarn rm` fails, and reads get no answer.
-Cause: only the data groups ask RoomGuard (store/blocks/room.cpp). The catalog logs every change, whatever room is left.
 It needs `unshare -rm`, for a small file system of its own.
 """
-
-# Open bug: expected to fail.
 
 import os
 import sys
