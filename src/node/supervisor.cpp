@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/fair_share.hpp"
 #include "net/frame.hpp"
 #include "node/folder.hpp"
 #include "node/program_ids.hpp"
@@ -117,12 +118,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
     running.silent_ticks = 0;
     return running.pid != 0 ? done(Nothing{}) : running.waiting.push_back(std::move(done));
   }
-  if (workers_.size() >= kMaxWorkers) {
-    return done(fault(Code::kLimit,
-                      "node {} is running {} programs, which is its limit. Nothing was run; try "
-                      "again when one has ended",
-                      number(self_), kMaxWorkers));
-  }
+  if (Status place = check_place_for(caller.user); !place.ok()) return done(std::move(place));
 
   const auto worker =
       std::make_shared<Worker>(Worker{.program = message.program,
@@ -141,6 +137,24 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
                      if (!is_current(worker)) return;
                      file.ok() ? launch(worker, *file) : end(worker, file.status());
                    });
+}
+
+Status Supervisor::check_place_for(const std::string& user) const {
+  if (workers_.size() >= kMaxWorkers) {
+    return fault(Code::kLimit,
+                 "node {} is running {} programs, which is its limit. Nothing was run; try again "
+                 "when one has ended",
+                 number(self_), kMaxWorkers);
+  }
+  const std::size_t own = std::ranges::count_if(
+      workers_, [&](const auto& item) { return item.second->owner.user == user; });
+  if ((options_.one_user && user.empty()) ||
+      is_fair_share(own + 1, workers_.size() + 1, kMaxWorkers))
+    return {};
+  return fault(Code::kLimit,
+               "node {} is running {} of your programs, and keeps its last {} places for other "
+               "users. Nothing was run; try again when one has ended",
+               number(self_), own, kMaxWorkers - workers_.size());
 }
 
 Result<bool> Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
@@ -325,8 +339,7 @@ void Supervisor::enforce_limits(const WorkerHandle& worker) {
       [this, worker, use] {
         worker->is_being_measured = false;
         if (!is_current(worker)) return;
-        const auto excess =
-            excess_of(*use, std::exchange(worker->use, *use), options_, is_trusted(*worker));
+        const auto excess = excess_of(*use, worker->harmless_bytes, options_, is_trusted(*worker));
         if (!excess) return;
         const Status reason = as_own_failure(no_worker(*worker, *excess));
         spdlog::warn("{}", reason.message);

@@ -56,8 +56,8 @@ class Supervisor {
     int silent_ticks = 0;
     MemoryUse memory;
     os::Path scratch;
-    os::Path scratch_as_told;  // Its absolute path when the worker started.
-    WorkerUse use;
+    os::Path scratch_as_told;          // Its absolute path when the worker started.
+    std::uint64_t harmless_bytes = 0;  // See excess_of().
     bool is_being_measured = false;
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
@@ -67,6 +67,7 @@ class Supervisor {
   using WorkerHandle = std::shared_ptr<Worker>;
 
   void start(const net::Caller& caller, StartWorker message, Done<> done);
+  Status check_place_for(const std::string& user) const;
   Result<bool> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
   Status cancel(const net::Caller& caller, ProgramId program);

@@ -1,6 +1,7 @@
 #include "node/worker_limits.hpp"
 
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <fstream>
 #include <map>
@@ -20,6 +21,7 @@ constexpr std::uint64_t kFileMarginBytes = 64 * kMiB;
 // Half of what unsaved writes leave free, so that those are refused before this is reached.
 constexpr std::uint64_t kMostReservedBytes = 2048 * kMiB;
 constexpr std::uint64_t kReservedShare = 40;
+constexpr std::uint64_t kHarmlessFiles = 100;
 constexpr std::uint64_t kSpareThreads = 256;
 constexpr std::uint64_t kBytesPerStatBlock = 512;
 
@@ -35,7 +37,7 @@ void read_status(pid_t worker, WorkerUse& use) {
   }
 }
 
-std::uint64_t file_bytes_of(pid_t worker, const os::Path& scratch) {
+void count_files(pid_t worker, const os::Path& scratch, WorkerUse& use) {
   std::map<ino_t, std::uint64_t> sizes;
   struct stat file {};
   std::error_code error;
@@ -56,9 +58,8 @@ std::uint64_t file_bytes_of(pid_t worker, const os::Path& scratch) {
     if (S_ISDIR(file.st_mode) && (file.st_mode & S_IRUSR) == 0)
       ::chmod(entry->path().c_str(), file.st_mode | S_IRUSR);
   }
-  std::uint64_t blocks = 0;
-  for (const auto& [inode, size] : sizes) blocks += size;
-  return blocks * kBytesPerStatBlock;
+  use.files = sizes.size();
+  for (const auto& [inode, size] : sizes) use.file_bytes += size * kBytesPerStatBlock;
 }
 
 }  // namespace
@@ -69,15 +70,16 @@ WorkerUse measure_worker(pid_t worker, const os::Path& scratch) {
   std::error_code error;
   const os::Path folder = std::filesystem::canonical(scratch, error);
   if (error) return use;
-  use.file_bytes = file_bytes_of(worker, folder);
-  if (const auto space = std::filesystem::space(folder, error); !error) {
-    use.disk_bytes = space.capacity;
-    use.free_bytes = space.available;
-  }
+  count_files(worker, folder, use);
+  struct statvfs disk {};
+  if (::statvfs(folder.c_str(), &disk) != 0) return use;
+  use.disk_bytes = std::uint64_t{disk.f_blocks} * disk.f_frsize;
+  use.free_bytes = std::uint64_t{disk.f_bavail} * disk.f_frsize;
+  if (disk.f_files != 0) use.free_files = disk.f_favail;
   return use;
 }
 
-std::optional<std::string> excess_of(const WorkerUse& use, const WorkerUse& before,
+std::optional<std::string> excess_of(const WorkerUse& use, std::uint64_t& harmless_bytes,
                                      const WorkerOptions& options, bool trusted) {
   const std::uint64_t margin =
       trusted ? options.memory_bytes + kTrustedMarginBytes : kMemoryMarginBytes;
@@ -96,8 +98,16 @@ std::optional<std::string> excess_of(const WorkerUse& use, const WorkerUse& befo
         "was killed for keeping more than {} MiB of temporary files, the node's --disk",
         options.disk_bytes / kMiB);
   }
-  if (use.free_bytes < std::min(use.disk_bytes / kReservedShare, kMostReservedBytes) &&
-      use.file_bytes > before.file_bytes + kMiB) {
+  if (use.free_files && use.files > std::max(*use.free_files, kHarmlessFiles)) {
+    return fmt::format(
+        "was killed for filling the node's disk with {} temporary files, when it can take only {} "
+        "more",
+        use.files, *use.free_files);
+  }
+  const bool is_nearly_full =
+      use.free_bytes < std::min(use.disk_bytes / kReservedShare, kMostReservedBytes);
+  harmless_bytes = is_nearly_full ? std::min(harmless_bytes, use.file_bytes) : use.file_bytes;
+  if (use.file_bytes > harmless_bytes + kMiB) {
     return fmt::format("was killed for filling the node's disk with {} MiB of temporary files",
                        use.file_bytes / kMiB);
   }

@@ -1,15 +1,4 @@
-"""One user's idle programs take every place for a worker, and nobody else, not even the operator, can run a loop.
-
-Promise: keys, quotas and limits keep a cluster's users apart (docs/operate/users.md). No page
-for users or operators has this limit.
-What happens: Ann's job array starts 256 tasks. Each runs one tiny loop and then waits, keeping its worker on every node. Every loop of every
-other user now fails with "running 256 programs, which is its limit", and so do `tarn stats` and a fill from Python. Adding nodes doesn't help.
-Expected: Ann is refused first, or idle workers make way. The control is Bob's loop beforehand.
-How often: always.
-Cause: src/node/supervisor.cpp, Supervisor::start, has one limit for all users.
-"""
-
-# Open bug: expected to fail.
+"""One user's idle programs can't take every place for a worker: another user's loop still runs."""
 
 import select
 

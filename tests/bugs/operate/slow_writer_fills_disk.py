@@ -1,14 +1,4 @@
-"""A worker that writes a temporary file at under 4 MiB/s is never stopped, and fills the nodes' disk for everybody.
-
-Promise: a worker is killed if its temporary files "grow into the disk's last fortieth" (docs/operate/confinement.md).
-What happens: Ann's body writes a trace file at 2 MiB/s. It goes through the last fortieth and takes the disk's last byte. Her
-worker lives on, and Bob's writes fail for lack of space for as long as her loop runs.
-Expected: her worker is killed, as it is in the control at 8 MiB/s, and Bob can write.
-How often: always. It needs no options: --disk is unlimited by default.
-Cause: src/node/worker_limits.cpp, excess_of, takes only more than 1 MiB since the last check, 250 ms ago, for growth.
-"""
-
-# Open bug: expected to fail.
+"""A worker whose temporary file grows into the disk's last fortieth is killed, however slowly it writes."""
 
 import os
 import shutil

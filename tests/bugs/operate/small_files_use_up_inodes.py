@@ -1,16 +1,7 @@
-"""A body that leaves a small temporary file for each iteration uses up the disk's inodes, and nobody else can start a program.
+"""A body that leaves a small temporary file for each iteration can't use up the disk's inodes, so other users' loops still run.
 
-Promise: a worker's temporary files are limited, so that a mistake harms nobody else (docs/operate/confinement.md); "other programs don't
-notice" a failing body (docs/program/errors.md).
-What happens: the disk has an inode for each 16 KiB, as ext4 has by default. Ann's body writes a line to a new file in $TMPDIR in each
-iteration. The inodes run out with three quarters of the bytes free, and her worker is not stopped. Bob's loop fails, as no node can make
-his worker's folder.
-Expected: her worker is killed, and Bob's loop runs. The control is his loop beforehand.
-How often: always.
-Cause: src/node/worker_limits.cpp looks only at bytes.
+The disk has an inode for each 16 KiB, as ext4 has by default.
 """
-
-# Open bug: expected to fail.
 
 import os
 
