@@ -113,16 +113,13 @@ Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
   const auto arrays =
       store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
   if (!arrays.ok()) return arrays.status();
-  std::map<std::string, std::uint64_t> used;
-  for (const catalog::ArrayInfo& array : *arrays) {
-    std::uint64_t& sum = used[array.owner];
-    sum += std::min(catalog::bytes_of(array), UINT64_MAX - sum);
-  }
+  std::map<std::string, catalog::Usage> used;
+  for (const catalog::ArrayInfo& array : *arrays) used[array.owner].add(array);
   const std::string& asker = store.connection().user();
   fmt::print("{:<32} {:<8} {:>12} {:>12}\n", "USER", "KEY", "ARRAYS", "QUOTA");
   for (const auto& [name, user] : store.map().users) {
     fmt::print("{:<32} {:<8} {:>12} {:>12}\n", name, user.revoked ? "revoked" : "valid",
-               asker.empty() || asker == name ? format_bytes(used[name]) : "-",
+               asker.empty() || asker == name ? format_bytes(used[name].bytes()) : "-",
                user.quota_bytes ? format_bytes(*user.quota_bytes) : "none");
   }
   return {};

@@ -30,9 +30,10 @@ class CatalogState : public testing::Test {
   static Create create(std::string name) { return {{.name = std::move(name)}}; }
 
   std::vector<std::string> names(const std::string& prefix = "") const {
-    const auto arrays = state.directory().list(prefix, "ann");
+    const auto arrays = state.directory().list({prefix}, "ann").arrays;
     std::vector<std::string> names;
-    for (const ArrayInfo& array : *arrays) names.push_back(array.name);
+    names.reserve(arrays.size());
+    for (const ArrayInfo& array : arrays) names.push_back(array.name);
     return names;
   }
 

@@ -135,45 +135,26 @@ Result<ArrayInfo> Directory::open(const std::string& name, const std::string& us
                name, name_of_user(array.owner), user);
 }
 
-Status Directory::check_quota(const ArrayInfo& array, const std::string& user,
-                              std::uint64_t quota) const {
-  std::uint64_t left = quota;
-  for (const auto& [name, entry] : entries_) {
-    if (entry.array.owner != user) continue;
-    const Claim* claim = claim_on(entry.array.id);
-    const bool is_rival = claim != nullptr && entry.array.id != array.id;
-    left -= std::min(left, is_rival ? bytes_of(entry.array.with_length(claim->amend.new_length))
-                                    : bytes_of(entry.array));
-  }
-  if (bytes_of(array) <= left) return {};
-  return fault(
-      Code::kNoSpace,
-      "there is no room for \"{}\": it needs {} bytes, and {} has {} left of a quota of {}. "
-      "Remove some arrays, or ask the operator for more",
-      array.name, bytes_of(array), user, left, quota);
-}
-
 ArrayInfo Directory::with_shares(ArrayInfo array) const {
   array.shares = grants_.at(array.id).shares;
   return array;
 }
 
-Result<std::vector<ArrayInfo>> Directory::list(const std::string& prefix,
-                                               const std::string& user) const {
-  std::vector<ArrayInfo> arrays;
+List::Reply Directory::list(const List& request, const std::string& user) const {
+  List::Reply reply;
   std::size_t bytes = 0;
-  for (auto at = entries_.lower_bound(prefix);
-       at != entries_.end() && at->first.starts_with(prefix); ++at) {
+  for (auto at = entries_.lower_bound(std::max(request.prefix, request.from));
+       at != entries_.end() && at->first.starts_with(request.prefix); ++at) {
     if (is_pending(at->first)) continue;
     if (grants_.at(at->second.array.id).right_of(user) == Right::none) continue;
     bytes += weight_of(at->second.array);
     if (bytes > kMaxListBytes) {
-      return fault(Code::kLimit, "the listing would pass {} MiB. Give a longer prefix",
-                   kMaxListBytes >> 20);
+      reply.next = at->first;
+      break;
     }
-    arrays.push_back(with_shares(at->second.array));
+    reply.arrays.push_back(with_shares(at->second.array));
   }
-  return arrays;
+  return reply;
 }
 
 std::vector<const NamedArray*> Directory::starting_with(std::string_view prefix) const {

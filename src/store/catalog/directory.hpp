@@ -68,13 +68,20 @@ class Directory {
 
   // `user` is empty for the operator. These leave claims out of account.
   Result<ArrayInfo> open(const std::string& name, const std::string& user) const;
-  Result<std::vector<ArrayInfo>> list(const std::string& prefix, const std::string& user) const;
+  List::Reply list(const List& request, const std::string& user) const;
   NamesOf::Reply names_of(const std::set<ArrayId>& arrays, const std::string& user) const;
   Grant grant_of(ArrayId array) const;
   // The weight of all arrays' descriptions.
   std::uint64_t bytes() const { return bytes_; }
-  // kNoSpace if the user's arrays and `array` together would pass the quota.
-  Status check_quota(const ArrayInfo& array, const std::string& user, std::uint64_t quota) const;
+  // The array as the edit would leave it, if the edit describes one and may be made by `user`.
+  std::optional<ArrayInfo> wanted_by(const Edit& edit, const std::string& user) const;
+  // Refuses an array, new or in place of the one with its ID, that would take its owner beyond
+  // their quota or their share of the catalog. What takes no more than before is never refused.
+  Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota) const;
+  // Format 3's rule: kNoSpace if the elements of `array` and the user's others would pass the
+  // quota.
+  Status check_quota_as_format_3(const ArrayInfo& array, const std::string& user,
+                                 std::uint64_t quota) const;
 
   void renumber(FoundingTag tag, std::uint64_t salt) {
     last_id_ = runs_.begin_run(last_id_, tag, salt);

@@ -10,6 +10,13 @@ namespace {
 constexpr std::size_t kBytesPerAttribute = 16;
 constexpr std::size_t kBytesPerArray = 256;
 constexpr std::size_t kMaxLabelBytes = 255;
+constexpr std::uint64_t kLeastBlockBytes = 4096;  // A page of each replica's disk.
+// So that a quota holds arrays of just its size.
+constexpr std::uint64_t kFreeOverheadBytes = std::uint64_t{1} << 20;
+
+std::uint64_t capped_sum(std::uint64_t a, std::uint64_t b) {
+  return a + std::min(b, UINT64_MAX - a);
+}
 
 std::size_t attribute_bytes(const ArrayInfo& array) {
   std::size_t bytes = 0;
@@ -145,6 +152,22 @@ std::uint64_t bytes_of(const ArrayInfo& array) {
   std::uint64_t bytes = size_of(array.type);
   for (const Index extent : array.layout.extents) bytes *= extent;
   return bytes;
+}
+
+void Usage::add(const ArrayInfo& array) {
+  std::uint64_t blocks = 1;  // There are no more than elements, so this can't overflow.
+  for (int axis = 0; axis < kMaxRank; ++axis) {
+    const Index extent = array.layout.extents[axis];
+    blocks *= extent == 0 ? 0 : (extent - 1) / array.layout.block[axis] + 1;
+  }
+  const std::uint64_t pages = std::min(blocks, UINT64_MAX / kLeastBlockBytes) * kLeastBlockBytes;
+  elements_ = capped_sum(elements_, bytes_of(array));
+  overhead_ = capped_sum(overhead_, weight_of(array));
+  overhead_ = capped_sum(overhead_, pages - std::min(pages, bytes_of(array)));
+}
+
+std::uint64_t Usage::bytes() const {
+  return capped_sum(elements_, overhead_ - std::min(overhead_, kFreeOverheadBytes));
 }
 
 std::size_t weight_of(const ArrayInfo& array) {

@@ -11,7 +11,7 @@ namespace tarn::catalog {
 inline constexpr std::size_t kMaxNameBytes = 1024;
 // The keys and values of one array, with 16 bytes for each pair.
 inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20;
-// The descriptions of all arrays, and of those in one listing.
+// The descriptions of all arrays, and of those in one part of a listing.
 inline constexpr std::size_t kMaxCatalogBytes = std::size_t{256} << 20;
 inline constexpr std::size_t kMaxListBytes = std::size_t{32} << 20;
 
@@ -25,7 +25,18 @@ Status check_edit(const Edit& edit);
 // What an array's description counts for against the limits.
 std::size_t weight_of(const ArrayInfo& array);
 
-// What an array counts toward its owner's quota: one copy of every element, uncompressed.
+// One copy of every element, uncompressed.
 std::uint64_t bytes_of(const ArrayInfo& array);
+
+// What some arrays count toward their owner's quota.
+class Usage {
+ public:
+  void add(const ArrayInfo& array);
+  std::uint64_t bytes() const;
+
+ private:
+  std::uint64_t elements_ = 0;
+  std::uint64_t overhead_ = 0;  // Their descriptions, and what small blocks waste of their pages.
+};
 
 }  // namespace tarn::catalog

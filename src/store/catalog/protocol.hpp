@@ -47,15 +47,19 @@ struct Open {
   TARN_FIELDS(name)
 };
 
-// The arrays that the caller may read, linearizably, in order of name. kLimit if the reply would
-// pass kMaxListBytes.
+// The arrays that the caller may read, linearizably, in order of name, up to kMaxListBytes of them.
 struct List {
   static constexpr net::Method kMethod = 403;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = std::vector<ArrayInfo>;
+  struct Reply {
+    std::vector<ArrayInfo> arrays;
+    std::string next;  // If there are more, the `from` that gives them.
+    TARN_FIELDS(arrays, next)
+  };
   static constexpr GroupId group = kCatalogGroup;
   std::string prefix;
-  TARN_FIELDS(prefix)
+  std::string from;
+  TARN_FIELDS(prefix, from)
 };
 
 // For each of these arrays that exists, and that the caller may read: the latest names that it has

@@ -92,23 +92,26 @@ struct Service::Parts {
     serve_confirmed<ReadMap>([this](const std::string&, ReadMap, const Done<ClusterMap>& done) {
       done(replica.state().map());
     });
-    serve_confirmed<Open>(
-        [this](const std::string& user, const Open& open, const Done<ArrayInfo>& done) {
-          Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
-          if (!array.ok()) return done(array);
-          arbiter.bring_up_to_date({std::move(*array)}, [done](Result<List::Reply> arrays) {
-            arrays.ok() ? done(std::move(arrays->front())) : done(arrays.status());
-          });
-        });
+    serve_confirmed<Open>([this](const std::string& user, const Open& open,
+                                 const Done<ArrayInfo>& done) {
+      Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
+      if (!array.ok()) return done(array);
+      arbiter.bring_up_to_date({std::move(*array)}, [done](Result<std::vector<ArrayInfo>> arrays) {
+        arrays.ok() ? done(std::move(arrays->front())) : done(arrays.status());
+      });
+    });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
         });
-    serve_confirmed<List>(
-        [this](const std::string& user, const List& list, const Done<List::Reply>& done) {
-          Result<List::Reply> arrays = replica.state().directory().list(list.prefix, user);
-          arrays.ok() ? arbiter.bring_up_to_date(std::move(*arrays), done) : done(arrays);
-        });
+    serve_confirmed<List>([this](const std::string& user, const List& list,
+                                 const Done<List::Reply>& done) {
+      List::Reply part = replica.state().directory().list(list, user);
+      arbiter.bring_up_to_date(
+          std::move(part.arrays), [done, next = part.next](Result<std::vector<ArrayInfo>> arrays) {
+            arrays.ok() ? done(List::Reply{std::move(*arrays), next}) : done(arrays.status());
+          });
+    });
   }
 
   void serve_edits() {

@@ -61,13 +61,16 @@ Outcome State::on(const entry::Apply& apply) {
   return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
     if (Status status = directory_.check_coordinates(change.edit, apply.user); !status.ok())
       return {status};
+    if (Status room = check_share(change.edit, apply.user); !room.ok()) return {room};
     return std::visit([&](const auto& wanted) { return edit(wanted, origin); }, change.edit);
   });
 }
 
 Outcome State::on(const entry::ApplyOfFormat3& apply) {
   const Change& change = apply.change;
-  return outcomes_.once(change.call, change.oldest, [&] {
+  return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
+    if (Status room = check_quota_as_format_3(change.edit, apply.origin.user); !room.ok())
+      return {room};
     return std::visit([&](const auto& wanted) { return edit(wanted, apply.origin); }, change.edit);
   });
 }
@@ -114,10 +117,28 @@ Outcome State::on(const entry::FinishMove& finish) {
   return {};
 }
 
-Status State::check_quota(const ArrayInfo& added, const std::string& owner) const {
-  const auto user = map().users.find(owner);
-  if (user == map().users.end() || !user->second.quota_bytes) return {};
-  return directory_.check_quota(added, owner, *user->second.quota_bytes);
+std::optional<std::uint64_t> State::quota_of(const std::string& user) const {
+  const auto found = map().users.find(user);
+  return found == map().users.end() ? std::nullopt : found->second.quota_bytes;
+}
+
+Status State::check_share(const Edit& edit, const std::string& user) const {
+  const std::optional<ArrayInfo> wanted = directory_.wanted_by(edit, user);
+  return wanted ? directory_.check_share(*wanted, quota_of(wanted->owner)) : Status{};
+}
+
+Status State::check_quota_as_format_3(const Edit& edit, const std::string& user) const {
+  const auto check = [this](const ArrayInfo& added, const std::string& owner) {
+    const std::optional<std::uint64_t> quota = quota_of(owner);
+    return quota ? directory_.check_quota_as_format_3(added, owner, *quota) : Status{};
+  };
+  if (const auto* create = std::get_if<Create>(&edit)) return check(create->array, user);
+  const auto* change = std::get_if<SetAttributes>(&edit);
+  if (change == nullptr || !change->extend) return {};
+  const auto array = directory_.open(change->name, user);
+  if (!array.ok()) return {};
+  const Index added = std::max<Index>(change->extend->end() - array->layout.length(), 0);
+  return check(array->with_length(added), array->owner);
 }
 
 Outcome State::edit(const Create& create, const Origin& origin) {
@@ -126,7 +147,6 @@ Outcome State::edit(const Create& create, const Origin& origin) {
     return {fault(Code::kInvalid, "cannot create \"{}\": its layout is for a larger cluster",
                   create.array.name)};
   }
-  if (Status room = check_quota(create.array, origin.user); !room.ok()) return {room};
   return directory_.create(create.array, origin);
 }
 
@@ -139,11 +159,6 @@ Outcome State::edit(const Rename& rename, const Origin& origin) {
 }
 
 Outcome State::edit(const SetAttributes& change, const Origin& origin) {
-  if (const auto array = directory_.open(change.name, origin.user); array.ok() && change.extend) {
-    const Index added = std::max<Index>(change.extend->end() - array->layout.length(), 0);
-    if (Status room = check_quota(array->with_length(added), array->owner); !room.ok())
-      return {room};
-  }
   return {directory_.set_attributes(change, origin)};
 }
 
@@ -155,9 +170,6 @@ Outcome State::edit(const Amend& amend, const Origin& origin) {
       return {fault(Code::kDenied, "an extension must be decided by its own user's step")};
   }
   if (Status status = directory_.check(amend, origin); !status.ok()) return {status};
-  const ArrayInfo& array = *directory_.find(amend.array);
-  const ArrayInfo added = array.with_length(amend.new_length - amend.length);
-  if (Status room = check_quota(added, array.owner); !room.ok()) return {room};
   directory_.amend(amend, origin);
   return {};
 }

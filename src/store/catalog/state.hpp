@@ -125,7 +125,9 @@ class State {
   Outcome on(const entry::StartMoves& start);
   Outcome on(const entry::FinishMove& finish);
 
-  Status check_quota(const ArrayInfo& added, const std::string& owner) const;
+  std::optional<std::uint64_t> quota_of(const std::string& user) const;
+  Status check_share(const Edit& edit, const std::string& user) const;
+  Status check_quota_as_format_3(const Edit& edit, const std::string& user) const;
   Outcome edit(const Create& create, const Origin& origin);
   Outcome edit(const Remove& remove, const Origin& origin);
   Outcome edit(const Rename& rename, const Origin& origin);

@@ -12,6 +12,22 @@ namespace tarn::store {
 using catalog::ArrayInfo;
 using catalog::Outcome;
 
+namespace {
+
+void list_rest(Cluster& cluster, const catalog::List& request,
+               const std::shared_ptr<std::vector<ArrayInfo>>& all,
+               Done<std::vector<ArrayInfo>> done) {
+  cluster.call(request, [&cluster, prefix = request.prefix, all,
+                         done = std::move(done)](Result<catalog::List::Reply> part) {
+    if (!part.ok()) return done(part.status());
+    std::ranges::move(part->arrays, std::back_inserter(*all));
+    part->next.empty() ? done(std::move(*all))
+                       : list_rest(cluster, {prefix, part->next}, all, done);
+  });
+}
+
+}  // namespace
+
 struct Client::Parts {
   Parts(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options)
       : cluster(transport, std::move(seeds), std::move(options)) {}
@@ -94,7 +110,8 @@ void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   if (prefix.size() > catalog::kMaxNameBytes) {
     return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});
   }
-  parts_->cluster.call(catalog::List{std::move(prefix)}, std::move(done));
+  list_rest(parts_->cluster, {std::move(prefix)}, std::make_shared<std::vector<ArrayInfo>>(),
+            std::move(done));
 }
 
 void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done) {

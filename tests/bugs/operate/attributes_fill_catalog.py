@@ -1,16 +1,4 @@
-"""A user with a quota of 1 MiB keeps everybody from creating arrays, and the operator from seeing who did it.
-
-Promise: quotas bound what each user takes, and `tarn user list` and `tarn ls` show it (docs/operate/users.md).
-What happens: Ann's program makes arrays of one byte in a loop, each with a long `history` attribute. Attributes count toward no
-quota. At 32 MiB of them the operator's `tarn ls` and `tarn user list` fail; the latter says "give a longer prefix", and takes none.
-At 256 MiB no user can create or import anything. A thousand ordinary imports, with 32 KiB of coordinates each, reach the first.
-Expected: Ann is refused first. Bob can create an array, and `tarn user list` works.
-How often: always.
-Cause: src/store/catalog/directory.cpp: check_quota counts elements only, and kMaxCatalogBytes is one pool for all. src/cli/user.cpp,
-list_users, adds up one listing of everything.
-"""
-
-# Open bug: expected to fail.
+"""A user's attributes can't keep others from creating arrays, nor the operator from seeing who has them."""
 
 from _lab import PYTHON, Lab, said
 from rig import TARN, verdict
@@ -38,7 +26,20 @@ print(count)
     limit=100,
 ).strip()
 created, listed = bob.run(PYTHON, "-c", create, "mine"), lab.tarn("user", "list")
+if created.returncode or listed.returncode:
+    verdict(
+        False,
+        f"after Ann made {made} arrays of one byte, Bob's create: {said(created, 150)}; `tarn user list`: {said(listed, 90)}",
+    )
+
+# With no quota, Bob can have more than one reply holds.
+bob.must(
+    PYTHON,
+    "-c",
+    "import tarn\nfor k in range(40): tarn.create(f'long/{k}', (1,), attrs={'history': 'x' * 1000000})",
+)
+names, listed = lab.tarn("ls", "long/"), lab.tarn("user", "list")
 verdict(
-    created.returncode == listed.returncode == 0,
-    f"after Ann made {made} arrays of one byte, Bob's create: {said(created, 150)}; `tarn user list`: {said(listed, 90)}",
+    names.stdout.count("long/") == 40 and listed.returncode == 0,
+    f"`tarn ls` shows {names.stdout.count('long/')} of 40 arrays with 1 MB of attributes each; `tarn user list`: {said(listed, 90)}",
 )

@@ -1,0 +1,83 @@
+// The part of Directory that keeps each user to their share.
+#include "base/fair_share.hpp"
+#include "store/catalog/directory.hpp"
+#include "store/catalog/limits.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+Status over_quota(const ArrayInfo& array, const std::string& user, std::uint64_t needed,
+                  std::uint64_t left, std::uint64_t quota, std::string_view hint = {}) {
+  return fault(
+      Code::kNoSpace,
+      "there is no room for \"{}\": it needs {} bytes{}, and {} has {} left of a quota of {}. "
+      "Remove some arrays, or ask the operator for more",
+      array.name, needed, hint, user, left, quota);
+}
+
+}  // namespace
+
+std::optional<ArrayInfo> Directory::wanted_by(const Edit& edit, const std::string& user) const {
+  if (const auto* create = std::get_if<Create>(&edit)) {
+    ArrayInfo array = create->array;
+    array.id = {};
+    array.owner = user;
+    return array;
+  }
+  const auto* change = std::get_if<SetAttributes>(&edit);
+  if (change != nullptr && check_owned(change->name, {user}).ok())
+    return amended(entries_.at(change->name).array, {.changes = change->changes});
+  const auto* amend = std::get_if<Amend>(&edit);
+  if (amend != nullptr && check(*amend, {user}).ok())
+    return amended(*find(amend->array), *amend).with_length(amend->new_length);
+  return std::nullopt;
+}
+
+Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota) const {
+  const std::uint64_t most = bytes_ + weight_of(wanted);
+  if (wanted.owner.empty() || (!quota && is_fair_share(most, most, kMaxCatalogBytes))) return {};
+  Usage others;
+  std::uint64_t own_weight = weight_of(wanted);
+  const ArrayInfo* held = nullptr;
+  for (const auto& [name, entry] : entries_) {
+    const ArrayInfo& array = entry.array;
+    if (array.owner != wanted.owner) continue;
+    if (array.id == wanted.id) {
+      held = &array;
+      continue;
+    }
+    own_weight += weight_of(array);
+    const Claim* claim = claim_on(array.id);
+    claim != nullptr ? others.add(amended(array, claim->amend)) : others.add(array);
+  }
+
+  Usage before = others;
+  Usage after = others;
+  if (held != nullptr) before.add(*held);
+  after.add(wanted);
+  if (quota && after.bytes() > std::max(*quota, before.bytes())) {
+    const std::uint64_t needed = after.bytes() - before.bytes();
+    const std::uint64_t elements = bytes_of(wanted) - (held != nullptr ? bytes_of(*held) : 0);
+    return over_quota(
+        wanted, wanted.owner, needed, *quota - std::min(*quota, before.bytes()), *quota,
+        needed > elements ? ", with its attributes and at least 4 KiB for each block" : "");
+  }
+  const std::uint64_t replaced = held != nullptr ? weight_of(*held) : 0;
+  if (weight_of(wanted) <= replaced || is_fair_share(own_weight, most - replaced, kMaxCatalogBytes))
+    return {};
+  return fault(
+      Code::kLimit,
+      "there is no room for \"{}\": the names and attributes of {}'s arrays would take {} MiB, "
+      "and the rest of the cluster's {} MiB is kept for other users. Remove some arrays",
+      wanted.name, wanted.owner, own_weight >> 20, kMaxCatalogBytes >> 20);
+}
+
+Status Directory::check_quota_as_format_3(const ArrayInfo& array, const std::string& user,
+                                          std::uint64_t quota) const {
+  std::uint64_t left = quota;
+  for (const auto& [name, entry] : entries_)
+    if (entry.array.owner == user) left -= std::min(left, bytes_of(entry.array));
+  return bytes_of(array) <= left ? Status{} : over_quota(array, user, bytes_of(array), left, quota);
+}
+
+}  // namespace tarn::catalog
