@@ -25,7 +25,7 @@ Connection::Connection(os::Path cluster_file, config::Cluster cluster, const con
 std::vector<NodeId> Connection::node_ids() const { return config::ids_of(cluster_.nodes); }
 
 void Connection::set_nodes(std::vector<config::Node> nodes) {
-  cluster_.nodes = config::with_local_ports(cluster_, std::move(nodes));
+  cluster_.nodes = config::with_listed_addresses(cluster_, std::move(nodes));
   transport_->set_nodes(cluster_.nodes);
 }
 

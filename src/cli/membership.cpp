@@ -26,7 +26,7 @@ Result<std::unique_ptr<Membership>> Membership::open(const os::Path& cluster_fil
 }
 
 Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> replaced) {
-  for (const catalog::Member& other : map().members) {
+  for (const config::Node& other : config::with_listed_addresses(file_, node::nodes_of(map()))) {
     if (other.host != member.host || other.port != member.port) continue;
     return fault(Code::kExists, "node {} has the address {}:{} already. Nothing changed",
                  number(other.id), other.host, other.port);
@@ -71,7 +71,7 @@ Status Membership::change(const std::optional<catalog::Member>& added,
 Status Membership::refresh() {
   const auto refreshed = store_->ask(&store::Client::refresh_map);
   if (!refreshed.ok()) return refreshed.status();
-  std::vector<config::Node> members = config::with_local_ports(file_, node::nodes_of(map()));
+  std::vector<config::Node> members = config::with_listed_addresses(file_, node::nodes_of(map()));
   leave_out_misfit(members);
   if (members == file_.nodes) return {};
   if (file_.founders.empty()) file_.founders = file_.nodes;

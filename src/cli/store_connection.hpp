@@ -25,6 +25,10 @@ class StoreConnection {
   Result<T> ask(Operation operation, const Arguments&... arguments) {
     return connection_->await<T>([&](auto done) { (client_.*operation)(arguments..., done); });
   }
+  // It goes on whenever the connection's loop runs.
+  void refresh_map_in_background() {
+    client_.refresh_map([](const Result<Nothing>&) {});
+  }
 
  private:
   std::unique_ptr<Connection> connection_;

@@ -45,8 +45,10 @@ Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& n
 // The file's list of nodes may be out of date.
 void follow_members(Connection& connection, Survey& survey) {
   connection.set_nodes(node::nodes_of(survey.map));
-  for (std::size_t k = 0; k < survey.map.members.size(); ++k)
+  for (std::size_t k = 0; k < survey.map.members.size(); ++k) {
+    survey.map.members[k].host = connection.cluster().nodes[k].host;
     survey.map.members[k].port = connection.cluster().nodes[k].port;
+  }
   std::erase_if(survey.nodes, [&](const auto& entry) {
     return catalog::find_member(survey.map, entry.first) == nullptr;
   });

@@ -158,6 +158,14 @@ Sample take_sample(Connection& connection) {
           connection.ask_each(connection.node_ids(), node::GetStatus{})};
 }
 
+// It doesn't wait, as the catalog may have no majority just when the picture is most wanted.
+void follow_members(StoreConnection& store, const Sample& sample) {
+  const auto knows_more = [&](const auto& node) {
+    return node.second.ok() && node.second->store.map_version > store.map().version;
+  };
+  if (std::ranges::any_of(sample.nodes, knows_more)) store.refresh_map_in_background();
+}
+
 void learn_names(StoreConnection& store, ArrayNames& names) {
   const auto arrays =
       store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
@@ -176,6 +184,7 @@ Status top(const TopOptions& options) {
     connection.sleep(
         std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.interval_s)));
     Sample after = take_sample(connection);
+    follow_members(**store, after);
     const Frame frame(before, after, (*store)->map());
     if (!frame.names_suffice(names)) learn_names(**store, names);
     if (repeats) fmt::print("\033[H\033[J");

@@ -208,8 +208,7 @@ class Node {
 
   // A node that replays its log passes through maps that are older than its cluster.toml.
   void follow(const catalog::ClusterMap& map) {
-    std::vector<config::Node> nodes = nodes_of(map);
-    if (cluster_.home != 0) nodes = config::with_local_ports(cluster_, std::move(nodes));
+    std::vector<config::Node> nodes = config::with_listed_addresses(cluster_, nodes_of(map));
     for (const config::Node& listed : cluster_.nodes) {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }

@@ -49,7 +49,7 @@ void Connection::learn(const catalog::ClusterMap& map) {
   std::vector<config::Node> nodes;
   for (const catalog::Member& member : map.members)
     nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
-  transport_->set_nodes(config::with_local_ports(file_, std::move(nodes)));
+  transport_->set_nodes(config::with_listed_addresses(file_, std::move(nodes)));
   const std::lock_guard lock(mutex_);
   map_ = std::make_shared<catalog::ClusterMap>(map);
 }

@@ -217,12 +217,12 @@ Status check_keys_are_ours(const Cluster& cluster) {
 
 std::string local_folder_of(NodeId node) { return fmt::format("node-{}", number(node)); }
 
-std::vector<Node> with_local_ports(const Cluster& cluster, std::vector<Node> members) {
-  const auto is_local = [](const Node& node) { return node.host == "127.0.0.1"; };
-  if (cluster.home == 0 && !std::ranges::all_of(cluster.nodes, is_local)) return members;
+std::vector<Node> with_listed_addresses(const Cluster& cluster, std::vector<Node> members) {
   for (Node& member : members) {
     const auto listed = std::ranges::lower_bound(cluster.nodes, member.id, {}, &Node::id);
-    if (listed != cluster.nodes.end() && listed->id == member.id) member.port = listed->port;
+    if (listed == cluster.nodes.end() || listed->id != member.id) continue;
+    member.host = listed->host;
+    member.port = listed->port;
   }
   return members;
 }

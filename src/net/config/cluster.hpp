@@ -60,9 +60,9 @@ Result<Cluster> create_cluster(const std::filesystem::path& file, Cluster cluste
 inline constexpr const char* kLocalLock = "lock";
 std::string local_folder_of(NodeId node);
 
-// `members` as the catalog lists them, which is with the ports that they had at first. A local
-// cluster's ports may have changed since, so there those of `cluster` take their place.
-std::vector<Node> with_local_ports(const Cluster& cluster, std::vector<Node> members);
+// `members` as the catalog lists them, which is with the addresses that they had at first.
+// Those may have changed since, so the ones in `cluster` take their place.
+std::vector<Node> with_listed_addresses(const Cluster& cluster, std::vector<Node> members);
 
 // Parses a size such as "512M", "4GiB" or "1000000". Every unit is a power of 1024.
 Result<std::uint64_t> parse_size(std::string_view text);

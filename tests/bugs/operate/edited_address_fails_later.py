@@ -1,17 +1,4 @@
-"""A cluster whose addresses were edited in cluster.toml starts and works, until an unrelated command makes it unreachable.
-
-Promise: nodes refuse to start on a file whose nodes were edited (docs/operate/commands.md, docs/internals/node.md); while every group has a
-majority, programs get no error (docs/guarantees.md).
-What happens: the port is needed for something else, so the operator stops the nodes, changes it in cluster.toml and starts them. All is well.
-Some time later she issues a key. That raises the map's version, and nodes and clients now take the catalog's map, which has the old port.
-Every program fails from then on, and restarting doesn't help. Nothing says that the file and the catalog differ.
-Expected: the nodes refuse the edited file and say why, or the new addresses last. The control is the time before the key.
-How often: always.
-Cause: node::claim_folder's checksum leaves addresses out; the first map keeps version 1 whatever they are, so the catalog's is ignored
-until its first change, and then Node::follow obeys it.
-"""
-
-# Open bug: expected to fail.
+"""Addresses that are edited in cluster.toml last when the catalog's map changes."""
 
 import time
 

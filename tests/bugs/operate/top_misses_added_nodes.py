@@ -1,17 +1,12 @@
-"""A running `tarn top` does not show a node that is added.
-
-Promise: docs/operate/monitoring.md, it redraws a table of the nodes.
-"""
-
-# Open bug: expected to fail.
+"""A running `tarn top` shows a node that is added."""
 
 import atexit
 import os
 import pty
 import re
 import subprocess
-import time
 
+from _lab import until
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
 
@@ -27,12 +22,8 @@ top = subprocess.Popen(
     [TARN, "top", "--interval", "1"], env=os.environ | cluster.env, stdout=terminal
 )
 atexit.register(top.kill)
-time.sleep(3)
+if not until(lambda: "2" in listed(drawn.read_text()), 30):
+    undecided("it drew no table")
 must(TARN, "add", "--dir", cluster.dir)
-time.sleep(8)
-if "3" not in listed(cluster.tarn("top", "--once").stdout):
-    undecided("a new tarn top does not show the node")
-nodes = listed(drawn.read_text())
-if "2" not in nodes:
-    undecided("the running one drew no table")
-verdict("3" in nodes, f"the running one has shown the nodes {sorted(nodes)}")
+shown = until(lambda: "3" in listed(drawn.read_text()), 30)
+verdict(shown, f"it has shown the nodes {sorted(listed(drawn.read_text()))}")
