@@ -86,6 +86,54 @@ TEST_F(Rights, AReaderCanLockOnlyBriefly) {
   EXPECT_LT(world.now() - locked, std::chrono::seconds(7));
 }
 
+// Each reader keeps its lock for as long as it is let.
+class QueuedReaders : public Rights {
+ protected:
+  QueuedReaders() {
+    share(Right::read);
+    for (int reader = 0; reader < 10; ++reader) {
+      bob.client.lock_briefly(scope(), [held = held](Result<Locks> locks) {
+        if (locks.ok()) held->push_back(std::move(*locks));
+      });
+    }
+    world.run_for(100ms);
+    began = world.now();
+  }
+  ~QueuedReaders() override { held->clear(); }
+
+  // Where the readers queue.
+  GroupId gate() const { return static_cast<GroupId>(number(array) % first.groups.size()); }
+
+  std::shared_ptr<std::vector<Locks>> held = std::make_shared<std::vector<Locks>>();
+  Duration began{};
+};
+
+TEST_F(QueuedReaders, HoldUpAWriteForFiveSecondsInAll) {
+  EXPECT_THAT(add(ann, array, gate(), 1), IsOk());
+  EXPECT_LT(world.now() - began, 5s);
+  world.run_for(50s);
+  EXPECT_EQ(held->size(), 10);
+}
+
+TEST_F(QueuedReaders, HoldUpSeveralWritersLocksForFiveSecondsInAll) {
+  const auto locked = std::make_shared<int>();
+  for (int writer = 0; writer < 3; ++writer)
+    ann.client.lock(scope(),
+                    [locked](const Result<Locks>& locks) { *locked += locks.ok() ? 1 : 0; });
+  world.run_for(5500ms);
+  EXPECT_EQ(*locked, 3);
+}
+
+TEST_F(QueuedReaders, GainNoTimeFromANewLeader) {
+  const auto added = std::make_shared<bool>();
+  ann.client.element(gate(), op(blocks::ElementOp::Kind::kFetchAdd, array, gate(), 1),
+                     [added](const Result<blocks::Bits>& result) { *added = result.ok(); });
+  world.run_for(3s);
+  crash(ann.client.leader_of(gate()));
+  world.run_for(2500ms);
+  EXPECT_TRUE(*added);
+}
+
 TEST_F(Rights, AUserCantSpeakForAnothersCall) {
   const Commit commit = patching(ann.client.begin(kGroup), array, {kGroup}, 8);
   const CallId call = commit.transaction.id;

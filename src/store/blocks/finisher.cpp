@@ -13,8 +13,12 @@ void grow_older(std::map<CallId, Ticks>& ages, const std::map<CallId, Value>& pr
 }  // namespace
 
 void Finisher::tick() {
+  // Followers count too, so that a new leader doesn't start a brief lock's time again.
+  std::map<CallId, ArrayId> brief;
+  for (const auto& [array, id] : replica_->state().locks().holders())
+    if (id.group == kBriefLock) brief.emplace(id, array);
+  grow_older(locked_for_, brief);
   if (!replica_->leading()) {
-    locked_for_.clear();
     prepared_for_.clear();
     unresolved_for_.clear();
     return;
@@ -31,15 +35,10 @@ bool Finisher::has_lapsed(const CallId& id) const {
 
 void Finisher::release_lapsed_locks() {
   std::vector<CallId> ids = replica_->waiters().waiting_locks();
-  std::map<CallId, ArrayId> brief;
-  for (const auto& [array, id] : replica_->state().locks().holders()) {
-    ids.push_back(id);
-    if (id.group == kBriefLock) brief.emplace(id, array);
-  }
-  grow_older(locked_for_, brief);
+  for (const auto& [array, id] : replica_->state().locks().holders()) ids.push_back(id);
   for (const CallId& id : ids) {
     const bool is_over =
-        brief.contains(id) && locked_for_[id] > replica_->node().options.hold_limit;
+        locked_for_.contains(id) && locked_for_[id] >= replica_->node().options.hold_limit;
     if ((has_lapsed(id) || is_over) && under_way_.insert(id).second)
       conclude(id, Unlock{replica_->group(), id});
   }

@@ -67,7 +67,7 @@ Status Replica::restore(LogIndex index, const Buffer& saved) {
 
 void Replica::on_leadership(bool leading) {
   leading_ = leading;
-  if (!leading) waiters_.fail_all(not_leader());
+  leading ? waiters_.begin_leading() : waiters_.fail_all(not_leader());
 }
 
 void Replica::retire() {
@@ -104,8 +104,13 @@ void Replica::propose(const Entry& entry, Done<Bits> done) {
 
 void Replica::write(Access access, std::optional<Duration> patience, MakeEntry make_entry,
                     Done<Bits> done) {
+  const Waiters::Ticket ticket = waiters_.issue_ticket();
+  auto finish = [replica = weak_from_this(), ticket, done = std::move(done)](Result<Bits> result) {
+    done(std::move(result));
+    if (const auto self = replica.lock()) self->waiters_.finish(ticket);
+  };
   const auto write = std::make_shared<Write>(
-      Write{waiters_.issue_ticket(), std::move(access), std::move(make_entry), std::move(done)});
+      Write{ticket, std::move(access), std::move(make_entry), std::move(finish)});
   attempt(write);
   if (write->access.prepares) watch_for_deadlock(write);
   if (!patience) return;

@@ -45,6 +45,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // The host has let go of it. This touches nothing else, as the node may be shutting down.
   void retire();
 
+  void tick() { waiters_.tick(); }
+
   GroupId group() const { return group_; }
   Surroundings& node() const { return node_; }
   const GroupState& state() const { return state_; }

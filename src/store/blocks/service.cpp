@@ -143,6 +143,7 @@ struct Service::Parts {
     remove_retired();
     take_stock();
     for (const auto& [group, member] : members) {
+      member.replica->tick();
       member.collector->tick();
       member.finisher->tick();
       member.folder->run();

@@ -6,6 +6,48 @@
 #include "store/blocks/no_room_to_wait.hpp"
 
 namespace tarn::blocks {
+namespace {
+
+// For the writers that waited at the last leader to find the new one.
+constexpr Duration kTimeToReturn = std::chrono::seconds(1);
+
+bool is_brief_lock(const Access& access) {
+  return !access.to_lock.empty() && access.call->group == kBriefLock;
+}
+
+bool needs(const Access& access, ArrayId array) {
+  return access.footprint.writes.contains(array) || std::ranges::count(access.to_lock, array) > 0;
+}
+
+}  // namespace
+
+bool Waiters::is_stopped(const Access& access, bool by_brief_lock) const {
+  return std::ranges::any_of(state_.locks().holders(), [&](const auto& item) {
+    const auto& [array, holder] = item;
+    return (holder.group == kBriefLock) == by_brief_lock && holder != access.call &&
+           holder != access.locks && needs(access, array);
+  });
+}
+
+// A writer that also waits for another's lock may do so for hours, and holds nobody back.
+bool Waiters::must_let_writers_pass(const Access& brief) const {
+  return std::ranges::any_of(brief.to_lock, [&](ArrayId array) {
+    if (state_.locks().holders().contains(array)) return false;
+    return scheduler_.now() < no_brief_locks_until_ ||
+           std::ranges::any_of(owed_, [&](const auto& item) {
+             return needs(item.second, array) && !is_stopped(item.second, false);
+           });
+  });
+}
+
+Obstacle Waiters::examine(std::uint64_t number, const Access& access) {
+  const Obstacle obstacle = obstacle_to(number, access);
+  if (is_brief_lock(access))
+    return obstacle == Obstacle::kNone && must_let_writers_pass(access) ? Obstacle::kLock
+                                                                        : obstacle;
+  if (obstacle == Obstacle::kLock && is_stopped(access, true)) owed_.try_emplace(number, access);
+  return obstacle;
+}
 
 Obstacle Waiters::obstacle_to(std::uint64_t number, const Access& access) const {
   const Obstacle obstacle = state_.obstacle_to(access);
@@ -25,7 +67,7 @@ Obstacle Waiters::obstacle_to(std::uint64_t number, const Access& access) const 
 }
 
 void Waiters::admit(Ticket ticket, Access access, Resume resume) {
-  const Obstacle obstacle = obstacle_to(ticket.number, access);
+  const Obstacle obstacle = examine(ticket.number, access);
   if (obstacle == Obstacle::kNone) return resume({});
   // Those behind a lock can't fill the room that its holder needs.
   const std::size_t room = options_.max_waiters * (obstacle == Obstacle::kLock ? 1 : 2);
@@ -36,7 +78,7 @@ void Waiters::admit(Ticket ticket, Access access, Resume resume) {
 void Waiters::wake() {
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const std::uint64_t number = next->first;
-    if (obstacle_to(number, next->second.access) == Obstacle::kNone) {
+    if (examine(number, next->second.access) == Obstacle::kNone) {
       waiters_.extract(next).mapped().resume({});
     }
     next = waiters_.upper_bound(number);
@@ -50,7 +92,23 @@ void Waiters::fail(Ticket ticket, const Status& status) {
   wake();
 }
 
+void Waiters::finish(Ticket ticket) {
+  if (owed_.erase(ticket.number) > 0 && owed_.empty()) wake();
+}
+
+void Waiters::begin_leading() {
+  const auto is_brief = [](const auto& item) { return item.second.group == kBriefLock; };
+  if (std::ranges::any_of(state_.locks().holders(), is_brief))
+    no_brief_locks_until_ = scheduler_.now() + kTimeToReturn;
+}
+
+void Waiters::tick() {
+  const auto is_brief = [](const auto& item) { return is_brief_lock(item.second.access); };
+  if (std::ranges::any_of(waiters_, is_brief)) wake();
+}
+
 void Waiters::fail_all(const Status& status) {
+  owed_.clear();
   for (const auto& [number, waiter] : std::exchange(waiters_, {})) waiter.resume(status);
 }
 

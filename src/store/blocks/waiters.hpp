@@ -12,6 +12,7 @@ namespace tarn::blocks {
 
 // Requests go on oldest first. Transactions that overlap each other could keep one waiting for
 // ever, so once it has waited a little, later prepares that would be in its way queue behind it.
+// Readers' brief locks could do the same, so a request that one has stopped goes before the next.
 class Waiters {
  public:
   // A request keeps its ticket if it has to wait again.
@@ -34,6 +35,10 @@ class Waiters {
   // Fails the request if it is waiting.
   void fail(Ticket ticket, const Status& status);
   void fail_all(const Status& status);
+  // Call it when a write has had its answer.
+  void finish(Ticket ticket);
+  void begin_leading();
+  void tick();
 
   bool any_wait_for(const Footprint& held) const;
   std::vector<CallId> waiting_locks() const;
@@ -46,12 +51,18 @@ class Waiters {
   };
 
   Obstacle obstacle_to(std::uint64_t number, const Access& access) const;
+  // The same, and it notes a request that a brief lock stops.
+  Obstacle examine(std::uint64_t number, const Access& access);
+  bool is_stopped(const Access& access, bool by_brief_lock) const;
+  bool must_let_writers_pass(const Access& brief) const;
 
   const GroupState& state_;
   const Scheduler& scheduler_;
   const ServiceOptions& options_;
   std::uint64_t next_number_ = 0;
   std::map<std::uint64_t, Waiter> waiters_;
+  std::map<std::uint64_t, Access> owed_;  // Stopped by a brief lock, and not yet answered.
+  Time no_brief_locks_until_{};
 };
 
 }  // namespace tarn::blocks
