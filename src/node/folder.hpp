@@ -16,6 +16,10 @@ inline constexpr std::string_view kScratchPrefix = "scratch-";
 // An empty file, whose name says whose the folder is. A running node holds a lock on it.
 inline constexpr std::string_view kMarkPrefix = "i-am-";
 
+inline bool is_mark(const os::Path& file) {
+  return file.filename().native().starts_with(std::string(kMarkPrefix) + "node-");
+}
+
 // Nothing if no node has claimed the folder.
 inline std::optional<os::Path> find_mark(const os::Path& folder) {
   std::error_code error;

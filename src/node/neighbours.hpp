@@ -1,7 +1,7 @@
-// Finds the folders and keys of the other nodes on this machine, which workers must not read
-// either.
+// Finds the folders and keys of other nodes, which workers must not read either.
 #pragma once
 
+#include <future>
 #include <mutex>
 #include <set>
 #include <vector>
@@ -10,24 +10,34 @@
 
 namespace tarn::node {
 
-// A neighbour is a node that runs here, or ran while this one did, or whose folder is beside this
-// one's. Any thread may use it.
+// A neighbour is a node that runs on this machine, or ran while this one did, or whose folder lies
+// where workers may read. Any thread may use it.
 class Neighbours {
  public:
-  // What it finds is kept as links in `folder`, which is the node's own.
-  Neighbours(os::Path folder, WorkerOptions options)
-      : folder_(std::move(folder)), options_(std::move(options)) {}
+  // `folder` is the node's own. This starts to search what workers may read, and waits a few
+  // seconds at most for the end of that.
+  Neighbours(os::Path folder, WorkerOptions options);
 
   // Those of their paths that a worker could read, and that no earlier call gave. It may wait for
   // the disk.
   std::vector<os::Path> find_new();
+  // Says that no worker can read these any longer. They are kept as links in the node's folder.
+  void note_hidden(const std::vector<os::Path>& paths) const;
+
+  // Waits until no running neighbour's workers can read this node's folder. It fails, naming the
+  // neighbour, if that takes long.
+  Status await_being_hidden() const;
 
  private:
+  void search();
+
   os::Path folder_;
   WorkerOptions options_;
   std::mutex mutex_;
+  std::vector<os::Path> searched_out_;  // Since the last find_new().
   std::set<os::Path> known_;
   std::set<os::Path> examined_;  // The nodes' folders in /proc.
+  std::future<void> search_;
 };
 
 }  // namespace tarn::node

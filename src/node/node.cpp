@@ -78,9 +78,10 @@ class Node {
   Status run() {
     // Before any worker can use up the account's tasks.
     loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
-    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
-                            &Node::watch_folder, &Node::watch_use, &Node::start_store,
-                            &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
+    for (const auto step :
+         {&Node::check_host, &Node::open_folder, &Node::meet_neighbours, &Node::listen,
+          &Node::watch_folder, &Node::watch_use, &Node::start_store, &Node::start_supervisor,
+          &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -125,6 +126,14 @@ class Node {
     auto claimed = claim_pid_file(options_.pid_file);
     if (claimed.ok()) pid_file_ = std::move(*claimed);
     return claimed.status();
+  }
+
+  // Before anything is stored or served.
+  Status meet_neighbours() {
+    if (options_.own_cores) return {};  // All its neighbours are in the cluster's folder.
+    neighbours_.emplace(options_.folder, WorkerOptions{.prefix = os::install_prefix(),
+                                                       .readable = options_.readable});
+    return neighbours_->await_being_hidden();
   }
 
   Status watch_folder() {
@@ -238,9 +247,9 @@ class Node {
                                 .hidden = std::move(hidden)};
     supervisor_.emplace(loop_, *transport_, options_.id, folder, last_leftover_, options,
                         [this](const std::string& user) { return key_of(user); });
-    if (options_.own_cores) return {};  // All its neighbours are in the cluster's folder.
-    supervisor_->hide(neighbours_.emplace(options_.folder, options).find_new());
-    supervisor_->hide_at_launch([this] { return neighbours_->find_new(); });
+    if (!neighbours_) return {};
+    hide(neighbours_->find_new());
+    supervisor_->before_launch([this] { hide(neighbours_->find_new()); });
     look_for_neighbours_later();
     return {};
   }
@@ -252,12 +261,17 @@ class Node {
     return found->second.revoked ? std::nullopt : std::optional(found->second.generation);
   }
 
+  void hide(const std::vector<os::Path>& paths) {
+    supervisor_->hide(paths);
+    neighbours_->note_hidden(paths);
+  }
+
   void look_for_neighbours_later() {
     loop_.after(kNeighbourSearchInterval, [this] {
       const auto found = std::make_shared<std::vector<os::Path>>();
       loop_.offload([this, found] { *found = neighbours_->find_new(); },
                     [this, found] {
-                      supervisor_->hide(*found);
+                      hide(*found);
                       look_for_neighbours_later();
                     });
     });

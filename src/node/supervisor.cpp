@@ -266,7 +266,7 @@ void Supervisor::clean_up(const os::Path& scratch) {
 
 void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
                        const os::Path& scratch) {
-  if (find_hidden_ && !is_trusted(*worker)) hide(find_hidden_());
+  if (before_launch_ && !is_trusted(*worker)) before_launch_();
   share_memory();
   auto started = launch_worker(loop_, options_,
                                {{self_, worker->program},

@@ -37,10 +37,8 @@ class Supervisor {
   void keys_changed();
   // Keeps these from workers from now on, and ends the users' workers that could read them.
   void hide(const std::vector<os::Path>& paths);
-  // Has `find` asked for more such paths before each user's worker starts.
-  void hide_at_launch(std::function<std::vector<os::Path>()> find) {
-    find_hidden_ = std::move(find);
-  }
+  // Runs `task`, which may hide more, before each user's worker starts.
+  void before_launch(Task task) { before_launch_ = std::move(task); }
 
  private:
   struct Worker {
@@ -101,7 +99,7 @@ class Supervisor {
   WorkerOptions options_;
   std::uint64_t launches_;
   KeyOf key_of_;
-  std::function<std::vector<os::Path>()> find_hidden_;
+  Task before_launch_;
   ExecutableCache executables_;
   std::map<ProgramId, WorkerHandle> workers_;
   // The most recent, newest first. Other programs' endings don't push a cancellation out.

@@ -50,5 +50,52 @@ TEST(NeighboursTest, AWorkerReadsNoOtherNodesFolder) {
   EXPECT_TRUE(testing::eventually(hides_both)) << last;
 }
 
+// Nodes 0 and 1 of a shared cluster run, and node 2's folder is elsewhere in what workers may read.
+class FarNeighbour : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
+    ASSERT_EQ(cluster.tarn({"down", "--dir", cluster.folder()}).exit_code, 0);
+    fs::create_directories(far.parent_path());
+    testing::write_text(far.parent_path() / "input", "public");
+  }
+
+  void start(int node, const fs::path& folder) {
+    nodes.push_back(std::make_unique<testing::Process>(
+        cluster.command({testing::built("tarn"), "node", "--id", std::to_string(node), "--dir",
+                         folder, "--allow-read", data.path()})));
+  }
+
+  void start_two_and_a_worker() {
+    for (const int node : {0, 1}) start(node, cluster.node_folder(node));
+    ASSERT_TRUE(testing::eventually([&] { return program.emplace(cluster).start().ok(); }));
+    ASSERT_EQ(program->probe("read", far.parent_path() / "input"), "ok");
+  }
+
+  const testing::Scratch data;
+  const testing::LocalCluster cluster;
+  const fs::path far = data.path() / "some/deep/place/node-2";
+  std::vector<std::unique_ptr<testing::Process>> nodes;
+  std::optional<Program> program;
+};
+
+TEST_F(FarNeighbour, IsHiddenThoughItNeverRanBesideThisNode) {
+  fs::rename(cluster.node_folder(2), far);
+  start_two_and_a_worker();
+  EXPECT_EQ(program->probe("read", far / "store/blobs.data"), "refused");
+}
+
+TEST_F(FarNeighbour, StoresNothingWhileARunningWorkerCouldReadIt) {
+  start_two_and_a_worker();
+  start(2, far);
+  std::string last;
+  ASSERT_TRUE(testing::eventually([&] {
+    const bool has_begun = fs::exists(far / "store/blobs.data");
+    last = program->probe("read", far / "store/blobs.data");
+    return has_begun;
+  }));
+  EXPECT_THAT(last, ::testing::HasSubstr("another node has started"));
+}
+
 }  // namespace
 }  // namespace tarn::node

@@ -1,0 +1,17 @@
+# A worker could read a node's folder that was not beside its own node's
+
+**Showed** under `--allow-read`, for a stopped node that had never run together with the worker's, and for 2 s after a node's first start.
+
+**Found by** reading the limits of [the first fix](sibling-node-readable.md).
+
+**Cause.** A node knew only of running nodes and of folders beside its own, and a new node didn't wait to be seen.
+
+**Fix.** Each start searches the readable trees for nodes' marks, shallow folders first. A node also waits, before it listens, until each running node whose
+workers could read its folder has ended them, which that node shows by its link. If it doesn't within 15 s, the new node refuses to start.
+
+**Tests.** `node.FarNeighbour`.
+
+**Cost.** A start lists every folder under `--allow-read` once, and waits up to 3 s for that.
+
+**Tried.** These were reasoned about. Holding workers until the search ends would close the last gap, but stop all loops for hours where an archive is
+readable. A list of an account's nodes has no place that systemd's unit can write and all nodes share. File modes can't tell a worker from its node.
