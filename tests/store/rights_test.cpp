@@ -2,6 +2,7 @@
 #include "store/blobs/protocol.hpp"
 #include "store/fixture.hpp"
 #include "store/replication/messages.hpp"
+#include "store/server/uninformed.hpp"
 
 namespace tarn::store {
 namespace {
@@ -211,6 +212,33 @@ TEST_P(LoweredRights, EndTheirLocks) {
   ASSERT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
   world.run_for(6s);
   EXPECT_TRUE(added.has_value() && added->ok());
+}
+
+TEST_P(LoweredRights, NameANodeThatIsCutOffUntilItHasHeard) {
+  const auto [user, lowered] = GetParam();
+  ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
+  ASSERT_THAT(add(bob, array, kGroup, 1), IsOk());
+  const NodeId apart = ann.client.leader_of(kGroup);
+  for (const auto& [node, server] : servers) {
+    world.network().cut(sim::site_of(node), sim::site_of(apart));
+    world.network().cut(sim::site_of(apart), sim::site_of(node));
+  }
+  world.run_for(5s);
+  ASSERT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
+  ASSERT_THAT(run(ann, &Client::refresh_map), IsOk());
+  const auto uninformed = [&] {
+    return *world.await<std::string>(
+        [&](auto done) { server::describe_uninformed(ann.tap, ann.client.map(), done); });
+  };
+  EXPECT_THAT(uninformed(), testing::HasSubstr(fmt::format("by node {}.", number(apart))));
+  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  for (const auto& [node, server] : servers) {
+    world.network().mend(sim::site_of(node), sim::site_of(apart));
+    world.network().mend(sim::site_of(apart), sim::site_of(node));
+  }
+  world.run_for(10s);
+  EXPECT_EQ(uninformed(), "");
+  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, LoweredRights,
