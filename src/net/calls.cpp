@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kTick = std::chrono::milliseconds(20);
 constexpr Duration kLongestCountedTick = 2 * kTick;
 constexpr int kPingsWithinPatience = 4;
+constexpr Duration kMostLateness = std::chrono::seconds(2);
+// A new connection takes several round trips.
+constexpr Duration kLongestPing = 3 * kMostLateness;
+// A call may be stuck behind a large packet while small ones are answered.
+constexpr Duration kFullPingEvery = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -45,6 +50,8 @@ void Calls::answer(CallNumber number, const Link* from, Result<Buffer> result) {
   // kUnreachable comes from a node on the way, and is no sign of the destination's life.
   if (Watch* watch = position->second.watch; watch && result.code() != Code::kUnreachable) {
     watch->heard = awake_ + kTick;
+    if (const auto late = lateness_.find(position->second.path.to.node); late != lateness_.end())
+      late->second = std::min(late->second, watch->heard + kTick - position->second.began);
   }
   remove(position).done(std::move(result));
 }
@@ -103,7 +110,7 @@ void Calls::tick() {
   absl::erase_if(watches_, [](const auto& entry) { return entry.second.calls == 0; });
 
   std::vector<CallNumber> overdue;
-  std::vector<std::pair<Path, Duration>> quiet;
+  std::vector<std::tuple<Path, Payload, Duration>> quiet;
   for (const auto& [number, call] : calls_) {
     if (call.deadline != Time::max() || call.watch != nullptr) start_ticking();
     if (now >= call.deadline) {
@@ -111,23 +118,39 @@ void Calls::tick() {
     } else if (call.watch != nullptr) {
       const Duration last_sign = std::max(call.began, call.watch->heard);
       const Duration interval = call.patience / kPingsWithinPatience;
-      if (awake_ - last_sign >= call.patience) {
+      if (awake_ - last_sign - lateness_of(call.path.to.node) >= call.patience) {
         overdue.push_back(number);
+      } else if (awake_ - std::max(call.began, call.watch->pinged_in_full) >= kFullPingEvery) {
+        call.watch->pinged = call.watch->pinged_in_full = awake_;
+        quiet.emplace_back(call.path, full_ping(), call.patience);
       } else if (awake_ - std::max(last_sign, call.watch->pinged) >= interval) {
         call.watch->pinged = awake_;
-        quiet.emplace_back(call.path, call.patience);
+        quiet.emplace_back(call.path, Payload{}, call.patience);
       }
     }
   }
-  for (const auto& [path, patience] : quiet) ping(path, patience);
+  for (auto& [path, payload, patience] : quiet) ping(path, std::move(payload), patience);
   for (const CallNumber number : overdue) give_up(number, now);
 }
 
-void Calls::ping(const Path& path, Duration patience) {
-  owner_.ping(path, {kUnwatched.patience, patience}, [this, path](const Result<Buffer>& pong) {
-    const auto watch = watches_.find(path);
-    if (pong.ok() && watch != watches_.end()) watch->second.heard = awake_ + kTick;
-  });
+void Calls::ping(const Path& path, Payload payload, Duration patience) {
+  const auto hear = [this, path, patience, sent = awake_](const Result<Buffer>& pong) {
+    if (!pong.ok()) return;
+    if (const auto watch = watches_.find(path); watch != watches_.end())
+      watch->second.heard = awake_ + kTick;
+    if (const Duration taken = awake_ - sent; taken > patience / 2) {
+      lateness_[path.to.node] = std::min(taken, kMostLateness);
+    } else {
+      lateness_.erase(path.to.node);
+    }
+  };
+  owner_.ping(path, std::move(payload), {kUnwatched.patience, std::max(patience, kLongestPing)},
+              hear);
+}
+
+Duration Calls::lateness_of(NodeId node) const {
+  const auto late = lateness_.find(node);
+  return late == lateness_.end() ? Duration{} : late->second;
 }
 
 void Calls::give_up(CallNumber number, Time now) {
@@ -136,6 +159,7 @@ void Calls::give_up(CallNumber number, Time now) {
   const Call& call = position->second;
   const std::string name = owner_.name_of(call.path.to);
   const std::chrono::duration<double> patience = call.patience;
+  if (now < call.deadline) lateness_.erase(call.path.to.node);
   lose(number, now >= call.deadline ? fault(Code::kUnreachable, "{} did not answer in time", name)
                                     : fault(Code::kUnreachable, "{} has been silent for {:g} s",
                                             name, patience.count()));

@@ -32,7 +32,8 @@ class Calls {
  public:
   class Owner {
    public:
-    virtual void ping(const Path& path, CallOptions options, Done<Buffer> done) = 0;
+    virtual void ping(const Path& path, Payload payload, CallOptions options,
+                      Done<Buffer> done) = 0;
     virtual std::string name_of(Address address) const = 0;
 
    protected:
@@ -59,8 +60,9 @@ class Calls {
 
  private:
   struct Watch {
-    Duration heard{};  // Both by the clock `awake_`.
+    Duration heard{};  // All by the clock `awake_`.
     Duration pinged{};
+    Duration pinged_in_full{};
     std::size_t calls = 0;
   };
   struct Call {
@@ -78,13 +80,16 @@ class Calls {
   Call remove(absl::flat_hash_map<CallNumber, Call>::iterator position);
   void start_ticking();
   void tick();
-  void ping(const Path& path, Duration patience);
+  void ping(const Path& path, Payload payload, Duration patience);
+  Duration lateness_of(NodeId node) const;
   void give_up(CallNumber number, Time now);
 
   Scheduler& scheduler_;
   Owner& owner_;
   absl::flat_hash_map<CallNumber, Call> calls_;
   absl::node_hash_map<Path, Watch> watches_;
+  // How long a node took over a ping that was too late to help. Calls wait that much longer for it.
+  absl::flat_hash_map<NodeId, Duration> lateness_;
   CallNumber last_number_ = kOneWay;
   // Counts only time in which this process was listening, so its own pause is nobody's silence.
   Duration awake_{};

@@ -1,8 +1,9 @@
 // A client connects straight to each node that it calls, and to the workers that it calls often.
+// If its link to a node is cut, another node passes its calls on.
 #include <algorithm>
 
 #include "base/os/process.hpp"
-#include "net/peers.hpp"
+#include "net/routing_endpoint.hpp"
 #include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
 
@@ -10,12 +11,12 @@ namespace tarn::net {
 namespace {
 
 constexpr Duration kLongestWaitForDescriptor = std::chrono::seconds(2);
+constexpr NodeId kNoNode{UINT32_MAX};
 
-class ClientEndpoint final : public EndpointAs<ClientTransport> {
+class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
  public:
   ClientEndpoint(EventLoop& loop, const Credentials& credentials)
-      : EndpointAs(loop, credentials.self),
-        peers_(loop, *this, credentials),
+      : RoutingEndpoint(loop, credentials, kNoNode),
         shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
   void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
@@ -40,15 +41,19 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
     std::ranges::copy_if(seeds_, std::back_inserter(peers), [this](const config::Node& seed) {
       return nodes_.empty() || nodes_.back().id < seed.id;
     });
-    peers_.set_nodes(std::move(peers));
+    set_peers(std::move(peers));
   }
 
   void route(CallNumber call, Envelope envelope) override {
     if (Link* shortcut = shortcuts_.link_for(envelope.request)) {
       return transmit_or_reroute(*shortcut, call, std::move(envelope));
     }
-    shortcuts_.count(envelope.request.to, envelope.request);
-    const auto link = peers_.link_to(envelope.request.to.node, envelope.request.lane);
+    const NodeId node = envelope.request.to.node;
+    const std::optional<NodeId> detour = reachability_.detour_to(node);
+    // Nodes on one machine are behind one link.
+    if (has_several_machines()) reachability_.sent(node, call != kOneWay && !detour);
+    if (!detour) shortcuts_.count(envelope.request.to, envelope.request);
+    const auto link = peers_.link_to(detour.value_or(node), envelope.request.lane);
     link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
   }
 
@@ -79,11 +84,14 @@ class ClientEndpoint final : public EndpointAs<ClientTransport> {
     shortcuts_.tidy();
   }
 
-  std::string name_of(Address address) const override { return peers_.name_of(address); }
+  void abandon_links(NodeId node) override {
+    for (const auto role : {Caller::Role::kNode, Caller::Role::kWorker}) close_links_to(node, role);
+  }
+
+  bool is_neighbour(NodeId /*node*/) const override { return true; }
 
   std::vector<config::Node> nodes_;  // In order of ID.
   std::vector<config::Node> seeds_;
-  Peers peers_;
   Shortcuts shortcuts_;
 };
 

@@ -46,8 +46,10 @@ void ignore_reply(const Result<Payload>& /*result*/) {}
 Endpoint::Endpoint(EventLoop& loop, Caller self)
     : loop_(loop), self_(std::move(self)), calls_(loop, *this) {
   for (const Method method : {kPing, kDirectPing}) {
-    add_handler(method, [](const Caller& /*caller*/, const Buffer& /*payload*/,
-                           const Responder& respond) { respond(Payload{}); });
+    add_handler(method,
+                [](const Caller& /*caller*/, const Buffer& payload, const Responder& respond) {
+                  respond(Payload{payload.slice(0, std::min(payload.size(), kFullPingBytes))});
+                });
   }
   tidy_later();
 }
@@ -165,8 +167,9 @@ void Endpoint::close_links_to(NodeId node, Caller::Role role) {
   }
 }
 
-void Endpoint::ping(const Path& path, CallOptions options, Done<Buffer> done) {
-  start({self_, {path.to, path.direct ? kDirectPing : kPing}}, options, std::move(done));
+void Endpoint::ping(const Path& path, Payload payload, CallOptions options, Done<Buffer> done) {
+  start({self_, {path.to, path.direct ? kDirectPing : kPing, Lane::kControl, std::move(payload)}},
+        options, std::move(done));
 }
 
 void Endpoint::on_frame(Link& link, Frame frame) {

@@ -55,7 +55,7 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   // Closes the connections to `node`, or to its workers, as having been cut.
   void close_links_to(NodeId node, Caller::Role role);
 
-  void ping(const Path& path, CallOptions options, Done<Buffer> done) override;
+  void ping(const Path& path, Payload payload, CallOptions options, Done<Buffer> done) override;
 
   EventLoop& loop() const { return loop_; }
   const Caller& self() const { return self_; }

@@ -21,6 +21,11 @@ inline constexpr Method kLinkProbe = 7;  // A node sends its bytes back.
 inline constexpr Method kShortcutTraffic = 8;
 inline constexpr Method kDoubtRelay = 9;
 
+// A ping's reply repeats this much of it, which is more than one Ethernet packet holds. So a link
+// that loses only large packets loses a full ping, in either direction.
+inline constexpr std::size_t kFullPingBytes = 1600;
+inline Payload full_ping() { return {Buffer::adopt(std::vector<std::byte>(kFullPingBytes))}; }
+
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {
   return method == kDirectPing || method == kDetourPing || method == kLinkProbe ||

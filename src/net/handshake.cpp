@@ -49,6 +49,12 @@ struct Hello {
   TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut, home)
 };
 
+// Follows an Answer that is no refusal.
+struct Welcome {
+  std::uint64_t home = 0;
+  TARN_FIELDS(home)
+};
+
 struct Proof {
   Secret proof{};
   TARN_FIELDS(proof)
@@ -218,9 +224,13 @@ class Dialling final : public Exchange {
       if (!answer.refusal.ok()) return fail({Code::kUnreachable, answer.refusal.message});
       if (!is_proved) return fail(wrong_key());
       say(Proof{keys.dialler_proof});
-      const auto& [program, user] = hello_.shortcut;
-      succeed(connection_for(peer_at({hello_.to, program}, user, hello_.lane), Side::kDialler,
-                             hello_, keys));
+      expect<Welcome>([this, keys](const Welcome& welcome) {
+        const auto& [program, user] = hello_.shortcut;
+        Connection connection = connection_for(peer_at({hello_.to, program}, user, hello_.lane),
+                                               Side::kDialler, hello_, keys);
+        connection.home = welcome.home;
+        succeed(std::move(connection));
+      });
     });
   }
 
@@ -255,6 +265,7 @@ class Admitting final : public Exchange {
                              : admission_.check_key(hello_.from.user, hello_.generation);
     say(Answer{valid, nonce, keys.listener_proof});
     if (!valid.ok()) return fail(valid);
+    say(Welcome{credentials_.home});
     expect<Proof>([this, keys](const Proof& reply) {
       if (!same(reply.proof, keys.dialler_proof)) return fail(wrong_key());
       succeed(connection_for(dialler_in(hello_), Side::kListener, hello_, keys));

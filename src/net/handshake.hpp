@@ -42,7 +42,8 @@ struct Connection {
   std::optional<config::Secret> tls_key;
   TARN_FIELDS(peer, side, tls_key)
 
-  ProgramId program{};  // As in Shortcut.
+  ProgramId program{};     // As in Shortcut.
+  std::uint64_t home = 0;  // Of the node that was dialled.
   std::unique_ptr<Stream> stream;
 };
 

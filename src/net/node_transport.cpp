@@ -5,8 +5,7 @@
 #include "net/handover.hpp"
 #include "net/intake.hpp"
 #include "net/listener.hpp"
-#include "net/peers.hpp"
-#include "net/reachability.hpp"
+#include "net/routing_endpoint.hpp"
 #include "net/sockets.hpp"
 #include "net/tcp.hpp"
 #include "net/workers.hpp"
@@ -15,21 +14,18 @@ namespace tarn::net {
 namespace {
 
 constexpr Duration kPatienceInDoubt = std::chrono::milliseconds(20);
-// After this many relays a request goes direct. Nodes whose lists differ might pass it in circles.
-constexpr std::uint8_t kMaxDetours = 6;
 
 // For a node in a grid and all of its workers together. Some are kept for replication and clients.
 constexpr std::size_t kMaxConnections = 96;
 constexpr std::size_t kConnectionsOffTheGrid = 14;
 constexpr std::size_t kMaxShortcutsWithoutGrid = 1024;
 
-class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner {
+class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
  public:
   NodeEndpoint(EventLoop& loop, const Credentials& credentials, std::unique_ptr<Stream> socket,
                std::uint64_t memory_bytes)
-      : EndpointAs(loop, credentials.self),
+      : RoutingEndpoint(loop, credentials, credentials.self.address.node),
         id_(credentials.self.address.node),
-        peers_(loop, *this, credentials),
         workers_(loop, *this, id_),
         intake_(memory_bytes),
         listener_(loop, std::move(socket), credentials,
@@ -66,9 +62,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
 
   void set_nodes(std::vector<config::Node> nodes) override {
     grid_ = Grid(nodes.size());
-    has_several_machines_ = std::ranges::adjacent_find(nodes, std::not_equal_to(),
-                                                       &config::Node::machine) != nodes.end();
-    peers_.set_nodes(std::move(nodes));
+    set_peers(std::move(nodes));
   }
 
   void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
@@ -172,12 +166,6 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     handle(std::move(envelope), std::move(respond));
   }
 
-  void note_frame(const Link& link, const Header& header) override {
-    const Caller& peer = link.peer().caller;
-    if (peer.role == Caller::Role::kNode)
-      reachability_.heard(peer.address.node, header.kind != FrameKind::kRequest);
-  }
-
   void note_sent(const Link& link, Method method, std::size_t bytes) override {
     if (link.peer().caller.role == Caller::Role::kNode) sent_[kind_of(method)] += bytes;
   }
@@ -202,9 +190,7 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
   void transmit_to(NodeId node, CallNumber call, Envelope envelope, bool is_repeat = false) {
     const auto link = peers_.link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
-    // Watching a node keeps a connection to it, which a last resort is not worth.
-    if (is_neighbour(node) || goes_direct(envelope.request.method))
-      reachability_.sent(node, call != kOneWay);
+    reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     // The other end may have closed the connection for a detour that this end has no need of.
     Calls::Reroute reroute;
@@ -264,23 +250,11 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
                  });
   }
 
-  void ping_through(NodeId first, NodeId to, Method method, Duration patience,
-                    Done<Buffer> done) override {
-    const CallNumber call =
-        calls().add({{to}, true}, {kUnwatched.patience, patience}, std::move(done));
-    const auto link = peers_.link_to(first, Lane::kControl);
-    if (!link.ok()) return refuse(call, link.status());
-    transmit(**link, call, {self(), {{to}, method}, kMaxDetours});
-  }
-
   void abandon_links(NodeId node) override {
     close_links_to(node, Caller::Role::kNode);
     for (const ProgramId program : workers_.programs())
       send(request({id_, program}, CloseShortcuts{node}));
   }
-
-  const std::vector<config::Node>& members() const override { return peers_.nodes(); }
-  bool has_several_machines() const override { return has_several_machines_; }
 
   // In a large cluster, connections that a burst of direct traffic made must not add up.
   void tidy() override {
@@ -301,16 +275,11 @@ class NodeEndpoint final : public EndpointAs<NodeTransport>, Reachability::Owner
     return from && to && std::ranges::count(grid_.steps(*from, *to), *to) > 0;
   }
 
-  std::string name_of(Address address) const override { return peers_.name_of(address); }
-
   NodeId id_;
-  Peers peers_;
   Workers workers_;
   Intake intake_;
   Traffic sent_;
   Grid grid_{0};
-  bool has_several_machines_ = false;
-  Reachability reachability_{loop(), *this, id_};
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;
   KeyCheck check_key_ = [](const std::string&, std::uint32_t) { return Status{}; };

@@ -7,6 +7,15 @@
 #include "net/tcp.hpp"
 
 namespace tarn::net {
+namespace {
+
+Status another_copy() {
+  return {Code::kDenied,
+          "it serves another copy of the cluster's folder than this program began with; start "
+          "again with a cluster.toml that lists every node of one copy"};
+}
+
+}  // namespace
 
 void Peers::set_nodes(std::vector<config::Node> nodes) {
   std::ranges::sort(nodes, {}, &config::Node::id);
@@ -64,12 +73,20 @@ void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connec
                   });
 }
 
+// A user's cluster.toml lies outside the folder, and doesn't say which copy it is for.
+bool Peers::is_same_copy(std::uint64_t home) {
+  if (first_home_ == 0) first_home_ = home;
+  return home == 0 || home == first_home_;
+}
+
 // Once any node has taken this end's key, one that doesn't belong with it is as good as down.
 std::shared_ptr<void> Peers::dial(const config::Node& node, Lane lane, Shortcut shortcut,
                                   Done<Connection> done) {
   return net::dial(loop_, credentials_, node, lane, std::move(shortcut),
                    [this, done = std::move(done)](Result<Connection> connection) {
                      was_admitted_ = was_admitted_ || connection.ok();
+                     if (connection.ok() && !is_same_copy(connection->home))
+                       return done(another_copy());
                      if (connection.code() != Code::kInvalid) return done(std::move(connection));
                      const std::string& why = connection.status().message;
                      done(was_admitted_ ? Status{Code::kUnreachable, kRefuses + why}

@@ -43,6 +43,7 @@ class Peers {
 
   std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,
                              Done<Connection> done);
+  bool is_same_copy(std::uint64_t home);
   Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
 
   EventLoop& loop_;
@@ -52,6 +53,7 @@ class Peers {
   absl::flat_hash_map<NodeId, std::array<Slot, 2>> slots_;
   std::list<std::shared_ptr<void>> dialling_;
   bool was_admitted_ = false;  // By any node.
+  std::uint64_t first_home_ = 0;
 };
 
 }  // namespace tarn::net

@@ -6,8 +6,8 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <cerrno>
-#include <deque>
 
+#include "net/lookup.hpp"
 #include "net/weakly.hpp"
 
 namespace tarn::net {
@@ -52,33 +52,27 @@ bool is_numeric(const std::string& host) {
 class Connector : public std::enable_shared_from_this<Connector> {
  public:
   Connector(EventLoop& loop, Done<std::unique_ptr<Stream>> done)
-      : loop_(loop), resolver_(loop.context()), done_(std::move(done)) {}
+      : loop_(loop), done_(std::move(done)) {}
 
   void start(const config::Node& node) {
-    // Asio starts a thread for the first name that it looks up.
     if (is_numeric(node.host)) {
       addresses_.emplace_back(asio::ip::make_address(node.host), node.port);
       return loop_.post(weakly(weak_from_this(), [this] { try_next({}); }));
     }
-    try {
-      resolve(node);
-    } catch (const std::system_error& error) {
-      loop_.post(weakly(weak_from_this(),
-                        [this, cause = system_fault(error.code().value())] { try_next(cause); }));
+    auto lookup =
+        look_up(loop_, node, weakly(weak_from_this(), [this](const Result<Addresses>& found) {
+                  lookup_.reset();
+                  if (found.ok()) addresses_ = *found;
+                  try_next(found.status());
+                }));
+    if (lookup.ok()) {
+      lookup_ = std::move(*lookup);
+    } else {
+      loop_.post(weakly(weak_from_this(), [this, cause = lookup.status()] { try_next(cause); }));
     }
   }
 
  private:
-  void resolve(const config::Node& node) {
-    resolver_.async_resolve(
-        node.host, std::to_string(node.port), Tcp::resolver::numeric_service,
-        weakly(weak_from_this(),
-               [this](std::error_code error, const Tcp::resolver::results_type& found) {
-                 addresses_.assign(found.begin(), found.end());
-                 try_next({Code::kUnreachable, error.message()});
-               }));
-  }
-
   void try_next(const Status& last_fault) {
     ++attempt_;
     stream_.reset();
@@ -112,9 +106,9 @@ class Connector : public std::enable_shared_from_this<Connector> {
   }
 
   EventLoop& loop_;
-  Tcp::resolver resolver_;
+  std::shared_ptr<void> lookup_;
   Done<std::unique_ptr<Stream>> done_;
-  std::deque<Tcp::endpoint> addresses_;
+  Addresses addresses_;
   std::unique_ptr<Stream> stream_;
   unsigned attempt_ = 0;
 };

@@ -220,9 +220,14 @@ TEST_P(CallsTest, ACallBetweenWorkersOutlastsTheirNodesConnection) {
 
 TEST_P(CallsTest, TheNodeListCanChange) {
   const Answer pending = cluster.hold(*client, node_address(1));
-  client->set_nodes({cluster.config.nodes[0]});
+  client->set_nodes({cluster.config.nodes[0], cluster.config.nodes[2]});
   EXPECT_THAT(cluster.await(pending), FailsWith(Code::kUnreachable, "left the cluster"));
   client->set_nodes(cluster.config.nodes);
+  EXPECT_EQ(text_of(cluster.call(*client, text_request(node_address(1), kEcho))), "hello");
+}
+
+TEST_P(CallsTest, SeedsThatAreNewerThanTheNodeListCanBeCalled) {
+  client->set_nodes({cluster.config.nodes[0]});
   EXPECT_EQ(text_of(cluster.call(*client, text_request(node_address(1), kEcho))), "hello");
 }
 

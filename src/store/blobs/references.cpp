@@ -48,6 +48,7 @@ void References::review(const BlobKey& key) {
   } else {
     group.missing.erase(key.id);
     group.owed.erase(key.id);
+    group.gone.erase(key.id);
   }
 
   if (group.counts.empty() && group.missing.empty() && group.unreferenced.empty())
@@ -62,6 +63,10 @@ void References::adopt(const BlobKey& key) {
 void References::disown(const BlobKey& key) {
   groups_[key.group].adopted.erase(key.id);
   review(key);
+}
+
+void References::note_gone(const BlobKey& key) {
+  if (is_missing(key)) groups_[key.group].gone.insert(key.id);
 }
 
 void References::owe(const BlobKey& key) {

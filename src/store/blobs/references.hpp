@@ -30,6 +30,10 @@ class References {
   void adopt(const storage::BlobKey& key);
   void disown(const storage::BlobKey& key);
 
+  // Peers have said that they lack it too. That is remembered for as long as it is missing.
+  void note_gone(const storage::BlobKey& key);
+  bool is_gone(const storage::BlobKey& key) const { return find(key.group).gone.contains(key.id); }
+
   // A missing blob is *owed* if it is damaged, or has been named here: the replica is then known to
   // have lost it, and is not merely behind.
   void owe(const storage::BlobKey& key);
@@ -47,6 +51,7 @@ class References {
     absl::btree_set<BlobId> adopted;
     absl::btree_set<BlobId> missing;
     absl::btree_set<BlobId> owed;
+    absl::btree_set<BlobId> gone;
     absl::btree_set<BlobId> unreferenced;
   };
 

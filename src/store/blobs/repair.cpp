@@ -56,7 +56,10 @@ void Repair::copy(const BlobKey& key) {
   ++copying_;
   fetcher_.fetch(key, [this, key](Result<Blob> blob, int unheard) {
     // An upload that may still be named in the log is on two voters, so one of them has answered.
-    if (!blob.ok() && unheard <= 1) references_.disown(key);
+    if (!blob.ok() && unheard <= 1) {
+      references_.disown(key);
+      references_.note_gone(key);
+    }
     if (!blob.ok()) return finish_copy(key, kFailureCost, false);
     const std::uint64_t bytes = std::max<std::uint64_t>(blob->bytes.size(), kLeastCost);
     if (!references_.is_missing(key)) return finish_copy(key, bytes, false);

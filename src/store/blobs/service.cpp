@@ -207,8 +207,8 @@ std::uint64_t Service::missing(GroupId group) {
   return parts_->repair.has_searched(group) ? known : known + 1;
 }
 
-bool Service::is_missing(GroupId group, BlobId blob) const {
-  return parts_->references.is_missing({group, blob});
+bool Service::is_gone(GroupId group, BlobId blob) const {
+  return parts_->references.is_gone({group, blob});
 }
 
 bool Service::holds(GroupId group, BlobId blob) const {

@@ -62,8 +62,8 @@ class Service {
   // removed, only once it has caught up with the log and this is 0. While a group has over three
   // members the count includes uploads that only peers hold, and asking starts the search for them.
   std::uint64_t missing(GroupId group);
-  // Whether a blob that is referenced has yet to be copied here.
-  bool is_missing(GroupId group, BlobId blob) const;
+  // Whether a blob that is referenced could not be copied here, as the peers lack it too.
+  bool is_gone(GroupId group, BlobId blob) const;
   // Whether a good copy is here, referenced or not.
   bool holds(GroupId group, BlobId blob) const;
   // If the blob is missing, it is copied without delay, and counts in owed() until then.

@@ -30,8 +30,8 @@ class GroupState {
 
   // Superseded versions are each replica's own, so this may be called at any time.
   void collect(LogIndex horizon, const Versions::Wanted& wanted,
-               const Versions::IsMissing& is_missing = nullptr) {
-    versions_.collect(horizon, wanted, is_missing);
+               const Versions::IsGone& is_gone = nullptr) {
+    versions_.collect(horizon, wanted, is_gone);
   }
 
   Access access_of(const Part& part) const;

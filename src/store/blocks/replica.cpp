@@ -188,7 +188,7 @@ void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
 void Replica::collect(LogIndex horizon) {
   if (!node_.leases.knows_holders()) return;
   state_.collect(horizon, leased(),
-                 [this](const BlobId& blob) { return node_.blobs.is_missing(group_, blob); });
+                 [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
 }
 
 // What is written later is on two other replicas, if it is not here.

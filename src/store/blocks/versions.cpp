@@ -113,7 +113,7 @@ void Versions::drop(ArrayId array) {
           [array](ArrayId other, LogIndex, LogIndex) { return other != array; });
 }
 
-void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsMissing& is_missing) {
+void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone) {
   // Not erase_if: the test searches this map, which that leaves unsound until it has finished.
   for (auto kept = last_whole_.begin(); kept != last_whole_.end();) {
     const auto& [key, version] = *kept;
@@ -130,7 +130,7 @@ void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsMissing& 
     keep_if_last_whole(item.first.first, version);
     if (until > horizon) return false;
     if (wanted(item.first.first.array, version.since, until) &&
-        !(version.blob && is_missing && is_missing(*version.blob))) {
+        !(version.blob && is_gone && is_gone(*version.blob))) {
       return false;
     }
     if (version.blob) references_.release(*version.blob);

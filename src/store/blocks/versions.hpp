@@ -75,7 +75,7 @@ class Versions {
   };
   // Whether a snapshot of the array needs a version that was current for indices [since, until).
   using Wanted = std::function<bool(ArrayId, LogIndex since, LogIndex until)>;
-  using IsMissing = std::function<bool(const BlobId&)>;
+  using IsGone = std::function<bool(const BlobId&)>;
 
   Versions(BlobReferences& references, std::size_t fold_after)
       : references_(references), fold_after_(fold_after) {}
@@ -89,7 +89,7 @@ class Versions {
   void drop(ArrayId array);
   // Forgets the versions superseded at or before `horizon` that are not wanted, or whose blob is
   // missing.
-  void collect(LogIndex horizon, const Wanted& wanted, const IsMissing& is_missing = nullptr);
+  void collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone = nullptr);
 
   // An element's current value, or else the blob that holds it.
   std::variant<Bits, BlobId> element(BlockKey key, std::uint32_t offset) const;

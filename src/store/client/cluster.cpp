@@ -26,6 +26,9 @@ constexpr int kMostPausesForSpace = 4;
 // How many seeds are asked at once, each time that all those before have failed.
 constexpr std::array<std::size_t, 3> kWaves{2, 32, std::numeric_limits<std::size_t>::max()};
 
+// A first connection takes five round trips, and the program may be far away.
+constexpr net::CallOptions kPatienceToConnect{.patience = 5s};
+
 // Collects the replies to a batch of calls, and ends at the first fault.
 struct Replies {
   std::vector<Buffer> values;
@@ -80,14 +83,16 @@ void Cluster::ask_seeds(std::size_t wave, const Status& failure, Done<> done) {
     Done<> done;  // Empty once a seed has answered.
   };
   const auto state = std::make_shared<Wave>(Wave{requests.size(), failure, std::move(done)});
-  link_.call_each(std::move(requests), {}, [this, wave, state](std::size_t, Result<Buffer> bytes) {
-    const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
-    if (reply.ok()) learn(*reply);
-    if (!state->done) return;
-    if (map().version > 0) return std::exchange(state->done, nullptr)(Nothing{});
-    if (state->failure.code != Code::kDenied) state->failure = reply.status();
-    if (--state->left == 0) ask_seeds(wave + 1, state->failure, state->done);
-  });
+  const net::CallOptions patience = wave == 0 ? net::CallOptions{} : kPatienceToConnect;
+  link_.call_each(std::move(requests), patience,
+                  [this, wave, state](std::size_t, Result<Buffer> bytes) {
+                    const auto reply = net::parse<catalog::GetMap::Reply>(std::move(bytes));
+                    if (reply.ok()) learn(*reply);
+                    if (!state->done) return;
+                    if (map().version > 0) return std::exchange(state->done, nullptr)(Nothing{});
+                    if (state->failure.code != Code::kDenied) state->failure = reply.status();
+                    if (--state->left == 0) ask_seeds(wave + 1, state->failure, state->done);
+                  });
 }
 
 void Cluster::learn(const catalog::GetMap::Reply& reply) {

@@ -1,16 +1,4 @@
-"""In a cluster of over 64 nodes, one cut link between two machines holds a loop for as long as it lasts.
-
-Promise: "A cut link ... holds no call up for as long as it lasts. The target is 3 s, plus a loop's replay" (docs/guarantees.md).
-What happens: 70 nodes are on five machines. The link between machines 0 and 1 is cut. All groups serve, and `tarn status` lists detours. But a
-reduction with scattered reads, which takes a fraction of a second, gives no answer until the link is mended.
-Expected: as in the control, a cut between machines 0 and 3 of the same cluster: no wait of 25 s.
-How often: every run.
-Cause: NodeEndpoint::next_node (net/node_transport.cpp) skips each step of the grid that is silent, even if there is a detour to it. For some pairs, such as
-nodes 9 and 24, both steps are on the other machine, so the request goes direct, over the cut. transmit_to doesn't tell Reachability of such a last
-resort, so no detour to that node is ever sought. With that condition taken out of transmit_to, this case passes, with waits of 6 s.
-"""
-
-# Open bug: expected to fail.
+"""In a cluster of over 64 nodes, a loop goes round a cut link between two machines."""
 
 from _network import Machines, told  # isort: skip
 

@@ -1,17 +1,4 @@
-"""When one lost machine's name no longer resolves promptly, programs and commands can't reach the machines that are well.
-
-Promise: "A cut link ... or a lost machine holds no call up for as long as it lasts. The target is 3 s"; only "a program that starts while no node
-answers fails at once" (docs/guarantees.md). cluster.toml takes host names (docs/internals/network.md).
-What happens: one of four machines is off, and questions about its name go unanswered until the resolver gives up, after 10 s. That is so when
-a machine answers for its own name, as with multicast DNS, or when its zone's server went with it. The other names resolve at once, and all groups serve.
-About half of all new programs fail with "none of its 4 nodes answers", and the rest wait 10 to 20 s. `tarn status` says "the cluster is down".
-Expected: as in the control, where the machine is off but its name resolves. Every program works, within seconds.
-How often: every run.
-Cause: Connector::start (net/tcp.cpp) uses Asio's async_resolve, which has one thread for a whole process. So each connection waits behind every lookup
-before it, and that wait counts as its node's silence. Nodes have the same queue, and no address is remembered. A process also waits for it to exit.
-"""
-
-# Open bug: expected to fail.
+"""Programs and commands start at once, though questions about a lost machine's name go unanswered."""
 
 from _network import CALLER, Machines, Names, name, probe  # isort: skip
 

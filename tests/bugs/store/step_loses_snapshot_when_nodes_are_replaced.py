@@ -1,16 +1,4 @@
-"""A step that only reads fails with "lost its snapshot" if nodes are replaced in turn while it runs.
-
-Promise: "Nodes can be added, drained, replaced and restarted in turn, with no error to any program" (docs/guarantees.md). Whatever
-another program changes, a step that writes nothing "sees one snapshot throughout" (docs/program/steps.md).
-What happens: the step reads one element, and another program overwrites the array. The step's program is connected and renews its
-lease throughout. The three nodes are replaced, one at a time. The step's next read throws.
-Expected: it reads the old values, as it does when no node is replaced (the control).
-How often: every time.
-Cause: Replica::collect (store/blocks/replica.cpp) drops a leased version whose blob is missing once its grace of 2 s is over, and
-Repair::want (store/blobs/repair.cpp) waits 2 s before it copies any. So a new replica counts as complete without those versions.
-"""
-
-# Open bug: expected to fail.
+"""A step that only reads keeps its snapshot while all nodes are replaced in turn."""
 
 from _nodes import prepare, settle
 from rig import TARN, Cluster, must, program, undecided, verdict
