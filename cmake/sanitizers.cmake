@@ -1,4 +1,7 @@
 # Builds with -DTARN_SANITIZE=address,undefined or =thread, as `./run sanitize` does.
+# That finds bad accesses and races which leave every test passing. It is off because such a build
+# is slower, by a factor that was not measured, and Python can't load it. Turn it on to check a
+# change. See journal/sanitizers-and-fuzzing.md.
 set(TARN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 # Marks a target whose frames may be on a fiber when it is suspended or abandoned. ThreadSanitizer

@@ -116,9 +116,15 @@ Status recover(const RecoverOptions& options) {
 Action define_recover(CLI::App& command) {
   const auto options = std::make_shared<RecoverOptions>();
   add_cluster_options(command, options->cluster_file);
+  // It resumes groups that wait for a node which will never return. It is off because a disk that
+  // was rolled back would then pass for whole. Give it once you know that none was. There is no
+  // figure to measure. See journal/replication.md.
   auto* yes =
       command.add_flag("--yes", options->confirmed,
                        "Your word that no running node's disk was emptied or restored from a copy");
+  // It resumes groups that have lost most of their disks. It is off because saved writes may be
+  // lost for good. Give it only when those disks can't be brought back. There is no figure to
+  // measure. See journal/bugs/accept-loss-leaves-nothing.md.
   command
       .add_flag(
           "--accept-loss", options->accept_loss,

@@ -190,6 +190,9 @@ Action define_up(CLI::App& command) {
                         "The most block data that each node stores");
   command.add_option("--only", options->only, "Start just these nodes, and don't wait for groups")
       ->type_name("K");
+  // It leaves no idle nodes behind, each of which takes 12.5 MiB and 0.29% of a core. It is off
+  // because a cluster that somebody starts should be there for their next program. A program turns
+  // it on for a cluster of its own. See journal/local-cluster.md.
   command.add_flag("--while-used", options->while_used,
                    "Stop by itself two seconds after the last client leaves");
   return [options] {

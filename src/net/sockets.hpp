@@ -26,7 +26,11 @@ inline constexpr std::size_t kMaxPayloadBytes = std::size_t{1} << 30;
 
 struct ConnectionOptions {
   std::string version = version::kProtocol;  // The two ends must agree.
-  bool encrypt_loopback = false;             // Other traffic is always encrypted.
+  // Other traffic is always encrypted. This lets tests and benchmarks use TLS on one machine, and
+  // only they should set it. It is off because loopback has no listener to fear, and a call of 512
+  // KiB takes 637 µs of processor time with TLS, not 267 (docs/internals/network.md). It has no
+  // journal entry of its own; journal/shortcuts.md has TLS's design.
+  bool encrypt_loopback = false;
 };
 
 // One end of each of the socket pairs between a node and a worker.

@@ -30,6 +30,9 @@ std::size_t aligned_units(std::size_t bytes) { return bytes / sizeof(std::max_al
 
 }  // namespace
 
+// TARN_DEBUG runs bodies in this process, where breakpoints and sanitizers reach them. It is off
+// because ten million iterations then take 2.3 to 2.4 s, not 0.13 to 0.37 s. Set it to debug a
+// body. See journal/debugging.md.
 bool runs_bodies_itself() {
   static const bool kDoes = loops::is_set("TARN_DEBUG") || is_sanitized_alone();
   return kDoes;

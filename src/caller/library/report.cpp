@@ -90,6 +90,9 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
 
 }  // namespace
 
+// TARN_REPORT shows each loop's time and where its calls ran. It is off because that would add to
+// every program's output. Set it to find out why a loop is slow. Its cost was not measured, and it
+// has no journal entry of its own; journal/scaling.md has a use of it.
 int report_level() {
   static const int kLevel = [] {
     const char* value = std::getenv("TARN_REPORT");

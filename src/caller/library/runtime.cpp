@@ -112,6 +112,10 @@ loops::Program* connect() {
     throw Error(
         "Tarn can't be used before main, because workers run a program's static initialisers too");
   if (Status spare = os::check_spare_descriptors(); !spare.ok()) raise(kWhat, spare);
+  // TARN_POLICY replaces the cost model by a fixed choice. That wins only where it suits the loop:
+  // `fetch` took 0.41 s against 0.53 s on skewed writes. It is unset because a wrong choice costs
+  // far more: 28.7 s against 1.2 s on a mix. Set it to test or measure the model. See
+  // journal/decision-rule.md.
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
   std::filesystem::path file = variable("TARN_CLUSTER");
   if (file.empty()) file = checked(kWhat, start_own_cluster());

@@ -12,6 +12,10 @@ bool is_set(const char* variable) {
   return value != nullptr && *value != '\0' && std::string_view(value) != "0";
 }
 
+// TARN_SERIAL runs every loop in order on one worker. That shows whether a result depends on
+// running in parallel, and spares a serial loop its one failed try: 0.35 to 0.37 s for a first
+// loop, against 0.64 s. It is off because a parallel loop then takes 0.41 s, not 0.07 s. Set it to
+// check a suspect result. See journal/scratch-space.md.
 SerialKernels::SerialKernels() : has_all_(is_set("TARN_SERIAL")) {}
 
 bool SerialKernels::has(const worker::CodeAddress& kernel) const {

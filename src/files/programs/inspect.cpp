@@ -108,6 +108,8 @@ void define_rm(CLI::App& command) {
   const auto names = std::make_shared<std::vector<std::string>>();
   command.description("Remove arrays");
   command.add_option("arrays", *names, "Their names")->required();
+  // It lets a script remove arrays that may not exist. It is off because it would hide a mistyped
+  // name. There is no figure to measure, and no journal entry.
   const auto* force = command.add_flag("-f,--force")->description("Ignore names that no array has");
   command.callback([names, force] {
     for (const std::string& name : *names) {

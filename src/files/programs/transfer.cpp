@@ -137,6 +137,9 @@ void define_export(CLI::App& command) {
       ->type_name("DIM=N,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  // It replaces an earlier export in one step. It is off because a mistyped name would destroy a
+  // file. Give it for a backup that is renewed under one name. There is no figure to measure. See
+  // journal/bugs/exports-destroy-files.md.
   command.add_flag("--overwrite", given->options.overwrite, "Replace the file if it exists");
   command.add_option("--zarr-version", given->options.zarr_version, "2 or 3")
       ->capture_default_str();

@@ -53,6 +53,9 @@ int run(int argc, char** argv) {
   app.add_option("--read", rules.readable, "A path to allow reading")->allow_extra_args(false);
   app.add_option("--hide", rules.hidden, "An exception to --read")->allow_extra_args(false);
   app.add_option("--write", rules.writable, "A path to allow writing")->allow_extra_args(false);
+  // It lets a worker run on a kernel that can't confine it, and starts it in 5.8 ms, not 8.1 ms. It
+  // is off because a body could then read the node's store and key. A node turns it on only on such
+  // a kernel, for the operator of a one-user cluster. See journal/worker-confinement.md.
   app.add_flag("--unconfined", unconfined, "Set up no walls");
   app.add_option("executable", executable, "The worker's program")->required();
   CLI11_PARSE(app, argc, argv);

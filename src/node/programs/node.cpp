@@ -33,12 +33,21 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
                   "The most block data that this node may store");
   app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
       ->check(CLI::ExistingPath);
+  // It lets the operator's bodies load libraries and read files from anywhere, for 0.8 ms more at a
+  // worker's start. It is off because on a shared machine those files may be other people's. Turn
+  // it on where one person owns the cluster, as `tarn up` does. See journal/worker-confinement.md.
   app.add_flag("--one-user", options.one_user, "Trust the operator's programs with their files");
+  // It lets Prometheus watch the node. It is off because it opens a port that asks for no key. Give
+  // it where the cluster is monitored. Its cost was not measured. See journal/shared-machines.md.
   app.add_option("--metrics", options.metrics, "Serve Prometheus metrics at this address")
       ->type_name("HOST:PORT");
   app.add_option("--log", log_file, "Log to this file, not to standard error")->type_name("FILE");
   app.add_option("--pid-file", options.pid_file, "Keep the process ID in this file")
       ->type_name("FILE");
+  // It keeps the nodes of one machine off each other's cores. It is off because it assumes that all
+  // the cluster's nodes are here, so only `tarn up` turns it on. Its gain was not measured by
+  // itself, and it has no journal entry of its own; journal/local-cluster.md is about such
+  // clusters.
   app.add_flag("--own-cores", options.own_cores, "For `tarn up`")->group("");
   app.add_option("--idle-file", options.idle_file, "For `tarn up --while-used`")->group("");
 }
