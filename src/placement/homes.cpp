@@ -25,6 +25,10 @@ std::vector<NodeId> choose_homes(std::span<const NodeId> leaders,
     loads[leaders[group]] += stays ? 1 : 0;
     if (!stays) unsettled.push_back(group);
   }
+  // Those with least choice go first, or a slow node would be given others' before its own.
+  std::ranges::stable_sort(unsettled, {}, [&](std::size_t group) {
+    return std::ranges::count_if(replicas[group], [&](NodeId node) { return speed_of(node) > 0; });
+  });
   for (const std::size_t group : unsettled) {
     NodeId& home = homes[group];
     const auto time_at = [&](NodeId node) {

@@ -215,7 +215,7 @@ void Nemesis::fill_all_disks() {
   if (below(2) == 0) kill_all_nodes();
   for (const int node : rig_.members()) rig_.set_disk_full(node, false);
   rig_.await_health();
-  rig_.note({from, now()});
+  rig_.note({.from = from, .to = now(), .disks_full = true});
 }
 
 void Nemesis::kill_all_nodes() {

@@ -255,6 +255,11 @@ TEST_F(Homes, IncludeASlowNodeAgainWhenANeighbourFails) {
   EXPECT_THAT(loads(), ElementsAre(3, 0, 1, 4, 2));
 }
 
+TEST_F(Homes, IncludeASlowNodeAgainWhenBothNeighboursFail) {
+  speeds = {1, 0, 0.3, 0, 1};
+  EXPECT_THAT(loads(), ElementsAre(4, 0, 2, 0, 4));
+}
+
 TEST_F(Homes, NeverIncludeANodeThatHasLostItsLeadsForNoKnownReason) {
   leaders[4] = NodeId{3};
   leaders[5] = NodeId{1};

@@ -65,7 +65,7 @@ double Rise::so_far() {
   return rise_;
 }
 
-LinkMeter::LinkMeter(net::NodeTransport& transport) : transport_(transport) {
+LinkMeter::LinkMeter(net::Transport& transport) : transport_(transport) {
   transport.serve(net::kLinkProbe,
                   [](const net::Caller& caller, Buffer bytes, const net::Responder& respond) {
                     if (caller.role == net::Caller::Role::kNode)

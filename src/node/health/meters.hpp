@@ -36,7 +36,7 @@ class Rise {
 // Times echoes to a few peers at once. Any of them may be the slow end, so the quick ones get more.
 class LinkMeter {
  public:
-  explicit LinkMeter(net::NodeTransport& transport);
+  explicit LinkMeter(net::Transport& transport);
 
   void tick(std::vector<NodeId> peers, bool is_slow, double usual);
   std::optional<double> rate() const { return gauge_.rate(usual_); }
@@ -55,7 +55,7 @@ class LinkMeter {
   void send_piece(NodeId peer);
   void end();
 
-  net::NodeTransport& transport_;
+  net::Transport& transport_;
   placement::Gauge gauge_;
   std::vector<NodeId> peers_;
   std::set<NodeId> unanswered_;

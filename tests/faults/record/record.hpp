@@ -58,7 +58,8 @@ struct Outage {
   Instant from = 0;
   Instant to = 0;
   bool total = false;  // No group had one, so nothing may be answered.
-  TARN_FIELDS(from, to, total)
+  bool disks_full = false;
+  TARN_FIELDS(from, to, total, disks_full)
 };
 
 // A time in which a caller was paused or cut off, and so may have lost its locks.

@@ -17,6 +17,22 @@ bool meets_outage(const Record& record, const Operation& operation) {
   });
 }
 
+bool is_due_to_outage(const Record& record, const Attempt& attempt) {
+  constexpr Instant kAftermath = 3'000'000'000;
+  const Operation& operation = attempt.operation;
+  const auto says = [&](std::string_view words) {
+    return attempt.error.find(words) != std::string::npos;
+  };
+  const bool lacks_majority = operation.outcome == Outcome::kUnknown ||
+                              says("needs 2 of its replicas") || says("has no leader") ||
+                              says("no replica of group") || says("the network is cut in two");
+  return !attempt.conflict && std::ranges::any_of(record.outages, [&](const Outage& outage) {
+    return operation.began <= outage.to && outage.from <= operation.ended &&
+           operation.ended <= outage.to + kAftermath &&
+           (lacks_majority || (outage.disks_full && (says("full") || says("No space left"))));
+  });
+}
+
 // Locks last for three seconds without a renewal, and renewals may be up to a second apart.
 bool rightly_lost_locks(const Record& record, const Attempt& attempt) {
   constexpr Instant kLongEnough = 2'000'000'000;
@@ -64,9 +80,9 @@ history::History history_of(const Record& record) {
 
 std::string fault_in(const Record& record, const Attempt& attempt, const Operation& settled) {
   if (!attempt.wrong.empty()) return attempt.wrong;
-  if (!attempt.error.empty() && !meets_outage(record, settled) &&
+  if (!attempt.error.empty() && !is_due_to_outage(record, attempt) &&
       !rightly_lost_locks(record, attempt)) {
-    return "an error while every group had a majority: " + attempt.error;
+    return "an error while every group had a majority, or not for lack of one: " + attempt.error;
   }
   if (settled.outcome == Outcome::kDone && !settled.accesses.empty() &&
       is_within_total_outage(record, settled)) {

@@ -11,7 +11,8 @@ namespace tarn::faults {
 // Empty if all of these hold:
 // - one serial order respects real time and explains every answer, down to the audit's last reads;
 // - every call whose outcome was unknown is settled, and each settlement and receipt agrees;
-// - no operation that missed every outage threw anything but a Conflict that it was entitled to;
+// - no operation threw anything but a Conflict that it was entitled to, or, in an outage or within
+//   3 s of it, for lack of a majority, for the outage's full disks, or an unknown outcome;
 // - nothing was answered within a total outage.
 std::vector<std::string> find_violations(const Record& record);
 

@@ -37,11 +37,25 @@ TEST(Verdict, NothingExcusesAWrongAnswer) {
 
 TEST(Verdict, OnlyAnOutageExcusesAnError) {
   Record record = record_of(Outcome::kFailed, 0);
-  record.attempts[0].error = "no majority";
+  record.attempts[0].error = "group 1 needs 2 of its replicas";
   record.outages = {{21, 30}};
   EXPECT_THAT(find_violations(record), says("an error while every group had a majority"));
   record.outages = {{15, 30}};
   EXPECT_THAT(find_violations(record), IsEmpty());
+}
+
+TEST(Verdict, AnOutageExcusesOnlyItsOwnKindOfErrorAndNotForLong) {
+  Record record = record_of(Outcome::kFailed, 0);
+  Attempt& attempt = record.attempts[0];
+  record.outages = {{15, 30}};
+  for (const char* error : {"its workers keep ending", "the disks of nodes 0 and 1 are full"}) {
+    attempt.error = error;
+    EXPECT_THAT(find_violations(record), says("an error while"));
+  }
+  record.outages[0].disks_full = true;
+  EXPECT_THAT(find_violations(record), IsEmpty());
+  attempt.operation.ended = 4'000'000'000;
+  EXPECT_THAT(find_violations(record), says("an error while"));
 }
 
 TEST(Verdict, OnlyASilentCallerMayLoseItsLocksAndNeverWithAConflict) {

@@ -38,6 +38,22 @@ TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
   EXPECT_THAT(a.get({{0}, {100}}), Each(0));
 }
 
+// Each block that these change is held whole: 1 GiB in all, which fits on the disks only if it is
+// spilled encoded. That depends on their speed.
+TEST(SmallMemory, KeepsAllOrNoneOfALoopThatWritesSparsely) {
+  const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
+  const Domain written{4 * kMebi};
+  try {
+    forall(written, [=](Index i) { a(i * 32) = 1; });
+  } catch (const Error& error) {
+    EXPECT_THAT(error.what(), kNoRoom);
+    EXPECT_THAT(a.get({{0}, {100}}), Each(0));
+    return;
+  }
+  const auto is_wrong = [=](Index i) { return Index{a(i * 32) != 1 || a(i * 32 + 1) != 0}; };
+  EXPECT_EQ(reduce(written, sum, is_wrong), 0);
+}
+
 TEST(SmallMemory, RefusesALoopThatWritesTooManyBlocks) {
   const Line a = fresh<std::uint64_t>("a", spread(Index{1} << 24));
   EXPECT_THAT(error_from([&] { forall(Domain{kMebi}, [=](Index i) { a(i * 16) = 1; }); }),

@@ -1,0 +1,13 @@
+# Tests that had been weakened
+
+**Found by** the review of 0.2.0.
+
+| test | what it missed | now |
+|---|---|---|
+| the fault checker | any error in a call that touched an outage | it excuses only a lost majority or an unknown outcome, in the outage or within 3 s of it. An outage that fills every disk also excuses an error that says so |
+| `Gauge` | a node that is blamed for slow or dead peers | `node.LinkMeterTest` runs the meter over simulated links |
+| `Homes` | both neighbours of a slow node failing | it is restored, and failed: the slow node got three groups where two would do. Groups with least choice are now placed first |
+| `SmallMemory` | sparse writes that hold whole blocks | the same loop must be refused for lack of room, or else be saved whole. It can't be required to fail, as spilled blocks are now encoded and may fit |
+
+**Not restored.** `Judged.ALinkThatFlapsStaysAside` has no spell of 9 s. A node is taken back after 7.5 s by design, which another test requires each time, so a
+link that is well for 9 s is used in between.
