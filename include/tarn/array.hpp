@@ -26,6 +26,9 @@ struct Description {
   Attributes attributes;
   std::string owner;  // Empty for the operator.
   std::map<std::string, Right> shares;
+  // Only from list(): the nodes that were saving an extension of it don't answer. The extents and
+  // attributes are those from before that.
+  bool may_be_longer = false;
 };
 
 namespace detail {

@@ -10,7 +10,6 @@
 #include "files/tiles.hpp"
 #include "files/unstacked_array.hpp"
 #include "tarn/files.hpp"
-#include "tarn/step.hpp"
 
 namespace tarn {
 namespace {
@@ -19,10 +18,35 @@ namespace fs = std::filesystem;
 using files::Draft;
 using labels::fail;
 
-// This thread reads tiles, in one step so that they are of one snapshot. Others write them.
-// Returns the number of elements.
-Index copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents& contents,
-               files::Writer& writer, const Progress& progress) {
+bool are_same(const library::Record& a, const library::Record& b) {
+  return a.id == b.id && a.layout == b.layout && a.attributes == b.attributes;
+}
+
+// Sets `instant` to one at which the arrays had the lengths, attributes and coordinates that this
+// gives: their records were the same before it and after it.
+std::vector<labels::Labelled> catch_still(const std::vector<std::string>& names,
+                                          std::optional<library::Instant>& instant) {
+  const auto look_up = [&] {
+    std::vector<library::Record> records;
+    std::ranges::transform(names, std::back_inserter(records), library::record_to_use);
+    return records;
+  };
+  return labels::look_up_together([&] {
+    const std::vector<library::Record> records = look_up();
+    const auto is_steady = [&] { return std::ranges::equal(records, look_up(), are_same); };
+    try {
+      instant.emplace(records);
+    } catch (const Error&) {
+      if (is_steady()) throw;
+      return labels::Look{records, false};
+    }
+    return labels::Look{records, is_steady()};
+  });
+}
+
+// This thread reads tiles, and others write them. Returns the number of elements.
+Index copy_out(library::Instant& instant, const std::vector<dynamic::Array>& arrays,
+               const files::Contents& contents, files::Writer& writer, const Progress& progress) {
   Index total = 0;
   for (const dynamic::Array& array : arrays) total += dynamic::count_of(array.extents());
   std::deque<std::future<void>> writes;
@@ -33,16 +57,14 @@ Index copy_out(const std::vector<dynamic::Array>& arrays, const files::Contents&
         files::plan_export(variable.extents, array.block(), variable.chunk, size_of(variable.type));
     for (const dynamic::Region& tile : tiling.tiles) {
       for (; writes.size() >= tiling.at_once; writes.pop_front()) writes.front().get();
-      writes.push_back(std::async(std::launch::async, [&, tile, values = array.get(tile)] {
+      writes.push_back(std::async(std::launch::async, [&, tile, values = array.get(instant, tile)] {
         writer.write(variable, tile, values);
       }));
       done += dynamic::count_of(tile.extents);
       if (progress) progress(done, total);
     }
   };
-  step([&] {
-    for (std::size_t k = 0; k < arrays.size(); ++k) copy(arrays[k], contents.variables[k]);
-  });
+  for (std::size_t k = 0; k < arrays.size(); ++k) copy(arrays[k], contents.variables[k]);
   for (std::future<void>& write : writes) write.get();
   return total;
 }
@@ -114,16 +136,17 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   const Draft draft(file, is_zarr, options.overwrite);
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
-  for (const std::string& name : names) {
-    const labels::Opened opened = labels::open(name);
-    arrays.push_back(opened.array);
-    fields.push_back(labels::load(opened, labels::Axes::kOfVariable));
+  std::optional<library::Instant> instant;
+  for (const labels::Labelled& array : catch_still(names, instant)) {
+    arrays.emplace_back(instant->handles()[arrays.size()], array.record.type);
+    fields.push_back(labels::load(array, labels::Axes::kOfVariable));
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   contents.compression = compression;
   const auto writer = is_zarr ? files::create_zarr(draft.path(), contents, options.zarr_version)
                               : files::create_netcdf(draft.path(), contents);
-  const Index total = copy_out(arrays, contents, *writer, options.progress);
+  const Index total = copy_out(*instant, arrays, contents, *writer, options.progress);
+  instant.reset();
   writer->close();
   files::make_restorable(draft.path(), contents, *writer);
   draft.publish([&] {

@@ -8,10 +8,11 @@ Shape UnstackedArray::block() const {
   return block;
 }
 
-Values UnstackedArray::get(const Region& region) const {
+Values UnstackedArray::get(library::Instant& instant, const Region& region) const {
   Values values = Values::zeros(array_.type(), dynamic::count_of(region.extents));
   for_each_box(region, [&](const Region& box, std::size_t offset, std::size_t size) {
-    array_.get(box, std::span(values.bytes).subspan(offset, size));
+    instant.get(array_.slot(), {dynamic::widened(box.first, 0), dynamic::widened(box.extents, 1)},
+                std::span(values.bytes).subspan(offset, size));
   });
   return values;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "caller/dynamic/array.hpp"
+#include "caller/library/instant.hpp"
 #include "files/dataset.hpp"
 
 namespace tarn::files {
@@ -15,7 +16,8 @@ class UnstackedArray {
   const Shape& extents() const { return extents_; }
   Shape block() const;
 
-  Values get(const Region& region) const;
+  // The array is one of the instant's.
+  Values get(library::Instant& instant, const Region& region) const;
   void put(const Region& region, const Values& values) const;
 
  private:

@@ -68,6 +68,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::Open::kMethod, "the directory checks the user's right"},
     {catalog::List::kMethod, "the directory checks the user's right"},
     {catalog::NamesOf::kMethod, "the directory checks the user's right"},
+    {catalog::Pause::kMethod, "the directory checks the user's right"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
 
 class RequestsTest : public ::testing::Test {

@@ -3,6 +3,7 @@
 #include "tarn/extend.hpp"
 
 #include "caller/library/arrays.hpp"
+#include "caller/library/pause.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "store/catalog/directory.hpp"
@@ -27,30 +28,64 @@ Record longer_by(Record record, Index count) {
   return record;
 }
 
-// Runs a step that may write beyond the array's length. It is saved along with `amend`, or neither
-// is.
-void save_with(loops::Program& program, const Record& record, catalog::Amend amend,
-               const std::function<void()>& closure) {
+// An amendment, and the array that it was made for.
+struct Change {
+  Record record;
+  catalog::Amend amend;
+  Redo redo;
+};
+
+// Makes the change again, on top of any edit that has come before it.
+Status claim_array(loops::Program& program, Change& change) {
+  constexpr int kMostRedos = 8;
+  catalog::Amend& amend = change.amend;
+  Status status = send(program, amend);
+  for (int k = 0; k < kMostRedos && status.code == Code::kConflict && change.redo; ++k) {
+    const Pause pause({change.record});
+    std::optional<Record> now = find_record(change.record.name);
+    if (!now || now->id != amend.array || now->layout.length() != amend.length) break;
+    Relabelling again = change.redo(*now);
+    change.record = std::move(*now);
+    amend.changes = std::move(again.changes);
+    amend.expected = std::move(again.expected);
+    amend.pause = pause.token();
+    status = send(program, amend);
+  }
+  return status;
+}
+
+// Runs a step that may write beyond the array's length. It is saved along with the change, or
+// neither is.
+void save_with(loops::Program& program, Change& change, const std::function<void()>& closure) {
+  const Record& record = change.record;
+  catalog::Amend& amend = change.amend;
   const std::string what = extending(record.name);
   const CallName name = hidden_name("extension ");
-  Status refusal;
+  std::exception_ptr refusal;
   const auto claim = [&](store::Commit& commit) -> Status {
     commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.
     amend.decider = {name, commit.transaction.id};
-    refusal = send(program, amend);
-    return refusal.ok() ? refusal : Status{Code::kRuledOut, refusal.message};  // No more tries.
+    try {
+      preparing([&] { check(what, claim_array(program, change)); });
+      return {};
+    } catch (const std::exception& error) {
+      refusal = std::current_exception();
+      return {Code::kRuledOut, error.what()};  // No more tries.
+    }
   };
   try {
     step(named(name), [&] {
       preparing([&] {
         // The step has its snapshot, so if no rival has committed yet, the new part holds zeros.
-        check(what, send(program, {record.id, amend.length, amend.new_length, {}, amend.expected}));
+        catalog::Amend trial{record.id, amend.length, amend.new_length};
+        if (!change.redo) trial.expected = amend.expected;
+        check(what, send(program, trial));
         open_step()->before_commit(claim);
         closure();
       });
     });
   } catch (const Error&) {
-    preparing([&] { check(what, refusal); });
+    if (refusal) std::rethrow_exception(refusal);
     throw;
   }
 }
@@ -64,7 +99,8 @@ void clear_leftovers(loops::Program& program, const Record& record) {
   const BlockNumber batch = std::max<std::size_t>(1, kBytesClearedInStep / zeros.size());
   const BlockNumber blocks = array.layout.block_count();
   for (BlockNumber next = layout::Layout(record.layout).block_count(); next < blocks;) {
-    save_with(program, record, {record.id, length, length}, [&] {
+    Change none{record, {record.id, length, length}};
+    save_with(program, none, [&] {
       for (const BlockNumber last = std::min(next + batch, blocks); next < last; ++next) {
         const detail::Lattice indices = array.layout.indices_of(next);
         detail::put(array.spec.slot, {indices.first, indices.count},
@@ -84,17 +120,18 @@ void check_extension(const Record& record, Index count) {
 }
 
 Opened extend(const Record& record, Index count, const detail::Fill& fill,
-              const Relabelling& relabelling) {
+              const Relabelling& relabelling, const Redo& redo) {
   loops::Program& running = program("tarn::extend");
   check_extension(record, count);
   if (record.reservation.exists()) preparing([&] { clear_leftovers(running, record); });
   const Index first = record.layout.length();
-  const catalog::Amend amend{record.id, first, first + count, relabelling.changes,
-                             relabelling.expected};
-  Record longer = catalog::amended(longer_by(record, count), amend);
+  Change change{
+      record, {record.id, first, first + count, relabelling.changes, relabelling.expected}, redo};
+  Record longer = longer_by(record, count);
   if (count > 0) longer.reservation = {};
   PrivateHandle handle(running.arrays, longer);
-  save_with(running, record, amend, [&] { fill(handle_for(handle.array()), first); });
+  save_with(running, change, [&] { fill(handle_for(handle.array()), first); });
+  longer.attributes = catalog::amended(change.record, change.amend).attributes;
   return {std::move(longer), handle.keep()};
 }
 
@@ -103,7 +140,13 @@ void relabel(const Record& record, const Relabelling& relabelling) {
   finish_saves();
   const Index length = record.layout.length();
   check(fmt::format("setting attributes of \"{}\"", record.name),
-        send(running, {record.id, length, length, relabelling.changes, relabelling.expected}));
+        send(running, {record.id,
+                       length,
+                       length,
+                       relabelling.changes,
+                       relabelling.expected,
+                       {},
+                       relabelling.pause}));
 }
 
 }  // namespace library

@@ -33,29 +33,11 @@ const std::string& own_mark() {
   return mark;
 }
 
-Record create_record(const std::string& name, ElementType type, const detail::AnyDomain& domain,
-                     const Attributes& attributes) {
-  loops::Program& running = program("tarn::create");
-  finish_saves();
-  const std::string what = fmt::format("creating \"{}\"", name);
-  check_new_name(what, name);
-  const auto map = running.connection->map();
-  const Record wanted{
-      .name = name,
-      .type = type,
-      .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
-                                           running.arrays.layouts())),
-      .attributes = attributes};
-  return checked(what, running.connection->ask<Record>([&](store::Client& store, auto done) {
-    store.create(wanted, std::move(done));
-  }));
-}
-
-// A thread of its own has no step, and sees the handle as no other does.
+// Inside a step it takes a thread of its own, which has none.
 void with_bytes(const Record& record,
                 const std::function<void(const Array<std::uint8_t, 1>&)>& work) {
   loops::Arrays& arrays = program("tarn::open").arrays;
-  std::async(std::launch::async, [&] {
+  std::async(open_step() != nullptr ? std::launch::async : std::launch::deferred, [&] {
     const PrivateHandle handle(arrays, record);
     work(Array<std::uint8_t, 1>(handle_for(handle.array())));
   }).get();
@@ -72,10 +54,22 @@ std::optional<Record> find_record(const std::string& name) {
   return checked(opening(name), std::move(record));
 }
 
+Record record_to_use(const std::string& name) {
+  Record record = record_of(name);
+  const auto known =
+      open_step() != nullptr ? program("tarn::open").arrays.find(record.id) : nullptr;
+  return known ? record.with_length(known->spec.layout.length()) : record;
+}
+
 Description description_of(const Record& record) {
   const detail::Point4& extents = record.layout.extents;
-  return {record.name,       record.type,  {extents.end() - record.layout.rank, extents.end()},
-          record.attributes, record.owner, record.shares};
+  return {record.name,
+          record.type,
+          {extents.end() - record.layout.rank, extents.end()},
+          record.attributes,
+          record.owner,
+          record.shares,
+          record.reservation.step == catalog::Reservation::kUndecided};
 }
 
 void check_kind(std::string_view what, const Record& record, ElementType type, int rank) {
@@ -91,6 +85,24 @@ detail::AnyArray handle_for(const loops::KnownArray& array) {
   return {array.spec.slot,
           {spec.rank, spec.distribution, spec.extents, spec.block},
           array.layout.axes()};
+}
+
+Record create_record(const std::string& name, ElementType type, const detail::AnyDomain& domain,
+                     const Attributes& attributes) {
+  loops::Program& running = program("tarn::create");
+  finish_saves();
+  const std::string what = fmt::format("creating \"{}\"", name);
+  check_new_name(what, name);
+  const auto map = running.connection->map();
+  const Record wanted{
+      .name = name,
+      .type = type,
+      .layout = checked(what, layout::plan(domain, map->share_count(), map->groups_per_share,
+                                           running.arrays.layouts())),
+      .attributes = attributes};
+  return checked(what, running.connection->ask<Record>([&](store::Client& store, auto done) {
+    store.create(wanted, std::move(done));
+  }));
 }
 
 Opened create(const std::string& name, ElementType type, const detail::AnyDomain& domain,

@@ -22,6 +22,8 @@ struct Opened {
 Record record_of(const std::string& name);
 // Empty if there is no such array that this user may read.
 std::optional<Record> find_record(const std::string& name);
+// Inside a step, it has the length that the program knows, as with open().
+Record record_to_use(const std::string& name);
 Description description_of(const Record& record);
 // Throws unless the array has this type and rank.
 void check_kind(std::string_view what, const Record& record, ElementType type, int rank);
@@ -31,6 +33,10 @@ Opened create(const std::string& name, ElementType type, const detail::AnyDomain
               const Attributes& attributes);
 // `check` may refuse the array before any handle on it is replaced.
 Opened open(const std::string& name, const std::function<void(const Record&)>& check = {});
+
+// Leaves no handle behind.
+Record create_record(const std::string& name, ElementType type, const detail::AnyDomain& domain,
+                     const Attributes& attributes);
 
 // A new name under one of the prefixes in store/catalog/hidden_names.hpp. No other name under those
 // is accepted.
@@ -46,14 +52,19 @@ std::string read_bytes(const Record& record);
 struct Relabelling {
   AttributeChanges changes;
   Attributes expected;
+  std::uint64_t pause = 0;  // The token of the caller's Pause, if it has one.
 };
+
+// Gives an extension's Relabelling again, for the array as an edit of its attributes has left it.
+// It throws Conflict if that edit rules the extension out.
+using Redo = std::function<Relabelling(const Record& edited)>;
 
 // Throws Conflict unless the array is still there, under any name, and as long as it was.
 void relabel(const Record& record, const Relabelling& relabelling);
 
 // As tarn::extend, on the same condition, with attributes that change at the same moment.
 Opened extend(const Record& record, Index count, const detail::Fill& fill,
-              const Relabelling& relabelling);
+              const Relabelling& relabelling, const Redo& redo = {});
 // Throws if extend() would refuse at once.
 void check_extension(const Record& record, Index count);
 

@@ -46,6 +46,12 @@ class Arrays {
     return private_[{std::this_thread::get_id(), info.id}] = make(info);
   }
 
+  // A handle that nobody can find, for Reach::fixed.
+  Pointer make_unlisted(const catalog::ArrayInfo& info) {
+    const std::lock_guard lock(mutex_);
+    return make(info);
+  }
+
   // Ends the handle, or else makes it the program's, as add() would. Gives the one to use.
   Pointer end_private(const Pointer& array, bool keep) {
     const std::lock_guard lock(mutex_);

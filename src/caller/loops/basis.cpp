@@ -80,6 +80,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
   std::map<ArrayId, Status> refused;
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};
+    if (!reach.fixed.empty()) basis.arrays.live = reach.fixed;
     std::erase_if(basis.arrays.live, [&](const auto& entry) {
       return (reach.array && entry.first != *reach.array) ||
              refused.contains(entry.second->spec.id);
@@ -89,7 +90,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
     const bool may_be_lost =
         taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
-    if (!may_be_lost || !find_lost(program, scope, basis, refused) ||
+    if (!may_be_lost || !reach.fixed.empty() || !find_lost(program, scope, basis, refused) ||
         std::ranges::any_of(locked.arrays, [&](ArrayId array) { return refused.contains(array); }))
       return taken;
   }

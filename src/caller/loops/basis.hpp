@@ -15,6 +15,7 @@ struct Reach {
   std::optional<Slot> array;
   std::optional<std::set<GroupId>> groups;
   Task when_wrong;  // Set if `groups` is a guess, which is then dropped and not widened.
+  std::map<Slot, Arrays::Pointer> fixed;  // If there are any, they stand in for the program's.
 };
 
 struct Basis {

@@ -158,7 +158,8 @@ Status Chain::read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
 // An operation may use any array that was open when it began. Those that other threads open later
 // don't matter, and must not make it start again.
 void Chain::cover_new_arrays() {
-  if (reach_.array || program_.arrays.slots() == basis_->arrays.slots) return;
+  if (reach_.array || !reach_.fixed.empty() || program_.arrays.slots() == basis_->arrays.slots)
+    return;
   basis_is_stale_ = true;
   worker_group_ = nullptr;
 }

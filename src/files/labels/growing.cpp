@@ -107,12 +107,32 @@ void drop_models_labels(View& view) {
   });
 }
 
+// The new elements were meant to follow those that the array had, in the same units.
+bool has_same_axis(const Field& before, const Field& after) {
+  const auto is_kept = [&](const auto& entry) {
+    const Label& label = entry.second;
+    const Variable& variable = label.variable;
+    if (std::ranges::count(variable.dimensions, before.variable.dimensions.front()) == 0)
+      return true;
+    const auto now = after.labels.find(entry.first);
+    const auto is_same = [&](const char* key) {
+      return text_of(variable.attributes, key) == text_of(now->second.variable.attributes, key);
+    };
+    return now != after.labels.end() && now->second.variable.dimensions == variable.dimensions &&
+           now->second.text == label.text && now->second.values.type == label.values.type &&
+           now->second.values.bytes == label.values.bytes && is_same("units") &&
+           is_same("calendar");
+  };
+  return before.variable.dimensions == after.variable.dimensions &&
+         std::ranges::all_of(before.labels, is_kept);
+}
+
 Opened commit(const library::Record& record, Index count, const Fill& fill,
-              const library::Relabelling& relabelling) {
+              const library::Relabelling& relabelling, const library::Redo& redo = {}) {
   const auto typed_fill = [&](const detail::AnyArray& longer, Index first) {
     fill({longer, record.type}, first);
   };
-  library::Opened longer = library::extend(record, count, typed_fill, relabelling);
+  library::Opened longer = library::extend(record, count, typed_fill, relabelling, redo);
   return {{std::move(longer.record), nullptr}, {longer.handle, record.type}};
 }
 
@@ -140,11 +160,31 @@ Opened extend_as(const Labelled& array, Index count, const std::function<void(Fi
     drop_models_labels(view);
     lengthen(view.field);
   };
+  std::optional<Revision> revision(std::in_place, array, change);
+  const auto redo = [&](const library::Record& edited) {
+    const Labelled now = labelled(edited);
+    const auto change_again = [&](View& view) {
+      try {
+        if (!has_same_axis(load(array, Axes::kOfVariable), view.field))
+          fail("its dimensions, or a coordinate along its first axis, are no longer the same");
+        change(view);
+      } catch (const Error& error) {
+        throw Conflict(
+            fmt::format("another program edited \"{}\" meanwhile, so it was not extended: {}",
+                        array.record.name, error.what()));
+      }
+    };
+    return revision.emplace(now, change_again).relabelling();
+  };
   Opened longer;
-  auto packed = revise(array, change, [&](const library::Relabelling& relabelling) {
-    longer = commit(array.record, count, fill, relabelling);
-  });
-  longer.packed = std::move(packed);
+  try {
+    longer = commit(array.record, count, fill, library::Relabelling(revision->relabelling()), redo);
+  } catch (const OutcomeUnknown&) {
+    if (revision) revision->packed().keep();
+    throw;
+  }
+  revision->packed().keep();
+  longer.packed = revision->packed().bytes();
   return longer;
 }
 

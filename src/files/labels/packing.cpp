@@ -80,7 +80,8 @@ StoredField unpack(const std::string& array_name, std::string_view packed) {
     const MutableBuffer plain(size);
     if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) == size) {
       std::optional<StoredField> stored = decode(plain.freeze(), version);
-      if (stored && is_sound(stored->field)) return std::move(*stored);
+      if (stored && is_sound(stored->field) && is_sound(stored->unstacked))
+        return std::move(*stored);
     }
   }
   fail(R"(the attribute {} of "{}" is damaged, so its coordinates can't be read)",

@@ -13,7 +13,9 @@ struct StoredField {
   // Names that the array's axes have had, besides the field's own. A label along one is hidden
   // while no axis has that name.
   std::set<std::string> former_axes;
-  TARN_FIELDS(field, former_axes)
+  // The axes of the variable, if it has had over four. The field's own may no longer show that.
+  Variable unstacked;
+  TARN_FIELDS(field, former_axes, unstacked)
 };
 
 std::string pack(const StoredField& stored);

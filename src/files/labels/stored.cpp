@@ -3,6 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <deque>
+
+#include "caller/library/pause.hpp"
 #include "caller/library/saves.hpp"
 #include "files/labels/stacking.hpp"
 #include "store/catalog/hidden_names.hpp"
@@ -37,17 +40,41 @@ std::shared_ptr<const std::string> read_packed(const std::string& reference) {
   }
 }
 
-// Looks the array up again for as long as its coordinates are replaced before they can be read.
-Labelled with_coordinates(library::Record record, const std::function<library::Record()>& again) {
-  while (true) {
-    const std::string reference = reference_in(record.attributes);
-    auto packed = read_packed(reference);
-    if (packed || reference.empty()) return {std::move(record), std::move(packed)};
-    const ArrayId id = record.id;
-    record = again();
-    if (record.id == id && reference_in(record.attributes) == reference)
-      return {std::move(record), read_packed(reference)};
+// An empty array that names some coordinates, which therefore outlast their own array's next
+// change.
+class Keeper {
+ public:
+  explicit Keeper(const std::string& reference) {
+    if (!is_stored_field(reference)) return;
+    library::finish_saves();  // Its error must not be lost below.
+    try {
+      record_ = library::create_record(name_.emplace().text(), ElementType::uint8,
+                                       Domain(0).erased(), {{kFieldKey, reference}});
+    } catch (const Error&) {  // They are gone already, or there is no room.
+      has_failed_ = true;
+    }
   }
+  Keeper(const Keeper&) = delete;
+  // Were it only removed, they would last another day.
+  ~Keeper() {
+    try {
+      if (record_) library::relabel(*record_, {{{kFieldKey, std::nullopt}}});
+    } catch (const Error&) {  // The cluster removes both in time.
+    }
+  }
+
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  std::optional<dynamic::PendingName> name_;
+  std::optional<library::Record> record_;
+  bool has_failed_ = false;
+};
+
+Labelled with_coordinates(library::Record record, const std::function<library::Record()>& again) {
+  bool is_first = true;
+  const auto look = [&] { return Look{{std::exchange(is_first, false) ? record : again()}}; };
+  return std::move(look_up_together(look).front());
 }
 
 View view_of(const Labelled& array, Axes axes) {
@@ -69,6 +96,31 @@ void release(const std::string& reference) {
 }
 
 }  // namespace
+
+std::vector<Labelled> look_up_together(const std::function<Look()>& look) {
+  std::optional<library::Pause> pause;
+  std::set<std::pair<ArrayId, std::string>> missed;  // If these are still named, they are gone.
+  while (true) {
+    const Look seen = look();
+    std::vector<Labelled> arrays;
+    if (seen.is_steady) {
+      std::deque<Keeper> keepers;
+      if (pause) {
+        for (const library::Record& record : seen.records)
+          keepers.emplace_back(reference_in(record.attributes));
+        if (std::ranges::none_of(keepers, &Keeper::has_failed)) pause.reset();
+      }
+      for (const library::Record& record : seen.records) {
+        const std::string reference = reference_in(record.attributes);
+        auto packed = read_packed(reference);
+        if (packed || reference.empty() || !missed.emplace(record.id, reference).second)
+          arrays.push_back({record, std::move(packed)});
+      }
+      if (arrays.size() == seen.records.size()) return arrays;
+    }
+    if (!pause || pause->has_lapsed()) pause.emplace(seen.records);
+  }
+}
 
 Labelled look_up(const std::string& name) { return labelled(library::record_of(name)); }
 
@@ -150,37 +202,37 @@ Attributes plain_attributes(const Field& field) {
   return attributes;
 }
 
-std::shared_ptr<const std::string> revise(
-    const Labelled& array, const std::function<void(View&)>& change,
-    const std::function<void(const library::Relabelling&)>& commit) {
+Revision::Revision(const Labelled& array, const std::function<void(View&)>& change) {
   View view = view_of(array, Axes::kOfVariable);
   const Attributes before = plain_attributes(view.field);
   change(view);
   const Attributes after = plain_attributes(view.field);
-  Packed packed(std::make_shared<std::string>(pack(std::move(view).whole())));
+  packed_.emplace(std::make_shared<std::string>(pack(std::move(view).whole())));
 
-  library::Relabelling relabelling{{{kFieldKey, packed.reference()}}, {{kDimensionsKey, ""}}};
+  auto& changes = relabelling_.changes;
+  changes[kFieldKey] = packed_->reference();
   for (const auto& [key, value] : before)
-    if (!after.contains(key)) relabelling.changes[key] = std::nullopt;
+    if (!after.contains(key)) changes[key] = std::nullopt;
   for (const auto& [key, value] : after)
-    if (!before.contains(key) || before.at(key) != value) relabelling.changes[key] = value;
-  for (const auto& [key, value] : relabelling.changes) relabelling.expected.try_emplace(key);
-  for (auto& [key, value] : relabelling.expected) value = value_in(array.record.attributes, key);
-  packed.hand_over([&] { commit(relabelling); });
-  return packed.bytes();
+    if (!before.contains(key) || before.at(key) != value) changes[key] = value;
+  const auto expect = [&](const std::string& key) {
+    relabelling_.expected[key] = value_in(array.record.attributes, key);
+  };
+  expect(kDimensionsKey);
+  for (const auto& [key, value] : changes) expect(key);
 }
 
 void update(const std::string& array_name, const std::function<void(Field&)>& change) {
   library::finish_saves();
-  while (true) {
+  for (std::optional<library::Pause> pause;;) {
     const Labelled array = look_up(array_name);
+    Revision revision(array, [&](View& view) { change(view.field); });
+    library::Relabelling relabelling = revision.relabelling();
+    if (pause) relabelling.pause = pause->token();
     try {
-      revise(
-          array, [&](View& view) { change(view.field); },
-          std::bind_front(library::relabel, array.record));
-      return;
+      return revision.packed().hand_over([&] { library::relabel(array.record, relabelling); });
     } catch (const Conflict&) {
-      continue;
+      if (!pause || pause->has_lapsed()) pause.emplace(std::vector{array.record});
     }
   }
 }

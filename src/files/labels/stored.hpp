@@ -29,6 +29,14 @@ struct Opened : Labelled {
   dynamic::Array array;
 };
 
+struct Look {
+  std::vector<library::Record> records;
+  bool is_steady = true;  // Otherwise some changed meanwhile, and these are of no use.
+};
+// Calls `look` until it is steady and the coordinates of all its records could be read. After a
+// miss, those who keep changing the arrays must wait.
+std::vector<Labelled> look_up_together(const std::function<Look()>& look);
+
 Labelled look_up(const std::string& name);
 // The same, starting from a record that was just looked up.
 Labelled labelled(library::Record record);
@@ -67,11 +75,19 @@ class Packed {
 // The attributes for an array that holds this field, all but kFieldKey.
 Attributes plain_attributes(const Field& field);
 
-// Lets `change` edit the array's field, with the variable's axes, and has `commit` make the
-// attributes match. Only those that `change` touches are set. Gives the new field's bytes.
-std::shared_ptr<const std::string> revise(
-    const Labelled& array, const std::function<void(View&)>& change,
-    const std::function<void(const library::Relabelling&)>& commit);
+// What `change` makes of an array's field, which it is given with the variable's axes. Only the
+// attributes that it touches are set.
+class Revision {
+ public:
+  Revision(const Labelled& array, const std::function<void(View&)>& change);
+
+  const library::Relabelling& relabelling() const { return relabelling_; }
+  Packed& packed() { return *packed_; }
+
+ private:
+  library::Relabelling relabelling_;
+  std::optional<Packed> packed_;
+};
 
 // Edits an array's field, atomically. `change` is called again if another program changed the field
 // or the length meanwhile.

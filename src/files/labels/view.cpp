@@ -27,13 +27,18 @@ bool fits(const Variable& label, const Variable& now, const std::set<std::string
 }  // namespace
 
 View::View(StoredField stored, const Description& array, Axes axes)
-    : field(std::move(stored.field)), former_axes(std::move(stored.former_axes)) {
+    : field(std::move(stored.field)),
+      former_axes(std::move(stored.former_axes)),
+      original(std::move(stored.unstacked)) {
   const Variable imported =
       std::exchange(field.variable, {.name = array.name.substr(array.name.rfind('/') + 1),
                                      .type = array.type,
                                      .dimensions = dimensions_of(array),
                                      .extents = array.extents});
-  if (axes == Axes::kOfVariable) field.variable = unstacked(std::move(field.variable), imported);
+  if (extra_axes(imported.extents) > 0)
+    original = {.dimensions = imported.dimensions, .extents = imported.extents};
+  if (axes == Axes::kOfVariable && extra_axes(original.extents) > 0)
+    field.variable = unstacked(std::move(field.variable), original);
   for (const auto& [name, text] : array.attributes) {
     if (name == kDimensionsKey || name == kFieldKey) continue;
     const auto typed = imported.attributes.find(name);
@@ -67,7 +72,7 @@ StoredField View::whole() && {
   for (const auto& [name, label] : field.labels)
     for (const std::string& dimension : label.variable.dimensions) former_axes.erase(dimension);
   field.labels.merge(hidden);
-  return {std::move(field), std::move(former_axes)};
+  return {std::move(field), std::move(former_axes), std::move(original)};
 }
 
 std::vector<std::string> dimensions_of(const Description& array) {

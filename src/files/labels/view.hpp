@@ -26,6 +26,7 @@ struct View {
   Field field;
   std::map<std::string, Label> hidden;
   std::set<std::string> former_axes;
+  Variable original;  // See StoredField::unstacked.
 };
 
 std::vector<std::string> dimensions_of(const Description& array);

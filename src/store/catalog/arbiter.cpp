@@ -30,21 +30,29 @@ void Arbiter::ask(const Claim& claim, Done<bool> committed) {
                });
 }
 
-void Arbiter::bring_up_to_date(std::vector<ArrayInfo> arrays, Done<std::vector<ArrayInfo>> done) {
+void Arbiter::bring_up_to_date(ArrayInfo array, Done<ArrayInfo> done) {
+  const Claim* claim = replica_.state().directory().claim_on(array.id);
+  if (claim == nullptr) return done(std::move(array));
+  ask(*claim, [array = std::move(array), amend = claim->amend,
+               done = std::move(done)](const Result<bool>& committed) {
+    if (!committed.ok()) return done(committed.status());
+    done(*committed ? amended(array, amend) : array);
+  });
+}
+
+void Arbiter::bring_all_up_to_date(std::vector<ArrayInfo> arrays,
+                                   Done<std::vector<ArrayInfo>> done) {
   const auto all = std::make_shared<std::vector<ArrayInfo>>(std::move(arrays));
-  const auto one_done =
-      gather(all->size() + 1, [all, done = std::move(done)](const Status& status) {
-        status.ok() ? done(std::move(*all)) : done(status);
-      });
+  const auto one_done = gather(
+      all->size() + 1, [all, done = std::move(done)](const Status&) { done(std::move(*all)); });
   for (ArrayInfo& array : *all) {
-    const Claim* claim = replica_.state().directory().claim_on(array.id);
-    if (claim == nullptr) {
+    bring_up_to_date(array, [&array, one_done](Result<ArrayInfo> now) {
+      if (now.ok()) {
+        array = std::move(*now);
+      } else {
+        array.reservation = {Reservation::kUndecided};
+      }
       one_done({});
-      continue;
-    }
-    ask(*claim, [&array, amend = claim->amend, one_done](const Result<bool>& committed) {
-      if (committed.ok() && *committed) array = amended(array, amend);
-      one_done(committed.status());
     });
   }
   one_done({});

@@ -17,8 +17,10 @@ class Arbiter {
   Arbiter(Scheduler& scheduler, Replica& replica, blocks::Router& router, Task on_end)
       : scheduler_(scheduler), replica_(replica), router_(router), on_end_(std::move(on_end)) {}
 
-  // Gives the arrays, which were just read from the state, with the claims that have committed.
-  void bring_up_to_date(std::vector<ArrayInfo> arrays, Done<std::vector<ArrayInfo>> done);
+  // Gives the array, which was just read from the state, with its claim if that has committed.
+  void bring_up_to_date(ArrayInfo array, Done<ArrayInfo> done);
+  // Never fails: one that is in doubt gets the reservation kUndecided.
+  void bring_all_up_to_date(std::vector<ArrayInfo> arrays, Done<std::vector<ArrayInfo>> done);
 
   // Calls `done` once the array's present claim has ended. A commit that keeps it waiting for
   // seconds is aborted, and its step tries again.

@@ -36,7 +36,7 @@ struct ReadMap {
   TARN_FIELDS()
 };
 
-// Linearizable. kNotFound, or kDenied unless the caller may read the array. This, List and Change
+// Linearizable. kNotFound, or kDenied unless the caller may read the array. This and Change
 // give kBusy if an array is claimed by a step whose group doesn't answer.
 struct Open {
   static constexpr net::Method kMethod = 402;
@@ -48,6 +48,8 @@ struct Open {
 };
 
 // The arrays that the caller may read, linearizably, in order of name, up to kMaxListBytes of them.
+// One that is claimed by a step whose group doesn't answer comes as it was before the claim, with
+// the reservation kUndecided.
 struct List {
   static constexpr net::Method kMethod = 403;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -71,6 +73,20 @@ struct NamesOf {
   static constexpr GroupId group = kCatalogGroup;
   std::set<ArrayId> arrays;
   TARN_FIELDS(arrays)
+};
+
+// Makes later changes to the lengths and attributes of these arrays wait, until it is sent again
+// with no arrays, or for kLongest. It leaves out arrays that the caller may not read. A new leader
+// knows nothing of it, so it can give a program its turn, but no promise may rest on it.
+struct Pause {
+  static constexpr net::Method kMethod = 408;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  static constexpr Duration kLongest = std::chrono::seconds(3);
+  using Reply = Nothing;
+  static constexpr GroupId group = kCatalogGroup;
+  std::uint64_t token = 0;  // Drawn by the caller, and not 0.
+  std::set<ArrayId> arrays;
+  TARN_FIELDS(token, arrays)
 };
 
 struct Create {
@@ -157,7 +173,8 @@ struct Amend {
   std::map<std::string, std::optional<std::string>> changes;
   std::map<std::string, std::string> expected;
   std::optional<Decider> decider;
-  TARN_FIELDS(array, length, new_length, changes, expected, decider)
+  std::uint64_t pause = 0;  // The token of the caller's own Pause. It waits only for older ones.
+  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause)
 };
 
 // Gives pending arrays their names, all or none.

@@ -104,6 +104,7 @@ struct LayoutSpec {
 // Says that a step may have written blocks beyond an array's length. Only format 3 made these.
 struct Reservation {
   static constexpr std::uint32_t kSinceFormat = 3;
+  static constexpr const char* kUndecided = "(undecided)";  // Only in the reply to a List.
 
   std::string step;  // Its name.
   Index end = 0;     // Of what it, or an earlier one, may have written.

@@ -2,6 +2,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/catalog/pauses.hpp"
 #include "store/catalog/reshaper.hpp"
 #include "store/catalog/rights.hpp"
 #include "store/catalog/steward.hpp"
@@ -48,6 +49,7 @@ struct Service::Parts {
         replica(
             host, transport, cache, options.tag, [this] { on_leadership(); }, options.on_logged),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
+        pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
@@ -92,14 +94,12 @@ struct Service::Parts {
     serve_confirmed<ReadMap>([this](const std::string&, ReadMap, const Done<ClusterMap>& done) {
       done(replica.state().map());
     });
-    serve_confirmed<Open>([this](const std::string& user, const Open& open,
-                                 const Done<ArrayInfo>& done) {
-      Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
-      if (!array.ok()) return done(array);
-      arbiter.bring_up_to_date({std::move(*array)}, [done](Result<std::vector<ArrayInfo>> arrays) {
-        arrays.ok() ? done(std::move(arrays->front())) : done(arrays.status());
-      });
-    });
+    serve_confirmed<Open>(
+        [this](const std::string& user, const Open& open, const Done<ArrayInfo>& done) {
+          Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
+          if (!array.ok()) return done(array);
+          arbiter.bring_up_to_date(std::move(*array), done);
+        });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
@@ -107,7 +107,7 @@ struct Service::Parts {
     serve_confirmed<List>([this](const std::string& user, const List& list,
                                  const Done<List::Reply>& done) {
       List::Reply part = replica.state().directory().list(list, user);
-      arbiter.bring_up_to_date(
+      arbiter.bring_all_up_to_date(
           std::move(part.arrays), [done, next = part.next](Result<std::vector<ArrayInfo>> arrays) {
             arrays.ok() ? done(List::Reply{std::move(*arrays), next}) : done(arrays.status());
           });
@@ -118,8 +118,14 @@ struct Service::Parts {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
       if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
-      apply(std::make_shared<const entry::Apply>(entry::Apply{std::move(change), caller.user}),
-            done);
+      const auto entry =
+          std::make_shared<const entry::Apply>(entry::Apply{std::move(change), caller.user});
+      pauses.await(entry->change.edit, caller.user, replica.state().directory(),
+                   [=, this] { apply(entry, done); });
+    });
+    serve_confirmed<Pause>([this](const std::string& user, const Pause& pause, const Done<>& done) {
+      pauses.set(pause, user, replica.state().directory());
+      done(Nothing{});
     });
     net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
       replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {
@@ -206,6 +212,7 @@ struct Service::Parts {
   Rights rights;
   Replica replica;
   Arbiter arbiter;
+  Pauses pauses;
   Janitor janitor;
   Reshaper reshaper;
   std::shared_ptr<Steward> steward;  // Only while this node leads the catalog.

@@ -118,6 +118,10 @@ void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> do
   parts_->cluster.call(catalog::NamesOf{std::move(arrays)}, std::move(done));
 }
 
+void Client::pause(catalog::Pause pause, Done<> done) {
+  parts_->cluster.call(std::move(pause), std::move(done));
+}
+
 void Client::share(std::string name, std::string user, Right right, Done<> done) {
   parts_->calls.edit(catalog::Share{std::move(name), std::move(user), right},
                      ignoring_value<Outcome>(std::move(done)));

@@ -69,6 +69,15 @@ def shim(source):
     return {"LD_PRELOAD": str(SCRATCH / "shim.so")}
 
 
+def far_away():
+    """The environment of a program that hears everything late, and so loses every race."""
+    formal = "int poll, void* events, int most, int ms"
+    return shim(
+        f"int epoll_wait({formal}) {{ usleep(20000); "
+        f'return ((int (*)({formal}))dlsym(RTLD_NEXT, "epoll_wait"))(poll, events, most, ms); }}'
+    )
+
+
 def around_naming(before="", after=""):
     """Runs C statements around each call that gives a file a name. They see the paths `a` and `b`."""
     at = "int f, const char* a, int g, const char* b"

@@ -1,14 +1,5 @@
-"""An export of a growing array and its running total has the length from before an extension, and the total from after it.
+"""An export of a growing array and its running total is of one state, though a day is added as it creates its file."""
 
-Promise: program/files.md: "An export is one snapshot of all its arrays." program/growing.md: what an extension's function writes
-is saved along with it.
-Happens: the export exits with 0. Its total counts a day that the file lacks.
-Expected: as many days as the total counts, or an error.
-How often: always, as the case adds the day while the export creates its file. With nothing paused, 3 of 25 exports were so.
-Cause: files/export.cpp: write_arrays() opens the arrays, which fixes their lengths, before copy_out() takes its snapshot.
-"""
-
-# Open bug: expected to fail.
 import os
 
 from _files import Lab, shim
@@ -43,7 +34,7 @@ done = lab.tarn("export", "days", "total", "backup.zarr", env=adds_a_day)
 if not os.path.exists("added"):
     undecided(f"no day was added: {done.stderr[-200:]}")
 if done.returncode:
-    verdict(True, f"the export failed: {done.stderr}")
+    verdict(False, f"the export failed: {done.stderr}")
 for name in "days", "total":
     lab.ok("import", "backup.zarr", "--var", name, "--as", f"restored/{name}")
 days, total = lab.py(

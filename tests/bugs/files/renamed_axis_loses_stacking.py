@@ -1,10 +1,4 @@
-"""A variable of five axes is exported with four, if a coordinate was set while its stacked axis had another name.
-
-Promise: docs/program/files.md, "an export splits the axis again".
-Cause: files/labels/view.cpp unstacks only an axis that has its first name, and an edit stores what it saw.
-"""
-
-# Open bug: expected to fail.
+"""A variable of five axes is exported with five, though a coordinate was set while its stacked axis had another name."""
 
 import numpy as np
 from _files import Lab, nc

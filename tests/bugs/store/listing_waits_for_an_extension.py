@@ -1,11 +1,4 @@
-"""`tarn ls` lists nothing while a group that was committing an extension has no majority, though the catalog has one.
-
-Promise: docs/guarantees.md, only operations on data without a majority wait and fail.
-How often: in most runs. The nodes must stop between an extension's claim and its end.
-Cause: store/catalog/arbiter.cpp, bring_up_to_date, fails the whole listing if one array's length is in doubt.
-"""
-
-# Open bug: expected to fail.
+"""`tarn ls` lists the arrays while a group that was committing an extension has no majority."""
 
 import signal
 import time

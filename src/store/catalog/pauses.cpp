@@ -1,0 +1,60 @@
+#include "store/catalog/pauses.hpp"
+
+#include "store/catalog/gather.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+constexpr int kMostForEachUser = 256;
+
+std::optional<ArrayId> array_changed_by(const Edit& edit, const Directory& directory) {
+  if (const auto* amend = std::get_if<Amend>(&edit); amend != nullptr) {
+    if (amend->decider || !amend->changes.empty()) return amend->array;
+  } else if (const auto* change = std::get_if<SetAttributes>(&edit)) {
+    if (const Result<ArrayInfo> array = directory.open(change->name, {}); array.ok())
+      return array->id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Pauses::set(const Pause& pause, const std::string& user, const Directory& directory) {
+  if (pause.arrays.empty()) return end(user, pause.token);
+  if (pause.token == 0 || std::ranges::count(held_, user, &Held::user) >= kMostForEachUser) return;
+  Pause allowed{pause.token};
+  for (const auto& [array, names] : directory.names_of(pause.arrays, user))
+    allowed.arrays.insert(array);
+  held_.push_back({user, std::move(allowed)});
+  scheduler_.after(Pause::kLongest, [this, user, token = pause.token] { end(user, token); });
+}
+
+void Pauses::await(const Edit& edit, const std::string& user, const Directory& directory,
+                   Task then) {
+  const std::optional<ArrayId> array =
+      held_.empty() ? std::nullopt : array_changed_by(edit, directory);
+  if (!array) return then();
+  const auto* amend = std::get_if<Amend>(&edit);
+  std::vector<Held*> older;
+  for (Held& held : held_) {
+    if (amend != nullptr && held.user == user && held.pause.token == amend->pause) break;
+    if (held.pause.arrays.contains(*array)) older.push_back(&held);
+  }
+  const auto one_ended =
+      gather(older.size() + 1, [then = std::move(then)](const Status&) { then(); });
+  for (Held* held : older) held->waiting.push_back(one_ended);
+  one_ended({});
+}
+
+// A request that was repeated has made several.
+void Pauses::end(const std::string& user, std::uint64_t token) {
+  std::list<Held> ended;
+  for (auto next = held_.begin(); next != held_.end();) {
+    const auto held = next++;
+    if (held->user == user && held->pause.token == token) ended.splice(ended.end(), held_, held);
+  }
+  for (const Held& held : ended)
+    for (const auto& one_ended : held.waiting) one_ended({});
+}
+
+}  // namespace tarn::catalog

@@ -1,0 +1,34 @@
+// Holds back edits of arrays for a moment, so that a program that keeps losing races for them gets
+// its turn. See Pause.
+#pragma once
+
+#include <list>
+
+#include "base/scheduler.hpp"
+#include "store/catalog/directory.hpp"
+
+namespace tarn::catalog {
+
+class Pauses {
+ public:
+  explicit Pauses(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void set(const Pause& pause, const std::string& user, const Directory& directory);
+  // Runs `then` once the pauses that hold back this edit now have ended. Later ones don't count, so
+  // no edit waits for longer than Pause::kLongest.
+  void await(const Edit& edit, const std::string& user, const Directory& directory, Task then);
+
+ private:
+  struct Held {
+    std::string user;
+    Pause pause;
+    std::vector<std::function<void(const Status&)>> waiting;
+  };
+
+  void end(const std::string& user, std::uint64_t token);
+
+  Scheduler& scheduler_;
+  std::list<Held> held_;  // Oldest first.
+};
+
+}  // namespace tarn::catalog
