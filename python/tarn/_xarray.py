@@ -3,7 +3,7 @@
 import uuid
 import warnings
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
@@ -27,6 +27,8 @@ class FileLikeArray(BackendArray):
         self.array = array
         self.shape = array.shape
         self.dtype = array.dtype
+        # Dask names tasks after this object's pickle, in which the array is only a name.
+        self.opening = uuid.uuid4().hex
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         values = self._read(key)
@@ -121,14 +123,20 @@ class VariableWithOwnKeys(xr.Variable):
         for holder in options, options.get("from_array_kwargs") or {}:
             if holder.get("name"):
                 holder["name"] += f"-{uuid.uuid4().hex}"
-        return self._plain().chunk(*arguments, **options)
+        return super().chunk(*arguments, **options)
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return xr.Variable, (self.dims, self._data, self.attrs, self.encoding)
 
-    def _plain(self) -> xr.Variable:
-        plain, arguments = self.__reduce__()
-        return plain(*arguments)
+class DatasetBeingOpened(xr.Dataset):
+    """Once xarray has chunked it, it and its variables become plain ones."""
+
+    __slots__ = ()
+
+    def set_close(self, close: Any) -> None:
+        for variable in self.variables.values():
+            if isinstance(variable, VariableWithOwnKeys):
+                cast(Any, variable).__class__ = xr.Variable
+        cast(Any, self).__class__ = xr.Dataset
+        self.set_close(close)
 
 
 class TarnBackend(BackendEntrypoint):
@@ -161,4 +169,5 @@ class TarnBackend(BackendEntrypoint):
         for name, variable in dataset.variables.items():
             if name not in dataset.indexes:
                 variable.__class__ = VariableWithOwnKeys
+        dataset.__class__ = DatasetBeingOpened
         return dataset

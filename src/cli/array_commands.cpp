@@ -6,14 +6,9 @@
 
 namespace tarn::cli {
 
-Action define_array_command(CLI::App& command) {
-  pass_arguments_through(command);
-  return [&command] {
-    std::vector<std::string> arguments = command.remaining();
-    arguments.insert(arguments.begin(),
-                     {os::install_prefix() / "bin/tarn-files", command.get_name()});
-    return os::become(arguments);
-  };
+Status run_array_command(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), os::install_prefix() / "bin/tarn-files");
+  return os::become(arguments);
 }
 
 }  // namespace tarn::cli

@@ -1,5 +1,6 @@
 #include "cli/commands.hpp"
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdlib>
@@ -14,7 +15,7 @@ namespace {
 struct Command {
   const char* name;
   const char* summary;
-  Action (*define)(CLI::App&);
+  Action (*define)(CLI::App&);  // Null for those of run_array_command().
 };
 
 constexpr std::array kCommands = {
@@ -30,12 +31,12 @@ constexpr std::array kCommands = {
     Command{"add", "Add a node to a running cluster, or replace one", define_add},
     Command{"drain", "Move a node's replicas away, and remove it", define_drain},
     Command{"recover", "Resume groups that wait for a node that will not return", define_recover},
-    Command{"import", "Load a NetCDF or Zarr variable as an array", define_array_command},
-    Command{"export", "Write arrays as NetCDF or Zarr", define_array_command},
-    Command{"set", "Set an array's attributes, or one of its coordinates", define_array_command},
-    Command{"stats", "Show an array's count, minimum, maximum and mean", define_array_command},
-    Command{"ls", "List arrays", define_array_command},
-    Command{"rm", "Remove arrays", define_array_command},
+    Command{"import", "Load a NetCDF or Zarr variable as an array", nullptr},
+    Command{"export", "Write arrays as NetCDF or Zarr", nullptr},
+    Command{"set", "Set an array's attributes, or one of its coordinates", nullptr},
+    Command{"stats", "Show an array's count, minimum, maximum and mean", nullptr},
+    Command{"ls", "List arrays", nullptr},
+    Command{"rm", "Remove arrays", nullptr},
     Command{"c++", "Compile and link a program", define_compile},
 };
 
@@ -50,9 +51,14 @@ int run(int argc, char** argv) {
     // CLI11 takes "c++" as a name only once the subcommand exists.
     CLI::App* parser = app.add_subcommand("unnamed", command.summary)->name(command.name);
     parser->set_version_flag("--version", kVersion);
-    actions[parser] = command.define(*parser);
+    if (command.define != nullptr) actions[parser] = command.define(*parser);
   }
-  CLI11_PARSE(app, argc, argv);
+  // CLI11 would give "--" and "++" among these arguments meanings of its own.
+  const bool is_for_files =
+      argc > 1 && std::ranges::any_of(kCommands, [&](const Command& command) {
+        return command.define == nullptr && std::string_view(command.name) == argv[1];
+      });
+  CLI11_PARSE(app, is_for_files ? 2 : argc, argv);
   if (app.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app.help());
     return 2;
@@ -61,7 +67,8 @@ int run(int argc, char** argv) {
   os::allow_many_files();
   std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, we could not wait for children.
   const CLI::App* chosen = app.get_subcommands().front();
-  const Status status = actions.at(chosen)();
+  const Status status =
+      is_for_files ? run_array_command({argv + 1, argv + argc}) : actions.at(chosen)();
   if (status.ok()) return 0;
   std::fflush(stdout);
   fmt::print(stderr, "tarn {}: {}\n", chosen->get_name(), status.message);

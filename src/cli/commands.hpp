@@ -32,8 +32,10 @@ Action define_share(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);
-Action define_array_command(CLI::App& command);
 Action define_compile(CLI::App& command);
+
+// For import, export and their kin. The first argument is the command's name.
+Status run_array_command(std::vector<std::string> arguments);
 
 // Declares --cluster and --dir, which set `file`. Without either it is $TARN_CLUSTER, or else the
 // cluster that programs keep in ./tarn-data.

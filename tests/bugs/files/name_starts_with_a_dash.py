@@ -1,10 +1,4 @@
-"""`tarn rm` can't remove an array whose name starts with a dash, even after `--`, or is `++`.
-
-Promise: docs/program/files.md, "Names are taken literally".
-Cause: `tarn` does not hand `--`, or a lone `++`, on to `tarn-files`.
-"""
-
-# Open bug: expected to fail.
+"""`tarn rm` removes an array whose name is `++`, or after `--` one whose name starts with a dash."""
 
 from _files import Lab
 from rig import verdict

@@ -1,11 +1,7 @@
-"""With a recent xarray, Dask takes two arrays that had one name in turn for each other, if they were decoded by decode_cf.
+"""Dask tells apart two arrays that had one name in turn, also after decode_cf.
 
-Promise: docs/program/python.md, the engine "opens an array as xarray does a file".
-How often: always with xarray 2026.9, and never with Debian 12's. PYTHON names another interpreter than the system's.
-Cause: decode_cf makes plain variables of the engine's, which then don't add their suffix to Dask's keys.
+That takes a recent xarray to go wrong. PYTHON names another interpreter than the system's.
 """
-
-# Open bug: expected to fail.
 
 import os
 

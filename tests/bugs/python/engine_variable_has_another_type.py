@@ -1,10 +1,4 @@
-"""xarray's assert_equal refuses a Variable from the `tarn` engine.
-
-Promise: docs/program/python.md, the engine "opens an array as xarray does a file".
-Cause: python/tarn/_xarray.py, VariableWithOwnKeys, is a subclass, and assert_equal compares types.
-"""
-
-# Open bug: expected to fail.
+"""xarray's assert_equal takes a Variable from the `tarn` engine for a plain one."""
 
 from _script import check
 
