@@ -25,6 +25,8 @@ struct Readings {
   enum class Fill : std::uint8_t { unknown, missing, data } fill = Fill::unknown;
   // Of the valid limits of packed values. A choice wins over what their type suggests.
   enum class Limits : std::uint8_t { unknown, stored, unpacked } limits = Limits::unknown;
+  // The chunks that a Zarr export lacks were blanked on purpose, and are not lost.
+  bool is_blanked = false;
 };
 
 struct Imported {
@@ -67,7 +69,7 @@ struct ExportOptions {
 // Writes one snapshot of some arrays, with their attributes, coordinates and layouts, as NetCDF-4
 // (.nc) or Zarr (.zarr). Each variable takes the part of its array's name after the last slash.
 // The file appears whole or not at all, with the permissions of one that it replaces. `progress` is
-// called once more just before then. Throws Conflict if another program changed an array meanwhile.
+// called once more just before then. Inside a step, the snapshot is the step's.
 void export_arrays(const std::vector<std::string>& names, const std::filesystem::path& file,
                    const ExportOptions& options = {});
 

@@ -105,8 +105,8 @@ class Writer {
 };
 
 std::unique_ptr<Reader> open_netcdf(const Path& file);
-// A folder, or a zip file.
-std::unique_ptr<Reader> open_zarr(const Path& path);
+// A folder, or a zip file. An export may lack chunks only if it `is_blanked`.
+std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked = false);
 std::unique_ptr<Writer> create_netcdf(const Path& file, const Contents& contents);
 std::unique_ptr<Writer> create_zarr(const Path& folder, const Contents& contents, int version);
 

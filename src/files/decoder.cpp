@@ -79,15 +79,23 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
   };
   for (std::size_t k = 0; k < stored.size(); ++k) {
     if (std::isnan(decoded[k]) || (k > 0 && stored[k] == stored[k - 1])) continue;
-    if (const Number other = static_cast<std::make_signed_t<Raw>>(stored[k]);
-        encoding_.range_if_signed && other < 0 &&
-        !encoding_.range_if_signed->excludes(encoding_.unpacked(other)))
-      ask_about(other);
+    if constexpr (std::is_integral_v<Raw>) {
+      if (const Number other = static_cast<std::make_signed_t<Raw>>(stored[k]);
+          encoding_.range_if_signed && other < 0 &&
+          !encoding_.range_if_signed->excludes(encoding_.unpacked(other)))
+        ask_about(other);
+    }
     if (encoding_.ranges == Encoding::Ranges::settled) continue;
     const bool as_stored = !encoding_.stored_range.excludes(stored[k]);
+    if (as_stored && encoding_.ranges == Encoding::Ranges::likely_stored) continue;
     if (as_stored) add(evidence_->within_stored, stored[k]);
     if (as_stored != encoding_.unpacked_range.excludes(decoded[k])) continue;
     if (encoding_.ranges == Encoding::Ranges::either) ask_about(stored[k]);
+    // No value is blanked on a guess.
+    if (encoding_.ranges == Encoding::Ranges::likely_stored) {
+      if (encoding_.is_code(stored[k])) continue;
+      ask_about(stored[k]);
+    }
     if (!as_stored) add(evidence_->only_within_unpacked, stored[k]);
     evidence_->disputed = stored[k];
   }
@@ -96,19 +104,27 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
 // Stored limits shut out a few codes, such as those for land. Unpacked ones, taken as stored, would
 // shut out more values than they let in.
 void Decoder::check_whole() const {
+  if (encoding_.ranges != Encoding::Ranges::likely_unpacked) return;
   const std::lock_guard lock(evidence_->mutex);
   const std::set<Number>& beyond = evidence_->only_within_unpacked;
   const std::size_t within = evidence_->within_stored.size();
   // A day with little or no data may have more codes than other values. Codes are few, and close.
-  constexpr std::size_t kMostCodes = 16;
   constexpr Number kWidestCodes = 255;
-  const bool may_be_codes = encoding_.ranges == Encoding::Ranges::likely_unpacked &&
-                            !beyond.empty() && beyond.size() <= kMostCodes &&
-                            (within > 0 || *beyond.rbegin() - *beyond.begin() <= kWidestCodes);
+  const auto is_likely_code = [&](Number value) {
+    const Range& limits = encoding_.stored_range;
+    return encoding_.is_code(value) ||
+           !Range{limits.least - kWidestCodes, limits.most + kWidestCodes}.excludes(value);
+  };
+  // Floats are the usual way to give unpacked limits, so it takes more than a field that is even.
+  const auto are_only_codes = [&] {
+    return encoding_.has_float_limits ? std::ranges::all_of(beyond, is_likely_code)
+                                      : *beyond.rbegin() - *beyond.begin() <= kWidestCodes;
+  };
+  const bool may_be_codes =
+      !beyond.empty() && beyond.size() <= kMostCodes && (within > 0 || are_only_codes());
   const bool look_stored =
       may_be_codes || (beyond.size() <= within && beyond.size() < kMostEvidence);
-  if (evidence_->disputed && look_stored != (encoding_.ranges == Encoding::Ranges::likely_stored))
-    ask_about(*evidence_->disputed);
+  if (evidence_->disputed && look_stored) ask_about(*evidence_->disputed);
 }
 
 template <class Raw, class Decoded>
@@ -124,9 +140,7 @@ void Decoder::mask(std::span<const Raw> stored, Decoded* decoded) const {
     for (std::size_t k = 0; k < count; ++k)
       if (range.excludes(values[k])) decoded[k] = kNan;
   };
-  if constexpr (std::is_integral_v<Raw>) {
-    if (encoding_.doubts_limits()) weigh_limits(stored, decoded);
-  }
+  if (encoding_.doubts_limits()) weigh_limits(stored, decoded);
   if (encoding_.ranges != Encoding::Ranges::likely_unpacked)
     mask_outside(encoding_.stored_range, stored.data());
   if (encoding_.ranges != Encoding::Ranges::likely_stored)

@@ -14,12 +14,15 @@
 
 #include "caller/dynamic/array.hpp"
 #include "files/labels/variable.hpp"
+#include "store/catalog/hidden_names.hpp"
 
 namespace tarn::files {
 namespace {
 
 namespace fs = std::filesystem;
 using labels::fail;
+
+constexpr std::string_view kAside = ".old-";
 
 struct Drafts {
   std::mutex mutex;  // Also held while one takes its destination's place.
@@ -92,16 +95,48 @@ fs::path metadata_of(const fs::path& store) {
   return {};
 }
 
+// Follows links, even to nothing. They must not form a circle.
+fs::path without_links(const fs::path& name) {
+  fs::path path = fs::absolute(name);
+  while (true) {
+    if (!path.has_filename()) path = path.parent_path();
+    if (!fs::is_symlink(path)) return path;
+    path = path.parent_path() / fs::read_symlink(path);
+  }
+}
+
 [[noreturn]] void name_is_taken() {
   fail("it already exists. Choose another name, or ask to overwrite it");
 }
 
 }  // namespace
 
+std::optional<fs::path> store_moved_aside(const fs::path& name) {
+  std::error_code error;
+  if (fs::status(name, error).type() != fs::file_type::not_found) return std::nullopt;
+  const fs::path store = without_links(name);
+  const std::string prefix = store.filename().string() + std::string(kAside);
+  std::vector<std::string> found;
+  for (const auto& entry : fs::directory_iterator(store.parent_path(), error)) {
+    if (catalog::is_token_under(prefix, entry.path().filename().native()))
+      found.push_back(entry.path());
+  }
+  if (found.size() > 1)
+    fail("exports that were killed have left no {}, but these: {}. Rename the one that you want",
+         name.string(), fmt::join(found, ", "));
+  return found.empty() ? std::nullopt : std::optional<fs::path>(found.front());
+}
+
 Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
     : destination_(destination), is_folder_(is_folder), overwrite_(overwrite) {
   if (!fs::is_directory(destination.parent_path()))
     fail("there is no folder {}", destination.parent_path().string());
+  if (const std::optional<fs::path> aside =
+          is_folder ? store_moved_aside(destination) : std::nullopt) {
+    // It fails if another export has just done this, or has finished.
+    std::error_code ignored;
+    fs::rename(*aside, without_links(destination), ignored);
+  }
   if (check_destination()) destination_ = fs::canonical(destination);
   folder_ = destination_.string() + ".partial-" + dynamic::unique_token();
   const std::lock_guard lock(drafts().mutex);
@@ -145,8 +180,9 @@ void Draft::publish(const std::function<void()>& last_look) const {
           fmt::format("{}. It was written, but may not outlast a power cut", error.what()));
     }
   }
+  // It goes with the draft's folder. Where it is, what was left of it could pass for a whole store.
   std::error_code ignored;
-  if (!old.empty()) fs::remove_all(old, ignored);
+  if (!old.empty()) fs::rename(old, path(), ignored);
 }
 
 bool Draft::check_destination() const {
@@ -184,13 +220,12 @@ fs::path Draft::replace() const {
     check(result, "replace", destination_);
     return path();
   }
-  // As on NFS. If the process is killed between the two, the old store is easy to find.
-  fs::path old = destination_;
-  old.replace_extension(".old-" + dynamic::unique_token() + ".zarr");
+  // As on NFS. Between the two, store_moved_aside() finds the old store.
+  fs::path old = destination_.string() + std::string(kAside) + dynamic::unique_token();
   check(::rename(destination_.c_str(), old.c_str()), "replace", destination_);
   if (::rename(path().c_str(), destination_.c_str()) == 0) return old;
   const std::string cause = std::strerror(errno);
-  if (::rename(old.c_str(), destination_.c_str()) == 0)
+  if (::rename(old.c_str(), destination_.c_str()) == 0 || !fs::exists(old))
     fail("cannot replace {}: {}", destination_.string(), cause);
   throw LateFault(fmt::format("{}. It was not written, and the store that had the name is now {}",
                               cause, old.string()));

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 
 #include "tarn/error.hpp"
 
@@ -14,11 +15,16 @@ class LateFault : public Error {
   using Error::Error;
 };
 
+// Where folders can't be exchanged, an export moves the old store aside before the new one takes
+// its name. If nothing has the name, this finds that store.
+std::optional<std::filesystem::path> store_moved_aside(const std::filesystem::path& name);
+
 // A file or folder that only its owner can reach, and is removed unless it is moved to its
 // destination. A destination that is a link stands for what it leads to.
 class Draft {
  public:
-  // Throws unless the destination is free, or may be replaced.
+  // Puts back a store that was moved aside. Throws unless the destination is free, or may be
+  // replaced.
   Draft(const std::filesystem::path& destination, bool is_folder, bool overwrite);
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;

@@ -17,6 +17,9 @@ struct Range {
   bool is_bounded() const { return !std::isinf(least) || !std::isinf(most); }
 };
 
+// A variable has few codes, such as those for land.
+inline constexpr int kMostCodes = 16;
+
 struct Encoding {
   ElementType stored_type = ElementType::float64;  // Unsigned, if the attributes say so.
   ElementType type = ElementType::float64;  // A float, if values are packed or can be missing.
@@ -29,6 +32,9 @@ struct Encoding {
   // applied, and must be borne out by the values.
   enum class Ranges : std::uint8_t { settled, either, likely_stored, likely_unpacked };
   Ranges ranges = Ranges::settled;
+  bool has_float_limits = false;
+  std::vector<Number>
+      flags;  // The variable's flag_values, as stored, if the ranges are not settled.
   // The limits make the values unsigned, but may instead be these, on unpacked signed values.
   std::optional<Range> range_if_signed;
   // A stored value that may be data or a cell never written, and so can't be decoded.
@@ -36,6 +42,8 @@ struct Encoding {
 
   bool is_packed() const { return scale || offset; }
   bool doubts_limits() const { return ranges != Ranges::settled || range_if_signed; }
+  // Whether a stored value is one of the flags, or lies at an end of its type, as codes do.
+  bool is_code(Number stored) const;
   Number unpacked(Number stored) const { return stored * scale.value_or(1) + offset.value_or(0); }
   // The stored values that an attribute's numbers stand for.
   std::vector<Number> as_stored(const Values& values, ElementType declared_type) const;

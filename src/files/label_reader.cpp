@@ -67,11 +67,9 @@ void settle_default_fill(Stored& stored, ElementType type, bool is_axis, Reading
   }
 }
 
-Label decoded(Stored stored, Values values, const Masking& masking, Readings readings) {
+Label decoded_as(Stored stored, Values values, const Masking& masking, const Readings& readings) {
   TypedAttributes& attributes = stored.attributes;
   const Encoding unchosen = usable_encoding_of(stored);
-  // The choice was made for the main variable, so here it only answers questions.
-  if (!unchosen.doubts_limits()) readings.limits = Readings::Limits::unknown;
   if (!masking.by_limits && !unchosen.range_if_signed) {
     // The limits may be all that says that the values are unsigned.
     if (unchosen.stored_type > stored.type) attributes["_Unsigned"] = "true";
@@ -94,6 +92,17 @@ Label decoded(Stored stored, Values values, const Masking& masking, Readings rea
   decoder.check_whole();
   variable.type = values.type;
   return {std::move(variable), std::move(values)};
+}
+
+// A choice of limits was made for the main variable, so here it only answers questions.
+Label decoded(Stored stored, Values values, const Masking& masking, const Readings& readings) {
+  if (readings.limits != Readings::Limits::unknown) {
+    try {
+      return decoded_as(stored, values, masking, {.fill = readings.fill});
+    } catch (const Error&) {  // If it was no such question, it comes again.
+    }
+  }
+  return decoded_as(std::move(stored), std::move(values), masking, readings);
 }
 
 Label text_label(const Stored& stored, Text text) {

@@ -6,7 +6,8 @@ namespace tarn::files {
 namespace {
 
 // The conventions want limits of the variable's own type, in stored units. Any other type hints at
-// unpacked units. Text and JSON don't tell the type of whole numbers.
+// unpacked units. Text and JSON don't tell the type of whole numbers, and floats are of one kind
+// whether they are stored or unpacked.
 enum class Kind : std::uint8_t { own, untyped, integers, floats };
 
 // The valid limits as they are written, each as one number of its own type.
@@ -25,8 +26,8 @@ struct Limits {
       if (name != "valid_min") most = Values::of(given->type, {given->numbers().back()});
       const bool is_typed = variable.has_typed_limits &&
                             std::holds_alternative<Values>(variable.attributes.at(name.data()));
-      if (is_float(variable.type)) continue;
-      kind = std::max(kind, is_float(given->type)                            ? Kind::floats
+      kind = std::max(kind, is_float(variable.type)                          ? Kind::untyped
+                            : is_float(given->type)                          ? Kind::floats
                             : !is_typed                                      ? Kind::untyped
                             : size_of(given->type) != size_of(variable.type) ? Kind::integers
                                                                              : Kind::own);
@@ -93,8 +94,7 @@ void read_sign(const Variable& variable, const Limits& limits, Readings::Limits 
       (chosen == Readings::Limits::unpacked || (is_open && limits.kind == Kind::floats)))
     return;
   encoding.stored_type = as_unsigned;
-  constexpr Number kMostFlags = 15;
-  const bool span_the_type = given.most >= range_of(as_unsigned).most - kMostFlags &&
+  const bool span_the_type = given.most >= range_of(as_unsigned).most - (kMostCodes - 1) &&
                              !limits.lie_within(reach_of(as_signed, encoding));
   if (encoding.is_packed() && is_open && limits.kind != Kind::own && !span_the_type)
     encoding.range_if_signed = widened(given, encoding);
@@ -109,9 +109,12 @@ void read_limits(const Stored& variable, Readings::Limits chosen, Encoding& enco
   if (limits.least)
     stored.least = std::ranges::min(encoding.as_stored(*limits.least, variable.type));
   if (limits.most) stored.most = std::ranges::max(encoding.as_stored(*limits.most, variable.type));
-  const bool are_stored =
-      !encoding.is_packed() || (limits.kind == Kind::own && chosen != Readings::Limits::unpacked);
-  const Range given = are_stored || limits.kind == Kind::own ? stored : limits.range();
+  const bool has_floats = is_float(variable.type);
+  const bool has_one_unit = encoding.scale.value_or(1) == 1 && encoding.offset.value_or(0) == 0;
+  const bool are_stored = !encoding.is_packed() || (has_floats && has_one_unit) ||
+                          (limits.kind == Kind::own && chosen != Readings::Limits::unpacked);
+  const Range given =
+      are_stored || has_floats || limits.kind == Kind::own ? stored : limits.range();
   if (stored.least > stored.most && given.least > given.most)
     fail("the valid range of \"{}\" is empty, so every value would be missing", variable.name);
   if (are_stored) {
@@ -122,7 +125,7 @@ void read_limits(const Stored& variable, Readings::Limits chosen, Encoding& enco
   const Range unpacked = widened(given, encoding);
   const Range reach = reach_of(encoding.stored_type, encoding);
   const bool can_be_unpacked = chosen != Readings::Limits::stored && overlap(unpacked, reach);
-  const bool fit = limits.fit(encoding.stored_type) || limits.fit(variable.type);
+  const bool fit = has_floats || limits.fit(encoding.stored_type) || limits.fit(variable.type);
   const bool can_be_stored = chosen != Readings::Limits::unpacked &&
                              overlap(stored, range_of(encoding.stored_type)) &&
                              (fit || chosen == Readings::Limits::stored ||
@@ -139,11 +142,13 @@ void read_limits(const Stored& variable, Readings::Limits chosen, Encoding& enco
     encoding.ranges = Encoding::Ranges::likely_stored;
   } else if (!limits.lie_within(reach)) {
     encoding.ranges = Encoding::Ranges::either;
-  } else if (limits.kind == Kind::integers) {
-    encoding.ranges = Encoding::Ranges::likely_unpacked;
   } else {
-    encoding.stored_range = {};
+    encoding.ranges = Encoding::Ranges::likely_unpacked;
   }
+  encoding.has_float_limits = limits.kind == Kind::floats;
+  if (const auto flags = variable.attributes.find("flag_values");
+      flags != variable.attributes.end() && std::holds_alternative<Values>(flags->second))
+    encoding.flags = encoding.as_stored(std::get<Values>(flags->second), variable.type);
 }
 
 }  // namespace tarn::files

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "files/backup_note.hpp"
+#include "files/drafts.hpp"
 #include "files/layout_note.hpp"
 #include "files/zarr/store.hpp"
 
@@ -13,10 +14,10 @@ namespace {
 
 // Returns `work(reader)`.
 template <class Work>
-auto with_reader(const Path& path, Work work) {
+auto with_reader(const Path& path, const Readings& readings, Work work) {
   return in_context(path.string(), [&] {
     try {
-      return work(*open_reader(path));
+      return work(*open_reader(path, readings));
     } catch (const std::filesystem::filesystem_error& error) {
       fail("{}", error.what());
     }
@@ -48,25 +49,34 @@ std::uint64_t stamp_of(const Path& path, const std::string& variable) {
 
 }  // namespace
 
-std::unique_ptr<Reader> open_reader(const Path& path) {
-  if (std::filesystem::is_directory(path) || zarr::is_zip(path)) return open_zarr(path);
+std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings) {
+  if (std::filesystem::is_directory(path) || zarr::is_zip(path))
+    return open_zarr(path, readings.is_blanked);
   if (!std::filesystem::is_regular_file(path)) fail("there is no such file");
   return open_netcdf(path);
 }
 
 Source::Source(Path path, Stored stored, const Readings& readings)
     : path_(std::move(path)),
+      readings_(readings),
       stored_(std::move(stored)),
       decoder_(stored_, readings),
       layout_(labels::text_of(stored_.attributes, kLayoutKey)) {
   stored_.attributes.clear();
 }
 
-std::pair<Source, Described> Source::open(const Path& path, const std::string& variable,
+std::pair<Source, Described> Source::open(const Path& given, const std::string& variable,
                                           const Readings& readings, Warnings& warnings) {
+  const std::optional<Path> aside = store_moved_aside(given);
+  const Path& path = aside ? *aside : given;
+  if (aside)
+    warnings.add(
+        "an export has not finished replacing {}, so the store that had that name was read, from "
+        "{}",
+        given.string(), path.string());
   const std::string name(absl::StripPrefix(variable, "/"));
   const std::uint64_t stamp = stamp_of(path, name);
-  return with_reader(path, [&](const Reader& reader) {
+  return with_reader(path, readings, [&](const Reader& reader) {
     const std::optional<Stored> stored = reader.find(name);
     if (!stored)
       fail("it has no variable \"{}\". It has: {}", variable, fmt::join(reader.names(), ", "));
@@ -85,7 +95,7 @@ std::pair<Source, Described> Source::open(const Path& path, const std::string& v
 }
 
 Values Source::read(const Region& region) const {
-  return with_reader(path_, [&](const Reader& reader) {
+  return with_reader(path_, readings_, [&](const Reader& reader) {
     const std::optional<Stored> now = reader.find(stored_.name);
     if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
     return decoder_.decode(reader.read(*now, region), region);

@@ -7,7 +7,7 @@
 namespace tarn::files {
 
 // Of whichever format the file has.
-std::unique_ptr<Reader> open_reader(const Path& path);
+std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings = {});
 
 // It holds no file open, so there can be thousands. Its faults name the file.
 class Source {
@@ -33,6 +33,7 @@ class Source {
   Source(Path path, Stored stored, const Readings& readings);
 
   Path path_;
+  Readings readings_;
   Stored stored_;
   Decoder decoder_;
   std::string layout_;

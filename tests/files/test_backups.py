@@ -12,8 +12,9 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from conftest import TARN, imported, new_name, refusal, run
-from samples import Given, netcdf, through
+from samples import Given, netcdf, refused, through
 
 FORMATS = [("nc", 2), ("zarr", 2), ("zarr", 3)]
 DAYS = {"units": "days since 2000-01-01"}
@@ -87,8 +88,20 @@ def test_two_projections_cannot_share_a_name(tmp_path: Path, first: Any, second:
     assert 'another coordinate "crs"' in refusal("export", *arrays, tmp_path / "backup.nc")
 
 
+def make_as_0_2_0(store: Path) -> None:
+    """That release wrote the same files, without the mark."""
+
+    def unmarked(entries: dict[str, Any]) -> dict[str, Any]:
+        return {key: value for key, value in entries.items() if key != "_NC_tarn_all_chunks"}
+
+    for path in [*store.rglob(".z*"), *store.rglob("zarr.json")]:
+        metadata = json.loads(path.read_text(), object_hook=unmarked)
+        path.write_text(json.dumps(metadata, indent=2) + "\n")
+
+
+@pytest.mark.parametrize("is_old", [False, True])
 @pytest.mark.parametrize("version", [2, 3])
-def test_every_lost_file_of_a_store_is_noticed(tmp_path: Path, version: int) -> None:
+def test_every_lost_file_of_a_store_is_noticed(tmp_path: Path, version: int, is_old: bool) -> None:
     variables: dict[str, Given] = {
         "v": ("x", [1, 2], {"ancillary_variables": "flag", "coordinates": "name"}),
         "x": ("x", [5, 6], {}),
@@ -98,12 +111,36 @@ def test_every_lost_file_of_a_store_is_noticed(tmp_path: Path, version: int) -> 
     whole, copy = tmp_path / "whole.zarr", tmp_path / "copy.zarr"
     array = array_of(tmp_path, "v", variables, title="kept")
     run(TARN, "export", array, whole, "--chunks", "x=1", "--zarr-version", version)
+    if is_old:
+        make_as_0_2_0(whole)
+    assert list(through(whole)[0].v) == [1, 2]
     for part in whole.rglob("*"):
         if part.name == ".zmetadata":  # It only repeats the others.
             continue
         shutil.copytree(whole, copy, ignore=lambda at, _: [part.name] * (Path(at) == part.parent))
         refusal("import", copy, "--var", "v", "--as", new_name())
         shutil.rmtree(copy)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_an_export_that_was_blanked_in_place(tmp_path: Path, is_old: bool) -> None:
+    array = array_of(tmp_path, "v", {"v": ("x", [1.0, 2], {})})
+    store = tmp_path / "a.zarr"
+    run(TARN, "export", array, store, "--chunks", "x=1")
+    if is_old:
+        make_as_0_2_0(store)
+    zarr.open_array(str(store / "v"), write_empty_chunks=True)[1] = np.nan
+    np.testing.assert_array_equal(through(store)[0].v, [1, np.nan])
+    zarr.open_array(str(store / "v"), write_empty_chunks=False)[1] = np.nan
+    assert "say --blanked" in refused(store)
+    np.testing.assert_array_equal(through(store, options="--blanked")[0].v, [1, np.nan])
+
+
+def test_a_store_with_the_metadata_of_an_old_export_may_leave_chunks_out(tmp_path: Path) -> None:
+    encoding = {"v": {"chunks": 1, "compressor": None}}
+    xr.Dataset({"v": ("x", [1.0, np.nan])}).to_zarr(tmp_path / "a.zarr", encoding=encoding)
+    (tmp_path / "a.zarr/v/1").unlink(missing_ok=True)
+    np.testing.assert_array_equal(through(tmp_path / "a.zarr")[0].v, [1, np.nan])
 
 
 def test_a_stranger_may_leave_chunks_out(tmp_path: Path) -> None:

@@ -64,6 +64,37 @@ def check(file: Path, options: str, expected: Any, name: str = "v") -> None:
             {"scale_factor": 0.5, "add_offset": 100.0, "valid_range": i4(0, 250)},
             {"": [105, 200, NAN]},
         ),
+        (
+            ICE,
+            {"scale_factor": 0.1, "valid_range": np.array([0, 1000], "f4")},
+            {"": ASKS, "--limits stored": [50, 100, NAN], "--limits unpacked": [50, 100, 120]},
+        ),
+        (
+            np.array([254, 254], "i2"),
+            {"scale_factor": 0.01, "valid_range": np.array([0, 100], "f4")},
+            {"": ASKS},
+        ),
+        (
+            np.array([-12000, -11900], "i2"),
+            KELVIN | {"valid_range": np.array([150, 350], "f4")},
+            {"": [280, 281]},
+        ),
+        (
+            np.array([0, 1, 5, 6], "i2"),
+            {"scale_factor": 2.0, "valid_range": np.array([2, 10], "f4")},
+            {"": ASKS, "--limits unpacked": [NAN, 2, 10, NAN]},
+        ),
+        (
+            np.array([1, 9], "i2"),
+            {"scale_factor": 0.5, "valid_range": "0, 5"},
+            {"": ASKS, "--limits stored": [0.5, NAN]},
+        ),
+        (
+            np.array([0, 10], "f4"),
+            {"add_offset": 273.0, "valid_range": np.array([200, 350], "f4")},
+            {"": ASKS, "--limits unpacked": [273, 283], "--limits stored": [NAN, NAN]},
+        ),
+        (np.array([0.1, 1], "f4"), {"scale_factor": 2.0, "valid_max": 0.1}, {"": [0.2, NAN]}),
         (np.array([9.969209968386869e36]), {}, {"": [NAN], "--fill data": [9.969209968386869e36]}),
         (np.array([1, 255], "u1"), {}, {"": [1, 255], "--fill missing": [1, NAN]}),
     ],
@@ -77,7 +108,21 @@ def test_options_win(tmp_path: Path, stored: Any, attributes: Any, outcomes: Any
 @pytest.mark.parametrize(
     ("stored", "attributes", "outcomes"),
     [
-        (ICE, {"scale_factor": 0.1, "valid_range": [0, 1000]}, {"": [50, 100, NAN]}),
+        (
+            ICE,
+            {"scale_factor": 0.1, "valid_range": [0, 1000]},
+            {"": ASKS, "--limits stored": [50, 100, NAN]},
+        ),
+        (
+            ICE,
+            {"scale_factor": 0.1, "valid_range": [0, 1000], "flag_values": [1100, 1200]},
+            {"": [50, 100, NAN]},
+        ),
+        (
+            np.array([5, 250, 253, 254], "u1"),
+            {"scale_factor": 0.1, "valid_range": [0, 100]},
+            {"": [0.5, NAN, NAN, NAN]},
+        ),
         (
             np.array([-15000, 200, 1500], "i2"),
             KELVIN | {"valid_range": [150, 450]},

@@ -72,9 +72,28 @@ def test_a_store_that_was_moved_aside_is_put_back_or_named(tmp_path: Path) -> No
     name = holding(tmp_path, 2)
     done = tarn_with(NO_FLAGS + failing, "export", name, file, "--overwrite", FAILS=".partial-")
     assert "Nothing was written" in done.stderr and held(file) == 1
-    failing = failing.replace("strstr(a,", "strstr(b,")
+    failing = failing.replace("strstr(a,", '!strstr(b, ".old-") && strstr(b,')
     done = tarn_with(NO_FLAGS + failing, "export", name, file, "--overwrite", FAILS="out.zarr")
     assert "Nothing was written" not in done.stderr and held(Path(done.stderr.split()[-1])) == 1
+
+
+@preloads
+@pytest.mark.parametrize("name", ["out.zarr", "link.zarr"])
+@pytest.mark.parametrize(("renames", "value"), [(1, 1), (2, 2), (3, 2)])
+def test_a_kill_leaves_a_whole_store(tmp_path: Path, name: str, renames: int, value: int) -> None:
+    file = tmp_path / name
+    (tmp_path / "link.zarr").symlink_to("out.zarr")
+    run(TARN, "export", holding(tmp_path, 1), tmp_path / "out.zarr")
+    file.chmod(0o700)
+    killed = """int rename(const char* a, const char* b) { static int count; NEXT(rename)(a, b);
+      return ++count == atoi(getenv("RENAMES")) ? raise(SIGKILL) : 0; }"""
+    words = "export", holding(tmp_path, 2), file, "--overwrite"
+    assert tarn_with(NO_FLAGS + killed, *words, RENAMES=str(renames)).returncode < 0
+    run_import = [TARN, "import", file, "--var", "v", "--as", restored := new_name()]
+    warnings = subprocess.run(run_import, capture_output=True, text=True, check=True).stderr
+    assert (stats(restored)["mean"], "has not finished" in warnings) == (value, renames == 1)
+    assert "already exists" in refusal("export", holding(tmp_path, 3), file)
+    assert file.stat().st_mode & 0o777 == 0o700 and held(file) == value
 
 
 @preloads

@@ -104,6 +104,8 @@ void define_import(CLI::App& command) {
   command.add_option("--as", given->array, "The new array's name")->required();
   command.add_flag("--append", given->append,
                    "Add to the end of the array along time, or make one that can grow");
+  command.add_flag("--blanked", given->readings.is_blanked,
+                   "The chunks that a Zarr export lacks were blanked on purpose");
   add_choice(command, "--fill", given->readings.fill,
              {{"missing", Readings::Fill::missing}, {"data", Readings::Fill::data}},
              "What the fill of unwritten cells is, where the file doesn't say");

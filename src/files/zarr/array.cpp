@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "files/limits.hpp"
+#include "files/zarr/exports.hpp"
 
 namespace tarn::files::zarr {
 namespace {
@@ -131,8 +132,6 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
   give_limits_their_types(array.variable, attributes);
-  array.variable.is_exported =
-      attributes.value(kWholeKey, Json()) == Json::array({shape, chunk}).dump();
   if (!time_units) return array;
   array.variable.attributes["units"] = *time_units;
   array.variable.attributes["_FillValue"] = Values::of(ElementType::int64, {kNotATime});
@@ -308,8 +307,6 @@ Array read_version_3(const Json& metadata, const std::string& name) {
   if (name_in(type) == "fixed_length_utf32")
     array.text = TextType{configuration_in(type).at("length_bytes").get<std::uint16_t>(), true};
   decode_fill_attribute(array.variable);
-  if (array.variable.is_exported && is_float(array.variable.type))
-    array.variable.attributes.try_emplace("_FillValue", array.fill);  // And no other value.
   read_layout(array, [&] { read_codecs(array, metadata.at("codecs")); });
 
   const Json& keys = metadata.at("chunk_key_encoding");
@@ -345,12 +342,17 @@ bool is_array(const Store& store, const Path& folder) {
 
 Array read_array(const Store& store, const Path& folder, const std::string& name) {
   try {
-    const Json metadata = read_json(store, folder / "zarr.json");
-    const Json attributes = read_json(store, folder / ".zattrs");
-    Array array = metadata.is_null()
-                      ? read_version_2(read_json(store, folder / ".zarray"),
-                                       attributes.is_null() ? Json::object() : attributes, name)
-                      : read_version_3(metadata, name);
+    Json metadata = read_json(store, folder / "zarr.json");
+    const bool is_3 = !metadata.is_null();
+    if (!is_3) metadata = read_json(store, folder / ".zarray");
+    Json attributes =
+        is_3 ? metadata.value("attributes", Json()) : read_json(store, folder / ".zattrs");
+    if (attributes.is_null()) attributes = Json::object();
+    Array array =
+        is_3 ? read_version_3(metadata, name) : read_version_2(metadata, attributes, name);
+    array.variable.is_exported = is_exported(store, folder, metadata, attributes);
+    if (is_3 && array.variable.is_exported && is_float(array.variable.type))
+      array.variable.attributes.try_emplace("_FillValue", array.fill);  // And no other value.
     check_chunks(array);
     return array;
   } catch (const Error& error) {
@@ -372,11 +374,10 @@ std::optional<Path> chunk_file(const Store& store, const Path& folder, const Arr
     fail(R"(it is stored as {}, though the metadata gives the separator "{}")", key,
          array.separator);
   }
-  if (array.variable.is_exported) {
+  if (array.needs_every_chunk) {
     fail(
-        "it is absent, but an export has every chunk. If another program left it out on purpose, "
-        "remove the variable's attribute {}",
-        kWholeKey);
+        "it is absent, but Tarn's export wrote every chunk. Either it is lost, or another program "
+        "has blanked it and so removed its file. If it was blanked, say --blanked");
   }
   return std::nullopt;
 }

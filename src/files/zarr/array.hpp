@@ -28,6 +28,7 @@ struct TextType {
 struct Array {
   Stored variable;
   Values fill;  // What a chunk that has no file holds.
+  bool needs_every_chunk = false;
   Pipeline pipeline;
   std::optional<Shards> shards;
   std::string separator = ".";

@@ -78,8 +78,12 @@ Json read_json(const Store& store, const Path& file) {
   }
 }
 
+std::string text_of(const Json& json) {
+  return json.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
+}
+
 void write_json(const Path& file, const Json& json) {
-  const std::string text = json.dump(2, ' ', true, Json::error_handler_t::replace) + "\n";
+  const std::string text = text_of(json);
   write_file(file, std::as_bytes(std::span(text)));
 }
 

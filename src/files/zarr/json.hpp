@@ -15,6 +15,7 @@ inline constexpr const char* kWholeKey = "_NC_tarn_all_chunks";
 
 // Null if there is no such file. A bare NaN or Infinity, which Python writes, becomes a string.
 Json read_json(const Store& store, const Path& file);
+std::string text_of(const Json& json);
 void write_json(const Path& file, const Json& json);
 
 // Integers become int64 or uint64, and other numbers float64. So do "NaN" and "Infinity".

@@ -1,5 +1,6 @@
 #include <cstring>
 
+#include "files/zarr/exports.hpp"
 #include "files/zarr/text.hpp"
 
 namespace tarn::files {
@@ -92,8 +93,10 @@ class RegionReader {
 
 class ZarrReader : public Reader {
  public:
-  explicit ZarrReader(const Path& path)
-      : root_(std::filesystem::canonical(path)), store_(zarr::open_store(root_)) {
+  ZarrReader(const Path& path, bool is_blanked)
+      : root_(std::filesystem::canonical(path)),
+        store_(zarr::open_store(root_)),
+        is_blanked_(is_blanked) {
     // A zip file may hold the store's files, or its folder.
     if (zarr::is_zip(root_) && !is_node(root_)) {
       const std::vector<Path> nodes = nodes_in(root_);
@@ -151,7 +154,7 @@ class ZarrReader : public Reader {
 
   Values read(const Stored& variable, const Region& region) const override {
     const Path folder = folder_of(variable.name);
-    const zarr::Array array = zarr::read_array(*store_, folder, variable.name);
+    const zarr::Array array = array_to_read(variable.name);
     if (array.variable.type != variable.type || array.variable.extents != variable.extents)
       fail("it changed while it was being read");
     return RegionReader(*store_, array, region).read(folder);
@@ -159,7 +162,7 @@ class ZarrReader : public Reader {
 
   Text read_text(const Stored& variable, bool /*is_one_letter_each*/) const override {
     const Path folder = folder_of(variable.name);
-    const zarr::Array array = zarr::read_array(*store_, folder, variable.name);
+    const zarr::Array array = array_to_read(variable.name);
     try {
       return zarr::read_text(*store_, folder, array);
     } catch (const Error&) {
@@ -169,24 +172,21 @@ class ZarrReader : public Reader {
   }
 
  private:
+  zarr::Array array_to_read(const std::string& name) const {
+    zarr::Array array = zarr::read_array(*store_, folder_of(name), name);
+    array.needs_every_chunk = array.variable.is_exported && !is_blanked_;
+    return array;
+  }
+
   // Throws if a file of metadata is absent, though the store is an export that lists it.
   void check_not_lost(const Path& file) const {
     const bool is_3 = file.filename() == "zarr.json";
     if (store_->contains(root_ / file) || is_3 != store_->contains(root_ / "zarr.json")) return;
-    Json all;
-    try {
-      all = zarr::read_json(*store_, root_ / (is_3 ? "zarr.json" : ".zmetadata"))
-                .at(Json::json_pointer(is_3 ? "/consolidated_metadata/metadata" : "/metadata"));
-    } catch (const std::exception&) {
-      return;  // A store needs no such list.
-    }
-    const auto is_exported = [&](const Json& entry) {
-      return (entry.contains("attributes") && is_3 ? entry.at("attributes") : entry)
-          .contains(zarr::kWholeKey);
-    };
-    if (all.contains((is_3 ? file.parent_path() : file).string()) &&
-        std::ranges::any_of(all, is_exported))
-      fail("it is an export that has lost its file {}", file.string());
+    if (zarr::files_of_export(*store_, root_, is_3).contains(file))
+      fail(
+          "it is an export that has lost its file {}. If that was removed on purpose, consolidate "
+          "the store's metadata again",
+          file.string());
   }
 
   bool is_node(const Path& folder) const {
@@ -206,12 +206,15 @@ class ZarrReader : public Reader {
 
   Path root_;  // Empty for an array that is in no group.
   std::unique_ptr<zarr::Store> store_;
+  bool is_blanked_;
   Path only_folder_;
   std::optional<std::string> only_name_;  // If a single array was opened.
 };
 
 }  // namespace
 
-std::unique_ptr<Reader> open_zarr(const Path& path) { return std::make_unique<ZarrReader>(path); }
+std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked) {
+  return std::make_unique<ZarrReader>(path, is_blanked);
+}
 
 }  // namespace tarn::files

@@ -1,10 +1,4 @@
-"""Codes come in as values if a packed variable's limits are floats, within the packing's reach, and meant as stored.
-
-Promise: docs/program/files.md, if a value has two readings "the import fails and names the option that settles it".
-Cause: files/limits.cpp takes such limits as unpacked, as NCEP's files need. `--limits stored` is the control.
-"""
-
-# Open bug: expected to fail.
+"""Codes beyond float limits that may be meant as stored don't come in as values on a guess."""
 
 import numpy as np
 from _files import NAN, Lab, close, nc

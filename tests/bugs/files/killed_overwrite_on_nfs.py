@@ -1,10 +1,4 @@
-"""Where folders can't be exchanged, as on NFS, a kill during --overwrite leaves no Zarr store under the name.
-
-Promise: docs/program/files.md, an export's "file appears whole or not at all".
-Cause: it takes two renames there. The old store stays whole, under another name.
-"""
-
-# Open bug: expected to fail.
+"""Where folders can't be exchanged, as on NFS, a backup can be restored by its name after a kill during --overwrite."""
 
 import os
 

@@ -1,10 +1,4 @@
-"""A Zarr export of 0.2.0 that has lost a chunk is restored with fill values.
-
-Promise: docs/program/files.md, "A Zarr export that has lost a chunk or another file is refused".
-Cause: such an export doesn't say that it has every chunk, and in Zarr an absent one is legal. The case removes that mark.
-"""
-
-# Open bug: expected to fail.
+"""A Zarr export of 0.2.0, which has no mark that says that it has every chunk, is refused if it has lost one."""
 
 import json
 import os

@@ -1,13 +1,5 @@
-"""Limits in a Zarr store are taken as stored if few values lie beyond them, and a wrong guess is silent.
+"""A few real values beyond a Zarr store's limits, which may be unpacked, are not blanked on a guess."""
 
-Promise: program/files.md: if a value has two readings "the import fails and names the option that settles it".
-Happens: the limits are unpacked, and a day has mostly drizzle. Its heavy rain becomes NaN.
-Expected: the right values, or the question, which the same product gets on other days.
-Cause: files/decoder.cpp: check_whole() asks only if the count of values that are shut out speaks against the likely reading.
-To ask always would refuse every store that has stored limits and codes beyond them.
-"""
-
-# Open bug: expected to fail.
 import numpy as np
 import xarray as xr
 from _files import Lab, close, nc

@@ -1,0 +1,70 @@
+// Exports up to 0.2.0 have no kWholeKey, so they are known by the way in which they were written. A
+// program that changes their metadata writes it in its own way, and the store is then its own.
+#include "files/zarr/exports.hpp"
+
+namespace tarn::files::zarr {
+namespace {
+
+// Null if there is none. A store needs no such list, so one that is damaged counts as none.
+Json consolidated(const Store& store, const Path& root, bool is_3) {
+  try {
+    return read_json(store, root / (is_3 ? "zarr.json" : ".zmetadata"))
+        .at(Json::json_pointer(is_3 ? "/consolidated_metadata/metadata" : "/metadata"));
+  } catch (const std::exception&) {
+    return nullptr;
+  }
+}
+
+// zarr-python leaves its keys unsorted or indents by four, and ends with no newline.
+bool has_own_style(const Store& store, const Path& file) {
+  const Data bytes = store.read(file);
+  return text_of(read_json(store, file)) ==
+         std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+// zarr-python, which is what consolidates metadata, always adds storage_transformers.
+bool has_own_keys(const Json& metadata, bool is_3) {
+  using Keys = std::set<std::string>;
+  Keys keys;
+  for (const auto& item : metadata.items()) keys.insert(item.key());
+  return keys ==
+         (is_3 ? Keys{"attributes", "chunk_grid", "chunk_key_encoding", "codecs", "data_type",
+                      "dimension_names", "fill_value", "node_type", "shape", "zarr_format"}
+               : Keys{"chunks", "compressor", "dtype", "fill_value", "filters", "order", "shape",
+                      "zarr_format"});
+}
+
+}  // namespace
+
+bool is_exported(const Store& store, const Path& folder, const Json& metadata,
+                 const Json& attributes) {
+  const bool is_3 = metadata.contains("node_type");
+  if (attributes.contains(kWholeKey)) {
+    const Json& chunk =
+        metadata.at(Json::json_pointer(is_3 ? "/chunk_grid/configuration/chunk_shape" : "/chunks"));
+    return attributes.at(kWholeKey) == Json::array({metadata.at("shape"), chunk}).dump();
+  }
+  if (!has_own_keys(metadata, is_3)) return false;
+  if (!is_3) return has_own_style(store, folder / ".zarray");
+  const Json all = consolidated(store, folder.parent_path(), is_3);
+  return all.contains(folder.filename().string()) && all.at(folder.filename().string()) == metadata;
+}
+
+std::set<Path> files_of_export(const Store& store, const Path& root, bool is_version_3) {
+  const Json all = consolidated(store, root, is_version_3);
+  if (!all.is_object()) return {};
+  const auto is_own = [&](const Json& entry) {
+    if (!is_version_3) return entry.contains(kWholeKey);
+    return has_own_keys(entry, true) ||
+           (entry.contains("attributes") && entry.at("attributes").contains(kWholeKey));
+  };
+  if (std::ranges::none_of(all, is_own) &&
+      (is_version_3 || !has_own_style(store, root / ".zmetadata")))
+    return {};
+  std::set<Path> files;
+  for (const auto& item : all.items())
+    files.insert(is_version_3 ? Path(item.key()) / "zarr.json" : Path(item.key()));
+  return files;
+}
+
+}  // namespace tarn::files::zarr
