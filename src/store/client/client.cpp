@@ -118,8 +118,8 @@ void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> do
   parts_->cluster.call(catalog::NamesOf{std::move(arrays)}, std::move(done));
 }
 
-void Client::pause(catalog::Pause pause, Done<> done) {
-  parts_->cluster.call(std::move(pause), std::move(done));
+void Client::pause(const catalog::Pause& pause, Done<> done) {
+  parts_->cluster.call(pause, std::move(done));
 }
 
 void Client::share(std::string name, std::string user, Right right, Done<> done) {
