@@ -89,7 +89,7 @@ def test_a_kill_leaves_a_whole_store(tmp_path: Path, name: str, renames: int, va
       return ++count == atoi(getenv("RENAMES")) ? raise(SIGKILL) : 0; }"""
     words = "export", holding(tmp_path, 2), file, "--overwrite"
     assert tarn_with(NO_FLAGS + killed, *words, RENAMES=str(renames)).returncode < 0
-    run_import = [TARN, "import", file, "--var", "v", "--as", restored := new_name()]
+    run_import = [str(TARN), "import", str(file), "--var", "v", "--as", restored := new_name()]
     warnings = subprocess.run(run_import, capture_output=True, text=True, check=True).stderr
     assert (stats(restored)["mean"], "has not finished" in warnings) == (value, renames == 1)
     assert "already exists" in refusal("export", holding(tmp_path, 3), file)
