@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <ranges>
 #include <vector>
 
+#include "tarn/detail/pointer_members.hpp"
 #include "tarn/loops.hpp"
 
 namespace tarn {
@@ -39,16 +39,13 @@ struct Collection {
   using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
   using Item = typename Items<Value>::Item;
   // Plain would also refuse a struct that has an optional or a union.
-  static_assert(std::is_trivially_copyable_v<Item> && !std::is_pointer_v<Item> &&
-                    !std::ranges::borrowed_range<Item>,
+  static_assert(std::is_trivially_copyable_v<Item> && !shows_pointer<Item>(),
                 "the body must return a number or a plain struct, a std::optional of one, or a "
                 "std::array of such optionals. A pointer or view would lead into a worker");
   struct Entry {
     Index position;
     Item item;
   };
-
-  static constexpr bool kIsPlain = BoundBody::kIsPlain;
 
   Point4 extents;
   BoundBody body;
@@ -99,6 +96,7 @@ struct Collection {
                                   .run_row = run_row<Rank, Collection, Value>,
                                   .run_records = run_records<Rank, Collection, Value>,
                                   .run_dense_row = dense::run_row<Rank, Collection, Value>,
+                                  .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .fold = fold,
                                   .merge = merge};

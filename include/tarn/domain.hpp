@@ -5,6 +5,7 @@
 #include <concepts>
 #include <cstdint>
 
+#include "tarn/error.hpp"
 #include "tarn/types.hpp"
 
 namespace tarn {
@@ -36,6 +37,11 @@ struct AnyDomain {
 
 int owner_of(const AnyDomain& domain, const Point4& index);
 
+[[noreturn, gnu::cold, gnu::noinline]] inline void refuse_axis(int axis, int rank) {
+  throw Error("there is no axis " + std::to_string(axis) + " in a domain of rank " +
+              std::to_string(rank) + ". Axes are counted from 0");
+}
+
 }  // namespace detail
 
 // The indices from 0 up to each extent. Arrays over equal domains are laid out alike, and a loop
@@ -66,7 +72,10 @@ class Domain {
   constexpr Domain growing() const { return distributed(Distribution::block, {1}); }
 
   constexpr const Point<Rank>& extents() const { return extents_; }
-  constexpr Index extent(int axis) const { return extents_.at(axis); }
+  constexpr Index extent(int axis) const {
+    if (axis < 0 || axis >= Rank) detail::refuse_axis(axis, Rank);
+    return extents_[axis];
+  }
   constexpr Distribution distribution() const { return distribution_; }
   constexpr Index size() const {
     Index size = 1;

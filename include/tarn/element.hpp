@@ -218,6 +218,10 @@ class Element : detail::mixed_math::Operand {
         auto part = static_cast<double>(number);
         add_wide(part);
         if constexpr (!std::is_same_v<Number, double>) {
+          if (std::isinf(part) && part != number)
+            detail::refuse_body(
+                "the body added a number that is too large for a double to an element, and the "
+                "exact sum can't hold it. Scale the increments down");
           while (std::isfinite(part) && (part = static_cast<double>(number -= part)) != 0)
             add_wide(part);
         }

@@ -6,6 +6,7 @@
 
 #include "tarn/detail/kernel.hpp"
 #include "tarn/detail/records.hpp"
+#include "tarn/detail/unchanged.hpp"
 #include "tarn/detail/vectors.hpp"
 #include "tarn/domain.hpp"
 
@@ -17,7 +18,8 @@ inline constexpr Kernel kLoopKernel{.load = load<State>,
                                     .unload = unload<State>,
                                     .run_row = run_row<Rank, State, void>,
                                     .run_records = run_records<Rank, State, void>,
-                                    .run_dense_row = dense::run_row<Rank, State, void>};
+                                    .run_dense_row = dense::run_row<Rank, State, void>,
+                                    .is_read_only = true};
 
 template <int Rank, class Body, class... Arguments>
 void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... arguments) {
@@ -41,12 +43,15 @@ template <class Body, class... Arguments, class Call>
 [[TARN_FLATTENED]] inline void answer_call(const std::byte* in, Call call) {
   const auto body = unpack<Body>(in);
   const auto bound = [&](const Arguments&... arguments) { return call(body, arguments...); };
-  const auto arguments = unpack<std::tuple<Arguments...>>(in);
+  const std::byte* const packed_arguments = in;
+  auto arguments = unpack<std::tuple<Arguments...>>(in);
   if constexpr (std::is_void_v<decltype(std::apply(bound, arguments))>) {
     std::apply(bound, arguments);
+    expect_as_packed(arguments, packed_arguments);
     result_space(0);
   } else {
     const auto result = std::apply(bound, arguments);
+    expect_as_packed(arguments, packed_arguments);
     pack_into(result_space(packed_size(result)), result);
   }
 }

@@ -20,8 +20,6 @@ struct Reduction {
   static_assert(std::is_trivially_destructible_v<Value>,
                 "the body must return numbers, or a tuple or plain struct of them");
 
-  static constexpr bool kIsPlain = BoundBody::kIsPlain;
-
   AnyReducer reducer;
   BoundBody body;
 
@@ -57,6 +55,7 @@ struct Reduction {
                                   .run_row = run_row<Rank, Reduction, Value>,
                                   .run_records = run_records<Rank, Reduction, Value>,
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
+                                  .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,
                                   .fold = fold,

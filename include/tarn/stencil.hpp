@@ -11,6 +11,7 @@
 
 #include "tarn/array.hpp"
 #include "tarn/detail/kernel.hpp"
+#include "tarn/detail/unchanged.hpp"
 #include "tarn/detail/vectors.hpp"
 #include "tarn/error.hpp"
 
@@ -177,6 +178,8 @@ class Sweeper {
     std::copy_n(box.inputs, inputs_.size(), inputs_.begin());
   }
 
+  const Body& body() const { return body_; }
+
   // Returns how far the body reached.
   template <Index kWidth, class... T>
   Point4 run(T*... out) {
@@ -290,9 +293,10 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
   template <int Bytes>
   [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict... out) {
     constexpr auto kWidth = static_cast<Index>(Bytes / std::min({sizeof(T)...}));
-    box.reach =
-        Sweeper<Rank, Body, T..., Inputs...>(static_cast<const Sweep*>(box.state)->body, box)
-            .template run<kWidth>(out...);
+    const Body& shared = static_cast<const Sweep*>(box.state)->body;
+    Sweeper<Rank, Body, T..., Inputs...> sweeper(shared, box);
+    box.reach = sweeper.template run<kWidth>(out...);
+    expect_unchanged(sweeper.body(), &shared);
   }
 
   static constexpr Kernel kKernel{.load = load<Sweep>,

@@ -8,4 +8,4 @@ It came in with the refusal of views and pointers, and was found before a releas
 
 **Fix:** pointers and views are refused by their traits, and structs by `refuse_hidden_pointers`. **Test:** the case.
 
-**Cost:** a pointer in a struct that also has an array of `char` is not seen, as in 0.2.0.
+**Cost:** a pointer in a struct that also has an array of `char` was not seen, as in 0.2.0, until [later](collect-pointer-beside-text.md).

@@ -9,4 +9,4 @@ serial lost: any `exp` that underflows would cost a loop its cores.
 
 **Test.** The case. **Cost.** A field in each launch's reply.
 
-**Still open.** If a loop raises both, the later is judged by runs of iterations, and so may be the wrong one.
+Which of two kinds came later was [fixed next](errno-of-two-kinds.md).

@@ -19,5 +19,5 @@
 caller is now handed on. Refusing every changed stream caught sound programs (`bodies/print_after_imbue`), and counting `mkstemp` as a
 use of `$TMPDIR` made loops with Fortran's scratch files serial. ThreadSanitizer calls `mkdir` before it has started.
 
-**Still unseen:** `syscall()`, `poll`, asynchronous I/O, and descriptors in a thread that a body started. A system-call filter
+Other routes were [closed later](descriptors-by-other-routes.md). A system-call filter
 would need no list, but it can't tell a body's call from the runtime's without walking the stack in a signal handler.

@@ -53,6 +53,7 @@ void Outcome::add(Outcome other) {
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());
   output.add(other.output);
   math_error = std::max(math_error, other.math_error);
+  raised_flags |= other.raised_flags;
   if (other.thread) thread = std::move(other.thread);
   if (status.ok() && !other.status.ok()) {
     status = std::move(other.status);

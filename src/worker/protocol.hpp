@@ -148,6 +148,8 @@ struct MathError {
   int number = 0;
   TARN_FIELDS(iteration, number)
 
+  static bool is_one(int error_number) { return error_number == EDOM || error_number == ERANGE; }
+
   auto operator<=>(const MathError&) const = default;
 };
 
@@ -168,12 +170,14 @@ struct Outcome {
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
   MathError math_error;                        // The latest.
+  int raised_flags = 0;  // By a parallel launch, if the program may read them without a call.
   std::vector<Segment> segments;
   diagnostics::Output output;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
   TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread, math_error, segments, output, census)
+              arrays_written, sites, traffic, statics, thread, math_error, raised_flags, segments,
+              output, census)
 
   void add(Outcome other);
 };

@@ -89,6 +89,7 @@ void statics::hook_own_modules() {
 
 bool statics::are_set_up(const StartLaunch& message) {
   return !ambient::has_stranded_threads() && !ambient::has_read_input() &&
+         !ambient::have_formats_changed() &&
          globals::is_applied(message.job.globals, access_for(message));
 }
 
@@ -96,6 +97,7 @@ Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   ambient::forget_input_reads();
+  ambient::restore_formats();
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
 }
@@ -104,6 +106,12 @@ void statics::check_for_writes(Launch& launch) {
   check_libraries(launch);
   if (ambient::has_read_input()) [[unlikely]]
     launch.give_up({Code::kBodyFailed, ambient::kReadInput});
+  if (ambient::capture_formats() != launch.message().job.ambient.process.formats &&
+      !launch.is_serial() && ambient::have_formats_changed()) [[unlikely]]
+    launch.ask_for_serial(
+        "its body changes the format of std::cout, std::cerr or std::clog, which the next "
+        "iteration "
+        "would print in. Set it in main, or print with std::printf");
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
     launch.give_up(needs_serial(written));

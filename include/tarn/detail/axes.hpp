@@ -81,7 +81,6 @@ void expect_no_writes();
 // Makes a member a loop's body.
 template <class State, auto kMember>
 struct Iterating {
-  static constexpr bool kIsPlain = false;
   State state;
 
   auto operator()(const Point4& index) const { return (state.*kMember)(index); }
@@ -264,7 +263,6 @@ struct AxisReduction {
   [[gnu::noinline, gnu::flatten]] void evaluate(const Stretch& stretch, Index width, Value* values,
                                                 Index depth) const {
     begin_version<Version::kGeneral>();
-    const std::conditional_t<BoundBody::kIsPlain, BoundBody, const BoundBody&> local = body;
     const Lattice& line = stretch.lattice;
     const bool across = plan.is_kept[kLast];
     const Index stride = across ? depth : 1;
@@ -276,7 +274,7 @@ struct AxisReduction {
       Value* value = values + done;
       for (const Index end = index.back() + run; index.back() < end;
            ++index.back(), value += stride)
-        *value = local(index);
+        *value = body(index);
       done += across ? 1 : run;
       next[kLast] = line.first[kLast];
       for (int a = kLast - 1; a >= 0 && ++next[a] == line.first[a] + line.count[a]; --a)
@@ -289,6 +287,7 @@ struct AxisReduction {
     return {.load = load<AxisReduction>,
             .unload = unload<AxisReduction>,
             .run_row = run_row<kMaxRank, Iterating<AxisReduction, kMember>, Result>,
+            .is_read_only = true,
             .has_long_iterations = true};
   }
 
@@ -297,6 +296,7 @@ struct AxisReduction {
                     kernel_for<&AxisReduction::run_slice>()};
     all.indices = kernel_for<&AxisReduction::value_at>();
     all.serial = kernel_for<&AxisReduction::run_serially>();
+    all.serial.is_read_only = false;
     all.serial.try_row = kernel_for<&AxisReduction::value_at, Value>().run_row;
     all.serial.value_size = sizeof(Value);
     if constexpr (!AnyReducer::kOrdered) {

@@ -112,6 +112,8 @@ struct WriteLog {
   }
 };
 
+inline constexpr int kNoError = 0;
+
 // The running iteration.
 struct Context {
   // One bit for each slot, modulo 64, set once the iteration has written that array. Outside a body
@@ -124,6 +126,12 @@ struct Context {
   bool in_body = false;
   WriteLog log;
   Window window;
+  // In a parallel launch, errno. The runtime must learn which iteration has set it.
+  const int* error_number = &kNoError;
+
+  [[gnu::always_inline]] bool needs_attention() const {
+    return (int{attention} | *error_number) != 0;
+  }
 };
 
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Context context;
@@ -142,6 +150,9 @@ void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment);
 // In a body: an element that the iteration has not written, of a block that is not in its table.
 // `place` is from the block's shifted address.
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place);
+
+// In a body: fails its loop, even if the body catches what this throws.
+[[noreturn, gnu::cold]] void refuse_body(const char* cause);
 
 // Each returns the value that it found.
 Bits fetch_add(Slot slot, const Point4& index, Bits increment);

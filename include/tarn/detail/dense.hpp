@@ -183,8 +183,7 @@ template <int Rank, class State, class Result>
   }
   begin_version<Version::kDense>();
   if (TARN_ONE_VERSION || !is_in(Version::kDense)) return rule_out();
-  const std::conditional_t<State::kIsPlain, State, const State&> bound =
-      *static_cast<const State*>(state);
+  const State& bound = *static_cast<const State*>(state);
   const Point4& start = context.index;
   const Span row{Word{Rank > 3 ? start[0] : 0}, Word{Rank > 2 ? start[1] : 0},
                  Word{Rank > 1 ? start[2] : 0}, Word{start[3]}, Word{start[3] + count - 1}};

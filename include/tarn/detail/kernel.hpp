@@ -83,6 +83,8 @@ struct Kernel {
   void (*run_records)(const void* state, RecordList& list) = nullptr;
   // As dense::run_row. May be null.
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
+  // The state is kept in read-only memory, so a body that writes it through a cast fails.
+  bool is_read_only = false;
   // Each iteration reads on and on, so few share the wait for a read.
   bool has_long_iterations = false;
   // A row's first iteration does the work of the rest, so none starts while one is suspended.
@@ -171,8 +173,6 @@ template <class Body, class... Arguments>
 // A body with its arguments, ready to be called with an index.
 template <int Rank, class Body, class... Arguments>
 struct Bound {
-  static constexpr bool kIsPlain = sizeof...(Arguments) == 0 && sizeof(Body) <= 1024;
-
   Body body;
   std::tuple<Arguments...> arguments;
 
@@ -205,9 +205,7 @@ void unload(const void* state) {
 // functions lets the compiler hoist their address arithmetic.
 template <int Rank, class State, class Result>
 [[gnu::flatten]] void run_row(const void* state, const Row& row) {
-  // With several axes, a local copy lets the work for all but the last be done once for the row.
-  constexpr bool kCopied = Rank > 1 && State::kIsPlain;
-  const std::conditional_t<kCopied, State, const State&> bound = *static_cast<const State*>(state);
+  const State& bound = *static_cast<const State*>(state);
   begin_version<Version::kGeneral>();
   Context& current = context;
   Point<Rank> index = narrow<Rank>(current.index);
@@ -223,7 +221,7 @@ template <int Rank, class State, class Result>
     } else {
       new (result++) Result(bound(index));
     }
-    if (current.attention) [[unlikely]]
+    if (current.needs_attention()) [[unlikely]]
       end_iteration();
   }
 }

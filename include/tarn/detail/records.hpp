@@ -93,9 +93,7 @@ struct RecordList {
 // The runtime can abandon an iteration only if all of the body is inlined here.
 template <int Rank, class State, class Result>
 [[gnu::flatten]] void run_records(const void* state, RecordList& list) {
-  // A local copy lets what all iterations share be worked out once.
-  const std::conditional_t<State::kIsPlain, State, const State&> bound =
-      *static_cast<const State*>(state);
+  const State& bound = *static_cast<const State*>(state);
   begin_version<Version::kGeneral>();
   Context& current = context;
   while (list.next != list.end) {
@@ -119,7 +117,7 @@ template <int Rank, class State, class Result>
       new (static_cast<Result*>(list.values) + list.results) Result(value);
       list.iterations[list.results++] = static_cast<Index>(word >> list.code.spare_bits);
     }
-    if (current.attention) [[unlikely]]
+    if (current.needs_attention()) [[unlikely]]
       end_iteration();
   }
 }

@@ -16,8 +16,6 @@ constexpr int kLast = kMaxRank - 1;
 
 class LoadedSweep {
  public:
-  static constexpr bool kIsPlain = false;
-
   explicit LoadedSweep(library::ElementSweep sweep)
       : sweep_(std::move(sweep)),
         kernel_(**worker::kernel_at(sweep_.by_tiles)),

@@ -1,7 +1,9 @@
 // Element operations that were not finished inline: in a body, in a step, or straight to the store.
+#include "base/exact/modes.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/loops/sums.hpp"
 #include "tarn/error.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -24,6 +26,29 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
   return status.ok() ? before : status;
 }
 
+Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
+                      blocks::ElementOp op) {
+  const auto ask = [&] {
+    return program.connection->ask<Bits>([&](store::Client& store, auto done) {
+      store.element(array.layout.group_of(op.block), op, std::move(done));
+    });
+  };
+  if (op.kind != Kind::kFetchAdd || !workspace::is_float(array.spec.type) ||
+      exact::current_modes() == exact::Modes::kDefault)
+    return ask();
+  // The store adds in the default modes, so the sum is made here.
+  const Bits increment = op.operand;
+  op.kind = Kind::kRead;
+  Result<Bits> found = ask();
+  for (op.kind = Kind::kCompareExchange; found.ok();) {
+    op.expected = *found;
+    op.operand = loops::add_as_is(array.spec.type, op.expected, increment);
+    found = ask();
+    if (found.ok() && *found == op.expected) break;
+  }
+  return found;
+}
+
 // Returns the value before the operation, if `needs_value`.
 [[gnu::noinline]] Bits in_caller(const char* what, Slot slot, Point4 index, blocks::ElementOp op,
                                  bool needs_value) {
@@ -34,11 +59,8 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
   op = {op.kind, array->spec.id, array->shape, place.block, place.offset, op.operand, op.expected};
   library::finish_saves_unless_in_step();
   loops::OpenStep* step = library::open_step();
-  const Result<Bits> before =
-      step != nullptr ? in_step(*step, array, place, op, needs_value)
-                      : program.connection->ask<Bits>([&](store::Client& store, auto done) {
-                          store.element(array->layout.group_of(place.block), op, std::move(done));
-                        });
+  const Result<Bits> before = step != nullptr ? in_step(*step, array, place, op, needs_value)
+                                              : in_store(program, *array, op);
   if (!before.ok())
     library::raise(
         fmt::format("{} of \"{}\"{}", what, array->spec.name, array->layout.text_of(index)),
@@ -101,6 +123,11 @@ void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
 
 void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {
   add_in_body(slot, {i, j, k, l}, Write::Kind::kWideIncrement, to_bits(increment));
+}
+
+void refuse_body(const char* cause) {
+  if (library::LocalLoop* local = library::LocalLoop::current) local->refuse(cause);
+  worker::ThreadScheduler::current().fibers().refuse(cause);
 }
 
 Bits fetch_add(Slot slot, const Point4& index, Bits increment) {

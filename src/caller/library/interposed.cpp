@@ -43,8 +43,11 @@ int start_thread(const void* code, ThreadMain main, void* argument,
   if (is_tarns(code) || !(detail::context.in_body || starter()) ||
       (!is_for_team && is_for_tarn(code)))
     return create(main, argument);
-  if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
-  return start_bodys_thread(main, argument, create);
+  Ambient* ambient = Ambient::current();
+  if (ambient != nullptr) ambient->hold({.thread = true});
+  return start_bodys_thread(main, argument,
+                            ambient != nullptr ? ambient->descriptors() : inherited_descriptors(),
+                            create);
 }
 
 void refuse_random(const void* code, const char* name) {
@@ -111,6 +114,10 @@ void refuse_program(const void* code, const char* name) {
 }  // namespace
 
 Ambient* ambient_of(const void* code) { return is_tarns(code) ? nullptr : Ambient::current(); }
+
+Descriptors* descriptors_of(const void* code) {
+  return is_tarns(code) ? nullptr : Descriptors::current();
+}
 
 bool is_bodys(const void* code) {
   return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread()) &&

@@ -30,6 +30,8 @@ inline const void* caller_of(const void* return_address) {
 
 // Null unless a body has called from `code`, on its own thread.
 Ambient* ambient_of(const void* code);
+// Likewise, or on a thread that it started.
+Descriptors* descriptors_of(const void* code);
 // Whether a body, or a thread that it started, has called. It is slow if so.
 bool is_bodys(const void* code);
 

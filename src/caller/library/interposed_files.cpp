@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 
 #include "caller/library/interposed.hpp"
 
@@ -28,10 +30,30 @@ Result checked_fill(const void* code, void* out, bool has_failed, Result result)
   return result;
 }
 
+// Some paths name a descriptor, or other state of the process.
+void check_process_path(const void* code, std::string_view path) {
+  Descriptors* descriptors = descriptors_of(code);
+  if (descriptors == nullptr) return;
+  if (path == "/dev/stdin") path = "/dev/fd/0";
+  if (!path.starts_with("/proc/self/") && !path.starts_with("/dev/fd/")) return;
+  path.remove_prefix(std::strlen(path.starts_with("/dev/") ? "/dev/" : "/proc/self/"));
+  if (path == "environ" || path == "cmdline" || path.starts_with("cwd")) {
+    if (is_bodys(code))
+      refuse("the body used /proc/self/{}, which is not main's. Read it there, and pass the values",
+             path);
+  } else if (path.starts_with("fd/") && path.size() > 3 && is_bodys(code)) {
+    const Kept kept;
+    int descriptor = -1;
+    std::from_chars(&path[3], path.data() + path.size(), descriptor);
+    descriptors->check(descriptor);
+  }
+}
+
 // A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
 void check_path(const void* code, const char* path, bool has_failed) {
   if (Ambient* ambient = ambient_of(code))
     ambient->note_file_use(path, has_failed && errno == ENOENT);
+  if (path != nullptr) check_process_path(code, path);
   if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
   static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
                                                            "/lib"};
@@ -56,8 +78,9 @@ Result checked_path(const void* code, const char* path, Result result) {
 }
 
 int opened(const void* code, const char* path, int descriptor) {
-  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
-  return checked_path(code, path, descriptor);
+  checked_path(code, path, descriptor);
+  if (Descriptors* descriptors = descriptors_of(code)) descriptors->note_opened(descriptor);
+  return descriptor;
 }
 
 // Null if it starts from a folder that has been checked already.
@@ -84,7 +107,7 @@ int checked_unless_private(const void* code, const char* path, int result) {
 }
 
 int made_unique(const void* code, const char* path, int descriptor) {
-  if (Ambient* ambient = ambient_of(code)) ambient->note_opened(descriptor);
+  if (Descriptors* descriptors = descriptors_of(code)) descriptors->note_opened(descriptor);
   return checked_unless_private(code, path, descriptor);
 }
 
@@ -251,6 +274,13 @@ TARN_INTERPOSE(char*, realpath, (const char* path, char* out),
                                    out != nullptr ? real(path, out) : canonicalize_file_name(path)))
 TARN_INTERPOSE(char*, getcwd, (char* out, std::size_t size), check_path(caller, ".", false);
                return real(out, size))
+
+// The C++ library calls it too, for a stdio_filebuf.
+TARN_INTERPOSE(std::FILE*, fdopen, (int descriptor, const char* mode),
+               Descriptors* descriptors = descriptors_of(caller);
+               return descriptors == nullptr || !is_bodys(caller) || descriptors->check(descriptor)
+                          ? real(descriptor, mode)
+                          : nullptr)
 
 #define TARN_READ(name, parameters, arguments)                                           \
   TARN_INTERPOSE(ssize_t, name, parameters,                                              \

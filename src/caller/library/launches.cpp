@@ -5,6 +5,7 @@
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/library/unfit_builds.hpp"
 #include "tarn/error.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/mathematics.hpp"
@@ -38,7 +39,8 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
       if (status.ok()) status = latest->prepare();
       if (status.ok()) return status;
       step.roll_back(std::move(*mark));
-      if (!latest->is_outdated() || tries == kMostTries) return status;
+      if (!latest->is_outdated() || tries == kMostTries)
+        return naming_unfit_build(std::move(status));
     }
   };
   try {
@@ -52,7 +54,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   diagnostics::print(outcome.output, what);
   note_loop(what, program.connection->loop().now() - start, outcome);
   if (outcome.thread) outcome.thread->install();
-  if (latest->has_run_in_parallel()) ambient::note_parallel_loop();
+  if (latest->has_run_in_parallel()) ambient::note_parallel_loop(outcome.raised_flags);
   if (!outcome.thread && latest->has_run_in_parallel())
     errno = outcome.math_error.number != 0 ? outcome.math_error.number : latest->callers_error();
   return std::move(outcome.partials);

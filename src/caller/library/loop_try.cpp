@@ -91,6 +91,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     // Which libraries' thread_local variables travel is settled with the globals.
     if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
     if (total_.thread) thread.go_on_from(*total_.thread);
+    if (thread.formats) job.ambient.process.formats = *thread.formats;
 
     Result<Outcome> result = step_.run(operation);
     std::optional<Buffer> more;

@@ -68,8 +68,12 @@ std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t pa
                                                        __builtin_return_address(0));
 }
 const std::byte* ship_call() {
-  const ambient::Kept kept;
-  return ThreadScheduler::current().calls().ship_call();
+  std::optional<ambient::Kept> kept(std::in_place);
+  const std::byte* result = ThreadScheduler::current().calls().ship_call();
+  const int left = errno;
+  kept.reset();
+  if (worker::MathError::is_one(left)) errno = left;
+  return result;
 }
 void examine_window() {
   ThreadScheduler::current().windows().examine_window(__builtin_return_address(0));

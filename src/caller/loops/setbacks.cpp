@@ -56,7 +56,7 @@ Status Setbacks::after_fault(const worker::Outcome& outcome, const store::Snapsh
     needs_workers_alone_ = true;
     if (++failed_workers_ == kMostFailedWorkers) {
       program_.workers.stop_passing_over();
-      return fault(Code::kBodyFailed, "its workers keep ending: {}",
+      return fault(Code::kBodyFailed, "{}: {}", kWorkersKeepEnding,
                    status.message.substr(node::kOwnFailure.size()));
     }
   } else {

@@ -8,6 +8,8 @@
 
 namespace tarn::loops {
 
+inline constexpr std::string_view kWorkersKeepEnding = "its workers keep ending";
+
 // Each `after_` member prepares for another try, or gives the reason not to make one.
 class Setbacks {
  public:

@@ -40,7 +40,9 @@ Ambient::Ambient(const Settings& settings, bool is_serial)
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr) {
   note_runs_bodies();
-  if (is_serial) take_left();
+  if (!is_serial) return;
+  take_left();
+  globals::prepare_thread_for_libraries();
 }
 
 Ambient::~Ambient() {
@@ -59,7 +61,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
     }
   }
   if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);
-  if (ambient.watched_flags_ != 0) std::feclearexcept(FE_ALL_EXCEPT);
+  if (ambient.watched_flags_ != 0 || ambient.reports_flags_) std::feclearexcept(FE_ALL_EXCEPT);
   held = {.environment = ambient.is_serial_, .known_flags = 0};
   has_news = ambient.objection_.has_value();
   turn_taker = &ambient;
@@ -77,6 +79,7 @@ Left Ambient::left_so_far() const {
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
   state.missed_files = missed_files_;
+  state.formats = have_formats_changed() ? capture_formats() : callers_.formats;
   std::fesetenv(FE_DFL_ENV);
   return {std::move(state), {thread_local_places(), stack_}, has_unseen_state_, has_own_files_};
 }
@@ -119,6 +122,7 @@ void Ambient::end_watchfully() {
   if (!is_serial_) return end_iteration_watchfully();
   globals::heap::is_in_bodys_code = false;
   left_error_number_ = errno;
+  look_at_locale();
   look_for_traps();
   std::fegetenv(&left_environment_.emplace());
   has_run_in_turn_ = true;
@@ -135,6 +139,7 @@ void Ambient::end_iteration_watchfully() {
         "an iteration leaves the rounding mode, flush-to-zero or traps changed for the next. "
         "Restore them before it ends, or set them in main");
   }
+  if (held.environment) look_at_locale();
   held = {};
   has_news |= thread_locals_.find_change() != nullptr;
   detail::context.attention = looks_at_each_iteration();
@@ -178,6 +183,13 @@ void Ambient::look_for_traps() {
   detail::context.attention = true;
   if (const int raised = std::fetestexcept(callers_.traps); raised != 0)
     refuse(fmt::format("the body raised {}, which main has made trap", name_of_flag(raised)));
+}
+
+void Ambient::look_at_locale() {
+  if (uselocale(LC_GLOBAL_LOCALE) != LC_GLOBAL_LOCALE)
+    refuse(
+        "an iteration ends with the locale that it gave to uselocale. Put the old one back, or set "
+        "it in main");
 }
 
 void Ambient::note_flags_cleared(int flags) {

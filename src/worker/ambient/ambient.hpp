@@ -5,14 +5,14 @@
 // docs/internals/ambient.md has the method.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cerrno>
 #include <cfenv>
+#include <clocale>
 #include <optional>
 #include <string>
 
 #include "tarn/detail/context.hpp"
+#include "worker/ambient/descriptors.hpp"
 #include "worker/ambient/settings.hpp"
 #include "worker/ambient/threads.hpp"
 #include "worker/globals/globals.hpp"
@@ -22,7 +22,7 @@ namespace tarn::ambient {
 
 // What the running iteration has on this thread, and so can't take elsewhere.
 struct Held {
-  bool environment = false;       // It has called <cfenv>.
+  bool environment = false;       // It has called <cfenv> or uselocale.
   bool thread = false;            // It has started one, which may point into its stack.
   std::uint16_t known_flags = 0;  // The exception flags that owe nothing to earlier iterations.
 
@@ -31,17 +31,20 @@ struct Held {
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Held held;
 
 // Every way from a body into the runtime has one. It hides what the runtime, and the iterations
-// that run while this one is suspended, do to errno and the exception flags.
+// that run while this one is suspended, do to errno, the exception flags and the locale.
 class Kept {
  public:
   Kept() {
-    if (held_.environment) [[unlikely]]
+    if (held_.environment) [[unlikely]] {
       std::fegetexceptflag(&flags_, FE_ALL_EXCEPT);
+      locale_ = uselocale(LC_GLOBAL_LOCALE);
+    }
   }
   Kept(const Kept&) = delete;
   ~Kept() {
     if (held_.environment) [[unlikely]] {
       std::fesetexceptflag(&flags_, FE_ALL_EXCEPT);
+      uselocale(locale_);
       held = held_;
     }
     errno = error_number_;
@@ -53,6 +56,7 @@ class Kept {
   const Held held_ = held;
   const bool was_in_bodys_code_ = std::exchange(globals::heap::is_in_bodys_code, false);
   std::fexcept_t flags_{};
+  locale_t locale_{};
 };
 
 struct Objection {
@@ -122,10 +126,19 @@ class Ambient {
   void look_at_flags() {
     if (watched_flags_ != 0) [[unlikely]]
       object_to_flags();
+    if (reports_flags_) [[unlikely]]
+      raised_flags_ |= std::fetestexcept(FE_ALL_EXCEPT);
+  }
+  // Those that the launch has raised so far, if the caller could read them unseen.
+  int flags_to_report() {
+    if (reports_flags_) [[unlikely]]
+      look_at_flags();  // For lanes.
+    return raised_flags_;
   }
   // Its fiber has been suspended, or has ended in any way.
   void note_stop() {
     globals::heap::is_in_bodys_code = false;
+    if (held.environment) uselocale(LC_GLOBAL_LOCALE);
     if (held.thread || (has_teams_ && is_in_team())) leave_threads();
     if (!is_serial_) held = {};
   }
@@ -150,9 +163,7 @@ class Ambient {
   bool has_teams() const { return has_teams_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
-  void note_opened(int descriptor) { opened_.insert(descriptor); }
-  void note_closed(int descriptor) { opened_.erase(descriptor); }
-  bool has_opened(int descriptor) const { return opened_.contains(descriptor); }
+  const std::shared_ptr<Descriptors>& descriptors() const { return descriptors_; }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);
@@ -167,6 +178,7 @@ class Ambient {
   bool check_stack_is_private();
   void object_to_flags();
   void look_for_traps();
+  void look_at_locale();
   void object(Objection objection);
   static void look_for_refusals() { has_news |= has_thread_refusal(); }
   bool leave_threads();  // True if that gives the launch up.
@@ -180,6 +192,8 @@ class Ambient {
   const int openmp_threads_;
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();
+  const bool reports_flags_ = !is_serial_ && program_reads_flags_inline();
+  int raised_flags_ = 0;
   const bool is_watchful_;  // Some changes would make no call and no fault.
   std::optional<Objection> objection_;
   // What the latest iteration of a serial launch left.
@@ -192,7 +206,7 @@ class Ambient {
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
   std::set<std::string> missed_files_;
-  absl::flat_hash_set<int> opened_;
+  const std::shared_ptr<Descriptors> descriptors_ = std::make_shared<Descriptors>();
 };
 
 // Fails the iteration that this thread, or the one that started it, is running.

@@ -1,10 +1,13 @@
 #include "worker/ambient/descriptors.hpp"
 
 #include <absl/strings/str_split.h>
+#include <aio.h>
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -41,7 +44,8 @@ enum class Effect : std::uint8_t {
 };
 
 struct Calls {
-  std::string_view arguments;  // `d` marks a descriptor.
+  // `d` marks a descriptor, `a` an aiocb, `l` a list of those, and `p` a list of pollfd.
+  std::string_view arguments;
   Effect effect;
   std::string_view names;  // With spaces between.
 };
@@ -62,14 +66,22 @@ constexpr std::array kCalls = std::to_array<Calls>({
      "utimensat futimesat scandirat scandirat64 openat openat64 __openat_2 __openat64_2"},
     {"dd", Effect::kNone, "sendfile sendfile64 tee dup2 dup3"},
     {"d-d", Effect::kNone, "copy_file_range splice renameat renameat2 linkat"},
+    {"d", Effect::kNone,
+     "bind connect listen epoll_wait epoll_pwait timerfd_settime timerfd_gettime"},
+    {"d-d", Effect::kNone, "epoll_ctl"},
     {"-d", Effect::kNone, "symlinkat"},
+    {"--d", Effect::kNone, "backtrace_symbols_fd"},
+    {"a", Effect::kNone, "aio_read aio_read64 aio_write aio_write64"},
+    {"-a", Effect::kNone, "aio_fsync aio_fsync64"},
+    {"-l", Effect::kNone, "lio_listio lio_listio64"},
+    {"p", Effect::kNone, "poll ppoll __poll_chk __ppoll_chk"},
     {"d", Effect::kOpens, "dup"},
-    {"", Effect::kOpens, "memfd_create eventfd timerfd_create socket"},
+    {"", Effect::kOpens, "memfd_create eventfd timerfd_create socket epoll_create epoll_create1"},
     {"", Effect::kOpensStream, "fopen fopen64 tmpfile tmpfile64"},
     {"", Effect::kOpensFolder, "opendir"},
     {"2", Effect::kOpensPair, "pipe pipe2"},
     {"---2", Effect::kOpensPair, "socketpair"},
-    {"d", Effect::kWraps, "fdopen fdopendir"},
+    {"d", Effect::kWraps, "fdopendir"},
     {"d", Effect::kCloses, "close"},
     {"", Effect::kClosesStream, "fclose"},
     {"d", Effect::kControls, "fcntl fcntl64"},
@@ -103,21 +115,28 @@ const std::vector<Watched>& watched() {
   return kAll;
 }
 
-// A negative one is no descriptor, and what a body prints is passed on.
 bool may_use(int descriptor) {
-  Ambient* ambient = Ambient::current();
-  if (ambient == nullptr || descriptor < 0 || descriptor == STDOUT_FILENO ||
-      descriptor == STDERR_FILENO || ambient->has_opened(descriptor))
-    return true;
-  ambient->refuse(descriptor == STDIN_FILENO
-                      ? kReadInput
-                      : "the body used a descriptor that it had not opened itself. Read or write "
-                        "the file in main, and pass its contents as an argument or an array");
-  errno = EBADF;
-  return false;
+  Descriptors* descriptors = Descriptors::current();
+  return descriptors == nullptr || descriptors->check(descriptor);
 }
 
-void note_effect(Ambient& ambient, const Calls& calls, const Arguments& arguments, Word result) {
+// `count` is the next argument.
+bool may_use(char mark, Word argument, Word count) {
+  if (mark == 'd') return may_use(static_cast<int>(argument));
+  if (argument == 0) return true;
+  if (mark == 'a') return may_use(reinterpret_cast<const aiocb*>(argument)->aio_fildes);
+  if (mark == 'l') {
+    return std::ranges::all_of(
+        std::span(reinterpret_cast<const Word*>(argument), std::max(static_cast<int>(count), 0)),
+        [](Word request) { return may_use('a', request, 0); });
+  }
+  return mark != 'p' ||
+         std::ranges::all_of(std::span(reinterpret_cast<const pollfd*>(argument), count),
+                             [](const pollfd& entry) { return may_use(entry.fd); });
+}
+
+void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& arguments,
+                 Word result) {
   const Kept kept;
   const auto number = static_cast<int>(result);
   const auto command = static_cast<int>(arguments[1]);
@@ -126,39 +145,39 @@ void note_effect(Ambient& ambient, const Calls& calls, const Arguments& argument
       if (command != F_DUPFD && command != F_DUPFD_CLOEXEC) break;
       [[fallthrough]];
     case Effect::kOpens:
-      return ambient.note_opened(number);
+      return descriptors.note_opened(number);
     case Effect::kOpensStream:
-      if (result != 0) ambient.note_opened(fileno(reinterpret_cast<std::FILE*>(result)));
+      if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)));
       break;
     case Effect::kOpensFolder:
-      if (result != 0) ambient.note_opened(dirfd(reinterpret_cast<DIR*>(result)));
+      if (result != 0) descriptors.note_opened(dirfd(reinterpret_cast<DIR*>(result)));
       break;
     case Effect::kOpensPair:
       for (int end = 0; number == 0 && end < 2; ++end)
-        ambient.note_opened(reinterpret_cast<int*>(arguments[calls.arguments.find('2')])[end]);
+        descriptors.note_opened(reinterpret_cast<int*>(arguments[calls.arguments.find('2')])[end]);
       break;
     case Effect::kCloses:
-      return ambient.note_closed(static_cast<int>(arguments[0]));
+      return descriptors.note_closed(static_cast<int>(arguments[0]));
     default:
       break;
   }
 }
 
 Word checked(const Watched& function, const Arguments& arguments) {
-  Ambient* ambient = Ambient::current();
-  if (ambient == nullptr) return std::apply(function.real, arguments);
+  Descriptors* descriptors = Descriptors::current();
+  if (descriptors == nullptr) return std::apply(function.real, arguments);
   const Calls& calls = *function.calls;
   const bool is_anonymous = calls.effect == Effect::kMaps && (arguments[3] & MAP_ANONYMOUS) != 0;
   for (std::size_t k = 0; k < calls.arguments.size() && !is_anonymous; ++k) {
-    if (calls.arguments[k] == 'd' && !may_use(static_cast<int>(arguments[k])))
+    if (!may_use(calls.arguments[k], arguments[k], arguments[k + 1]))
       return calls.effect == Effect::kWraps ? 0 : -1;
   }
   if (calls.effect == Effect::kClosesStream) {
     const Kept kept;
-    ambient->note_closed(fileno(reinterpret_cast<std::FILE*>(arguments[0])));
+    descriptors->note_closed(fileno(reinterpret_cast<std::FILE*>(arguments[0])));
   }
   const Word result = std::apply(function.real, arguments);
-  note_effect(*ambient, calls, arguments, result);
+  note_effect(*descriptors, calls, arguments, result);
   return result;
 }
 
@@ -175,6 +194,85 @@ constexpr auto kEntries = []<std::size_t... kNumbers>(std::index_sequence<kNumbe
   return std::array<Function, sizeof...(kNumbers)>{entry<kNumbers>...};
 }
 (std::make_index_sequence<count_names()>());
+
+// These have nothing to do with descriptors, paths or random numbers.
+constexpr std::array kHarmlessSystemCalls{SYS_futex,
+                                          SYS_gettid,
+                                          SYS_getpid,
+                                          SYS_getppid,
+                                          SYS_getuid,
+                                          SYS_geteuid,
+                                          SYS_getgid,
+                                          SYS_getegid,
+                                          SYS_getcpu,
+                                          SYS_uname,
+                                          SYS_sysinfo,
+                                          SYS_getrusage,
+                                          SYS_times,
+                                          SYS_prlimit64,
+                                          SYS_prctl,
+                                          SYS_sched_yield,
+                                          SYS_sched_getaffinity,
+                                          SYS_sched_setaffinity,
+                                          SYS_clock_gettime,
+                                          SYS_clock_getres,
+                                          SYS_gettimeofday,
+                                          SYS_nanosleep,
+                                          SYS_clock_nanosleep,
+                                          SYS_membarrier,
+                                          SYS_get_mempolicy,
+                                          SYS_set_mempolicy,
+                                          SYS_mbind,
+                                          SYS_move_pages,
+                                          SYS_madvise,
+                                          SYS_mprotect,
+                                          SYS_munmap,
+                                          SYS_mremap,
+                                          SYS_msync,
+                                          SYS_mincore,
+                                          SYS_tgkill,
+                                          SYS_rt_sigprocmask};
+
+// For these the C library has a function with the same name and arguments.
+#define TARN_CALL(name) \
+  std::pair<Word, const char*> { SYS_##name, #name }
+constexpr std::array kNamedSystemCalls{
+#ifdef SYS_open
+    TARN_CALL(open),
+#endif
+    TARN_CALL(openat),    TARN_CALL(close),      TARN_CALL(read),
+    TARN_CALL(write),     TARN_CALL(pread64),    TARN_CALL(pwrite64),
+    TARN_CALL(readv),     TARN_CALL(writev),     TARN_CALL(lseek),
+    TARN_CALL(fstat),     TARN_CALL(statx),      TARN_CALL(fsync),
+    TARN_CALL(ftruncate), TARN_CALL(getdents64), TARN_CALL(copy_file_range),
+    TARN_CALL(renameat2), TARN_CALL(unlinkat),   TARN_CALL(memfd_create),
+    TARN_CALL(pipe2),     TARN_CALL(mmap),       TARN_CALL(getrandom)};
+#undef TARN_CALL
+
+Word checked_syscall(Word number, Word a, Word b, Word c, Word d, Word e, Word f) {
+  if (Descriptors::current() == nullptr || std::ranges::count(kHarmlessSystemCalls, number) > 0)
+    return syscall(number, a, b, c, d, e, f);
+  const auto named =
+      std::ranges::find(kNamedSystemCalls, number, &std::pair<Word, const char*>::first);
+  if (named == kNamedSystemCalls.end()) {
+    const Kept kept;
+    refuse_from_body(
+        fmt::format("the body called syscall({}), which may use what only main has. Call the C "
+                    "library's function for it",
+                    number));
+    return -1;
+  }
+  const auto function = std::ranges::find(watched(), named->second, &Watched::name);
+  redirected_caller = __builtin_return_address(0);
+  const Word result =
+      function != watched().end()
+          ? checked(*function, {a, b, c, d, e, f})
+          : reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, named->second))(a, b, c, d, e, f);
+  redirected_caller = nullptr;
+  // Some of them return an int, and leave the rest of the register undefined.
+  const bool is_wide = number == SYS_lseek || number == SYS_mmap;
+  return is_wide ? result : static_cast<int>(result);
+}
 
 int checked_dprintf(int descriptor, const char* format, ...) {
   std::va_list rest;
@@ -194,11 +292,46 @@ int fortified_dprintf(int descriptor, int /*level*/, const char* format, ...) {
 
 }  // namespace
 
+Descriptors* Descriptors::current() {
+  Ambient* ambient = Ambient::current();
+  return ambient != nullptr ? ambient->descriptors().get() : inherited_descriptors().get();
+}
+
+void Descriptors::note_opened(int descriptor) {
+  const Kept kept;
+  const std::lock_guard lock(mutex_);
+  opened_.insert(descriptor);
+}
+
+void Descriptors::note_closed(int descriptor) {
+  const std::lock_guard lock(mutex_);
+  opened_.erase(descriptor);
+}
+
+// A negative one is no descriptor, and what a body prints is passed on.
+bool Descriptors::check(int descriptor) {
+  if (descriptor < 0 || descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) return true;
+  if (const std::lock_guard lock(mutex_); opened_.contains(descriptor)) return true;
+  refuse_from_body(descriptor == STDIN_FILENO
+                       ? kReadInput
+                       : "the body used a descriptor that it had not opened itself. Read or write "
+                         "the file in main, and pass its contents as an argument or an array");
+  errno = EBADF;
+  return false;
+}
+
 void redirect_descriptor_calls() {
-  for (std::size_t k = 0; k < kEntries.size(); ++k)
-    globals::redirect(watched()[k].name, kEntries[k]);
-  globals::redirect("dprintf", checked_dprintf);
-  globals::redirect("__dprintf_chk", fortified_dprintf);
+  std::map<globals::Address, globals::Address> checkers;
+  const auto watch = [&](const char* name, auto* checker) {
+    globals::redirect(name, checker);
+    if (const void* real = dlsym(RTLD_DEFAULT, name))
+      checkers[globals::address_of(real)] = reinterpret_cast<globals::Address>(checker);
+  };
+  for (std::size_t k = 0; k < kEntries.size(); ++k) watch(watched()[k].name.c_str(), kEntries[k]);
+  watch("syscall", checked_syscall);
+  watch("dprintf", checked_dprintf);
+  watch("__dprintf_chk", fortified_dprintf);
+  globals::redirect_pointers(checkers);  // As SQLite has a table of.
 }
 
 }  // namespace tarn::ambient

@@ -4,11 +4,11 @@ namespace tarn::ambient {
 
 constinit thread_local FlagKnowledge flag_knowledge;
 
-void note_parallel_loop() {
+void note_parallel_loop(int raised) {
   const int traps = fegetexcept();
   flag_knowledge.unknown |=
       kWatchableFlags & ~(flag_knowledge.cleared | traps | std::fetestexcept(FE_ALL_EXCEPT));
-  fesetexcept(FE_INEXACT & ~traps);
+  fesetexcept((raised | FE_INEXACT) & ~traps);
 }
 
 const char* name_of_flag(int flags) {

@@ -2,6 +2,7 @@
 //
 // Only a serial loop gives a plain loop's flags. So a parallel one that raises a flag which its
 // caller watches is run again serially, and any other flag is unknown until it is next cleared.
+// A program that can read them without a call gets all that the workers' threads have raised.
 #pragma once
 
 #include <cfenv>
@@ -23,7 +24,8 @@ struct FlagKnowledge {
 // The calling thread's.
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local FlagKnowledge flag_knowledge;
 
-void note_parallel_loop();
+// `raised` is what it is known to have raised.
+void note_parallel_loop(int raised);
 
 // Of the first among them, such as "FE_INVALID".
 const char* name_of_flag(int flags);

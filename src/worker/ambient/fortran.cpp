@@ -6,6 +6,7 @@
 #include <array>
 #include <mutex>
 
+#include "worker/ambient/fortran_units.hpp"
 #include "worker/globals/linking.hpp"
 
 namespace tarn::ambient {
@@ -33,6 +34,7 @@ void set(int value) {
 void watch_fortran_options() {
   constexpr std::array<void (*)(int), kSetters.size()> kWatched{set<0>, set<1>, set<2>};
   if (dlsym(RTLD_DEFAULT, kSetters.front()) == nullptr) return;
+  watch_fortran_units();
   for (std::size_t k = 0; k < kSetters.size(); ++k) globals::redirect(kSetters[k], kWatched[k]);
 }
 

@@ -13,33 +13,46 @@ namespace {
 
 using Code = std::span<const std::uint8_t>;
 
+enum class Use : std::uint8_t { kSetsModes, kReadsFlags };
+
 #ifdef __x86_64__
-// LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix. Other bytes may look like it.
-[[gnu::no_sanitize("address", "thread")]] bool sets_modes(Code code) {
+// LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix, and STMXCSR is AE /3. Other
+// bytes may look like them.
+[[gnu::no_sanitize("address", "thread")]] bool has(Code code, Use use) {
+  const int form = use == Use::kSetsModes ? 0x10 : 0x18;
   for (std::size_t at = 1; at + 1 < code.size(); ++at) {
     if (code[at] != 0xae) continue;
     const bool is_prefixed = code[at - 1] == 0x0f || (code[at - 1] & 0x7f) == 0x78;
-    if (is_prefixed && (code[at + 1] & 0x38) == 0x10 && code[at + 1] < 0xc0) return true;
+    if (is_prefixed && (code[at + 1] & 0x38) == form && code[at + 1] < 0xc0) return true;
   }
   return false;
 }
 #else
-// MSR FPCR, from any register.
-bool sets_modes(Code code) {
+// MSR FPCR or MRS FPSR, with any register.
+bool has(Code code, Use use) {
+  const std::uint32_t form = use == Use::kSetsModes ? 0xd51b4400 : 0xd53b4420;
   const std::span words(reinterpret_cast<const std::uint32_t*>(code.data()), code.size() / 4);
-  return std::ranges::any_of(words, [](std::uint32_t word) { return (word & ~31U) == 0xd51b4400; });
+  return std::ranges::any_of(words, [=](std::uint32_t word) { return (word & ~31U) == form; });
 }
 #endif
 
 // Fortran's IEEE modules have libgfortran do it.
-bool sets_modes(const globals::Object& object) {
-  return std::ranges::count(object.imports(), "_gfortran_ieee_procedure_entry") > 0 ||
+bool has(const globals::Object& object, Use use) {
+  const std::string_view fortran =
+      use == Use::kSetsModes ? "_gfortran_ieee_procedure_entry" : "__ieee_exceptions_MOD_ieee_get_";
+  return std::ranges::any_of(object.imports(),
+                             [=](auto name) { return name.starts_with(fortran); }) ||
          std::ranges::any_of(object.segments(), [&](const Elf64_Phdr& segment) {
            const auto* first =
                reinterpret_cast<const std::uint8_t*>(object.base() + segment.p_vaddr);
            return segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0 &&
-                  sets_modes(Code(first, segment.p_filesz));
+                  has(Code(first, segment.p_filesz), use);
          });
+}
+
+bool own_code_has(Use use) {
+  return std::ranges::any_of(globals::own_objects(),
+                             [=](const auto& object) { return has(object, use); });
 }
 
 }  // namespace
@@ -54,17 +67,21 @@ int enabled_traps() {
 }
 
 bool program_sets_modes_inline() {
-  static const bool kOwnSets = std::ranges::any_of(
-      globals::own_objects(), [](const auto& object) { return sets_modes(object); });
+  static const bool kOwnSets = own_code_has(Use::kSetsModes);
   return kOwnSets || std::ranges::any_of(globals::system_libraries(), [](const auto& library) {
            if (!library.travels) return false;
            static std::mutex mutex;
            static auto& known = *new std::map<const void*, bool>;
            const std::lock_guard lock(mutex);
            const auto [entry, is_new] = known.try_emplace(&library);
-           if (is_new) entry->second = sets_modes(library.object);
+           if (is_new) entry->second = has(library.object, Use::kSetsModes);
            return entry->second;
          });
+}
+
+bool program_reads_flags_inline() {
+  static const bool kReads = own_code_has(Use::kReadsFlags);
+  return kReads;
 }
 
 }  // namespace tarn::ambient

@@ -16,5 +16,7 @@ int enabled_traps();
 // Whether the executable or a library that travels may hold an instruction that sets them, as
 // _MM_SET_FLUSH_ZERO_MODE compiles to. Otherwise only a call of <cfenv> can.
 bool program_sets_modes_inline();
+// Likewise, whether its own code may read the exception flags.
+bool program_reads_flags_inline();
 
 }  // namespace tarn::ambient

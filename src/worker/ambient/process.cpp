@@ -18,6 +18,8 @@
 #include <optional>
 #include <sstream>
 
+#include "worker/ambient/fortran_units.hpp"
+
 namespace tarn::ambient {
 namespace {
 
@@ -128,7 +130,9 @@ ProcessState capture_process_state() {
     state.variables.push_back(hash_of(text.substr(0, text.find('='))));
   }
   state.streams = capture_streams();
+  state.formats = capture_formats();
   state.fortran = fortran_options();
+  state.fortran_units = open_fortran_units();
   state.rand48 = rand48_constants();
   return state;
 }
@@ -143,6 +147,7 @@ Status adopt(const ProcessState& state) {
       (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
     status = adopt_locale(state);
   if (!before || before->streams != state.streams) adopt(state.streams);
+  if (capture_formats() != state.formats) set_formats(state.formats);
   if (!before || before->fortran != state.fortran) adopt(state.fortran);
   if (!before || before->rand48 != state.rand48)
     adopt_rand48(state.rand48.first, state.rand48.second);
@@ -153,6 +158,21 @@ Status adopt(const ProcessState& state) {
 bool caller_has_variable(std::string_view name) {
   const std::lock_guard lock(adopting);
   return adopted && std::ranges::count(adopted->variables, hash_of(name)) > 0;
+}
+
+bool caller_has_fortran_unit(int unit) {
+  const std::lock_guard lock(adopting);
+  return adopted && adopted->fortran_units.contains(unit);
+}
+
+bool have_formats_changed() {
+  const std::lock_guard lock(adopting);
+  return adopted && capture_formats() != adopted->formats;
+}
+
+void restore_formats() {
+  const std::lock_guard lock(adopting);
+  if (adopted && capture_formats() != adopted->formats) set_formats(adopted->formats);
 }
 
 // A worker's is empty, so any read meets its end.

@@ -23,9 +23,12 @@ struct ProcessState {
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
   std::vector<std::uint32_t> variables;
   std::vector<StreamState> streams;
+  StreamFormats formats;
   FortranOptions fortran;
+  std::set<int> fortran_units;                     // That are open.
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
-  TARN_FIELDS(zone, locales, cpp_locale, variables, streams, fortran, rand48)
+  TARN_FIELDS(zone, locales, cpp_locale, variables, streams, formats, fortran, fortran_units,
+              rand48)
 
   bool operator==(const ProcessState&) const = default;
 };
@@ -36,6 +39,9 @@ ProcessState capture_process_state();
 Status adopt(const ProcessState& state);
 // Of the state that was adopted last.
 bool caller_has_variable(std::string_view name);
+bool caller_has_fortran_unit(int unit);
+bool have_formats_changed();
+void restore_formats();
 // Whether anything has read stdin or std::cin since forget_input_reads(). Quick.
 bool has_read_input();
 void forget_input_reads();

@@ -4,6 +4,8 @@
 
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/descriptors.hpp"
+#include "worker/ambient/environment.hpp"
+#include "worker/ambient/fortran_units.hpp"
 #include "worker/globals/linking.hpp"
 
 namespace tarn::ambient {
@@ -25,12 +27,21 @@ void* thread_specific(pthread_key_t key) {
   return pthread_getspecific(key);
 }
 
+locale_t use_locale(locale_t locale) {
+  if (Ambient* ambient = Ambient::current(); ambient != nullptr && locale != locale_t{})
+    ambient->hold({.environment = true});
+  return uselocale(locale);
+}
+
 }  // namespace
 
 void redirect_own_modules() {
   globals::redirect("__errno_location", errno_location);
   globals::redirect("pthread_getspecific", thread_specific);
+  globals::redirect("uselocale", use_locale);
   redirect_descriptor_calls();
+  watch_fortran_units();
+  hide_environment();
 }
 
 }  // namespace tarn::ambient

@@ -25,10 +25,12 @@ void ThreadState::go_on_from(const ThreadState& left) {
   exception_flags = left.exception_flags;
   error_number = left.error_number;
   thread_locals = left.thread_locals;
+  formats = left.formats;
 }
 
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
+  if (formats) set_formats(*formats);
   const int traps = fegetexcept();
   set_modes(modes);
   std::feclearexcept(FE_ALL_EXCEPT);

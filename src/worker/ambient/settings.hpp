@@ -19,9 +19,10 @@ struct ThreadState {
   int traps = 0;
   int cleared_flags = 0;
   int unknown_flags = 0;
-  std::set<std::string> missed_files;  // That a serial launch did not find in its $TMPDIR.
+  std::set<std::string> missed_files;    // That a serial launch did not find in its $TMPDIR.
+  std::optional<StreamFormats> formats;  // If a serial launch has changed them.
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, missed_files)
+              unknown_flags, missed_files, formats)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }

@@ -56,11 +56,26 @@ class RefusingBuffer : public std::streambuf {
 
 }  // namespace
 
+StreamFormats capture_formats() {
+  StreamFormats formats;
+  std::ranges::transform(streams(), formats.begin(), [](const std::ostream* stream) {
+    return StreamFormat{static_cast<int>(stream->flags()), stream->precision(), stream->fill()};
+  });
+  return formats;
+}
+
+void set_formats(const StreamFormats& formats) {
+  for (std::size_t k = 0; k < formats.size(); ++k) {
+    streams()[k]->flags(static_cast<std::ios::fmtflags>(formats[k].flags));
+    streams()[k]->precision(formats[k].precision);
+    streams()[k]->fill(static_cast<char>(formats[k].fill));
+  }
+}
+
 std::vector<StreamState> capture_streams() {
   std::vector<StreamState> states;
   for (const std::ostream* stream : streams()) {
-    states.push_back({static_cast<int>(stream->flags()), stream->precision(), stream->fill(),
-                      static_cast<int>(stream->rdstate()), descriptor_of(stream->rdbuf()),
+    states.push_back({static_cast<int>(stream->rdstate()), descriptor_of(stream->rdbuf()),
                       stream->getloc().name()});
   }
   return states;
@@ -78,9 +93,6 @@ void adopt(const std::vector<StreamState>& states) {
                       ? static_cast<std::streambuf*>(&refusing)
                       : kOwn[states[k].descriptor == STDOUT_FILENO ? 0 : 1]);
     if (locale) stream->imbue(*locale);
-    stream->flags(static_cast<std::ios::fmtflags>(states[k].flags));
-    stream->precision(states[k].precision);
-    stream->fill(static_cast<char>(states[k].fill));
     stream->clear(static_cast<std::ios::iostate>(states[k].errors));
   }
 }

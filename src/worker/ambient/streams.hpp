@@ -1,6 +1,7 @@
 // What main has done to std::cout, std::cerr and std::clog.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -9,14 +10,24 @@
 
 namespace tarn::ambient {
 
-struct StreamState {
+struct StreamFormat {
   int flags = 0;
   std::int64_t precision = 0;
   int fill = ' ';
+  TARN_FIELDS(flags, precision, fill)
+
+  bool operator==(const StreamFormat&) const = default;
+};
+using StreamFormats = std::array<StreamFormat, 3>;
+
+StreamFormats capture_formats();
+void set_formats(const StreamFormats& formats);
+
+struct StreamState {
   int errors = 0;       // A stream that has failed prints nothing.
   int descriptor = -1;  // That it prints to, or -1 if it has a buffer of main's own.
   std::string locale;
-  TARN_FIELDS(flags, precision, fill, errors, descriptor, locale)
+  TARN_FIELDS(errors, descriptor, locale)
 
   bool operator==(const StreamState&) const = default;
 };

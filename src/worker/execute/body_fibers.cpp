@@ -7,7 +7,9 @@
 #include <csignal>
 #include <cstring>
 
+#include "tarn/detail/unchanged.hpp"
 #include "tarn/error.hpp"
+#include "worker/ambient/environment.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/segments.hpp"
@@ -28,12 +30,14 @@ struct ExceptionState {
   unsigned uncaught = 0;
 };
 
-std::string cause_of(const Fibers::Crash& crash) {
+std::string cause_of(const Fibers::Crash& crash, const Launch& launch) {
   if (crash.cause != nullptr) return crash.cause;
   if (crash.stack_overflow)
     return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
                        kBodyStackBytes >> 20);
   if (crash.signal == SIGSEGV) {
+    if (launch.state_heap().holds(crash.address)) return detail::kWroteThroughCast;
+    if (ambient::is_hidden_environment(crash.address)) return ambient::kReadEnvironment;
     if (std::optional<std::string> cause = globals::explain_fault(crash.address)) return *cause;
   }
   std::string cause =
@@ -79,6 +83,8 @@ void BodyFibers::enter(void* self) {
 
 void BodyFibers::set_context() {
   context.targets = state_.targets != nullptr ? state_.targets : no_targets_.data();
+  context.error_number = launch_.is_serial() ? &detail::kNoError : &errno;
+  globals::SealedHeap::in_use = &launch_.state_heap();
   thread_.writes().open_log();
 }
 
@@ -122,6 +128,7 @@ void BodyFibers::run_rows() {
     if (!dense_rows.skips(count)) {
       state_.kind = Kind::kDense;
       count = dense_rows.run(cursor);
+      note_math_error();
       state_.kind = Kind::kRows;
     }
     detail::Row row = cursor.row();
@@ -163,7 +170,19 @@ void BodyFibers::run_tile() {
   thread_.ambient().end();
 }
 
+void BodyFibers::note_math_error() {
+  if (errno == 0 || errno == EFAULT || launch_.is_serial()) [[likely]]
+    return;
+  const int number = std::exchange(errno, 0);
+  if (!MathError::is_one(number)) return;
+  const Pieces* pieces = launch_.pieces();
+  const MathError error{pieces != nullptr ? pieces->layout().position_of(context.index) : 0,
+                        number};
+  thread_.outcome().math_error = std::max(thread_.outcome().math_error, error);
+}
+
 void BodyFibers::end_iteration() {
+  note_math_error();
   thread_.ambient().end_iteration();
   if (thread_.ambient().has_objection()) [[unlikely]]
     fibers_.finish();
@@ -230,12 +249,12 @@ const void* BodyFibers::suspend(Parked& into) {
 
 void BodyFibers::stopped(Fibers::Ending ending) {
   tally = {};
-  if ((errno == EDOM || errno == ERANGE) && ending != Fibers::Ending::kSuspended) [[unlikely]] {
-    const Pieces* pieces = is_in_shipped_call() ? nullptr : launch_.pieces();
-    const MathError error{pieces != nullptr ? pieces->layout().position_of(context.index) : 0,
-                          errno};
-    thread_.outcome().math_error = std::max(thread_.outcome().math_error, error);
-  }
+  globals::SealedHeap::in_use = nullptr;
+  // An iteration's is noted as it ends, and a shipped call's goes back with its result.
+  const bool is_iterations =
+      launch_.pieces() != nullptr && state_.kind != Kind::kFold && state_.kind != Kind::kTile;
+  if (!is_iterations && ending != Fibers::Ending::kSuspended) note_math_error();
+  thread_.outcome().raised_flags |= thread_.ambient().flags_to_report();
   statics::check_for_writes(launch_);
   thread_.ambient().note_stop();
   if (thread_.ambient().has_objection()) [[unlikely]]
@@ -249,7 +268,7 @@ void BodyFibers::stopped(Fibers::Ending ending) {
     mallinfo2();  // It takes every such lock.
     alarm(kRecoverySeconds);
     *static_cast<ExceptionState*>(exceptions_) = {};
-    fail(cause_of(fibers_.last_crash()) + fibers_.last_crash().backtrace.text(), true);
+    fail(cause_of(fibers_.last_crash(), launch_) + fibers_.last_crash().backtrace.text(), true);
     alarm(0);
   }
   thread_.writes().close_log();

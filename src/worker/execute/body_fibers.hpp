@@ -124,6 +124,7 @@ class BodyFibers {
   void stopped(Fibers::Ending ending);
   void heed_objection();
   void end_fiber();
+  void note_math_error();
   void fail(std::string cause, bool crashed);
 
   ThreadScheduler& thread_;

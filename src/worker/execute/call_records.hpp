@@ -14,8 +14,9 @@ namespace tarn::worker {
 struct CallHeader {
   // kDeclined: the reply had no room for the result, and the caller must make the call itself.
   enum class State : std::uint16_t { kOk, kFailed, kCrashed, kDeclined };
-  State state = State::kOk;  // In a result. After a failure, the bytes are the cause.
-  std::uint16_t copies = 0;  // In a call: whether to copy its block before running it.
+  State state = State::kOk;     // In a result. After a failure, the bytes are the cause.
+  std::uint8_t copies = 0;      // In a call: whether to copy its block before running it.
+  std::uint8_t math_error = 0;  // In a result: what the call has left in errno, if EDOM or ERANGE.
   std::uint32_t size = 0;
   std::uint32_t writes = 0;
   // In a call: the block that it names.
@@ -84,13 +85,21 @@ class CallRecords {
       add({entry.slot, block, entry.place.offset, 1, term});
   }
 
+  void note_math_error(int number) {
+    change_last([=](CallHeader& header) { header.math_error = static_cast<std::uint8_t>(number); });
+  }
+
   Buffer take() { return std::exchange(bytes_, MutableBuffer(0)).freeze(std::exchange(size_, 0)); }
 
  private:
   void add(const CallRecord::Write& write) {
     std::memcpy(grow(sizeof write), &write, sizeof write);
+    change_last([](CallHeader& header) { ++header.writes; });
+  }
+
+  void change_last(auto change) {
     CallHeader header = CallRecord(bytes_.data() + last_).header;
-    ++header.writes;
+    change(header);
     std::memcpy(bytes_.data() + last_, &header, sizeof header);
   }
 

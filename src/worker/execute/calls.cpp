@@ -136,6 +136,8 @@ const std::byte* Calls::ship_call() {
                             result.header.state == CallHeader::State::kCrashed);
   thread_.writes().drop_unlogged();
   thread_.writes().import_from(result);
+  in_runtime.reset();
+  if (result.header.math_error != 0) errno = result.header.math_error;
   return result.bytes;
 }
 

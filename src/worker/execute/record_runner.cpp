@@ -186,6 +186,7 @@ void RecordRunner::fold() {
 // from a function after such a jump would cost a mispredicted branch for each.
 [[gnu::noipa]] void RecordRunner::drive(RecordRunner& self) {
   __builtin_setjmp(self.exit_.data());
+  if (MathError::is_one(errno)) errno = 0;  // The abandoned iteration will set it again.
   self.thread_.ambient().begin();
   self.launch_.kernel().run_records(self.launch_.state(), self.list_);
   self.thread_.ambient().end();

@@ -76,6 +76,7 @@ void ServedCalls::run(Incoming& batch, std::uint32_t position) {
   thread_.meter().begin_call(site_of(batch));
   thread_.ambient().begin();
   if (!thread_.windows().try_call(batch.kernel(), key, call.bytes)) batch.kernel().call(call.bytes);
+  if (MathError::is_one(errno)) batch.results().note_math_error(errno);
   thread_.ambient().end();
   thread_.meter().end_call();
   thread_.writes().export_to(batch.results());

@@ -61,6 +61,9 @@ bool resume_after_fault(const void* address, bool in_body);
 // Why a body faulted there, if it used something that only the caller has.
 std::optional<std::string> explain_fault(const void* address);
 
+// With Access::kWrite, on the thread that is about to run the bodies.
+void prepare_thread_for_libraries();
+
 // Not ok if a library has been used since apply() in another state than the caller's. Quick.
 Status check_libraries();
 

@@ -7,6 +7,9 @@
 #include <atomic>
 #include <mutex>
 
+#include "worker/globals/filesystem_blocks.hpp"
+#include "worker/globals/sealed_heap.hpp"
+
 namespace tarn::globals::heap {
 
 constinit thread_local std::uint64_t allocations = 0;
@@ -47,7 +50,9 @@ std::optional<Zone> zone_for(Address caller) {
   }
   if (now == Phase::kBeforeMain)
     return tracker.library.holds(caller) ? std::nullopt : std::optional(Zone::kSystemInitialisers);
-  if (find_range(tracker.system_modules, caller) == nullptr) return std::nullopt;
+  if (find_range(tracker.system_modules, caller) == nullptr &&
+      (!is_in_bodys_code || caller == 0 || !is_allocating_for_filesystem()))
+    return std::nullopt;
   return now == Phase::kInMain ? Zone::kMain : Zone::kBodies;
 }
 
@@ -111,6 +116,8 @@ void Tally::remove(void* block) {
 }
 
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
+  if (SealedHeap* sealed = SealedHeap::filling) [[unlikely]]
+    return sealed->allocate(size, alignment);
   if (const std::optional<Zone> zone = zone_for(address_of(caller))) {
     const Lock lock;
     if (const auto block = lock.arena().allocate(*zone, size, alignment)) {
@@ -129,6 +136,7 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
 }
 
 void release(void* block) {
+  if (SealedHeap::in_use != nullptr && SealedHeap::in_use->holds(block)) return;
   if (!is_tracked(address_of(block))) {
     tally.remove(block);
     return std::free(block);

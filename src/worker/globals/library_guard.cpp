@@ -185,6 +185,10 @@ Status check_libraries() {
   return used.empty() ? Status{} : needs(used);
 }
 
+void prepare_thread_for_libraries() {
+  if (const State* all = state; all != nullptr && all->own_files >= 0) netcdf::prepare_thread();
+}
+
 Status check_files_are_closed() {
   const State* all = state;
   if (all == nullptr || all->own_files < 0 || netcdf::count_open_files() <= all->own_files)

@@ -8,6 +8,8 @@
 #include <string>
 
 #include "base/check.hpp"
+#include "worker/globals/start.hpp"
+#include "worker/globals/system_libraries.hpp"
 #include "worker/globals/variables.hpp"
 
 // From the unwinder, which otherwise knows only where objects were first loaded.
@@ -179,6 +181,45 @@ void apply_redirects(const Object& object) {
     }
   }
   protect_tables(object, 0, PROT_READ);
+}
+
+void redirect_pointers(const std::map<Address, Address>& functions) {
+  const auto change = [&](Address place) {
+    if (const auto found = functions.find(read_unaligned(place)); found != functions.end())
+      write_unaligned(place, found->second);
+  };
+  // Each launch goes back to one of the copies.
+  const auto change_all = [&](const Object& object, std::initializer_list<const Snapshot*> copies) {
+    protect_tables(object, 0, PROT_READ | PROT_WRITE);
+    for (const Elf64_Rela& entry : object.relocations()) {
+      const Address slot = object.base() + entry.r_offset;
+      if (ELF64_R_TYPE(entry.r_info) != kPointerRelocation ||
+          !functions.contains(read_unaligned(slot)))
+        continue;
+      change(slot);
+      for (const Snapshot* copy : copies) {
+        for (const auto& [live, saved] : copy->parts()) {
+          if (range_of(live).covers({slot, slot + sizeof(Word)}))
+            change(address_of(saved.data()) + (slot - address_of(live.data())));
+        }
+      }
+    }
+    protect_tables(object, 0, PROT_READ);
+  };
+  for (const Object& object : own_objects())
+    change_all(object, {&start().loaded, &start().started});
+  for (const SystemLibrary& library : system_libraries())
+    change_all(library.object, {&library.loaded});
+}
+
+void rebind(const Object& object, Address from, Address to) {
+  for (const Elf64_Rela& entry : object.relocations()) {
+    const Address slot = object.base() + entry.r_offset;
+    if (ELF64_R_TYPE(entry.r_info) != kTableRelocation || read_unaligned(slot) != from) continue;
+    protect_tables(object, 0, PROT_READ | PROT_WRITE);
+    write_unaligned(slot, to);
+    protect_tables(object, 0, PROT_READ);
+  }
 }
 
 }  // namespace tarn::globals

@@ -1,6 +1,7 @@
 // Changes what the dynamic linker has done. No other thread may be using the objects meanwhile.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "worker/globals/objects.hpp"
@@ -25,5 +26,12 @@ void redirect(std::string_view name, Function* function) {
   redirect(name, reinterpret_cast<Address>(function));
 }
 void apply_redirects(const Object& object);
+
+// In a worker, after mark_start(): where the data of the program or a system library was loaded
+// with a pointer to a function that is a key here, it has its value from now on.
+void redirect_pointers(const std::map<Address, Address>& functions);
+
+// Makes the object use the variable at `to` in place of that at `from`.
+void rebind(const Object& object, Address from, Address to);
 
 }  // namespace tarn::globals

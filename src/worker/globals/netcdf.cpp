@@ -6,6 +6,8 @@
 extern "C" {
 [[gnu::weak]] const char* nc_inq_libvers();
 [[gnu::weak]] int count_NCList();  // NOLINT(readability-identifier-naming)
+[[gnu::weak]] int H5Eset_auto2(std::int64_t stack, void* report,
+                               void* data);  // NOLINT(readability-identifier-naming)
 [[gnu::weak]] extern bool H5_libinit_g;
 }
 
@@ -25,6 +27,10 @@ bool calls_hdf5_itself() {
 }  // namespace
 
 int count_open_files() { return count_NCList != nullptr ? count_NCList() : 0; }
+
+void prepare_thread() {
+  if (nc_inq_libvers != nullptr && H5Eset_auto2 != nullptr) H5Eset_auto2(0, nullptr, nullptr);
+}
 
 bool can_tell_state() {
   return (nc_inq_libvers == nullptr || count_NCList != nullptr) &&

@@ -12,4 +12,7 @@ bool can_tell_state();
 // In the caller: whether a body could be handed an identifier that means nothing in a worker.
 bool has_mains_state();
 
+// NetCDF tells HDF5 not to print the errors that it expects, but only on the thread that starts it.
+void prepare_thread();
+
 }  // namespace tarn::globals::netcdf

@@ -17,11 +17,13 @@ inline constexpr unsigned kCopyRelocation = R_X86_64_COPY;
 inline constexpr unsigned kRelativeRelocation = R_X86_64_RELATIVE;
 inline constexpr unsigned kCallRelocation = R_X86_64_JUMP_SLOT;
 inline constexpr unsigned kTableRelocation = R_X86_64_GLOB_DAT;
+inline constexpr unsigned kPointerRelocation = R_X86_64_64;
 #elif defined(__aarch64__)
 inline constexpr unsigned kCopyRelocation = R_AARCH64_COPY;
 inline constexpr unsigned kRelativeRelocation = R_AARCH64_RELATIVE;
 inline constexpr unsigned kCallRelocation = R_AARCH64_JUMP_SLOT;
 inline constexpr unsigned kTableRelocation = R_AARCH64_GLOB_DAT;
+inline constexpr unsigned kPointerRelocation = R_AARCH64_ABS64;
 #endif
 
 inline bool is_variable(const Elf64_Sym& symbol) {

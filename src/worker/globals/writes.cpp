@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
 #include "worker/globals/addresses.hpp"
 #include "worker/globals/changes.hpp"
 #include "worker/globals/objects.hpp"
@@ -11,6 +13,7 @@ namespace tarn::globals {
 namespace {
 
 constexpr std::size_t kMostStrays = 16384;
+constexpr std::size_t kFewStrays = 256;  // Of one size, which come back even beyond that.
 
 std::size_t bytes_in(const Writes& writes) {
   return (writes.runs.words.size() + writes.allocated.words.size()) * sizeof(Word);
@@ -42,19 +45,34 @@ class Follower {
   }
 
   // A block that nothing points to has been leaked, or else its pointer is offset or disguised. It
-  // would travel with every later launch, so where there are very many they are taken for leaks.
+  // would travel with every later launch, so there are limits. A leak makes many blocks of one
+  // size, so the rarest sizes come first.
   Status take_strays(const std::set<Address>& held) {
     std::size_t count = 0;
     std::size_t bytes = 0;
+    std::map<std::size_t, std::vector<Range>> by_size;
     for (const Range& block : arena_.blocks_in(Zone::kBodies)) {
-      if (!arena_.is_pinned(block.begin) && !held.contains(block.begin)) continue;
-      count += seen_.contains(block.begin) ? 0 : 1;
-      bytes += block.size();
+      if (arena_.is_pinned(block.begin) || seen_.contains(block.begin)) {
+        count += seen_.contains(block.begin) ? 0 : 1;
+        bytes += block.size();
+      } else if (held.contains(block.begin)) {
+        by_size[block.size()].push_back(block);
+      }
     }
-    if (count <= kMostStrays && bytes <= kMaxCopiedTableBytes) {
-      for (const Address block : held) take(block);
-    } else if (odd_pointer_ != 0 &&
-               !std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) {
+    std::vector<std::vector<Range>> groups;
+    for (auto& [size, blocks] : by_size) groups.push_back(std::move(blocks));
+    std::ranges::stable_sort(groups, {}, &std::vector<Range>::size);
+    for (const std::vector<Range>& group : groups) {
+      const std::size_t more = group.size() * group.front().size();
+      if ((group.size() > kFewStrays && count + group.size() > kMostStrays) ||
+          bytes + more > kMaxCopiedTableBytes)
+        continue;
+      count += group.size();
+      bytes += more;
+      for (const Range& block : group) take(block.begin);
+    }
+    if (odd_pointer_ != 0 &&
+        !std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) {
       return fault(Code::kBodyFailed,
                    "the body made {} point outside the memory that it has allocated, and there is "
                    "too much of that to bring it all back. Keep a pointer to its start too",

@@ -30,13 +30,14 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     pinned_.emplace_back(*workspace_, message_.slots, no_blocks_.data());
   if (std::holds_alternative<Loop>(message_.kind)) {
     pieces_ = pieces_of(host.self.node);
-    state_ = kernel_->load(message_.job.packed.data());
+    const auto load = [this] { state_ = kernel_->load(message_.job.packed.data()); };
+    kernel_->is_read_only ? state_heap_.fill(load) : load();
   }
 }
 
 Launch::~Launch() {
   if (forecast_) forecast_->end();
-  if (state_ != nullptr) kernel_->unload(state_);
+  if (state_ != nullptr) state_heap_.empty([this] { kernel_->unload(state_); });
 }
 
 std::uint32_t Launch::choose_threads() const {

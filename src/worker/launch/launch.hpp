@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "worker/globals/sealed_heap.hpp"
 #include "worker/host.hpp"
 #include "worker/launch/copies.hpp"
 #include "worker/launch/courier.hpp"
@@ -44,6 +45,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
   const detail::Kernel& kernel() const { return *kernel_; }
   const void* state() const { return state_; }
+  const globals::SealedHeap& state_heap() const { return state_heap_; }
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
@@ -192,6 +194,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
   const detail::Kernel* kernel_;
+  globals::SealedHeap state_heap_;
   const void* state_ = nullptr;
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;

@@ -41,6 +41,16 @@ inline void compare(const char* what, double got, double want) {
   compare(what, std::vector{got}, [=](Index) { return want; });
 }
 
+// Prints whether the work fails with these words.
+void fails(const char* what, const char* words, auto work) {
+  try {
+    work();
+    std::printf("WRONG %s: it did not fail\n", what);
+  } catch (const tarn::Error& error) {
+    std::strstr(error.what(), words) ? std::printf("same %s\n", what) : std::printf("WRONG %s: %s\n", what, error.what());
+  }
+}
+
 void test();
 int main() {
   try {
@@ -109,3 +119,19 @@ def check(
         bool(starting(done.stdout, "same")),
         "; ".join(done.stdout.splitlines()) or "it printed nothing",
     )
+
+
+def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoReturn:
+    """For a program that makes its own comparisons. No loop of it may run serially."""
+    cluster = Cluster(3, "--threads", 2, "--memory", "256M")
+    built = build("subject", source, *flags)
+    if built.returncode:
+        undecided(f"it does not compile: {built.stderr[-300:]}")
+    done = cluster.run("./subject", env=env)
+    print(done.stdout + done.stderr)
+    faults = starting(done.stdout, "WRONG") + starting(done.stdout, "REFUSED")
+    faults += [line for line in done.stderr.splitlines() if "serially" in line]
+    if done.returncode:
+        faults.append(f"it ended with status {done.returncode}")
+    same = len(starting(done.stdout, "same"))
+    verdict(same > 0 and not faults, "; ".join(faults) or f"{same} comparisons hold")

@@ -1,16 +1,4 @@
-"""A body that writes an argument or a capture through const_cast gets numbers that depend on the layout.
-
-Promise: docs/guarantees.md, "A body computes what it would in a serial loop over the snapshot, or does not compile,
-or fails its loop". docs/internals/ambient.md excuses this under "Limits".
-What happens: an old C routine takes `double*` for work space, so the body casts the const away from its argument. A
-worker's threads share that copy, and overwrite each other's work. A captured counter that is raised through a cast
-starts afresh in each worker.
-Expected: the plain loop's values, or an error.
-How often: the counter always; the work space in nearly every run, with two or more threads.
-Cause: include/tarn/detail/kernel.hpp. load() puts the state in ordinary heap memory, and run_row and its kin copy it.
-"""
-
-# Open bug: expected to fail.
+"""A body that writes an argument or a capture through const_cast gets the plain loop's values, or an error."""
 
 from _serial import check
 

@@ -1,10 +1,4 @@
-"""A format that a body sets on std::cout does not reach main.
-
-Promise: docs/program/loops.md, "A body that leaves state for the next iteration makes its loop serial".
-Cause: the streams' formats travel to the workers, and a change there is not noticed.
-"""
-
-# Open bug: expected to fail.
+"""A format that a body sets on std::cout reaches main."""
 
 from _serial import check
 

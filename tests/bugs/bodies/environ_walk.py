@@ -1,14 +1,4 @@
-"""A body that walks `environ` finds none of main's variables, and the loop succeeds.
-
-Promise: docs/program/loops.md, a loop fails if a body reads a variable that is set. docs/internals/ambient.md excuses
-this under "Limits".
-What happens: a settings routine looks for MODEL_GAIN= in `environ`, and falls back to its default.
-Expected: main's value, or an error.
-How often: always.
-Cause: only getenv and secure_getenv are interposed (caller/library/interposed.cpp). `environ` is the worker's own.
-"""
-
-# Open bug: expected to fail.
+"""A body that walks `environ` finds main's variables, or its loop fails."""
 
 from _serial import check
 

@@ -1,11 +1,4 @@
-"""A table that a body allocates, and whose address it keeps in disguise, is lost if the body also leaks many blocks.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: beyond 16,384 blocks, those to which no word plainly points are taken for leaks, and stay in the worker.
-"""
-
-# Open bug: expected to fail.
+"""A table that a body allocates, and whose address it keeps in disguise, comes back though the body leaks many blocks."""
 
 from _serial import check
 

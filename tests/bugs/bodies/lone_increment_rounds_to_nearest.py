@@ -1,10 +1,4 @@
-"""`+=` on an element, outside any step or loop, ignores the caller's rounding mode.
-
-Promise: docs/program/arrays.md, `a(i)` "acts as a number of the array's type".
-Cause: the store makes the addition, and is not told the mode. The control makes it in a step.
-"""
-
-# Open bug: expected to fail.
+"""`+=` on an element, outside any step or loop, heeds the caller's rounding mode."""
 
 from _serial import check
 

@@ -1,10 +1,4 @@
-"""Increments of type long double that lie beyond a double's range leave NaN, though their sum is within it.
-
-Promise: docs/program/loops.md, increments "give the exact sum of the value and all increments, rounded once".
-Cause: a long double is split into doubles.
-"""
-
-# Open bug: expected to fail.
+"""Increments of type long double that lie beyond a double's range give their sum, or an error."""
 
 from _serial import check
 

@@ -1,10 +1,4 @@
-"""What a body writes to main's descriptor through syscall(), or from a thread of its own, is lost with no error.
-
-Promise: docs/program/loops.md, a loop fails if a body uses "a descriptor that `main` opened".
-Cause: only the C library's named functions are checked, and only on the body's own thread.
-"""
-
-# Open bug: expected to fail.
+"""What a body writes to main's descriptor through syscall(), or from a thread of its own, is not silently lost."""
 
 from _serial import check
 

@@ -1,10 +1,4 @@
-"""Domain::extent of an axis that does not exist throws std::out_of_range.
-
-Promise: docs/program/errors.md, "Everything that the library throws is a `tarn::Error`".
-Cause: include/tarn/domain.hpp uses std::array::at.
-"""
-
-# Open bug: expected to fail.
+"""Domain::extent of an axis that does not exist throws a tarn::Error."""
 
 import rig
 

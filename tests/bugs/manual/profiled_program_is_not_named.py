@@ -1,9 +1,4 @@
-"""A program that is compiled with -fprofile-generate fails its loops, and the error does not name the cause.
-
-Promise: docs/program/errors.md, an error's message names the cause.
-"""
-
-# Open bug: expected to fail.
+"""A program that is compiled with -fprofile-generate runs its loops, or the error names that option."""
 
 import rig
 

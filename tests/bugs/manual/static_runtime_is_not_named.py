@@ -1,9 +1,4 @@
-"""A program that uses iostreams and is linked with -static-libstdc++ fails its loops, and the error does not name the cause.
-
-Promise: docs/program/errors.md, an error's message names the cause.
-"""
-
-# Open bug: expected to fail.
+"""A program that uses iostreams and is linked with -static-libstdc++ runs its loops, or the error names that option."""
 
 import rig
 

@@ -23,8 +23,6 @@ constexpr double kMostCostOfElement = 64;
 constexpr Index kEnoughTiles = 256;
 
 struct Assignment {
-  static constexpr bool kIsPlain = false;
-
   Array target;
   Index height = 1;  // Of a tile.
   Index width = 1;
@@ -65,8 +63,6 @@ struct Assignment {
 
 template <class T>
 struct AssignOwn {
-  static constexpr bool kIsPlain = true;
-
   tarn::Array<T, kMaxRank> target;
   const double* values = nullptr;
   Index first = 0;

@@ -1,0 +1,13 @@
+# `collect` took a pointer in a struct that also had an array of char
+
+**Showed** only by reading the code.
+
+**Found by** the author of the fix for `collect` and optionals.
+
+**Cause.** The test rests on aliasing, and an array of `char` may alias anything.
+
+**Fix.** An aggregate's members are also tried one by one, by initialising them.
+
+**Tests.** `bodies/collect_pointer_beside_text`.
+
+**Cost.** Some compiling. A class with constructors and an array of `char` still hides its pointers.

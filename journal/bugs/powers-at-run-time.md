@@ -1,0 +1,18 @@
+# `pow` differed from a plain program's if its exponent was 2 or -1 at run time
+
+**Showed** in about one value of a thousand (`bodies/library_mathematics`).
+
+**Found by** the review of 0.2.0.
+
+**Cause.** To make all versions of a body agree, the exponent was tested at run time. g++ multiplies only if it knows the exponent.
+
+**Fix.** The product is used only if the exponent is known after inlining and before unrolling, which is the same in every version.
+`__builtin_object_size` is settled at just that point.
+
+**Tests.** The case, and `bodies/powers_in_every_version`.
+
+**Cost.** Such a power is now a call. Python's `**` keeps its bits.
+
+**Tried.** `__builtin_constant_p` is settled after unrolling, in which versions differ. Always calling the library would make `pow(x,
+2)` differ from a plain optimised program's. A helper's function of a constant has two answers in plain builds too, at `-O0` and `-O3`,
+and Tarn always gives the first.

@@ -1,0 +1,11 @@
+// Ways to build a program with which its loops may work, but often fail for no reason that shows.
+#pragma once
+
+#include "base/status.hpp"
+
+namespace tarn::library {
+
+// Adds the likely cause to a loop's fault, if it is one of those.
+Status naming_unfit_build(Status status);
+
+}  // namespace tarn::library

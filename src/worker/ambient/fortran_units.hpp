@@ -1,0 +1,14 @@
+// libgfortran's table of units is each process's own, so a body must not use a unit that main has
+// open.
+#pragma once
+
+#include <set>
+
+namespace tarn::ambient {
+
+// Before main, or before any body runs.
+void watch_fortran_units();
+// In the caller.
+std::set<int> open_fortran_units();
+
+}  // namespace tarn::ambient
