@@ -20,6 +20,7 @@ inline constexpr Method kCloseShortcuts = 6;
 inline constexpr Method kLinkProbe = 7;  // A node sends its bytes back.
 inline constexpr Method kShortcutTraffic = 8;
 inline constexpr Method kDoubtRelay = 9;
+inline constexpr Method kCallBack = 10;  // From a node that could not open a bulk connection.
 
 // A ping's reply repeats this much of it, which is more than one Ethernet packet holds. So a link
 // that loses only large packets loses a full ping, in either direction.
@@ -29,7 +30,7 @@ inline Payload full_ping() { return {Buffer::adopt(std::vector<std::byte>(kFullP
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {
   return method == kDirectPing || method == kDetourPing || method == kLinkProbe ||
-         method == kDoubtRelay || (method >= 100 && method < 300);
+         method == kDoubtRelay || method == kCallBack || (method >= 100 && method < 300);
 }
 
 // Names a call on one connection. A node that forwards a call gives it a number of its own.

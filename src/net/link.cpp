@@ -35,6 +35,7 @@ Link::~Link() = default;
 void Link::open(std::unique_ptr<Stream> stream) {
   attempt_.reset();
   if (closed_) return;
+  was_opened_ = true;
   pipe_->stream = std::move(stream);
   asio::post(loop_.context(), weakly(weak_from_this(), [this] { read(); }));
   schedule_flush();

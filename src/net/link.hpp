@@ -47,6 +47,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // Whether new calls may use it.
   bool usable() const { return !closed_ && !retired_; }
+  bool was_opened() const { return was_opened_; }
   std::size_t queued_bytes() const { return pipe_->outbox.bytes(); }
 
   // All that is sent in one turn of the loop leaves together.
@@ -100,6 +101,7 @@ class Link : public std::enable_shared_from_this<Link> {
   Status closing_;  // Why it is to close once it is drained.
   std::size_t calls_ = 0;
   Duration linger_{};
+  bool was_opened_ = false;
   bool reading_stopped_ = false;
   bool read_put_off_ = false;
   bool flush_scheduled_ = false;

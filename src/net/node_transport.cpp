@@ -50,6 +50,12 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
       respond(Payload{});
     });
+    serve(kCallBack, [this](const Caller& caller, const Buffer&, const Responder& respond) {
+      if (caller.role != Caller::Role::kNode)
+        return respond(fault(Code::kDenied, "only nodes are called back"));
+      std::ignore = peers_.link_to(caller.address.node, Lane::kBulk);
+      respond(Payload{});
+    });
     net::serve<DoubtRelay>(*this, [this](const Caller&, DoubtRelay doubt, const Done<>& done) {
       if (grid_.has_relays() && is_neighbour(doubt.node)) check_relay(doubt.node);
       done(Nothing{});
@@ -152,6 +158,10 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       client_links_.erase({peer.user, peer.client});
       if (on_client_closed_) on_client_closed_(peer);
     }
+    // A firewall may let it call out, and let nobody in.
+    if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kBulk && !link.was_opened() &&
+        peers_.is_connected(peer.address.node))
+      send({peer.address, kCallBack});
     return Endpoint::link_closed(link, cause);
   }
 

@@ -25,8 +25,8 @@ void Peers::set_nodes(std::vector<config::Node> nodes) {
     const auto gone = slots_.extract(old.id);
     if (!gone) continue;
     for (const Slot& slot : gone.mapped()) {
-      const auto link = slot.link.lock();
-      if (link) link->close({Code::kUnreachable, "it has moved, or left the cluster"});
+      for (const auto& link : {slot.link.lock(), slot.spare.lock()})
+        if (link) link->close({Code::kUnreachable, "it has moved, or left the cluster"});
     }
   }
 }
@@ -43,10 +43,19 @@ std::string Peers::name_of(Address address) const {
   return (address.program == ProgramId{} ? "" : "the worker on ") + describe(nodes_[*rank]);
 }
 
+std::shared_ptr<Link> Peers::Slot::best() const {
+  const auto if_usable = [](const std::shared_ptr<Link>& one) {
+    return one && one->usable() ? one : nullptr;
+  };
+  const auto first = if_usable(link.lock());
+  if (first && first->was_opened()) return first;
+  const auto second = if_usable(spare.lock());
+  return second ? second : first;
+}
+
 Result<Link*> Peers::link_to(NodeId node, Lane lane) {
   if (const auto slots = slots_.find(node); slots != slots_.end()) {
-    const auto link = slots->second[static_cast<std::size_t>(lane)].link.lock();
-    if (link && link->usable()) return link.get();
+    if (const auto link = slots->second[static_cast<std::size_t>(lane)].best()) return link.get();
   }
   const auto rank = rank_of(node);
   if (!rank) return fault(Code::kUnreachable, "the cluster has no node {}", number(node));
@@ -60,6 +69,14 @@ Result<Link*> Peers::link_to(NodeId node, Lane lane) {
                         : link->close(connection.status());
       }));
   return link.get();
+}
+
+bool Peers::is_connected(NodeId node) const {
+  const auto slots = slots_.find(node);
+  const auto link = slots == slots_.end()
+                        ? nullptr
+                        : slots->second[static_cast<std::size_t>(Lane::kControl)].best();
+  return link && link->was_opened();
 }
 
 void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done) {
@@ -100,7 +117,10 @@ void Peers::offer(const std::shared_ptr<Link>& link) {
   Slot& slot = slot_for(node, link->peer().lane);
   if (const auto present = slot.link.lock(); present && present->usable()) {
     // When two nodes dial each other at once, both keep the connection of the lower.
-    if (slot.dialled && credentials_.self.address.node < node) return;
+    if (slot.dialled && credentials_.self.address.node < node) {
+      slot.spare = link;
+      return;
+    }
     present->retire();
   }
   slot = {link, false};

@@ -28,6 +28,9 @@ class Peers {
   // Fails if there is no such node.
   Result<Link*> link_to(NodeId node, Lane lane);
 
+  // Whether there is an open control link, which either end may have made.
+  bool is_connected(NodeId node) const;
+
   // Makes a connection that `node` will hand to a worker. `done` may run at once.
   void dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done);
   std::size_t shortcuts_being_dialled() const { return dialling_.size(); }
@@ -39,6 +42,9 @@ class Peers {
   struct Slot {
     std::weak_ptr<Link> link;
     bool dialled = false;
+    std::weak_ptr<Link> spare;  // The peer's, in case this end's can't be made.
+
+    std::shared_ptr<Link> best() const;  // Null if neither is usable.
   };
 
   std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,

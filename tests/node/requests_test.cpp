@@ -42,7 +42,8 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, health::Report{});
-  all.push_back({.method = net::kLinkProbe});
+  for (const net::Method method : {net::kLinkProbe, net::kCallBack})
+    all.push_back({.method = method});
   return all;
 }
 
