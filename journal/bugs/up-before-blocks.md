@@ -21,4 +21,4 @@ replaces the slow `disks_replaced_in_turn`; `bugs.operate.up_returns_before_bloc
 **Cost.** `tarn up` takes as long as the copying, and fails after 30 s if a node can't copy, as on a full disk. Each node asks the
 catalog for the map when it starts. The status message has a new field.
 
-**Limit.** Damage to a blob that nothing has read is unknown until the scrub reaches it.
+**Limit.** Damage to a blob that nothing had read stayed unknown: see [the later fix](up-with-unread-damage.md).

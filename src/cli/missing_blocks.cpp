@@ -7,6 +7,7 @@
 #include "store/blocks/router.hpp"
 #include "store/blocks/salvage.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/catalog/protocol.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -22,6 +23,7 @@ struct Backlog {
   std::vector<NodeId> silent;  // Those among them that have stopped answering.
   std::uint64_t missing = 0;
   std::uint64_t copied = 0;
+  std::uint64_t unchecked = 0;
 };
 
 Backlog backlog_of(const Survey& survey, const Backlog& last) {
@@ -35,6 +37,7 @@ Backlog backlog_of(const Survey& survey, const Backlog& last) {
     backlog.nodes.push_back(id);
     backlog.missing += status->store.blobs.total_missing();
     backlog.copied += status->store.blobs.blobs_copied_in;
+    backlog.unchecked += status->store.blobs.blobs_unchecked;
   }
   return backlog;
 }
@@ -84,18 +87,26 @@ Status await_blocks(const os::Path& cluster_file) {
   if (!connection.ok()) return connection.status();
   const Scheduler& clock = (*connection)->transport().scheduler();
   Backlog last;
-  Time progressed = clock.now();
+  const Time began = clock.now();
+  Time progressed = began;
   Time reported = clock.now() - kBetweenReports;
   while (true) {
     const auto state = survey(**connection);
     if (!state.ok()) return state.status();
     const Backlog backlog = backlog_of(*state, last);
     if (backlog.nodes.empty()) return {};
-    if (backlog.copied != last.copied || backlog.nodes != last.nodes) progressed = clock.now();
+    if (backlog.copied != last.copied || backlog.unchecked != last.unchecked ||
+        backlog.nodes != last.nodes)
+      progressed = clock.now();
     if (clock.now() - progressed > kPatience) return explain_standstill(backlog);
     if (backlog.missing > 0 && clock.now() - reported >= kBetweenReports) {
       fmt::print(stderr, "Blocks left to copy to {}: {}\n", name_of(backlog.nodes),
                  backlog.missing);
+      reported = clock.now();
+    } else if (backlog.unchecked > 0 &&
+               clock.now() - std::max(reported, began) >= kBetweenReports) {
+      fmt::print(stderr, "Blocks left to check on {}: {}\n", name_of(backlog.nodes),
+                 backlog.unchecked);
       reported = clock.now();
     }
     last = backlog;
@@ -125,6 +136,12 @@ Status salvage_blocks(const os::Path& cluster_file) {
     const Status status = salvage_group(connection, router, GroupId{group}, losses);
     if (outcome.ok() && !status.ok())
       outcome = fault(status.code, "group {} may still lack blocks: {}", group, status.message);
+  }
+  const auto stocked =
+      connection.await<Nothing>([&](auto done) { router.call(catalog::TakeStock{}, done); });
+  if (outcome.ok() && !stocked.ok()) {
+    outcome = fault(stocked.code(), "forgotten blocks may still take up space: {}",
+                    stocked.status().message);
   }
   for (const auto& [array, loss] : losses) {
     const std::string name =

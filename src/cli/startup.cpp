@@ -21,6 +21,8 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kPatienceForLeaders = 2s;
 // A refusal may come from another cluster's node on our port, and then ours is about to say so.
 constexpr Duration kPatienceForRefusal = 2s;
+// A node may doubt its folder until it has heard from the others.
+constexpr Duration kPatienceForFolder = 5s;
 
 // What is still awaited.
 struct Outstanding {
@@ -86,6 +88,8 @@ class Startup {
       // One that is not ours to start may be paused, and the others serve without it.
       if (net::is_refusal(status.status()))
         return {SIZE_MAX, kPatience, no_answer(id, status.status())};
+      if (status.ok() && !status->store.refusal.ok())
+        return {SIZE_MAX, kPatienceForFolder, no_answer(id, status->store.refusal)};
       if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
       outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};
     }

@@ -14,6 +14,7 @@
 #include "base/buffer_pool.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/sockets.hpp"
+#include "node/added_nodes.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
 #include "node/folder.hpp"
@@ -196,7 +197,7 @@ class Node {
   }
 
   Status start_store() {
-    server::ServerOptions settings{.cluster = cluster_.id};
+    server::ServerOptions settings{.cluster = cluster_.id, .objection = added_.objection()};
     for (const config::Node& listed : cluster_.nodes) settings.nodes.push_back(listed.id);
     if (cluster_.memory_bytes != 0)  // Each of its peers may lag by this much.
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
@@ -218,6 +219,7 @@ class Node {
   // A node that replays its log passes through maps that are older than its cluster.toml.
   void follow(const catalog::ClusterMap& map) {
     std::vector<config::Node> nodes = config::with_listed_addresses(cluster_, nodes_of(map));
+    added_.note(map.members.back().id);
     for (const config::Node& listed : cluster_.nodes) {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }
@@ -313,6 +315,7 @@ class Node {
 
   NodeOptions options_;
   config::Cluster cluster_;
+  AddedNodes added_{cluster_};
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;

@@ -132,7 +132,8 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
 TEST_F(Calls, AStateOfFormatThreeIsRead) {
   succeed(Decide{kHome, call(1), 0, true, "a", {}, {{ArrayId{50}, "u"}}});
   const Buffer saved = state.save();
-  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList)).ok());
+  const std::size_t epochs = wire::encode_flat(Epochs{}).size();
+  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList + epochs)).ok());
   EXPECT_EQ(state.save(), saved);
 }
 

@@ -253,5 +253,52 @@ TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
   EXPECT_THAT(get(*user, array, kGroup), Gives(7));
 }
 
+TEST_F(Custody, ALostBlockIsNotTakenForALostSnapshot) {
+  begin({0, 1, 2});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}}, std::nullopt);
+  ASSERT_THAT(snapshot, IsOk());
+  for (const NodeId node : replicas) crash(node);
+  for (const NodeId node : replicas) {
+    ASSERT_THAT(disk(node).remove("blobs.index"), IsOk());
+    start_node(node);
+  }
+  world.run_for(5s);
+  EXPECT_EQ(read_at(*user, *snapshot, array, kGroup).code(), Code::kCorrupt);
+}
+
+TEST_F(Custody, ALostBlockStopsNoMoveOnceItIsGivenUp) {
+  begin({0, 1, 2, 3});
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  for (const NodeId node : replicas) {
+    const auto file = disk(node).open("blobs.data", {});
+    ASSERT_THAT((*file)->write(0, std::vector<std::byte>(storage::kPageSize)), IsOk());
+  }
+  world.run_for(2 * blobs::ServiceOptions{}.scrub_rest);
+  for (int time = 0; time < 2; ++time) EXPECT_EQ(salvage(*admin)->arrays[array].unreadable, 1);
+
+  for (const NodeId node : replicas) await_up(node);
+  ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, replicas[0]), IsOk());
+  EXPECT_TRUE(
+      world.run_until([&] { return servers.at(replicas[1])->map().members.size() == 3; }, 60s));
+  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+}
+
+TEST_F(Custody, TwoReplicasAreReplacedBesideAFullThird) {
+  begin({0, 1, 2, 3, 4, 5});
+  refuse_blobs(replicas[2]);
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  for (const NodeId node : {replicas[0], replicas[1]})
+    ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, node), IsOk());
+  const auto have_left = [&] { return servers.at(replicas[2])->map().members.size() == 4; };
+  EXPECT_TRUE(world.run_until(have_left, 60s));
+  for (const NodeId node : {replicas[0], replicas[1]}) crash(node);
+  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+}
+
 }  // namespace
 }  // namespace tarn::store

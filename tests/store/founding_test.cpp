@@ -170,5 +170,68 @@ TEST_F(Founding, StoresWithNoMarkGetOneThoughANodeIsAwayOrCrashes) {
   for (const NodeId node : three) EXPECT_EQ(disk(node).list("founding.")->size(), 1);
 }
 
+TEST_F(Founding, AnEmptyClusterStopsAsSoonAsOneRealFolderIsBack) {
+  found({0, 1, 2, 3, 4, 5, 6});
+  const ArrayId array = create(connect(""), "a");
+  for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+    ASSERT_THAT(add(connect(""), array, GroupId{group}, 7), IsOk());
+  world.run_for(1s);
+  std::vector<NodeId> all;
+  for (const catalog::Member& member : first.members) all.push_back(member.id);
+  const Images real = restart_on(empty(all));
+  for (const NodeId node : {NodeId{1}, NodeId{6}}) {
+    const Caller caller = connect("");
+    ASSERT_THAT(run(caller, &Client::list, ""), IsOk());
+    const Images wrong = restart_on({{node, real.at(node)}});
+    EXPECT_EQ(run(caller, &Client::list, "").code(), Code::kNoMajority);
+    restart_on(wrong);
+  }
+  restart_on(real);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(7));
+}
+
+TEST_F(Founding, OneFolderOfAFoundingThatWasNeverUsedStopsNobodyElse) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  const Images unused = restart_on(restart_on(empty(three)));
+  restart_on({{NodeId{0}, unused.at(NodeId{0})}});
+  EXPECT_THAT(add(caller, array, kGroup, 7), IsOk());
+  EXPECT_THAT(servers.at(NodeId{0})->status().refusal.message, testing::HasSubstr("founding"));
+}
+
+// Seed 37855 of the simulator had two identities that shared the few bits which were compared.
+TEST_F(Founding, NoPartOfAnArraysIdMakesItPassForThisFoundings) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId own = create(caller, "a");
+  for (int bit = 24; bit < 63; ++bit) {
+    const ArrayId other{number(own) ^ std::uint64_t{1} << bit};
+    EXPECT_EQ(get(caller, other, kGroup).code(), Code::kNoMajority) << bit;
+  }
+}
+
+TEST_F(Founding, TheOperatorsArraysAreServedWhileTheCatalogIsNot) {
+  found({0, 1, 2, 3, 4, 5});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  for (const NodeId node : first.catalog) crash(node);
+  EXPECT_THAT(add(caller, array, GroupId{6}, 7), Gives(0));
+}
+
+TEST_F(Founding, TheLogRestoresMarksThatWereLost) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  for (const NodeId node : three) crash(node);
+  const std::vector<std::string> marks = *disk(NodeId{0}).list("founding.");
+  for (const NodeId node : {NodeId{0}, NodeId{1}})
+    ASSERT_THAT(disk(node).remove(disk(node).list("founding.")->at(0)), IsOk());
+  for (const NodeId node : three) start_node(node);
+  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
+  EXPECT_EQ(*disk(NodeId{0}).list("founding."), marks);
+}
+
 }  // namespace
 }  // namespace tarn::store

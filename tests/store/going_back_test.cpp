@@ -1,4 +1,5 @@
 // A catalog that resumes from a replica which had fallen behind.
+#include "store/blocks/router.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
 #include "store/fixture.hpp"
@@ -50,7 +51,7 @@ TEST_F(GoingBack, NoIdOfAnArrayUserOrKeyIsUsedAgain) {
   EXPECT_NE(change(ChangeUser::Kind::kIssueKey, "bob").number, ann.number);
   const Caller bob = connect("bob");
   EXPECT_THAT(get(bob, create(bob, "fresh"), kElsewhere), Gives(0));
-  EXPECT_EQ(get(bob, secret, kElsewhere).code(), Code::kDenied);
+  EXPECT_EQ(get(bob, secret, kElsewhere).code(), Code::kNotFound);
   change(ChangeUser::Kind::kIssueKey, "ann");
   EXPECT_FALSE(servers.at(NodeId{5})->check_key("ann", ann.generation).ok());
 }
@@ -65,6 +66,98 @@ TEST_F(GoingBack, TheMapThatRunningNodesRememberIsKeptAndLaterOnesReachThem) {
   change(ChangeUser::Kind::kRevokeKey, "ann");
   for (const auto& [node, server] : servers)
     EXPECT_EQ(server->check_key("ann", ann.generation).code, Code::kDenied);
+}
+
+TEST_F(GoingBack, AForgottenArraysBlocksAreFreed) {
+  const Caller caller = connect("");
+  const ArrayId forgotten = create(caller, "forgotten");
+  ASSERT_THAT(fill(caller, forgotten, kElsewhere, 7), IsOk());
+  lose_the_others(false);
+  world.run_for(30s);
+  for (const auto& [node, server] : servers) EXPECT_EQ(server->status().blobs.blobs_held, 0);
+  EXPECT_EQ(add(caller, forgotten, kElsewhere, 1).code(), Code::kNotFound);
+}
+
+TEST_F(StoreTest, NodesThatRanOnWhileTheCatalogWasRestoredFollowItsMap) {
+  found({0, 1, 2, 3, 4, 5});
+  const auto change = [&](ChangeUser::Kind kind, const std::string& user) {
+    ASSERT_THAT(run(connect(""), &Client::change_user, ChangeUser{kind, user}), IsOk());
+  };
+  change(ChangeUser::Kind::kIssueKey, "ann");
+  world.run_for(1s);
+  std::map<NodeId, sim::Disk::Image> backups;
+  for (const NodeId node : first.catalog) backups[node] = disk(node).image();
+  for (int key = 0; key < 10; ++key) change(ChangeUser::Kind::kIssueKey, "bob");
+  for (const NodeId node : first.catalog) crash(node);
+  for (const auto& [node, backup] : backups) disk(node).restore(backup);
+  for (const NodeId node : first.catalog) start_node(node);
+  world.run_for(4s);
+
+  change(ChangeUser::Kind::kRevokeKey, "ann");
+  for (const auto& [node, server] : servers) EXPECT_TRUE(server->map().users.at("ann").revoked);
+}
+
+TEST_F(StoreTest, ASnapshotOfLostEntriesIsNeitherReadNorValid) {
+  found({0, 1, 2});
+  const GroupId group{0};
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, group, 1), IsOk());
+  world.run_for(1s);
+  crash(NodeId{2});
+  for (int write = 0; write < 5; ++write) ASSERT_THAT(add(caller, array, group, 100), IsOk());
+  blocks::Router router(
+      caller.process, [&](GroupId) { return first.groups[0]; }, kDeadline);
+  const auto observe = [&](auto done) { router.call(blocks::Observe{group, {array}}, done); };
+  const auto lost = world.await<blocks::Observation>(observe);
+  ASSERT_THAT(lost, IsOk());
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    crash(node);
+    disk(node).wipe();
+  }
+  for (const catalog::Member& member : first.members) start_node(member.id);
+  world.run_for(2s);
+  for (const auto& [node, server] : servers)
+    net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+  world.run_for(4s);
+
+  blocks::Claim claim{lost->changed};
+  claim.blocks[array].add(0);
+  for (int write = 0; write < 10; ++write) {
+    const auto validate = [&](auto done) { router.call(blocks::Validate{group, claim}, done); };
+    EXPECT_EQ(world.await(validate).code(), Code::kConflict);
+    EXPECT_EQ(read_at(caller, {{{group, lost->changed}}}, array, group).code(),
+              Code::kSnapshotLost);
+    ASSERT_THAT(add(caller, array, group, 1), Gives(1 + write));
+  }
+}
+
+TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  for (const GroupId home : {GroupId{0}, GroupId{2}}) {
+    world.run_for(2s);
+    crash(NodeId{2});
+    world.run_for(2s);
+    caller.tap.lose_requests = {blocks::Decide::kMethod};
+    std::optional<Code> outcome;
+    caller.client.commit(patching(caller.client.begin(home), array, {GroupId{0}, GroupId{1}}, 7),
+                         [&](const Result<Nothing>& saved) { outcome = saved.code(); });
+    world.run_for(200ms);
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+      crash(node);
+      disk(node).wipe();
+    }
+    for (const catalog::Member& member : first.members) start_node(member.id);
+    world.run_for(1s);
+    for (const auto& [node, server] : servers)
+      net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+    caller.tap.lose_requests = {};
+    world.run_for(10s);
+    EXPECT_EQ(outcome, home == GroupId{0} ? Code::kBusy : Code::kOutcomeUnknown);
+    EXPECT_THAT(get(caller, array, GroupId{1}), Gives(0));
+  }
 }
 
 }  // namespace

@@ -78,6 +78,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
       preparing([&] {
         // The step has its snapshot, so if no rival has committed yet, the new part holds zeros.
         catalog::Amend trial{record.id, amend.length, amend.new_length};
+        trial.cleared = amend.cleared;
         if (!change.redo) trial.expected = amend.expected;
         check(what, send(program, trial));
         open_step()->before_commit(claim);
@@ -90,7 +91,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
   }
 }
 
-// Zeroes what an extension by an earlier release saved, but never showed.
+// Zeroes what an extension saved that an earlier release never showed, or the catalog forgot.
 void clear_leftovers(loops::Program& program, const Record& record) {
   const Index length = record.layout.length();
   const PrivateHandle handle(program.arrays, longer_by(record, record.reservation.end - length));
@@ -127,6 +128,7 @@ Opened extend(const Record& record, Index count, const detail::Fill& fill,
   const Index first = record.layout.length();
   Change change{
       record, {record.id, first, first + count, relabelling.changes, relabelling.expected}, redo};
+  change.amend.cleared = record.reservation.end;
   Record longer = longer_by(record, count);
   if (count > 0) longer.reservation = {};
   PrivateHandle handle(running.arrays, longer);

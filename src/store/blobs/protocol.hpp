@@ -14,6 +14,11 @@ using storage::Blob;
 using storage::BlobKey;
 using storage::Sequel;
 
+// Stands for contents that no replica has, once the operator has accepted their loss. No node ever
+// holds it or misses it.
+constexpr BlobId given_up(const CallId& call) { return {call, UINT64_MAX}; }
+constexpr bool is_given_up(const BlobId& blob) { return blob.number == UINT64_MAX; }
+
 // To any replica of the group, best the sender's own node, as in
 //   Upload{{group, id}, Blob::of(encoded)}.
 // Succeeds once most voters hold the blob durably. The reply is held back while another lags too
@@ -42,8 +47,9 @@ struct NodeStatus {
   std::uint64_t corrupt_found = 0;    // Since the node started.
   // Service::missing(), for each group of which the node holds or wants a blob.
   std::map<GroupId, std::uint64_t> missing;
+  std::uint64_t blobs_unchecked = 0;  // They are yet to be read, before the node is `up`.
   TARN_FIELDS(bytes_written, bytes_held, blobs_held, copies_pending, blobs_copied_in, corrupt_found,
-              missing)
+              missing, blobs_unchecked)
 
   std::uint64_t total_missing() const {
     std::uint64_t total = 0;

@@ -1,11 +1,14 @@
 #include "store/blobs/references.hpp"
 
+#include "store/blobs/protocol.hpp"
+
 namespace tarn::blobs {
 
 using storage::BlobKey;
 using Presence = storage::BlobStore::Presence;
 
 void References::add(const BlobKey& key) {
+  if (is_given_up(key.id)) return;
   if (++groups_[key.group].counts[key.id] == 1) review(key);
 }
 

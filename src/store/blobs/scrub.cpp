@@ -28,4 +28,33 @@ void Scrub::check_next() {
   });
 }
 
+void Scrub::hurry(const BlobKey& key) {
+  if (!replica_.store.is_unread(key)) return;
+  if (hurried_.empty()) replica_.scheduler().post([this] { check_hurried(); });
+  hurried_[key.group].insert(key.id);
+}
+
+void Scrub::check_hurried() {
+  const BlobKey key{hurried_.begin()->first, *hurried_.begin()->second.begin()};
+  const auto go_on = [this, key] {
+    std::set<BlobId>& left = hurried_.at(key.group);
+    if (!replica_.store.is_unread(key)) left.erase(key.id);
+    if (left.empty()) hurried_.erase(key.group);
+    if (!hurried_.empty()) check_hurried();
+  };
+  if (!replica_.store.is_unread(key)) return replica_.scheduler().post(go_on);
+  replica_.store.get(key, [go_on](const Result<Blob>&) { go_on(); });
+}
+
+std::uint64_t Scrub::count_hurried(GroupId group) const {
+  const auto found = hurried_.find(group);
+  return found == hurried_.end() ? 0 : found->second.size();
+}
+
+std::uint64_t Scrub::count_hurried() const {
+  std::uint64_t count = 0;
+  for (const auto& [group, blobs] : hurried_) count += blobs.size();
+  return count;
+}
+
 }  // namespace tarn::blobs

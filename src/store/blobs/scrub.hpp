@@ -1,7 +1,9 @@
 // Reads every blob in turn, slowly, so that the store finds damage before a reader does.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include "store/blobs/replica.hpp"
 
@@ -13,12 +15,20 @@ class Scrub {
 
   void start() { rest(); }
 
+  // Reads the blob as soon as the disk allows, unless it has been read or written since the start.
+  void hurry(const BlobKey& key);
+  // How many of those are left.
+  std::uint64_t count_hurried(GroupId group) const;
+  std::uint64_t count_hurried() const;
+
  private:
   void rest();
   void check_next();
+  void check_hurried();
 
   const Replica& replica_;
   std::optional<BlobKey> last_;
+  std::map<GroupId, std::set<BlobId>> hurried_;  // None is empty. One is being read, if any is.
   int rest_factor_ = 1;
 };
 

@@ -215,13 +215,18 @@ bool Service::holds(GroupId group, BlobId blob) const {
   return parts_->replica.holds({group, blob});
 }
 
-void Service::owe(GroupId group, BlobId blob) { parts_->repair.owe({group, blob}); }
+void Service::owe(GroupId group, BlobId blob) {
+  parts_->scrub.hurry({group, blob});
+  parts_->repair.owe({group, blob});
+}
 
 void Service::owe_uploads(GroupId group, std::function<void(bool)> done) {
   parts_->repair.owe_uploads(group, std::move(done));
 }
 
-std::uint64_t Service::owed(GroupId group) const { return parts_->references.count_owed(group); }
+std::uint64_t Service::owed(GroupId group) const {
+  return parts_->references.count_owed(group) + parts_->scrub.count_hurried(group);
+}
 
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;
@@ -247,7 +252,8 @@ NodeStatus Service::status() {
                     .blobs_held = counters.blobs_held,
                     .copies_pending = parts_->uploads.copies_pending(),
                     .blobs_copied_in = parts_->repair.blobs_copied_in(),
-                    .corrupt_found = counters.corrupt_found};
+                    .corrupt_found = counters.corrupt_found,
+                    .blobs_unchecked = parts_->scrub.count_hurried()};
   for (const GroupId group : parts_->references.groups()) status.missing[group] = missing(group);
   return status;
 }

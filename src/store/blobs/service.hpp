@@ -66,12 +66,13 @@ class Service {
   bool is_gone(GroupId group, BlobId blob) const;
   // Whether a good copy is here, referenced or not.
   bool holds(GroupId group, BlobId blob) const;
-  // If the blob is missing, it is copied without delay, and counts in owed() until then.
+  // If the blob is missing, it is copied without delay, and counts in owed() until then. So
+  // does one that is held, until it has been read or written since the node started.
   void owe(GroupId group, BlobId blob);
   // Owes the blobs that peers hold and nothing refers to yet. `done` is told whether most voters
   // listed theirs.
   void owe_uploads(GroupId group, std::function<void(bool)> done);
-  // How many missing blobs are damaged, or were given to owe().
+  // How many missing blobs are damaged, and how many that were given to owe() are still due.
   std::uint64_t owed(GroupId group) const;
   // How many blobs have found no room here since the node started.
   std::uint64_t refused_for_space() const;

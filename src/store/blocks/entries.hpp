@@ -36,7 +36,13 @@ struct Fold {
   LogIndex through = 0;
   BlobId folded;
   std::uint64_t oldest = 0;
-  TARN_FIELDS(array, block, base, through, folded, oldest)
+  // After a loss it may hold other contents, and then changes the block like any write.
+  struct Effect {
+    static constexpr std::uint32_t kSinceFormat = 4;
+    bool changes = false;
+    TARN_FIELDS(changes)
+  } effect;
+  TARN_FIELDS(array, block, base, through, folded, oldest, effect)
 };
 
 // Ends the group's hour `hour`, and forgets old names and idle sessions born before

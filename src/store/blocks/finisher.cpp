@@ -91,7 +91,8 @@ void Finisher::spread_commit(const CallId& id, const std::vector<GroupId>& other
   replica_->node().router.call_each(
       std::move(requests),
       [self = shared_from_this(), id, progress](std::size_t, const Result<Buffer>& reply) {
-        progress->all_resolved = progress->all_resolved && reply.ok();
+        progress->all_resolved =
+            progress->all_resolved && (reply.ok() || reply.code() == Code::kConflict);
         if (--progress->waiting > 0) return;
         if (progress->all_resolved) return self->conclude(id, Forget{self->replica_->group(), id});
         self->under_way_.erase(id);

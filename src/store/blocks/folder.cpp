@@ -31,7 +31,16 @@ void Folder::run() {
 
 void Folder::put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done) {
   earlier.shape = replica_->state().versions().current(key).shape;
-  load({key.array, key.block, lost, 0, {next_call()}}, earlier, std::move(done));
+  load({key.array, key.block, lost, 0, {next_call()}, 0, {.changes = true}}, earlier,
+       std::move(done));
+}
+
+void Folder::give_up(BlockKey key, const BlobId& lost, Done<> done) {
+  const Fold fold{key.array, key.block,        lost, 0, blobs::given_up(next_call()),
+                  0,         {.changes = true}};
+  replica_->propose(fold, [done = std::move(done)](const Result<Bits>& logged) {
+    logged.ok() ? done(Nothing{}) : done(logged.status());
+  });
 }
 
 CallId Folder::next_call() {

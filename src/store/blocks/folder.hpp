@@ -18,6 +18,8 @@ class Folder : public std::enable_shared_from_this<Folder> {
   // Gives a block whose blob is `lost` a new one with the contents of `earlier`, beneath its patch.
   // No fold of the block may be running.
   void put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done);
+  // Leaves the block unreadable, and lets the replicas stop looking for its blob.
+  void give_up(BlockKey key, const BlobId& lost, Done<> done);
 
  private:
   struct Running {

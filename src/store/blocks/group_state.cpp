@@ -40,9 +40,9 @@ Outcome busy() { return {{Code::kBusy, "a lock or another commit is in the way"}
 
 }  // namespace
 
-Outcome GroupState::apply(LogIndex index, Entry entry) {
-  TARN_CHECK(index > applied_);
-  applied_ = index;
+Outcome GroupState::apply(LogIndex place, Entry entry) {
+  TARN_CHECK(epochs_.index_at(place) > applied_);
+  applied_ = epochs_.index_at(place);
   return std::visit([this](auto& alternative) { return on(std::move(alternative)); }, entry);
 }
 
@@ -86,7 +86,7 @@ Outcome GroupState::prepare(Part part) {
   Access access = access_of(part);
   if (obstacle_to(access) != Obstacle::kNone) return busy();
   const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
-  if (dropped || !transactions_.is_complete(part) || !versions_.holds(part.reads)) {
+  if (dropped || !transactions_.is_complete(part) || !holds(part.reads)) {
     const Fate fate = dropped ? Fate::kArrayDropped : Fate::kAborted;
     finish(id, fate);
     return {status_of(fate)};
@@ -99,7 +99,9 @@ Outcome GroupState::on(Decide entry) {
   const CallId& id = entry.transaction;
   calls_.acknowledge(id, entry.oldest);
   const bool first = !is_closed(id);
-  const Fate fate = decide(id, entry.commit, entry.name, std::move(entry.wrote), entry.attempt);
+  const bool is_whole = !entry.attempt.has_prepared || transactions_.is_prepared(id);
+  const Fate fate =
+      decide(id, entry.commit && is_whole, entry.name, std::move(entry.wrote), entry.attempt);
   if (first && fate == Fate::kApplied && !entry.others.empty()) {
     unresolved_[id] = std::move(entry.others);
   }
@@ -175,8 +177,10 @@ Outcome GroupState::on(CommitAlone entry) {
 }
 
 Outcome GroupState::on(const Resolve& entry) {
-  finish(entry.transaction, entry.commit ? Fate::kApplied : Fate::kAborted);
-  return {};
+  const CallId& id = entry.transaction;
+  finish(id, entry.commit && transactions_.is_prepared(id) ? Fate::kApplied : Fate::kAborted);
+  if (!entry.commit || calls_.find(id).value_or(Record{}).fate != Fate::kAborted) return {};
+  return {{Code::kConflict, "one group had lost its part when a loss was accepted"}};
 }
 
 Outcome GroupState::on(const Forget& entry) {
@@ -225,7 +229,7 @@ Outcome GroupState::on(const Fold& entry) {
   const CallId& call = entry.folded.call;
   calls_.acknowledge(call, entry.oldest);
   if (const auto record = calls_.find(call)) return outcome_of(*record);
-  versions_.fold(entry);
+  versions_.fold(entry, applied_);
   calls_.close(call, {Fate::kApplied});
   return {};
 }
@@ -271,6 +275,10 @@ bool GroupState::must_give_way(const Access& access) const {
   });
 }
 
+bool GroupState::holds(const Claim& claim) const {
+  return (claim.blocks.empty() || !epochs_.is_lost(claim.since)) && versions_.holds(claim);
+}
+
 bool GroupState::any_dropped(const BlockSets& blocks) const {
   return std::ranges::any_of(blocks, [this](const auto& item) { return is_dropped(item.first); });
 }
@@ -281,7 +289,7 @@ Status GroupState::check_exists(ArrayId array) const {
 
 Status GroupState::validate(const Claim& claim) const {
   if (any_dropped(claim.blocks)) return status_of(Fate::kArrayDropped);
-  return versions_.holds(claim) ? Status{} : status_of(Fate::kAborted);
+  return holds(claim) ? Status{} : status_of(Fate::kAborted);
 }
 
 std::vector<BlobId> GroupState::blobs_in_use() const {
@@ -294,24 +302,24 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
-                                   dropped_, superseded, written_under_, history_));
+                                   dropped_, superseded, written_under_, history_, epochs_));
 }
 
-Result<std::vector<BlobId>> GroupState::restore(LogIndex index, const Buffer& saved) {
-  auto parts = decode_versioned<
-      std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
-                 RangeSet, std::vector<Versions::Old>, decltype(written_under_), NameHistory>>(
-      saved);
+Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
+  auto parts =
+      decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
+                                  decltype(unresolved_), RangeSet, std::vector<Versions::Old>,
+                                  decltype(written_under_), NameHistory, Epochs>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_) = std::move(*parts);
+           written_under_, history_, epochs_) = std::move(*parts);
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, applied_, blobs);
   transactions_.restore(std::move(transactions), blobs);
-  applied_ = index;
+  applied_ = epochs_.index_at(place);
   return blobs;
 }
 

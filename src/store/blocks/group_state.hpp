@@ -7,6 +7,7 @@
 #include "store/blocks/access.hpp"
 #include "store/blocks/call_records.hpp"
 #include "store/blocks/entries.hpp"
+#include "store/blocks/epochs.hpp"
 #include "store/blocks/locks.hpp"
 #include "store/blocks/name_history.hpp"
 #include "store/blocks/transactions.hpp"
@@ -20,13 +21,15 @@ class GroupState {
   GroupState(BlobReferences& references, std::size_t fold_after)
       : versions_(references, fold_after), transactions_(references) {}
 
-  Outcome apply(LogIndex index, Entry entry);
+  // These and restore() take places in the log. All other indices are those of Epochs.
+  Outcome apply(LogIndex place, Entry entry);
+  void note_epoch(LogIndex place, std::uint64_t epoch) { epochs_.note(place, epoch); }
 
   // With the superseded versions that are `wanted`.
   Buffer save(const Versions::Wanted& wanted = nullptr) const;
   // Gives the blobs that the state now refers to, once for each reference, in place of all those
   // reported before. A fault changes nothing.
-  Result<std::vector<BlobId>> restore(LogIndex index, const Buffer& saved);
+  Result<std::vector<BlobId>> restore(LogIndex place, const Buffer& saved);
 
   // Superseded versions are each replica's own, so this may be called at any time.
   void collect(LogIndex horizon, const Versions::Wanted& wanted,
@@ -52,6 +55,7 @@ class GroupState {
   std::vector<BlobId> blobs_in_use() const;
 
   LogIndex applied() const { return applied_; }
+  const Epochs& epochs() const { return epochs_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const Locks& locks() const { return locks_; }
@@ -83,6 +87,7 @@ class GroupState {
   Fate fate_under(const std::string& name, Try attempt) const;
   // Resolves this group's part, and closes the call.
   void finish(const CallId& id, Fate fate);
+  bool holds(const Claim& claim) const;
   bool any_dropped(const BlockSets& blocks) const;
   bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }
 
@@ -95,6 +100,7 @@ class GroupState {
   RangeSet dropped_;
   std::map<std::string, Written> written_under_;  // By name, for applied calls.
   NameHistory history_;
+  Epochs epochs_;
 };
 
 }  // namespace tarn::blocks

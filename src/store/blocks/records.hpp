@@ -69,7 +69,7 @@ struct BlockContents {
 // The arrays that a named transaction wrote, with the names that they had then.
 using Written = std::map<ArrayId, std::string>;
 
-// One try at a named transaction.
+// One try at a transaction.
 struct Try {
   static constexpr std::uint32_t kSinceFormat = 4;
 
@@ -78,7 +78,9 @@ struct Try {
   // It writes nothing, and its Written are the arrays that it could have. A later try may then take
   // the name all the same.
   bool is_idle = false;
-  TARN_FIELDS(begun, is_idle)
+  // The recording group has prepared a part. If it has since lost that, the decision is to abort.
+  bool has_prepared = false;
+  TARN_FIELDS(begun, is_idle, has_prepared)
 };
 
 // Whether a transaction of some name was applied. That is remembered while any array that it wrote

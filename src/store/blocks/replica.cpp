@@ -61,7 +61,7 @@ Status Replica::restore(LogIndex index, const Buffer& saved) {
   const auto blobs = state_.restore(index, saved);
   if (!blobs.ok()) return blobs.status();
   node_.blobs.set_references(group_, *blobs);
-  restored_at_ = index;
+  restored_at_ = state_.applied();
   return {};
 }
 

@@ -86,7 +86,9 @@ class Salvager : public std::enable_shared_from_this<Salvager> {
     const auto earlier = earlier_.find(key);
     if (earlier == earlier_.end()) {
       ++reply_.arrays[key.array].unreadable;
-      return done({});
+      if (blobs::is_given_up(blob)) return done({});
+      return folder_->give_up(key, blob,
+                              [done](const Result<Nothing>& logged) { done(logged.status()); });
     }
     if (earlier->second.since == 0) ++reply_.arrays[key.array].zeroed;
     // It is counted now, as it may take effect though the leader never hears so.
@@ -125,6 +127,20 @@ void answer(Replica& replica, ListLastWhole request, Done<ListLastWhole::Reply> 
       replica.state().applied() < request.applied)
     return done(replica.not_leader());
   done(replica.state().versions().last_whole());
+}
+
+void answer(Replica& replica, ListHoldings /*request*/, Done<Holdings> done) {
+  replica.read({}, [&replica, done = std::move(done)](const Status& leads) {
+    if (!leads.ok()) return done(leads);
+    Holdings holdings = replica.state().versions().ends();
+    for (const auto& [id, prepared] : replica.state().transactions().prepared()) {
+      for (const auto& [array, blocks] : prepared.footprint.writes) {
+        if (!blocks.empty())
+          holdings[array] = std::max(holdings[array], blocks.runs().rbegin()->second);
+      }
+    }
+    done(std::move(holdings));
+  });
 }
 
 }  // namespace tarn::blocks

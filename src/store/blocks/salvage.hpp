@@ -13,7 +13,7 @@ namespace tarn::blocks {
 struct Loss {
   std::uint64_t went_back = 0;
   std::uint64_t zeroed = 0;      // Those among them that went back to before their first write.
-  std::uint64_t unreadable = 0;  // No replica has an earlier version either. They are unchanged.
+  std::uint64_t unreadable = 0;  // No replica has an earlier version either. They are given up.
   TARN_FIELDS(went_back, zeroed, unreadable)
 };
 
@@ -43,9 +43,22 @@ struct ListLastWhole {
   TARN_FIELDS(group, applied)
 };
 
+// For each array, the number after that of its last block which has been or may yet be written.
+using Holdings = std::map<ArrayId, BlockNumber>;
+
+// From a node to a group's leader. Linearizable.
+struct ListHoldings {
+  static constexpr net::Method kMethod = 335;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Holdings;
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
 class Replica;
 
 void answer(Replica& replica, Salvage request, Done<Salvage::Reply> done);
 void answer(Replica& replica, ListLastWhole request, Done<ListLastWhole::Reply> done);
+void answer(Replica& replica, ListHoldings request, Done<Holdings> done);
 
 }  // namespace tarn::blocks

@@ -18,7 +18,7 @@ constexpr Duration kDeadline = std::chrono::seconds(3);
 template <class Message>
 constexpr bool kOnlyFromNodes =
     std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon> ||
-    std::is_same_v<Message, ListLastWhole>;
+    std::is_same_v<Message, ListLastWhole> || std::is_same_v<Message, ListHoldings>;
 
 class ReplicaMachine final : public replication::StateMachine {
  public:
@@ -27,6 +27,9 @@ class ReplicaMachine final : public replication::StateMachine {
 
   Buffer apply(LogIndex index, const Buffer& entry) override {
     return replica_->apply(index, entry);
+  }
+  void note_epoch(LogIndex index, std::uint64_t epoch) override {
+    replica_->note_epoch(index, epoch);
   }
   Payload save() const override { return {replica_->save()}; }
   Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
@@ -163,7 +166,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                         {self, transport, host, blobs}}}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                Salvage, ListLastWhole>(transport);
+                Salvage, ListLastWhole, ListHoldings>(transport);
   parts_->tick();
 }
 
@@ -192,6 +195,12 @@ std::vector<ArrayId> Service::locked_by(const CallId& lock) const {
       if (holder == lock) arrays.push_back(array);
   }
   return arrays;
+}
+
+bool Service::holds_blocks() const {
+  return std::ranges::any_of(parts_->members, [](const auto& item) {
+    return !item.second.replica->state().versions().ends().empty();
+  });
 }
 
 void Service::tidy() {

@@ -36,6 +36,13 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   // A blob's size isn't known here, so the decoded size stands in for it.
   Status choose_versions() {
     if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
+    const Epochs& epochs = replica_->state().epochs();
+    if (!epochs.has_reached_epoch_of(request_.at)) return replica_->not_leader();
+    if (epochs.is_lost(request_.at)) {
+      return fault(Code::kSnapshotLost,
+                   "group {} has gone back to before this snapshot, as a loss was accepted",
+                   number(replica_->group()));
+    }
     for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
       const auto version = replica_->state().versions().at(key_at(i), request_.at);
       if (!version) return snapshot_lost(i);
@@ -64,18 +71,22 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   }
 
   Status explain(std::size_t position, const BlobId& blob, const Status& failure) const {
-    if (failure.code != Code::kNotFound) return failure;
+    if (failure.code != Code::kNotFound && failure.code != Code::kCorrupt) return failure;
     if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
     const BlockKey key = key_at(position);
-    // Only a leader can be fairly sure that the group has not moved on and deleted the blob.
-    const bool needed =
-        replica_->leading() && replica_->state().versions().current(key).blob == blob;
-    return needed ? blob_is_lost(replica_->group(), key) : snapshot_lost(position);
+    if (replica_->state().versions().current(key).blob != blob) return snapshot_lost(position);
+    if (failure.code == Code::kCorrupt) return failure;
+    // Only a leader can be sure that the group has not moved on and deleted the blob.
+    return replica_->leading() ? blob_is_lost(replica_->group(), key) : snapshot_lost(position);
   }
 
   void finish() {
     replica_->node().budget.give_back(bytes_);
-    failure_.ok() ? done_(std::move(reply_)) : done_(failure_);
+    if (failure_.ok()) return done_(std::move(reply_));
+    if (failure_.code != Code::kCorrupt || !replica_->leading()) return done_(failure_);
+    replica_->read({}, [self = shared_from_this()](const Status& leads) {
+      self->done_(leads.ok() ? self->failure_ : leads);
+    });
   }
 
   Status snapshot_lost(std::size_t position) const {
@@ -162,8 +173,10 @@ void answer(Replica& replica, Read request, Done<Read::Reply> done) {
   const LogIndex at = request.at;
   const auto reader = std::make_shared<BlockReader>(replica, std::move(request), done);
   replication::Host& host = replica.node().host;
-  if (host.caught_up(replica.group()) && replica.state().applied() >= at) return reader->start();
-  host.await_applied(replica.group(), at, kPatienceWithLag,
+  const GroupState& state = replica.state();
+  if (host.caught_up(replica.group()) && (state.applied() >= at || state.epochs().is_lost(at)))
+    return reader->start();
+  host.await_applied(replica.group(), Epochs::place_of(at), kPatienceWithLag,
                      [self = replica.shared_from_this(), reader, done](const Result<Nothing>& got) {
                        got.ok() && !self->retired() ? reader->start() : done(self->not_leader());
                      });

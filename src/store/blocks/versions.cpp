@@ -90,12 +90,13 @@ void Versions::keep_if_last_whole(BlockKey key, const Version& version) {
   kept = version;
 }
 
-void Versions::fold(const Fold& fold) {
+void Versions::fold(const Fold& fold, LogIndex index) {
   const BlockKey key{fold.array, fold.block};
   const Block* found = find(key);
   if (found == nullptr || found->blob != fold.base) return;
   const Version before = found->version();
-  Block& block = arrays_[key.array].blocks[key.block];
+  Block& block = fold.effect.changes ? begin_change(key, {index, fold.folded.call})
+                                     : arrays_[key.array].blocks[key.block];
   discount_patch(key, block);
   block.patch = PatchLog(block.patch.written_after(fold.through));
   count_patch(key, block);
@@ -238,6 +239,14 @@ std::vector<Versions::Old> Versions::last_whole() const {
   std::vector<Old> found;
   found.reserve(last_whole_.size());
   for (const auto& [key, version] : last_whole_) found.push_back(old_of(key, version, 0));
+  return found;
+}
+
+std::map<ArrayId, BlockNumber> Versions::ends() const {
+  std::map<ArrayId, BlockNumber> found;
+  for (const auto& [id, array] : arrays_) {
+    if (!array.blocks.empty()) found[id] = array.blocks.rbegin()->first + 1;
+  }
   return found;
 }
 

@@ -85,7 +85,7 @@ class Versions {
   void patch(BlockKey key, const codec::BlockShape& shape, const Patch& patch,
              const Change& change);
   // Does nothing if the block's blob is no longer the fold's base.
-  void fold(const Fold& fold);
+  void fold(const Fold& fold, LogIndex index);
   void drop(ArrayId array);
   // Forgets the versions superseded at or before `horizon` that are not wanted, or whose blob is
   // missing.
@@ -107,6 +107,8 @@ class Versions {
   // Takes time for every block.
   std::vector<std::pair<BlobId, BlockKey>> current_blobs() const;
   std::vector<Old> last_whole() const;
+  // For each array, the number after that of its last written block.
+  std::map<ArrayId, BlockNumber> ends() const;
 
   Saved save() const;
   std::vector<Old> save_superseded(const Wanted& wanted) const;

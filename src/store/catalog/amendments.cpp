@@ -3,6 +3,26 @@
 #include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
+namespace {
+
+// The length at which the array has at least so many blocks, if any has.
+std::optional<Index> length_to_hold(const ArrayInfo& array, BlockNumber blocks) {
+  const LayoutSpec& layout = array.layout;
+  const int first = kMaxRank - layout.rank;
+  for (int axis = first + 1; axis < kMaxRank; ++axis) {
+    if (layout.extents[axis] == 0) return std::nullopt;
+    const auto along =
+        static_cast<BlockNumber>((layout.extents[axis] - 1) / layout.block[axis] + 1);
+    blocks = (blocks - 1) / along + 1;
+  }
+  Index length = 0;
+  if (__builtin_mul_overflow(blocks, layout.block[first], &length) ||
+      array.with_length(length).size_overflows())
+    return std::nullopt;
+  return length;
+}
+
+}  // namespace
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend) {
   for (const auto& [key, value] : amend.changes) {
@@ -11,7 +31,7 @@ ArrayInfo amended(ArrayInfo array, const Amend& amend) {
   }
   if (amend.decider && amend.new_length > amend.length) {
     array.layout.set_length(amend.new_length);
-    array.reservation = {};
+    if (array.reservation.end <= std::max(amend.cleared, amend.new_length)) array.reservation = {};
   }
   return array;
 }
@@ -32,7 +52,28 @@ Status Directory::check(const Amend& amend, const Origin& origin) const {
   if (amend.new_length > amend.length &&
       (!held->layout.can_grow() || held->with_length(amend.new_length).size_overflows()))
     return fault(Code::kInvalid, "\"{}\" can't be extended so", held->name);
+  if (amend.new_length > amend.length && amend.cleared < held->reservation.end) {
+    return fault(Code::kConflict, "the catalog went back while \"{}\" was being extended",
+                 held->name);
+  }
   return check_room(*held, amended(*held, amend));
+}
+
+void Directory::take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNumber>& holdings) {
+  later_.stock_epoch = std::max(later_.stock_epoch, epoch);
+  for (const auto& [array, end] : holdings) {
+    if (grants_.contains(array)) continue;
+    runs_.recall(array);
+    dropping_.insert(array);
+  }
+  for (auto& [name, entry] : entries_) {
+    ArrayInfo& array = entry.array;
+    const auto end = holdings.find(array.id);
+    if (end == holdings.end() || !array.layout.can_grow()) continue;
+    const std::optional<Index> length = length_to_hold(array, end->second);
+    if (length > std::max(array.layout.length(), array.reservation.end))
+      array.reservation = {"lost", *length};
+  }
 }
 
 void Directory::amend(const Amend& amend, const Origin& origin) {

@@ -52,6 +52,12 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   return {.array = id, .owner = origin.user};
 }
 
+RangeSet Directory::next_ids() const {
+  RangeSet ids;
+  ids.add(last_id_ + 1, last_id_ + 1 + kIdsAhead);
+  return ids;
+}
+
 Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (Status status = check_owned(name, origin); !status.ok()) return {status};
   note_use(entries_.at(name).array, origin);

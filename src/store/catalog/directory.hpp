@@ -83,9 +83,15 @@ class Directory {
   Status check_quota_as_format_3(const ArrayInfo& array, const std::string& user,
                                  std::uint64_t quota) const;
 
-  void renumber(FoundingTag tag, std::uint64_t salt) {
-    last_id_ = runs_.begin_run(last_id_, tag, salt);
-  }
+  void renumber(std::uint64_t salt) { last_id_ = runs_.begin_run(last_id_, salt); }
+  bool has_had_arrays() const { return !runs_.through(last_id_).empty(); }
+  // The IDs that this leader will hand out next, and those and all earlier ones.
+  RangeSet next_ids() const;
+  RangeSet own_ids() const { return runs_.through(last_id_ + kIdsAhead); }
+
+  // See TakeStock.
+  void take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNumber>& holdings);
+  std::uint64_t stock_epoch() const { return later_.stock_epoch; }
 
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
@@ -110,13 +116,16 @@ class Directory {
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_)
 
  private:
+  static constexpr std::uint64_t kIdsAhead = 1 << 16;
+
   struct Later {
     static constexpr std::uint32_t kSinceFormat = 4;
 
     std::map<ArrayId, Claim> claims;
     std::uint32_t now_s = 0;
     FormerNames former_names;
-    TARN_FIELDS(claims, now_s, former_names)
+    std::uint64_t stock_epoch = 0;
+    TARN_FIELDS(claims, now_s, former_names, stock_epoch)
   };
 
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;

@@ -1,6 +1,7 @@
 #include "store/catalog/janitor.hpp"
 
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/salvage.hpp"
 #include "store/catalog/gather.hpp"
 
 namespace tarn::catalog {
@@ -29,6 +30,30 @@ void Janitor::finish_removal(ArrayId array, Done<> done) {
   });
 }
 
+void Janitor::take_stock(Done<> done) {
+  if (!replica_.leading()) return replica_.confirm(std::move(done));
+  std::vector<std::pair<GroupId, net::Request>> requests;
+  for (const GroupId group : all_groups(replica_.state().map())) {
+    if (group != kCatalogGroup)
+      requests.emplace_back(group, net::request({}, blocks::ListHoldings{group}));
+  }
+  const auto stock = std::make_shared<entry::Stock>(entry::Stock{replica_.state().epoch()});
+  const auto one_done = gather(requests.size(), [this, stock, done](const Status& heard) {
+    if (!heard.ok()) return done(Status{Code::kBusy, heard.message});
+    replica_.propose(*stock, [this, done](const Result<Outcome>& logged) {
+      if (logged.ok()) take_up();
+      done(result_of(logged.status()));
+    });
+  });
+  router_.call_each(std::move(requests), [stock, one_done](std::size_t, Result<Buffer> reply) {
+    const auto held = net::parse<blocks::Holdings>(std::move(reply));
+    if (!held.ok()) return one_done(held.status());
+    for (const auto& [array, end] : *held)
+      stock->holdings[array] = std::max(stock->holdings[array], end);
+    one_done({});
+  });
+}
+
 void Janitor::take_up() {
   for (const ArrayId array : replica_.state().directory().dropping()) {
     if (waiting_.size() >= kUnaskedDropsAtOnce) break;
@@ -44,6 +69,8 @@ bool Janitor::Stopwatch::has_run(std::uint64_t count, Time now, Duration span) {
 
 void Janitor::tidy() {
   take_up();
+  if (replica_.state().must_take_stock() && !std::exchange(taking_stock_, true))
+    take_stock([this](const Result<Nothing>&) { taking_stock_ = false; });
   const auto propose = [&](const Entry& entry) {
     replica_.propose(entry, [](const Result<Outcome>&) {});
   };

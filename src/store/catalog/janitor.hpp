@@ -18,6 +18,9 @@ class Janitor {
   // Does what a FinishRemoval message asks.
   void finish_removal(ArrayId array, Done<> done);
 
+  // Does what a TakeStock message asks.
+  void take_stock(Done<> done);
+
   // Takes up the removals and claims that nobody is finishing.
   void take_up();
   // That, and it moves the catalog's clocks on. It is called every few seconds.
@@ -39,6 +42,7 @@ class Janitor {
   Replica& replica_;
   Arbiter& arbiter_;
   blocks::Router router_;
+  bool taking_stock_ = false;  // Unasked.
   Stopwatch tick_;
   Stopwatch hour_;
   std::map<ArrayId, std::vector<Done<>>> waiting_;  // For each array that is being dropped.

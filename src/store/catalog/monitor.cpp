@@ -9,10 +9,11 @@ constexpr net::CallOptions kProbeOptions{.timeout = std::chrono::seconds(5)};
 
 }  // namespace
 
-void Monitor::probe(Task then) {
+void Monitor::probe(Probe probe, Task then) {
   const ClusterMap& map = cache_.map();
-  const net::Request bare = net::request({}, Probe{});
-  const net::Request with_map = net::request({}, Probe{wire::encode_flat(map)});
+  const net::Request bare = net::request({}, probe);
+  probe.map = wire::encode_flat(map);
+  const net::Request with_map = net::request({}, probe);
   std::vector<NodeId> nodes;
   std::vector<net::Request> requests;
   for (const Member& member : map.members) {
@@ -33,6 +34,7 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   Contact& contact = contacts_[node];
   // A node that doesn't answer may come back restarted, with the first map.
   contact.version = reply.ok() ? reply->version : 0;
+  newest_version_ = std::max(newest_version_, contact.version);
   if (contact.version == cache_.map().version) {
     astray_.insert(reply->astray.begin(), reply->astray.end());
   }

@@ -16,8 +16,10 @@ class Monitor {
       : transport_(transport), cache_(cache), repair_after_(repair_after) {}
 
   // Asks every member once, giving the map to those that lack it, and then calls `then`.
-  void probe(Task then);
+  void probe(Probe probe, Task then);
 
+  // Of the newest map that any of them had.
+  std::uint64_t newest_version() const { return newest_version_; }
   const Health& health() const { return health_; }
   // The groups whose leaders, in the last probe, found that the map was wrong about them.
   const Moves& astray() const { return astray_; }
@@ -34,6 +36,7 @@ class Monitor {
   const MapCache& cache_;
   Duration repair_after_;
   std::map<NodeId, Contact> contacts_;
+  std::uint64_t newest_version_ = 0;
   Health health_;
   Moves astray_;
 };

@@ -9,8 +9,10 @@
 #include <variant>
 #include <vector>
 
+#include "base/range_set.hpp"
 #include "net/transport.hpp"
 #include "store/catalog/grant.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::catalog {
 
@@ -174,7 +176,8 @@ struct Amend {
   std::map<std::string, std::string> expected;
   std::optional<Decider> decider;
   std::uint64_t pause = 0;  // The token of the caller's own Pause. It waits only for older ones.
-  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause)
+  Index cleared = 0;  // The end of the reservation that the caller has zeroed, if there is one.
+  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared)
 };
 
 // Gives pending arrays their names, all or none.
@@ -228,6 +231,17 @@ struct FinishRemoval {
   TARN_FIELDS(array)
 };
 
+// From the operator, after a loss. The catalog compares its arrays with the blocks that the groups
+// hold. It drops those of arrays that it doesn't know, and reserves those beyond an array's length.
+// kBusy if some group doesn't answer within a few seconds.
+struct TakeStock {
+  static constexpr net::Method kMethod = 430;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  static constexpr GroupId group = kCatalogGroup;
+  TARN_FIELDS()
+};
+
 // The rest are between nodes only.
 
 struct ProbeReply {
@@ -247,7 +261,9 @@ struct Probe {
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = ProbeReply;
   Buffer map;  // An encoded ClusterMap, or empty.
-  TARN_FIELDS(map)
+  replication::FoundingId founding{};
+  RangeSet next_ids;  // Those of the arrays that the leader will create next.
+  TARN_FIELDS(map, founding, next_ids)
 };
 
 // Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.
@@ -258,7 +274,9 @@ struct ReadGrants {
     std::uint64_t version = 0;  // Of the map, when the grants were read.
     std::optional<ClusterMap> map;
     std::vector<Grant> grants;
-    TARN_FIELDS(version, map, grants)
+    RangeSet own_ids;  // Of all the arrays that it has created, or will next.
+    replication::FoundingId founding{};
+    TARN_FIELDS(version, map, grants, own_ids, founding)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::uint64_t known = 0;

@@ -101,7 +101,8 @@ struct LayoutSpec {
   bool operator==(const LayoutSpec&) const = default;
 };
 
-// Says that a step may have written blocks beyond an array's length. Only format 3 made these.
+// Says that a step may have written blocks beyond an array's length. Format 3 made these, and so
+// does a catalog that has gone back.
 struct Reservation {
   static constexpr std::uint32_t kSinceFormat = 3;
   static constexpr const char* kUndecided = "(undecided)";  // Only in the reply to a List.

@@ -52,13 +52,11 @@ class Replica::Machine final : public replication::StateMachine {
 };
 
 Replica::Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-                 std::function<FoundingTag()> tag, std::function<void()> on_leadership,
-                 std::function<void(std::size_t)> on_logged)
+                 std::function<void()> on_leadership, std::function<void(std::size_t)> on_logged)
     : host_(host),
       transport_(transport),
       scheduler_(transport.scheduler()),
       cache_(cache),
-      tag_(std::move(tag)),
       on_leadership_(std::move(on_leadership)),
       on_logged_(std::move(on_logged)) {}
 
@@ -73,7 +71,7 @@ void Replica::begin() {
   const std::optional<replication::Tenure> tenure = host_.tenure(kCatalogGroup);
   if (!elected_ || !tenure) return;
   if (state_.map().version == 0) return propose_first(entry::Found{cache_.map()});
-  entry::Begin first{tag_(), scheduler_.random(), replication::epoch_of(tenure->term)};
+  entry::Begin first{scheduler_.random(), replication::epoch_of(tenure->term)};
   if (first.epoch == state_.epoch()) return propose_first(first);
   gather_maps([this, first, tenure = tenure_]() mutable {
     first.newest = cache_.map();

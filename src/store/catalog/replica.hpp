@@ -15,13 +15,13 @@ class Replica {
  public:
   // `on_leadership` is called whenever leading() changes, and `on_logged` with each entry's size.
   Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-          std::function<FoundingTag()> tag, std::function<void()> on_leadership,
-          std::function<void(std::size_t)> on_logged);
+          std::function<void()> on_leadership, std::function<void(std::size_t)> on_logged);
 
   // Empties the state, and gives the host's handle on it.
   std::unique_ptr<replication::StateMachine> make_state_machine();
 
   const State& state() const { return state_; }
+  replication::FoundingId founding() const { return host_.founding(); }
   // True if this replica believes that it leads, and has logged its first entry.
   bool leading() const { return leading_; }
 
@@ -44,7 +44,6 @@ class Replica {
   net::Transport& transport_;
   Scheduler& scheduler_;
   MapCache& cache_;
-  std::function<FoundingTag()> tag_;
   std::function<void()> on_leadership_;
   std::function<void(std::size_t)> on_logged_;
   State state_;

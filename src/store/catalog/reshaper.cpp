@@ -54,7 +54,10 @@ std::vector<NodeId> who_needs_blobs(const std::vector<NodeId>& present, const Me
   // A catalog that has gone back may take it for a present replica.
   if (change.kind != Kind::kRemove) newcomers.push_back(change.node);
   const bool ends_move = std::ranges::is_permutation(not_in(members.voters, {change.node}), wanted);
-  return change.kind != Kind::kRemove || (ends_move && !newcomers.empty()) ? newcomers : wanted;
+  const bool is_first = not_in(present, members.voters).empty() && contains(present, change.node) &&
+                        not_in(newcomers, members.voters) != newcomers;
+  const bool is_made_up_for = is_first || (ends_move && !newcomers.empty());
+  return change.kind != Kind::kRemove || is_made_up_for ? newcomers : wanted;
 }
 
 }  // namespace

@@ -15,10 +15,18 @@ Status revoked() {
   return fault(Code::kDenied, "this key has been revoked; ask the operator for a new one");
 }
 
+// A group knows nothing of such an array, and would give zeros. The caller waits as for a majority,
+// since the nodes may yet get their own folders back.
+Status foreign() {
+  return fault(Code::kNoMajority,
+               "the catalog does not know the array. Since that was opened, the cluster has been "
+               "founded again on empty or other folders, or the catalog has gone back");
+}
+
 }  // namespace
 
-Rights::Rights(net::Transport& transport, MapCache& cache)
-    : cache_(cache), router_(transport, cache.holders(), kDeadline) {}
+Rights::Rights(net::Transport& transport, MapCache& cache, const replication::Host& host)
+    : cache_(cache), host_(host), router_(transport, cache.holders(), kDeadline) {}
 
 Status Rights::check_key(const std::string& user, std::uint32_t generation) {
   if (user.empty()) return {};
@@ -53,7 +61,13 @@ Status Rights::check_size(const Needs& needs) {
   return fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest);
 }
 
+bool Rights::are_own(const Needs& needs) const {
+  return std::ranges::all_of(
+      needs.arrays, [this](const auto& need) { return own_ids_.contains(number(need.first)); });
+}
+
 bool Rights::is_current(const std::string& user, const Needs& needs) const {
+  if (user.empty()) return are_own(needs);
   return std::ranges::all_of(needs.arrays, [&](const auto& need) {
     const auto found = known_.find(need.first);
     return found != known_.end() &&
@@ -62,6 +76,7 @@ bool Rights::is_current(const std::string& user, const Needs& needs) const {
 }
 
 Status Rights::judge(const std::string& user, const Needs& needs) const {
+  if (user.empty()) return are_own(needs) ? Status{} : foreign();
   // A program's workers outlive its connections by a moment.
   const auto found = cache_.map().users.find(user);
   if (found != cache_.map().users.end() && found->second.revoked) return revoked();
@@ -88,6 +103,8 @@ void Rights::ask_catalog() {
   const ReadGrants request{cache_.map().version, {wanted.begin(), wanted.end()}};
   router_.call(request, [this, arrays = request.arrays,
                          questions = std::exchange(waiting_, {})](Result<ReadGrants::Reply> reply) {
+    if (reply.ok() && reply->founding != host_.founding())
+      reply = fault(Code::kUnreachable, "it is of another founding of the cluster");
     const Status failure = reply.status();
     if (failure.ok()) learn(arrays, std::move(*reply));
     for (const auto& [user, needs, then] : questions) {
@@ -103,6 +120,7 @@ void Rights::ask_catalog() {
 
 void Rights::learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply) {
   has_fresh_map_ = true;
+  note_own(reply.own_ids);
   if (reply.map) cache_.learn(*reply.map);
   if (known_.size() > kMaxKnown) known_.clear();
   reply.grants.resize(arrays.size());

@@ -24,14 +24,15 @@ struct Needs {
 // outlive the loop's last task.
 class Rights {
  public:
-  Rights(net::Transport& transport, MapCache& cache);
+  Rights(net::Transport& transport, MapCache& cache, const replication::Host& host);
 
   // kDenied if the key was revoked or replaced. kBusy if this node has not heard of it, or has not
   // heard from the catalog since it started, in which case it asks.
   Status check_key(const std::string& user, std::uint32_t generation);
 
   // Calls `then`, on the spot if it can. The faults are kDenied, kNotFound, kLimit, kBusy, and
-  // kNoMajority if the catalog doesn't answer.
+  // kNoMajority if the catalog doesn't answer. The operator may use any array that this catalog
+  // has created, and gets kNoMajority for another.
   void check(const std::string& user, Needs needs, std::function<void(const Status&)> then);
   // kLimit if check() would not take so many arrays.
   static Status check_size(const Needs& needs);
@@ -40,6 +41,8 @@ class Rights {
 
   // The map has come from the catalog's leader, and not only from this node's own disk.
   void note_map_is_fresh() { has_fresh_map_ = true; }
+  // The catalog's leader has said that no other founding's arrays have these IDs.
+  void note_own(const RangeSet& ids) { own_ids_.add(ids); }
 
  private:
   struct Known {
@@ -53,12 +56,15 @@ class Rights {
   };
 
   bool is_current(const std::string& user, const Needs& needs) const;
+  bool are_own(const Needs& needs) const;
   Status judge(const std::string& user, const Needs& needs) const;
   void ask_catalog();
   void learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply);
 
   MapCache& cache_;
+  const replication::Host& host_;
   blocks::Router router_;
+  RangeSet own_ids_;
   std::map<ArrayId, Known> known_;
   // One request to the catalog is under way at a time. These came too late for it.
   std::vector<Question> waiting_;

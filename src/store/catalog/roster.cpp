@@ -63,6 +63,12 @@ void Roster::resume(std::uint64_t epoch, const ClusterMap& newest) {
   note_unsharing();
 }
 
+void Roster::outrun(std::uint64_t version) {
+  if (version <= map_.version) return;
+  map_.version = version;
+  note_unsharing();
+}
+
 void Roster::found(const ClusterMap& first) {
   if (map_.version > 0 || first.members.empty()) return;
   map_ = first;

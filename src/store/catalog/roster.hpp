@@ -26,6 +26,8 @@ class Roster {
   void renumber(std::uint64_t salt) { tenure_.salt = salt; }
   // Takes back what `newest` remembers and the catalog has lost, and passes every lost version.
   void resume(std::uint64_t epoch, const ClusterMap& newest);
+  // Passes this version, if the map has not reached it.
+  void outrun(std::uint64_t version);
   std::uint64_t epoch() const { return tenure_.epoch; }
 
   // kInvalid, kExists or kNotFound, with nothing changed.

@@ -27,8 +27,10 @@ bool adds_attributes(const Edit& edit) {
          std::holds_alternative<Amend>(edit);
 }
 
-ReadGrants::Reply read_grants(const State& state, const ReadGrants& request) {
-  ReadGrants::Reply reply{state.map().version};
+ReadGrants::Reply read_grants(const Replica& replica, const ReadGrants& request) {
+  const State& state = replica.state();
+  ReadGrants::Reply reply{.version = state.map().version, .founding = replica.founding()};
+  reply.own_ids = state.directory().own_ids();
   if (reply.version > request.known) reply.map = state.map();
   for (const ArrayId array : request.arrays)
     reply.grants.push_back(state.directory().grant_of(array));
@@ -45,9 +47,9 @@ struct Service::Parts {
         options(std::move(given)),
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
-        rights(transport, cache),
+        rights(transport, cache, host),
         replica(
-            host, transport, cache, options.tag, [this] { on_leadership(); }, options.on_logged),
+            host, transport, cache, [this] { on_leadership(); }, options.on_logged),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
@@ -134,6 +136,10 @@ struct Service::Parts {
         done(outcome->status.ok());
       });
     });
+    net::serve<TakeStock>(transport, [this](const net::Caller& caller, TakeStock, auto done) {
+      if (caller.user.empty()) return janitor.take_stock(done);
+      done(fault(Code::kDenied, "only the operator's key may ask for this"));
+    });
     net::serve<FinishRemoval>(transport,
                               [this](const net::Caller&, FinishRemoval request, auto done) {
                                 janitor.finish_removal(request.array, done);
@@ -160,6 +166,7 @@ struct Service::Parts {
           ended.ok() ? apply(entry, done) : done(ended.status());
         });
       }
+      if (outcome->status.code == Code::kBusy) return done(outcome->status);
       const Edit& edit = entry->change.edit;
       if (std::holds_alternative<Amend>(edit)) janitor.take_up();
       if (std::holds_alternative<ChangeMembers>(edit) && steward) steward->wake();
@@ -181,10 +188,13 @@ struct Service::Parts {
     serve_to_nodes<ReadGrants>(
         [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
           replica.confirm([=, this](const Result<Nothing>& confirmed) {
-            confirmed.ok() ? done(read_grants(replica.state(), request)) : done(confirmed.status());
+            confirmed.ok() ? done(read_grants(replica, request)) : done(confirmed.status());
           });
         });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
+      if (probe.founding != host.founding())
+        return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));
+      rights.note_own(probe.next_ids);
       if (const auto map = wire::decode<ClusterMap>(probe.map)) {
         cache.learn(*map);
         rights.note_map_is_fresh();
@@ -231,10 +241,8 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
 
 const ClusterMap& Service::map() const { return parts_->cache.map(); }
 
-// A store whose mark was lost has tag 0 too, and must go on serving its arrays.
-bool Service::is_foreign(ArrayId array) const {
-  const FoundingTag own = parts_->options.tag();
-  return own != FoundingTag{} && tag_of(array) != own;
+bool Service::has_had_arrays() const {
+  return parts_->replica.state().directory().has_had_arrays();
 }
 
 void Service::has_left(GroupId group, NodeId node, Done<bool> done) {

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "net/transport.hpp"
-#include "store/catalog/numbering.hpp"
 #include "store/catalog/records.hpp"
 
 namespace tarn::replication {
@@ -27,8 +26,6 @@ struct ServiceOptions {
   std::function<void(GroupId)> on_drop;
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
-  // Of the founding that this node belongs to.
-  std::function<FoundingTag()> tag = [] { return FoundingTag{}; };
   // What the node tells the catalog's leader of its disk.
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
@@ -57,8 +54,8 @@ class Service {
   Rights& rights();
   // Asks the group's leader whether the group has committed to going on without `node`.
   void has_left(GroupId group, NodeId node, Done<bool> done);
-  // Whether the array was created in another founding of the cluster.
-  bool is_foreign(ArrayId array) const;
+  // As far as this node's replica knows, if it has one.
+  bool has_had_arrays() const;
 
  private:
   struct Parts;

@@ -46,14 +46,28 @@ Outcome State::on(const entry::Found& found) {
 }
 
 Outcome State::on(const entry::Begin& begin) {
-  directory_.renumber(begin.tag, begin.salt);
+  directory_.renumber(begin.salt);
   roster_.renumber(begin.salt);
   if (begin.newest) roster_.resume(begin.epoch, *begin.newest);
   return {};
 }
 
+Outcome State::on(const entry::Outrun& outrun) {
+  roster_.outrun(outrun.version);
+  return {};
+}
+
+Outcome State::on(const entry::Stock& stock) {
+  directory_.take_stock(stock.epoch, stock.holdings);
+  return {};
+}
+
 Outcome State::on(const entry::Apply& apply) {
   const Change& change = apply.change;
+  const auto* amend = std::get_if<Amend>(&change.edit);
+  if (amend != nullptr && amend->new_length > amend->length && must_take_stock() &&
+      outcomes_.is_open(change.call))
+    return {fault(Code::kBusy, "after a loss, no array can grow until every group has served")};
   const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, apply.user);
   if (claimed && outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "the array is being extended"), *claimed};

@@ -78,19 +78,31 @@ struct EndHour {
 
 // A leader's first entry. See numbering.hpp.
 struct Begin {
-  FoundingTag tag{};
   std::uint64_t salt = 0;
   std::uint64_t epoch = 0;           // Of its term. It rises when the catalog resumes after a loss.
   std::optional<ClusterMap> newest;  // In a new epoch, the newest map that any node has.
-  TARN_FIELDS(tag, salt, epoch, newest)
+  TARN_FIELDS(salt, epoch, newest)
+};
+
+// Says that a node has a map of this version. If that is ahead, the catalog has been put back.
+struct Outrun {
+  std::uint64_t version = 0;
+  TARN_FIELDS(version)
+};
+
+// What the groups held at some moment of this epoch. See TakeStock.
+struct Stock {
+  std::uint64_t epoch = 0;
+  std::map<ArrayId, BlockNumber> holdings;
+  TARN_FIELDS(epoch, holdings)
 };
 
 }  // namespace entry
 
-using Entry =
-    std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
-                 entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove, entry::Apply,
-                 entry::Conclude, entry::Tick, entry::EndHour, entry::Begin>;
+using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
+                           entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
+                           entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
+                           entry::Outrun, entry::Stock>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -100,6 +112,8 @@ class State {
  public:
   const ClusterMap& map() const { return roster_.map(); }
   std::uint64_t epoch() const { return roster_.epoch(); }
+  // Whether it has gone back, and not yet heard what the groups hold. No array can grow meanwhile.
+  bool must_take_stock() const { return directory_.stock_epoch() < epoch(); }
   const Directory& directory() const { return directory_; }
   const Outcomes& outcomes() const { return outcomes_; }
 
@@ -114,6 +128,8 @@ class State {
  private:
   Outcome on(const entry::Found& found);
   Outcome on(const entry::Begin& begin);
+  Outcome on(const entry::Outrun& outrun);
+  Outcome on(const entry::Stock& stock);
   Outcome on(const entry::Apply& apply);
   Outcome on(const entry::Settle& settle);
   Outcome on(const entry::Dropped& dropped);

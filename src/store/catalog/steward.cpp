@@ -37,9 +37,11 @@ void Steward::wake() {
   woken_ = in_round_;
   if (std::exchange(in_round_, true)) return;
   ++rounds_;
-  monitor_.probe([self = shared_from_this(), announced = std::exchange(announcements_, {})] {
+  const Probe probe{{}, replica_.founding(), replica_.state().directory().next_ids()};
+  monitor_.probe(probe, [self = shared_from_this(), announced = std::exchange(announcements_, {})] {
     for (const auto& then : announced) then(!self->retired_);
     if (self->retired_) return;
+    self->outrun_nodes();
     self->janitor_.tidy();
     self->plan();
     for (const auto& [group, replicas] : self->replica_.state().map().moves) {
@@ -66,6 +68,15 @@ void Steward::rest() {
   scheduler_.after(woken_ ? Duration{} : interval_, [self = shared_from_this(), round = rounds_] {
     if (self->rounds_ == round) self->wake();
   });
+}
+
+// A node that ran on while the catalog was restored from backups would ignore its maps.
+void Steward::outrun_nodes() {
+  if (monitor_.newest_version() <= replica_.state().map().version) return;
+  replica_.propose(entry::Outrun{monitor_.newest_version()},
+                   [self = shared_from_this()](const Result<Outcome>& passed) {
+                     if (passed.ok()) self->wake();
+                   });
 }
 
 void Steward::plan() {

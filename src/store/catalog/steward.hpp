@@ -24,6 +24,7 @@ class Steward : public std::enable_shared_from_this<Steward> {
   void retire();
 
  private:
+  void outrun_nodes();
   void plan();
   void rest();
   void advance(GroupId group);

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kInsistence = std::chrono::seconds(3);
 // A commit that a lock stops in one group may be in the holder's way in another. The holder wins.
 constexpr Duration kInsistenceWithLocks = 2 * kInsistence;
+// A commit that takes longer may have outlasted the loss of a group's disks, and its recovery.
+constexpr Duration kQuickCommit = std::chrono::seconds(1);
 constexpr Duration kForgetAfter = std::chrono::milliseconds(100);
 
 // Whether the recording group has logged this fault, so that no copy of the request can commit.
@@ -44,6 +46,7 @@ struct Committer::Attempt {
   Duration busy_for{};
   Done<> done;
   Naming naming;
+  Time began{};
 
   const CallId& id() const { return transaction.id; }
   GroupId home() const { return transaction.id.group; }
@@ -80,8 +83,9 @@ void Committer::commit(Commit commit, Done<> done) {
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;
-  const auto attempt = std::make_shared<Attempt>(
-      Attempt{commit.transaction, groups_of(commit), busy_for, std::move(done), commit.naming});
+  const auto attempt = std::make_shared<Attempt>(Attempt{commit.transaction, groups_of(commit),
+                                                         busy_for, std::move(done), commit.naming,
+                                                         cluster_.scheduler().now()});
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;
@@ -107,6 +111,7 @@ void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
 }
 
 void Committer::decide(const AttemptPtr& attempt) {
+  attempt->naming.attempt.has_prepared = attempt->groups.contains(attempt->home());
   const blocks::Decide request{.group = attempt->home(),
                                .transaction = attempt->id(),
                                .oldest = sessions_.oldest(attempt->id()),
@@ -151,17 +156,23 @@ void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool 
   }
   // Calls that are still being retried keep the attempt, and must not keep the lease.
   Hold hold = std::move(attempt->transaction.hold);
+  const bool is_in_doubt = outcome.ok() && !requests.empty() &&
+                           cluster_.scheduler().now() - attempt->began > kQuickCommit;
   if (!requests.empty()) {
     const blocks::Forget forget{attempt->home(), attempt->id()};
+    const Done<> done = is_in_doubt ? std::exchange(attempt->done, nullptr) : nullptr;
     cluster_.call_all(
-        requests, [this, forget, hold = std::move(hold), committed = outcome.ok(),
+        requests, [this, forget, done, hold = std::move(hold), committed = outcome.ok(),
                    finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
-          if (!resolved.ok() || !committed) return finished();
-          forget_soon(forget);
+          if (resolved.ok() && committed) forget_soon(forget);
           finished();
+          if (!done) return;
+          if (resolved.code() != Code::kConflict) return done(Nothing{});
+          done(fault(Code::kOutcomeUnknown, "it was saved only in part, as {}. Check its arrays",
+                     resolved.status().message));
         });
   }
-  std::exchange(attempt->done, nullptr)(catalog::result_of(outcome));
+  if (!is_in_doubt) std::exchange(attempt->done, nullptr)(catalog::result_of(outcome));
 }
 
 // Each would otherwise cost the home group a sync, just as the caller's next commit wants one.

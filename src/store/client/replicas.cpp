@@ -137,10 +137,14 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
 }
 
 void Replicas::end_pass(const std::shared_ptr<Call>& call) {
+  // Only the leader can tell a block that is lost from one that has been superseded.
+  const auto leaders = call->unable.find(cluster_.leader_of(call->group));
+  const bool is_lost = leaders != call->unable.end() && leaders->second.code == Code::kCorrupt;
   // To start again from a new snapshot is quicker than to wait for a replica that may have it.
   // But no new snapshot can be had while most replicas are silent, and a step can't start again.
   for (const auto& [node, failure] : call->unable) {
-    if (failure.code == Code::kSnapshotLost && call->unable.size() > 1) return call->done(failure);
+    if (failure.code == Code::kSnapshotLost && call->unable.size() > 1)
+      return call->done(is_lost ? leaders->second : failure);
   }
   const Duration pause = pause_after(call->passes);
   call->spent += pause;

@@ -52,6 +52,19 @@ class NodeHost final : public Host {
     for (const auto& [group, replica] : replicas_) touch(group)->raft().tick();
   }
 
+  FoundingId founding() const override { return founding_; }
+
+  void set_label(std::string label) override {
+    if (std::exchange(label_, label) != label) checkpoint(kLabelGroup);
+  }
+
+  const std::string& label() const override { return label_; }
+
+  const Entries* entries(GroupId group) const override {
+    const Replica* replica = find(group);
+    return replica != nullptr ? &replica->raft().entries() : nullptr;
+  }
+
   void bootstrap(GroupId group, std::vector<NodeId> voters) override {
     if (!started_) {
       first_voters_[group] = std::move(voters);
@@ -175,6 +188,10 @@ class NodeHost final : public Host {
  private:
   Status load(const storage::Log::Histories& histories) {
     for (const auto& [group, history] : histories) {
+      if (group == kLabelGroup) {
+        label_ = label_in(history);
+        continue;
+      }
       auto stored = replay(history);
       if (!stored.ok()) return stored.status();
       if (history.damaged) {
@@ -273,6 +290,7 @@ class NodeHost final : public Host {
   }
 
   void checkpoint(GroupId group) {
+    if (group == kLabelGroup) return log_.append(encode_label(label_), [] {});
     if (Replica* replica = touch(group)) return replica->want_checkpoint();
     log_.append(encode_record(group, tombstone(group)), [this, group] { saved_.insert(group); });
   }
@@ -378,6 +396,7 @@ class NodeHost final : public Host {
 
   bool started_ = false;
   FoundingId founding_{};
+  std::string label_;
   std::set<GroupId> saved_;
   std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
   std::map<GroupId, Tombstone> dropped_;

@@ -24,6 +24,8 @@ enum class FoundingId : std::uint64_t {};
 
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 
+class Entries;
+
 // The state that a group's log builds. Its members may call any member of Host but drop().
 class StateMachine {
  public:
@@ -33,6 +35,10 @@ class StateMachine {
   // rise but have gaps, as Raft's own entries are not passed on. After a restart, the entries since
   // the last snapshot are applied again.
   virtual Buffer apply(LogIndex index, const Buffer& entry) = 0;
+
+  // Says that the entry at `index`, which is Raft's own, is of this epoch: see epoch_of(). Each
+  // term begins with such an entry.
+  virtual void note_epoch(LogIndex /*index*/, std::uint64_t /*epoch*/) {}
 
   // The whole state, as of the last entry applied.
   virtual Payload save() const = 0;
@@ -150,6 +156,13 @@ class Host {
   // Says which founding of the cluster the log belongs to. Only hosts with the same hear each
   // other.
   virtual void set_founding(FoundingId founding) = 0;
+  virtual FoundingId founding() const = 0;
+
+  // A few words that the log keeps for its owner. A new label is saved before any later record.
+  virtual void set_label(std::string label) = 0;
+  virtual const std::string& label() const = 0;
+  // Null if there is no replica. It is valid until the loop's next task.
+  virtual const Entries* entries(GroupId group) const = 0;
 
   // Founds `group` on `voters`, which include this node. Call it before or after start(), with the
   // same list on each of them, and after a restart only if has_saved() had not become true: on a

@@ -44,6 +44,16 @@ storage::LogRecord encode_record(GroupId group, const Record& record) {
           wire::encode_flat(std::tie(kVersion, record))};
 }
 
+storage::LogRecord encode_label(const std::string& label) {
+  return {kLabelGroup, true, wire::encode_flat(std::tie(kVersion, label))};
+}
+
+std::string label_in(const storage::GroupHistory& history) {
+  if (history.records.empty()) return {};
+  const auto record = wire::decode<std::pair<std::uint8_t, std::string>>(history.records.front());
+  return record ? record->second : std::string();
+}
+
 Result<Stored> replay(const storage::GroupHistory& history) {
   Stored stored;
   bool damaged = history.damaged;

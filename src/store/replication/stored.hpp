@@ -40,6 +40,12 @@ using Record = std::variant<Update, Checkpoint, Tombstone, Revival>;
 
 storage::LogRecord encode_record(GroupId group, const Record& record);
 
+// The log's label is the checkpoint of a group that doesn't exist, so it is renewed like any other.
+inline constexpr GroupId kLabelGroup{0xfffffffe};
+storage::LogRecord encode_label(const std::string& label);
+// Empty if it is lost.
+std::string label_in(const storage::GroupHistory& history);
+
 // What a replica starts from.
 struct Stored {
   Condition condition = Condition::kDamaged;

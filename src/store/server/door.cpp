@@ -1,5 +1,7 @@
 #include "store/server/door.hpp"
 
+#include "store/replication/messages.hpp"
+
 namespace tarn::server {
 namespace {
 
@@ -12,10 +14,26 @@ Status shut_out() {
 }  // namespace
 
 void Door::serve(net::Method method, net::Handler handler) {
-  transport_.serve(method, [this, handler = std::move(handler)](
+  transport_.serve(method, [this, method, handler = std::move(handler)](
                                const net::Caller& caller, Buffer bytes, net::Responder respond) {
-    open_ ? handler(caller, std::move(bytes), std::move(respond)) : respond(shut_out());
+    if (open_) return handler(caller, std::move(bytes), std::move(respond));
+    if (passes_for_empty_ && method == replication::Bundle::kMethod &&
+        caller.role == net::Caller::Role::kNode)
+      report_no_replicas(caller.address.node, std::move(bytes));
+    respond(shut_out());
   });
+}
+
+void Door::report_no_replicas(NodeId to, Buffer bundle) {
+  const auto heard = wire::decode<replication::Bundle>(std::move(bundle));
+  if (!heard) return;
+  replication::Bundle reports{heard->founding};
+  for (const auto& [group, message] : heard->messages) {
+    if (const auto* query = std::get_if<replication::Query>(&message.body))
+      reports.messages.push_back({group, {0, replication::Report{.asker = query->asker}}});
+  }
+  if (reports.messages.empty()) return;
+  transport_.send({{to}, replication::Bundle::kMethod, net::Lane::kControl, wire::encode(reports)});
 }
 
 void Door::call(net::Request request, net::CallOptions options, Done<Buffer> done) {

@@ -13,6 +13,9 @@ class Door final : public net::Transport {
   bool is_open() const { return open_; }
   void open() { open_ = true; }
   void shut() { open_ = false; }
+  // While the door is shut, tells each recovering replica that this node has none. Its group can
+  // then resume as it would beside an emptied disk.
+  void pass_for_empty(bool passes) { passes_for_empty_ = passes; }
 
   void serve(net::Method method, net::Handler handler) override;
   void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
@@ -24,8 +27,11 @@ class Door final : public net::Transport {
   bool avoids(NodeId node) const override { return transport_.avoids(node); }
 
  private:
+  void report_no_replicas(NodeId to, Buffer bundle);
+
   net::Transport& transport_;
   bool open_ = false;
+  bool passes_for_empty_ = false;
 };
 
 }  // namespace tarn::server

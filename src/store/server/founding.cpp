@@ -20,15 +20,17 @@ constexpr net::CallOptions kGreetOptions{.timeout = std::chrono::seconds(3)};
 }  // namespace
 
 Founding::Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host,
-                   Mark mark, catalog::ClusterMap first, const std::vector<NodeId>& nodes)
+                   Mark mark, catalog::ClusterMap first, FoundingOptions options)
     : self_(self),
       transport_(transport),
       door_(door),
       host_(host),
       mark_(std::move(mark)),
       first_(std::move(first)),
+      options_(std::move(options)),
+      kinship_(self, transport, host),
       proposer_(first_.members.front().id),
-      listed_(nodes.begin(), nodes.end()),
+      listed_(options_.nodes.begin(), options_.nodes.end()),
       others_(listed_) {
   for (const catalog::Member& member : first_.members) others_.insert(member.id);
   if (listed_.empty()) listed_ = others_;
@@ -42,8 +44,16 @@ Founding::Founding(NodeId self, net::Transport& transport, Door& door, replicati
     if (caller.role != net::Caller::Role::kNode)
       return done(fault(Code::kDenied, "only nodes may send method {}", Greet::kMethod));
     if (!started_) return done(fault(Code::kBusy, "the node is still reading its disk"));
-    on_greeting(caller.address.node, greeting.own, std::move(done));
+    on_greeting(caller.address.node, greeting, std::move(done));
   });
+  net::serve<CompareLogs>(
+      transport_, [this](const net::Caller& caller, CompareLogs logs, auto done) {
+        if (caller.role != net::Caller::Role::kNode)
+          return done(fault(Code::kDenied, "only nodes may send method {}", CompareLogs::kMethod));
+        if (!started_) return done(fault(Code::kBusy, "the node is still reading its disk"));
+        if (contents_ == Contents::kAnothersLog) return done(CompareLogs::Reply{});
+        done(compare_logs(host_, own_.is_bound() && own_.founding != kUnmarkedFounding, logs));
+      });
 }
 
 Status Founding::read_mark() {
@@ -52,25 +62,44 @@ Status Founding::read_mark() {
   return marked.status();
 }
 
-void Founding::start(bool holds_blobs) {
-  started_ = true;
-  if (!own_.is_bound() && (holds_blobs || !host_.is_blank())) {
+Status Founding::start(bool holds_blobs) {
+  const Result<Allegiance> labelled =
+      host_.label().empty() ? own_ : mark_.merge(own_, host_.label());
+  if (own_.is_bound()) {
+    if (!labelled.ok()) return labelled.status();
+  } else if (!labelled.ok()) {
+    contents_ = Contents::kAnothersLog;
+    refuse(labelled.status());
+    door_.pass_for_empty(true);
+  } else if (labelled->is_bound()) {
     // This holds whether or not the mark gets saved, so a full disk need not wait for it.
-    own_ = {Stage::kMember, kUnmarkedFounding};
+    own_ = *labelled;
     save(own_);
+  } else if (!host_.is_blank()) {
+    contents_ = Contents::kLog;
+  } else if (holds_blobs) {
+    contents_ = Contents::kBlobs;
   }
+  started_ = true;
   tick();
+  return {};
 }
 
-catalog::FoundingTag Founding::tag() const {
-  if (own_.founding == kUnmarkedFounding) return {};
-  return static_cast<catalog::FoundingTag>(1 + number(own_.founding) % catalog::kMostFoundingTags);
+void Founding::vouch() {
+  if (own_.is_bound() || contents_ != Contents::kLog || !refusal_.ok()) return;
+  own_ = {Stage::kMember, kUnmarkedFounding};
+  save(own_);
+  untold_ = is_witness(self_) ? listed_ : untold_;
+  judge();
 }
 
 void Founding::tick() {
   write_mark();
   for (auto& [node, ticks] : strangers_) ++ticks;
-  std::erase_if(strangers_, [](const auto& item) { return item.second > kTicksToForgetStranger; });
+  std::erase_if(strangers_, [this](const auto& item) {
+    return item.second > kTicksToForgetStranger && heard_.erase(item.first) > 0;
+  });
+  if (!own_.is_bound() && contents_ == Contents::kLog) kinship_.ask([this] { review(); });
   review();
   if (!door_.is_open() || ticks_ == 0) greet(nodes_to_greet());
   if (door_.is_open() && ticks_ % kTicksBetweenDoubts == 0) greet(missed_witnesses());
@@ -83,6 +112,12 @@ std::vector<NodeId> Founding::nodes_to_greet() {
   std::set<NodeId> nodes = untold_;
   const std::map<FoundingId, std::size_t> counts = tally();
   if (!door_.is_open() || counts.size() > 1) nodes.insert(witnesses_.begin(), witnesses_.end());
+  if (const std::vector<NodeId> others = dissenters(); !others.empty()) {
+    // The other founding's catalog must hear of this one, wherever its replicas are.
+    nodes.insert(first_.catalog.begin(), first_.catalog.end());
+    std::ranges::copy_if(others, std::inserter(nodes, nodes.end()),
+                         [this](NodeId node) { return !strangers_.contains(node); });
+  }
   // The witnesses may all be gone.
   if (counts.empty() && !others_.empty()) {
     const std::uint64_t pick = transport_.scheduler().random() % others_.size();
@@ -105,7 +140,7 @@ std::vector<NodeId> Founding::missed_witnesses() const {
 }
 
 void Founding::greet(const std::vector<NodeId>& nodes) {
-  net::Request request = net::request({}, Greet{own_});
+  net::Request request = net::request({}, greeting());
   std::vector<net::Request> requests;
   std::vector<NodeId> greeted;
   for (const NodeId node : nodes) {
@@ -118,30 +153,38 @@ void Founding::greet(const std::vector<NodeId>& nodes) {
   transport_.call_each(std::move(requests), kGreetOptions,
                        [this, greeted, said = own_](std::size_t position, Result<Buffer> bytes) {
                          const NodeId node = greeted[position];
-                         const auto theirs = net::parse<Allegiance>(std::move(bytes));
+                         const auto theirs = net::parse<Greet>(std::move(bytes));
                          greeting_.erase(node);
-                         heard_[node] = theirs.ok() ? std::optional(*theirs) : std::nullopt;
+                         theirs.ok() ? hear(node, *theirs) : heard_[node].reset();
                          if (theirs.ok() && said == own_) untold_.erase(node);
                          if (theirs.ok() && said != own_) greet({node});
                          review();
                        });
 }
 
-void Founding::on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done) {
-  heard_[from] = theirs;
+void Founding::hear(NodeId node, const Greet& theirs) {
+  heard_[node] = theirs.own;
+  used_.erase(node);
+  if (theirs.is_used) used_.insert(node);
+}
+
+void Founding::on_greeting(NodeId from, const Greet& said, Done<Greet> done) {
+  hear(from, said);
+  const Allegiance& theirs = said.own;
   if (from > self_ && others_.lower_bound(from) == others_.end()) strangers_[from] = 0;
   if (from == proposer_ && theirs.stage == Stage::kPledged && !own_.is_bound() && !unsaved_ &&
-      own_ != theirs) {
+      own_ != theirs && may_pledge()) {
     save(theirs);
   }
   // It has only just started.
   if (self_ == proposer_ && own_.stage == Stage::kPledged && theirs != own_) greet({from});
   review();
-  writing_ && !own_.is_bound() ? owed_.push_back(std::move(done)) : done(own_);
+  writing_ && !own_.is_bound() ? owed_.push_back(std::move(done)) : done(greeting());
 }
 
 void Founding::review() {
-  if (!own_.is_bound()) return join();
+  if (!own_.is_bound() && contents_ == Contents::kAnothersLog) return;
+  if (!own_.is_bound()) return contents_ == Contents::kLog ? vet() : join();
   judge();
   const auto is_saved = [this](GroupId group) { return host_.has_saved(group); };
   if (own_.stage == Stage::kFounder && !unsaved_ && std::ranges::all_of(first_groups(), is_saved))
@@ -164,6 +207,18 @@ void Founding::join() {
     if (has_heard_enough()) save({Stage::kMember, *known});
     return;
   }
+  if (contents_ == Contents::kBlobs) {
+    // It never pledges, so nothing else could let the operator accept the loss of every log.
+    const auto has_answered = [this](NodeId node) {
+      return node == self_ || (heard_.contains(node) && heard_.at(node));
+    };
+    if (std::ranges::all_of(witnesses_, has_answered)) save({Stage::kMember, kUnmarkedFounding});
+    return;
+  }
+  if (!options_.objection.ok()) {
+    if (has_heard_enough()) refuse(options_.objection);
+    return;
+  }
   if (self_ != proposer_) return;
   if (own_.stage == Stage::kBlank) {
     const std::uint64_t random = transport_.scheduler().random();
@@ -176,31 +231,54 @@ void Founding::join() {
   if (std::ranges::all_of(others_, has_pledged)) save({Stage::kFounder, own_.founding});
 }
 
-// Nothing tells which of two foundings is the real one, so the one with most witnesses serves.
-// But a node that was added to another founding is a witness that this one's file can't know of.
+void Founding::vet() {
+  using Verdict = Kinship::Verdict;
+  const Verdict verdict = kinship_.verdict(listed_);
+  door_.pass_for_empty(verdict == Verdict::kStranger);
+  if (verdict == Verdict::kStranger || verdict == Verdict::kDisputed) {
+    return refuse(fault(Code::kInvalid,
+                        "{} has another history than other nodes' folders: it or they are of "
+                        "another cluster. It is unchanged. Give each node its own store, or an "
+                        "empty one",
+                        mark_.folder()));
+  }
+  refusal_ = {};
+  if (verdict == Verdict::kKin) vouch();
+}
+
+void Founding::refuse(Status why) {
+  if (why.message != refusal_.message) spdlog::error("{}", why.message);
+  refusal_ = std::move(why);
+}
+
+// Nothing tells which of two foundings is the real one, so neither serves. Only one that has had
+// arrays, and has more witnesses, prevails over nodes that know of none. A node that was added to
+// another founding is never overruled, as this one's file can't tell how many more there are.
 void Founding::judge() {
-  std::map<FoundingId, std::size_t> counts = tally();
-  const std::size_t agreeing = counts[own_.founding];
-  counts.erase(own_.founding);
-  const bool outvoted =
-      std::ranges::any_of(counts, [&](const auto& count) { return count.second >= agreeing; }) ||
-      std::ranges::any_of(strangers_, [this](const auto& item) {
-        const Allegiance theirs = heard_.at(item.first).value_or(Allegiance{});
-        return theirs.is_bound() && theirs.founding != own_.founding;
-      });
-  if (outvoted) {
+  std::vector<NodeId> others = dissenters();
+  if (!others.empty()) {
+    std::map<FoundingId, std::size_t> counts = tally();
+    const bool is_used = options_.is_used() || std::ranges::any_of(used_, [this](NodeId node) {
+                           return heard_.contains(node) &&
+                                  heard_.at(node).value_or(Allegiance{}).founding == own_.founding;
+                         });
+    std::erase_if(others, [&](NodeId node) {
+      return is_used && !used_.contains(node) && !strangers_.contains(node) &&
+             counts[heard_.at(node)->founding] < counts[own_.founding];
+    });
+  }
+  if (!others.empty()) {
     door_.shut();
-    if (!refusal_.ok()) return;
-    refusal_ = fault(
+    return refuse(fault(
         Code::kInvalid,
-        "{} is of another founding of the cluster than other nodes' folders: some were started on "
-        "empty or wrong folders. It is unchanged. Start every node on its proper folder",
-        mark_.folder());
-    return spdlog::error("{}", refusal_.message);
+        "{} is of another founding of the cluster than the folder of node {}: some nodes were "
+        "started on empty or wrong folders. It is unchanged. Start every node on its proper folder",
+        mark_.folder(), number(others.front())));
   }
   refusal_ = {};
   if (door_.is_open() || !has_heard_enough()) return;
   door_.open();
+  host_.set_label(mark_.name_of({Stage::kMember, own_.founding}));
   if (own_.stage == Stage::kFounder) {
     for (const GroupId group : first_groups())
       host_.bootstrap(group, catalog::replicas_of(first_, group));
@@ -226,7 +304,7 @@ void Founding::write_mark() {
           own_ = allegiance;
           unsaved_.reset();
         }
-        for (const auto& done : std::exchange(owed_, {})) done(own_);
+        for (const auto& done : std::exchange(owed_, {})) done(greeting());
         if (!was_bound) refusal_ = *status;
         if (!status->ok()) return;
         if (!was_bound && is_witness(self_) && (own_.is_bound() || self_ == proposer_)) {
@@ -256,6 +334,15 @@ bool Founding::has_heard_enough() const {
   return std::ranges::all_of(witnesses_, is_tried) ||
          std::ranges::any_of(
              tally(), [this](const auto& count) { return 2 * count.second > witnesses_.size(); });
+}
+
+std::vector<NodeId> Founding::dissenters() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, theirs] : heard_) {
+    if (own_.is_bound() && theirs && theirs->is_bound() && theirs->founding != own_.founding)
+      nodes.push_back(node);
+  }
+  return nodes;
 }
 
 std::vector<GroupId> Founding::first_groups() const {

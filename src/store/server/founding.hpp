@@ -7,9 +7,9 @@
 #include <set>
 #include <vector>
 
-#include "store/catalog/numbering.hpp"
 #include "store/catalog/records.hpp"
 #include "store/server/door.hpp"
+#include "store/server/kinship.hpp"
 #include "store/server/mark.hpp"
 
 namespace tarn::server {
@@ -18,39 +18,53 @@ namespace tarn::server {
 struct Greet {
   static constexpr net::Method kMethod = 592;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = Allegiance;
+  using Reply = Greet;
   Allegiance own;
-  TARN_FIELDS(own)
+  bool is_used = false;  // It knows that the founding has had an array.
+  TARN_FIELDS(own, is_used)
+};
+
+struct FoundingOptions {
+  std::vector<NodeId> nodes;  // The members as far as this node was told, or none.
+  Status objection;           // Why it must take no part in a new founding, if it must not.
+  std::function<bool()> is_used;
 };
 
 // It is used on the loop, and must outlive the loop's last task.
 class Founding {
  public:
-  // `nodes` are the members as far as this node was told, and may be empty.
   Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host, Mark mark,
-           catalog::ClusterMap first, const std::vector<NodeId>& nodes);
+           catalog::ClusterMap first, FoundingOptions options);
 
   // Call it before anything else touches the disk. See Mark::read().
   Status read_mark();
-  // Call it once the host has read its log. It opens the door when the store may serve.
-  void start(bool holds_blobs);
+  // Call it once the host has read its log. It opens the door when the store may serve. Fails as
+  // Mark::read() does.
+  Status start(bool holds_blobs);
+  // The operator's word for a store with no mark, whose groups' other voters don't answer.
+  void vouch();
 
   // Why the store doesn't serve, unless it only waits to hear from other nodes.
   const Status& refusal() const { return refusal_; }
-  // Only while the door is open.
-  catalog::FoundingTag tag() const;
 
  private:
   using Stage = Allegiance::Stage;
+
+  // What a store with no mark has in it.
+  enum class Contents : std::uint8_t { kNothing, kBlobs, kLog, kAnothersLog };
 
   void tick();
   std::vector<NodeId> nodes_to_greet();
   std::vector<NodeId> missed_witnesses() const;
   void greet(const std::vector<NodeId>& nodes);
-  void on_greeting(NodeId from, const Allegiance& theirs, Done<Allegiance> done);
+  void on_greeting(NodeId from, const Greet& theirs, Done<Greet> done);
+  Greet greeting() const { return {own_, options_.is_used()}; }
+  void hear(NodeId node, const Greet& theirs);
   void review();
   void join();
+  void vet();
   void judge();
+  void refuse(Status why);
   void save(const Allegiance& allegiance);
   void write_mark();
 
@@ -58,6 +72,9 @@ class Founding {
   // How many witnesses belong to each founding.
   std::map<FoundingId, std::size_t> tally() const;
   bool has_heard_enough() const;
+  // The nodes that are bound to another founding.
+  std::vector<NodeId> dissenters() const;
+  bool may_pledge() const { return contents_ == Contents::kNothing && options_.objection.ok(); }
   std::vector<GroupId> first_groups() const;
 
   NodeId self_;
@@ -66,20 +83,24 @@ class Founding {
   replication::Host& host_;
   Mark mark_;
   catalog::ClusterMap first_;
+  FoundingOptions options_;
+  Kinship kinship_;
   NodeId proposer_;
   std::set<NodeId> listed_;  // The other members.
   std::set<NodeId> others_;  // Those, and the founders that have left.
   std::vector<NodeId> witnesses_;
 
   bool started_ = false;
+  Contents contents_ = Contents::kNothing;
   Allegiance own_;
   std::optional<Allegiance> unsaved_;
   bool writing_ = false;
   // What each node last said, or nothing if it did not answer.
   std::map<NodeId, std::optional<Allegiance>> heard_;
-  std::set<NodeId> untold_;             // They may not know of `own_`.
-  std::set<NodeId> greeting_;           // They have been greeted, and have yet to answer.
-  std::vector<Done<Allegiance>> owed_;  // Answers that wait for the mark to be saved.
+  std::set<NodeId> used_;          // Those that said Greet::is_used.
+  std::set<NodeId> untold_;        // They may not know of `own_`.
+  std::set<NodeId> greeting_;      // They have been greeted, and have yet to answer.
+  std::vector<Done<Greet>> owed_;  // Answers that wait for the mark to be saved.
   // Nodes that were added after the file was written, and the ticks since each last greeted.
   std::map<NodeId, int> strangers_;
   int ticks_ = 0;

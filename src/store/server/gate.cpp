@@ -125,16 +125,6 @@ Rule rule_for(net::Method method) {
   };
 }
 
-// A group knows nothing of such an array, and would give zeros. The caller waits as for a majority,
-// since the nodes may yet get their own folders back.
-Status check_founding(const catalog::Service& catalog, const catalog::Needs& needs) {
-  const auto is_foreign = [&](const auto& need) { return catalog.is_foreign(need.first); };
-  if (std::ranges::none_of(needs.arrays, is_foreign)) return {};
-  return fault(Code::kNoMajority,
-               "the cluster has been founded again since the array was opened: its nodes were "
-               "started on empty or other folders");
-}
-
 Status check_calls(const catalog::ClusterMap& map, const std::string& user,
                    const std::vector<CallId>& calls) {
   const UserNumber own = map.number_of(user);
@@ -159,15 +149,16 @@ void Gate::serve(net::Method method, net::Handler handler) {
     if (caller.role == net::Caller::Role::kNode && caller.user.empty())
       return handler(caller, std::move(bytes), std::move(respond));
     Result<Demand> demand = rule(bytes);
-    const Status founding = demand.ok() ? check_founding(catalog_(), demand->needs) : Status{};
-    if (caller.user.empty())
-      return founding.ok() ? handler(caller, std::move(bytes), std::move(respond))
-                           : respond(founding);
+    if (caller.user.empty()) {
+      return catalog_().rights().check(
+          {}, demand.ok() ? std::move(demand->needs) : catalog::Needs{},
+          [=](const Status& own) { own.ok() ? handler(caller, bytes, respond) : respond(own); });
+    }
     if (!demand.ok()) return respond(demand.status());
     // A node that has just started knows no users, and is still sent their requests by other nodes.
     demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
     const auto pass = [=, this, calls = std::move(demand->calls)](const Status& allowed) {
-      Status status = allowed.ok() ? founding : allowed;
+      Status status = allowed;
       if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
       status.ok() ? handler(caller, bytes, respond) : respond(status);
     };

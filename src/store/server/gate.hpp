@@ -9,7 +9,7 @@ namespace tarn::server {
 
 // A transport whose handlers get a user's request, from a client or a worker, only if gate.cpp has
 // a rule for its method and the request passes it. Nodes pass unexamined. So does the operator,
-// except with an array of another founding.
+// except with an array that this catalog did not create.
 class Gate final : public net::Transport {
  public:
   // What the functions reach need not exist until the first request comes.

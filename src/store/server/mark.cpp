@@ -24,40 +24,48 @@ Result<Allegiance> Mark::read() const {
   if (!names.ok()) return names.status();
   Allegiance found;
   for (const std::string& name : *names) {
-    std::vector<std::string> parts = absl::StrSplit(name, '.');
-    parts.resize(5);
-    const auto* stage = std::ranges::find(kStages, parts[4]);
-    std::uint64_t founding = 0;
-    if (parts[1] != kVersion || stage == kStages.end() ||
-        !absl::SimpleHexAtoi(parts[3], &founding)) {
-      return fault(Code::kDenied,
-                   "{}/{} is of an unknown format. Nothing changed; run the version of Tarn that "
-                   "wrote it",
-                   folder(), name);
-    }
-    if (parts[2] != owner_) {
-      return fault(Code::kInvalid,
-                   "{} holds the data of {}, not of {}. Nothing changed; give this node its own "
-                   "store, or an empty one",
-                   folder(), parts[2], owner_);
-    }
-    const Allegiance marked{static_cast<Allegiance::Stage>(stage - kStages.begin()),
-                            FoundingId{founding}};
-    if (found.is_bound() && marked.is_bound() && found.founding != marked.founding) {
-      return fault(Code::kInvalid,
-                   "{} mixes the files of two foundings of the cluster, as if one store was copied "
-                   "over another. Nothing changed; give this node one of them, or an empty one",
-                   folder());
-    }
-    if (marked.stage > found.stage) found = marked;
+    const Result<Allegiance> merged = merge(found, name);
+    if (!merged.ok()) return merged;
+    found = *merged;
   }
   return found;
 }
 
+Result<Allegiance> Mark::merge(const Allegiance& found, const std::string& name) const {
+  std::vector<std::string> parts = absl::StrSplit(name, '.');
+  parts.resize(5);
+  const auto* stage = std::ranges::find(kStages, parts[4]);
+  std::uint64_t founding = 0;
+  if (parts[1] != kVersion || stage == kStages.end() || !absl::SimpleHexAtoi(parts[3], &founding)) {
+    return fault(Code::kDenied,
+                 "{}/{} is of an unknown format. Nothing changed; run the version of Tarn that "
+                 "wrote it",
+                 folder(), name);
+  }
+  if (parts[2] != owner_) {
+    return fault(Code::kInvalid,
+                 "{} holds the data of {}, not of {}. Nothing changed; give this node its own "
+                 "store, or an empty one",
+                 folder(), parts[2], owner_);
+  }
+  const Allegiance marked{static_cast<Allegiance::Stage>(stage - kStages.begin()),
+                          FoundingId{founding}};
+  if (found.is_bound() && marked.is_bound() && found.founding != marked.founding) {
+    return fault(Code::kInvalid,
+                 "{} mixes the files of two foundings of the cluster, as if one store was copied "
+                 "over another. Nothing changed; give this node one of them, or an empty one",
+                 folder());
+  }
+  return marked.stage > found.stage ? marked : found;
+}
+
+std::string Mark::name_of(const Allegiance& allegiance) const {
+  return fmt::format("{}{}.{}.{:016x}.{}", kPrefix, kVersion, owner_, number(allegiance.founding),
+                     kStages.at(number(allegiance.stage)));
+}
+
 Status Mark::write(const Allegiance& allegiance) const {
-  const std::string name =
-      fmt::format("{}{}.{}.{:016x}.{}", kPrefix, kVersion, owner_, number(allegiance.founding),
-                  kStages.at(number(allegiance.stage)));
+  const std::string name = name_of(allegiance);
   const auto names = disk_.list(kPrefix);
   if (!names.ok()) return names.status();
   return names->empty() ? disk_.open(name, {.create = true}).status()

@@ -8,7 +8,7 @@ namespace tarn::server {
 
 using replication::FoundingId;
 
-// The founding of every store that has data and no mark. All its nodes know it without asking.
+// The founding of every store that was written before there were marks.
 inline constexpr FoundingId kUnmarkedFounding{1};
 
 // Where a store stands with a founding.
@@ -27,15 +27,19 @@ struct Allegiance {
   bool operator==(const Allegiance&) const = default;
 };
 
-// The name of an empty file, which a crash can't tear and a bad sector can't alter. Its calls
-// block.
+// The name of an empty file, which a crash can't tear and a bad sector can't alter. The log has a
+// copy as its label, since an empty file is easily left behind.
 class Mark {
  public:
   Mark(storage::Disk& disk, std::uint64_t cluster, NodeId node);
 
-  // kInvalid if the store is another node's or another cluster's, or a mixture of two foundings.
+  // It blocks. kInvalid if the store is another node's or another cluster's, or a mixture of two
+  // foundings.
   Result<Allegiance> read() const;
-  // After a fault or a crash, read() gives this or what it gave before.
+  // Adds what one file's name, or the log's label, says to what has been `found`. Fails as read().
+  Result<Allegiance> merge(const Allegiance& found, const std::string& name) const;
+  std::string name_of(const Allegiance& allegiance) const;
+  // It blocks. After a fault or a crash, read() gives this or what it gave before.
   Status write(const Allegiance& allegiance) const;
 
   std::string folder() const { return disk_.path(); }

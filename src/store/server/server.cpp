@@ -5,6 +5,7 @@
 #include "store/blobs/service.hpp"
 #include "store/blocks/room.hpp"
 #include "store/blocks/service.hpp"
+#include "store/catalog/gather.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/rights.hpp"
 #include "store/server/door.hpp"
@@ -34,7 +35,9 @@ struct Server::Parts {
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
-                 options.nodes) {}
+                 {options.nodes, options.objection, [this] { return is_used(); }}) {}
+
+  bool is_used() const { return catalog.has_had_arrays() || blocks.holds_blocks(); }
 
   blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
     options.caught_up = [this](GroupId group) { return host->caught_up(group); };
@@ -42,7 +45,6 @@ struct Server::Parts {
   }
 
   catalog::ServiceOptions with_hooks(catalog::ServiceOptions options) {
-    options.tag = [this] { return founding.tag(); };
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
@@ -70,6 +72,7 @@ struct Server::Parts {
   }
 
   std::vector<GroupId> force_recovery(const ForceRecovery& request) {
+    founding.vouch();
     if (!door.is_open()) return {};
     for (const auto& [group, voters] : request.lost_groups) {
       if (request.accept_loss && std::ranges::count(voters, self) > 0)
@@ -128,11 +131,10 @@ void Server::start(Done<> done) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
+    if (started.ok())
+      started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
     parts.started = started.ok();
-    if (parts.started) {
-      parts.founding.start(parts.blobs.status().blobs_held > 0);
-      parts.readiness.confirm_map();
-    }
+    if (parts.started) parts.readiness.confirm_map();
     done(std::move(started));
   });
 }

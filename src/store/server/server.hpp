@@ -23,6 +23,7 @@ struct ServerOptions {
   catalog::ServiceOptions catalog;
   std::uint64_t cluster = 0;  // Its ID. A store that was made for another is refused.
   std::vector<NodeId> nodes;  // The members, as far as this node was told. By default, the first.
+  Status objection;           // Why the node must take no part in a new founding, if it must not.
 };
 
 // Serves methods 100 to 499, and those of server/protocol.hpp. It is used on the transport's loop,

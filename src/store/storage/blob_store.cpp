@@ -68,6 +68,7 @@ Status BlobStore::open() {
   for (const IndexRecord& record : *records) {
     if (space_.claim(record.place.extent())) {
       insert(record);
+      entries_.at(record.key).unread = true;
     } else {
       deletions_.push_back({record.key, {}});  // Its space went to a newer blob, or is gone.
     }
@@ -80,6 +81,11 @@ BlobStore::Presence BlobStore::presence(const BlobKey& key) const {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return Presence::kAbsent;
   return entry->second.damaged ? Presence::kDamaged : Presence::kHeld;
+}
+
+bool BlobStore::is_unread(const BlobKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry != entries_.end() && entry->second.unread;
 }
 
 std::vector<BlobId> BlobStore::writing_in(GroupId group) const {
@@ -394,6 +400,7 @@ Result<Blob> BlobStore::judge_read(const BlobKey& key, std::uint32_t serial, Res
   // The space of an erased blob may be reused under a read.
   if (entry == entries_.end() || entry->second.serial != serial)
     return blob.ok() ? std::move(blob) : not_here(disk_);
+  entry->second.unread = false;
   if (std::exchange(entry->second.damaged, !blob.ok()) == blob.ok()) {
     if (!blob.ok()) {
       ++counters_.corrupt_found;

@@ -61,6 +61,8 @@ class BlobStore {
   void measure_room(std::function<void(Room)> done);
 
   Presence presence(const BlobKey& key) const;
+  // Whether it was found on the disk, and has not been read since.
+  bool is_unread(const BlobKey& key) const;
   bool is_writing(const BlobKey& key) const { return puts_.contains(key); }
   std::vector<BlobId> writing_in(GroupId group) const;
   // The first held or damaged blob that is after `key`, or the first of all.
@@ -73,6 +75,7 @@ class BlobStore {
     BlobPlace place;
     std::uint32_t serial = 0;  // Tells a read whether its blob was erased and put again meanwhile.
     bool damaged = false;
+    bool unread = false;
   };
   struct Put {
     Blob blob;  // Its bytes are let go once they are written, so that the next blob can use them.

@@ -1,10 +1,4 @@
-"""After `tarn recover --accept-loss` has shortened an array, the new part of its next extension holds the lost days.
-
-Promise: docs/program/growing.md, the new part "holds zeros".
-Cause: nothing collects the blocks that the catalog has forgotten. A forgotten array's take up space for the same reason.
-"""
-
-# Open bug: expected to fail.
+"""After `tarn recover --accept-loss` has shortened an array, the new part of its next extension holds zeros."""
 
 from _nodes import kill, lose_disk, prepare, replicas, start, status, until
 from rig import Cluster, program, undecided, verdict

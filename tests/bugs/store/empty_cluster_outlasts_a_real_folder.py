@@ -1,10 +1,4 @@
-"""After all nodes were started on empty folders, the empty cluster goes on serving when one real folder is back.
-
-Promise: docs/guarantees.md, operations "never give stale data".
-Cause: the new founding keeps most of the witnesses until a second real folder returns.
-"""
-
-# Open bug: expected to fail.
+"""After all nodes were started on empty folders, the empty cluster stops serving when one real folder is back."""
 
 from _nodes import client, prepare, status, until
 from rig import SCRATCH, TARN, Cluster, verdict

@@ -1,10 +1,4 @@
-"""The first nodes of a grown cluster, on empty folders and with their first cluster.toml, serve an empty cluster.
-
-Promise: docs/guarantees.md, operations "never give stale data".
-Cause: only the added nodes know better. While they are down, nothing tells this start from the cluster's first.
-"""
-
-# Open bug: expected to fail.
+"""The first nodes of a grown cluster, on empty folders and with their first cluster.toml, serve no empty cluster."""
 
 import shutil
 

@@ -1,10 +1,4 @@
-"""A node takes another cluster's `store` folder for its own, if both clusters were founded by 0.2.0 or earlier.
-
-Promise: docs/guarantees.md, "An acknowledged write is saved".
-Cause: those releases marked no store, so all such clusters get the same identity. The case removes the marks.
-"""
-
-# Open bug: expected to fail.
+"""Another cluster's `store` folder does no harm, also if no store has its mark, and the other nodes serve without it."""
 
 import shutil
 

@@ -1,10 +1,4 @@
-"""A node with a damaged block is `up` until that is read or scrubbed.
-
-Promise: docs/operate/commands.md, a node that is `up` holds "every block that was saved before it started".
-Cause: a start does not read every block, and the scrub reads 1 MiB/s.
-"""
-
-# Open bug: expected to fail.
+"""A node whose blocks were damaged while it was down is `up` only once it has replaced them."""
 
 from _nodes import prepare, settle, status
 from rig import Cluster, verdict

@@ -1,0 +1,73 @@
+// Tells whether a store from before foundings had identities is of this cluster, by comparing its
+// logs with those of their other voters.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "store/replication/messages.hpp"
+
+namespace tarn::server {
+
+// The end of a log.
+struct Excerpt {
+  replication::Position commit;
+  replication::Position last;
+  std::vector<std::pair<replication::Position, std::uint64_t>> checksums;  // Of its last commands.
+  TARN_FIELDS(commit, last, checksums)
+};
+
+// What one log says about another. Each overrides those before it.
+enum class Likeness : std::uint8_t {
+  kNone,           // There is no whole log to compare with.
+  kShorter,        // It ends before the other's last commit.
+  kCompatible,     // They have no command in common.
+  kAlike,          // They have the same command in the same place.
+  kContradictory,  // No one history could have made both.
+};
+
+// Between nodes. The reply has the groups of which the receiver has a whole log.
+struct CompareLogs {
+  static constexpr net::Method kMethod = 593;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::map<GroupId, std::pair<Likeness, Excerpt>>;
+  std::map<GroupId, Excerpt> logs;
+  TARN_FIELDS(logs)
+};
+
+// `has_identity` says that the host's store was founded with one, so that no older store is of its
+// cluster.
+CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity,
+                                const CompareLogs& request);
+
+// It is used on the loop, while the host hears no other, and must outlive the loop's last task.
+class Kinship {
+ public:
+  enum class Verdict : std::uint8_t {
+    kUnknown,   // Some voters have yet to answer.
+    kKin,       // Or nobody is left who could say otherwise.
+    kDisputed,  // Either this store or the others are wrong.
+    kStranger,  // Most voters of some group contradict it.
+  };
+
+  Kinship(NodeId self, net::Transport& transport, const replication::Host& host)
+      : self_(self), transport_(transport), host_(host) {}
+
+  // Asks the voters again, and calls `heard` after each answer.
+  void ask(const Task& heard);
+  // It waits only for those that are among `members`.
+  Verdict verdict(const std::set<NodeId>& members) const;
+
+ private:
+  Verdict verdict_on(const replication::ReplicaStatus& replica,
+                     const std::set<NodeId>& members) const;
+
+  NodeId self_;
+  net::Transport& transport_;
+  const replication::Host& host_;
+  std::set<NodeId> asking_;
+  std::map<NodeId, std::map<GroupId, Likeness>> answers_;
+};
+
+}  // namespace tarn::server
