@@ -6,8 +6,8 @@
 extern "C" {
 [[gnu::weak]] const char* nc_inq_libvers();
 [[gnu::weak]] int count_NCList();  // NOLINT(readability-identifier-naming)
-[[gnu::weak]] int H5Eset_auto2(std::int64_t stack, void* report,
-                               void* data);  // NOLINT(readability-identifier-naming)
+// NOLINTNEXTLINE(readability-identifier-naming)
+[[gnu::weak]] int H5Eset_auto2(std::int64_t stack, void* report, void* data);
 [[gnu::weak]] extern bool H5_libinit_g;
 }
 

@@ -60,6 +60,7 @@ class Follower {
       }
     }
     std::vector<std::vector<Range>> groups;
+    groups.reserve(by_size.size());
     for (auto& [size, blocks] : by_size) groups.push_back(std::move(blocks));
     std::ranges::stable_sort(groups, {}, &std::vector<Range>::size);
     for (const std::vector<Range>& group : groups) {
