@@ -13,5 +13,4 @@ Each is a place where Tarn did arithmetic in another type than NumPy does.
 
 **Cost:** a list with an integer over 2^53 is converted in Python.
 
-**Not done:** beside an array, NumPy 1 picks a single value's type by its size, which is not known until it is computed. To compute
-it at once would take a second snapshot. It keeps its own type, which is never narrower, as in NumPy 2.
+NumPy 1's narrowing of single values came later: see [bits-of-this-numpy](bits-of-this-numpy.md).

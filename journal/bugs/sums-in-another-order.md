@@ -11,5 +11,4 @@ it is given, and adds those rows one after another.
 
 **Cost:** such sums change in their last digits.
 
-**Not done:** NumPy 1 adds a row in pieces of 8,192 terms and NumPy 2 does not, so no order has the bits of both. A stacked axis
-can't be told from points that are picked by lists, which NumPy lays out differently. The manual now names both.
+Stacked axes and long rows came later: see [bits-of-this-numpy](bits-of-this-numpy.md).

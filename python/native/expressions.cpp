@@ -162,6 +162,12 @@ void define_expressions(py::module_& module) {
   module.attr("operations") = dynamic::operation_names();
   py::class_<Formula>(module, "Expression")
       .def_property_readonly("shape", [](const Formula& self) { return self.expression->extents; })
+      .def_property_readonly("strides",
+                             [](const Formula& self) { return self.expression->strides; })
+      .def("laid_out",
+           [](const Formula& self, const Shape& strides) {
+             return Formula{dynamic::laid_out(self.expression, strides)};
+           })
       .def_static(
           "of_array",
           [](const Handle& handle) { return Formula{dynamic::expression_of(handle.array)}; })
@@ -190,9 +196,10 @@ void define_expressions(py::module_& module) {
            })
       .def("reduce",
            [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold, bool skips_nan,
-              double parameter, dynamic::Between between, const std::string& type) {
-             return Formula{dynamic::reduction(
-                 self.expression, axes, {fold, skips_nan, parameter, between}, type_named(type))};
+              double parameter, dynamic::Between between, const std::string& type, bool is_old) {
+             return Formula{dynamic::reduction(self.expression, axes,
+                                               {fold, skips_nan, parameter, between, is_old},
+                                               type_named(type))};
            });
   module.def("read", read);
   py::class_<Unpublished>(module, "Unpublished")

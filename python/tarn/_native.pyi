@@ -27,6 +27,7 @@ class Reduction(Enum):
     count = 4
 
 class Handle:
+    id: int
     name: str
     type: str
     shape: list[int]
@@ -77,6 +78,8 @@ AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | None]
 # src/caller/dynamic/expressions/expression.hpp describes it.
 class Expression:
     shape: list[int]
+    strides: list[int]  # In elements, as NumPy would hold it. They decide the order of a sum.
+    def laid_out(self, strides: _Shape, /) -> Expression: ...
     @staticmethod
     def of_array(array: Handle, /) -> Expression: ...
     @staticmethod
@@ -94,6 +97,7 @@ class Expression:
         parameter: float,
         between: Between,
         type: str,
+        is_before_numpy_2_3: bool,
         /,
     ) -> Expression: ...
 
@@ -121,6 +125,7 @@ def create(
     /,
 ) -> Handle: ...
 def open(name: str, /) -> Handle: ...
+def name_of(id: int, /) -> str | None: ...
 def exists(name: str, /) -> bool: ...
 def names(prefix: str, /) -> list[str]: ...
 def remove(name: str, /) -> bool: ...

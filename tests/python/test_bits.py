@@ -30,6 +30,12 @@ def fields() -> tuple[xr.DataArray, xr.DataArray]:
         "a[:13].transpose('x', 'z', 't', 'y') * 3",
         "a[:13] - a.mean('t')",
         "a[[5, 90, 7, 11, 8, 3, 2, 1, 60]]",
+        "a[:13, :, :, list(range(20))]",
+        "a[:13].stack(p=('y', 'x'))",
+        "a[:13].stack(p=('t', 'z'))",
+        "a[:13, :2].stack(p=('t', 'z'))",
+        "a[:13].stack(p=('x', 't'))",
+        "a[:13, :2].copy().stack(p=('t', 'z'))",
     ],
 )
 def test_sums_along_any_axes(fields: tuple[Any, Any], text: str) -> None:
@@ -39,6 +45,17 @@ def test_sums_along_any_axes(fields: tuple[Any, Any], text: str) -> None:
             for fold in "sum", "mean":
                 found, expected = (getattr(a, fold)(dims) for a in (stored, plain))
                 np.testing.assert_array_equal(found, expected, f"{fold} of {dims}")
+
+
+@pytest.mark.parametrize("text", ["a", "a[..., 1:]", "a[:, :, ::2]", "a.stack(p=('z', 'y', 'x'))"])
+@pytest.mark.parametrize("skipna", [False, True])
+def test_rows_that_outgrow_numpys_buffer(text: str, skipna: bool) -> None:
+    values = np.random.default_rng(2).normal(size=(8, 3, 61, 87))
+    whole = xr.DataArray(values, dims=["t", "z", "y", "x"])
+    stored, plain = (eval(text, {"a": a}) for a in (tarn.save(whole, new_name()), whole))
+    for fold in "sum", "mean", "std":
+        found, expected = (getattr(a, fold)(a.dims[1:], skipna=skipna) for a in (stored, plain))
+        np.testing.assert_array_equal(found, expected, fold)
 
 
 def test_the_climatology_of_a_point(fields: tuple[Any, Any]) -> None:

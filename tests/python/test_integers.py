@@ -21,6 +21,10 @@ def test_single_values(dtype: str) -> None:
         "x[1] * 100",
         "x.max() + x.min()",
         "x - x.min()",
+        "x * x.count() * 100",
+        "x - x.count() * 70",
+        "x.where(x > 3, x.count())",
+        "np.maximum(x, -x.count())",
         "x.rolling(i=2, min_periods=1).max() + x.rolling(i=2, min_periods=1).min()",
         "x * xr.DataArray(2)",
         "x.max() * np.int8(3)",
@@ -32,6 +36,17 @@ def test_single_values(dtype: str) -> None:
         found, expected = (eval(text, {"x": x, "np": np, "xr": xr}) for x in (stored, plain))
         assert found.values.tolist() == expected.values.tolist(), text
         assert found.dtype == (float if expected.dtype.kind == "f" else expected.dtype), text
+
+
+def test_a_single_value_that_outgrows_its_type_does_not_wrap() -> None:
+    codes = tarn.save(xr.DataArray(np.array([1, 2], "int8"), dims="i"), new_name())
+    shift = tarn.create(new_name(), 1, "int64")
+    shifted = codes + tarn.open_dataarray(shift.name)[0]
+    shift[0] = 1000
+    try:
+        assert shifted.values.tolist() == [1001, 1002]
+    except tarn.Error:
+        assert shifted.dtype == "int8"  # As in NumPy 1.
 
 
 @pytest.mark.parametrize("dtype", [*TYPES, "uint64"])

@@ -1,5 +1,6 @@
 """LazyArray, and the protocols through which NumPy and xarray reach it."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar
 
@@ -11,9 +12,11 @@ from tarn import _native
 from tarn._array import Array, Shaped, unmasked
 from tarn._lazy import views
 from tarn._native import Expression
+from tarn._selection import BY_ARRAYS, Selection
 
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
+NUMPY = np.lib.NumpyVersion(np.__version__)
 HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of them"
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -90,9 +93,14 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         )
 
     def __copy__(self, memo: object = None) -> "LazyArray":
-        return self  # It never changes.
+        """It never changes, so a copy differs only in how NumPy would hold it."""
+        strides = self.expression.strides
+        return self.copied(sorted(range(self.ndim), key=lambda axis: -abs(strides[axis])))
 
-    conj = conjugate = copy = __deepcopy__ = __copy__
+    conj = conjugate = __deepcopy__ = __copy__
+
+    def copy(self) -> "LazyArray":
+        return self.copied(range(self.ndim))
 
     def read(self) -> NDArray[Any]:
         """Computes the values and brings them into Python, however many there are."""
@@ -142,9 +150,10 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(
                 f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
             )
-        samples = samples_of(*inputs)
         with np.errstate(all="ignore"):
+            samples = samples_of(lambda *given: ufunc(*given).dtype, *inputs)
             dtype = widened(ufunc(*samples).dtype)
+        inputs = tuple(still_fitting(dtype, one) for one in inputs)
         name = ufunc.__name__
         common = np.result_type(*samples)
         if common.kind == "f":
@@ -162,13 +171,30 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         return apply(name, dtype, *inputs)
 
     def __getitem__(self, key: object) -> "LazyArray":
-        return self.viewed(*views.indexed(self.shape, key))
+        selection = Selection(key, self.shape)
+        view = self.viewed(*views.indexed(self.shape, selection))
+        sources = selection.result_axes()
+        if BY_ARRAYS not in sources or view.size == 0:
+            return view
+        # NumPy makes a copy, in which the axes that arrays pick are the outermost.
+        strides = self.expression.strides
+        steps = [getattr(indices, "step", 1) * one for indices, one in zip(selection.axes, strides)]
+        sizes = [math.inf if a == BY_ARRAYS else 0 if a is None else abs(steps[a]) for a in sources]
+        return view.copied(sorted(range(view.ndim), key=lambda axis: -sizes[axis]))
 
     def __setitem__(self, key: object, value: object) -> None:
         raise TypeError("a computation's values can't be assigned. Use where(), or tarn.open()")
 
     def viewed(self, shape: Sequence[int], maps: Sequence["_native.AxisMap"]) -> "LazyArray":
         return LazyArray(self.expression.view(shape, maps), self.dtype)
+
+    def laid_out(self, strides: Sequence[int]) -> "LazyArray":
+        """Says how NumPy would hold the values, which decides the order in which it adds them."""
+        return LazyArray(self.expression.laid_out(strides), self.dtype)
+
+    def copied(self, order: Sequence[int]) -> "LazyArray":
+        """The same for a new array, whose axes lie in this order from the outermost."""
+        return self.laid_out(views.dense(self.shape, order))
 
     def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
         if np.dtype(dtype) == self.dtype:
@@ -214,11 +240,11 @@ def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     return results
 
 
-def samples_of(*values: Any) -> list[Any]:
-    """They stand in for operands, so that NumPy's own rules give the type of a result.
+def samples_of(type_of: Callable[..., np.dtype[Any]], *values: Any) -> list[Any]:
+    """They stand in for operands, so that NumPy's own rules give the `type_of` a result.
 
-    Beside an array, NumPy 1 gives a single value the smallest type that holds it. One that is yet
-    to be computed keeps its own type, which is never smaller.
+    Beside an array, NumPy 1 gives a single value the smallest type that holds it. Where that
+    decides between integers, the value is computed now.
     """
     are_single = all(np.ndim(value) == 0 for value in values)
 
@@ -229,7 +255,28 @@ def samples_of(*values: Any) -> list[Any]:
             return value
         return unmasked(value) if np.ndim(value) == 0 else np.empty(0, np.asarray(value).dtype)
 
-    return [sample_of(value) for value in values]
+    samples = [sample_of(value) for value in values]
+    for k, value in enumerate(values):
+        if not are_single and _may_be_narrowed(value):
+            limits = np.iinfo(value.dtype)
+            ends = [value.dtype.type(end) for end in (limits.min, 0, limits.max)]
+            types = {type_of(*samples[:k], end, *samples[k + 1 :]) for end in ends}
+            matters = len(types) > 1 and any(one.kind in "iu" for one in types)
+            samples[k] = value.read() if matters else ends[1]
+    return samples
+
+
+def _may_be_narrowed(value: Any) -> bool:
+    is_single = isinstance(value, LazyArray) and value.ndim == 0
+    return is_single and value.dtype.kind in "iu" and NUMPY < "2.0.0"
+
+
+def still_fitting(dtype: np.dtype[Any], value: Any) -> Any:
+    """Has a single value fail, and not wrap, if it has outgrown the type that it was given."""
+    if dtype.kind not in "iu" or not _may_be_narrowed(value) or np.can_cast(value.dtype, dtype):
+        return value
+    fits = apply("equal", bool, value, value.astype(dtype))
+    return apply("where", dtype, fits, value, np.nan)
 
 
 def _number_as(dtype: np.dtype[Any], value: Any) -> Any:
@@ -247,7 +294,8 @@ def lazy(value: Any) -> LazyArray:
     stored = stored_type(given.dtype)
     doubles = np.ascontiguousarray(distinct, np.float64)
     values = Expression.of_values(stored, distinct.shape, doubles)
-    return broadcast_to(LazyArray(values, given.dtype), given.shape)
+    array = broadcast_to(LazyArray(values, given.dtype), given.shape)
+    return array.laid_out([stride // given.itemsize for stride in given.strides])
 
 
 @implements(np.broadcast_to)

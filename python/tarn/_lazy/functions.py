@@ -6,14 +6,15 @@ from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import LazyArray, apply, implements, lazy, samples_of
+from tarn._lazy.array import LazyArray, apply, implements, lazy, samples_of, still_fitting
 
 
 @implements(np.where)
 def where(condition: Any, x: Any, y: Any) -> Any:
-    dtype = np.result_type(*samples_of(x, y))
+    dtype = np.result_type(*samples_of(np.result_type, x, y))
     if dtype.kind not in "biuf":  # Such as the times that idxmax() has picked.
         return np.where(*map(np.asarray, (condition, x, y)))
+    x, y = still_fitting(dtype, x), still_fitting(dtype, y)
     return apply("where", dtype, condition, lazy(x).astype(dtype), lazy(y).astype(dtype))
 
 

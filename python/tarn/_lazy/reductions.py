@@ -7,7 +7,16 @@ from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import INTEGER_LIMIT, LazyArray, apply, implements, lazy, stored_type, widened
+from tarn._lazy.array import (
+    INTEGER_LIMIT,
+    NUMPY,
+    LazyArray,
+    apply,
+    implements,
+    lazy,
+    stored_type,
+    widened,
+)
 from tarn._lazy.shapes import axes_of, expand_dims, stack, transpose
 from tarn._native import Between, Fold
 
@@ -40,7 +49,8 @@ def reduce(
     if np.dtype(dtype).kind == "b" and fold == Fold.sum:
         fold = Fold.max
     stored = stored_type(np.dtype(dtype))
-    result = LazyArray(array.expression.reduce(axes, fold, skips_nan, ddof, between, stored), dtype)
+    reduced = array.expression.reduce(axes, fold, skips_nan, ddof, between, stored, NUMPY < "2.3.0")
+    result = LazyArray(reduced, dtype)
     if may_lose_digits and fold == Fold.sum and result.dtype.kind != "f":
         # Digits may be lost on the way to a small sum. The sum of the sizes then fails.
         sizes = apply("absolute", np.uint64, array)

@@ -37,12 +37,13 @@ def swapaxes(array: LazyArray, axis1: int, axis2: int) -> LazyArray:
 
 @implements(np.reshape)
 def reshape(array: LazyArray, shape: Any) -> LazyArray:
-    return array.viewed(*views.reshaped(array.shape, shape))
+    view = array.viewed(*views.reshaped(array.shape, shape))
+    return view.laid_out(views.reshaped_strides(array.shape, array.expression.strides, view.shape))
 
 
 @implements(np.ravel)
 def ravel(array: LazyArray) -> LazyArray:
-    return reshape(array, -1)
+    return reshape(array, -1).copied([0])
 
 
 @implements(np.squeeze)
@@ -57,7 +58,8 @@ def expand_dims(array: LazyArray, axis: Any) -> LazyArray:
 
 @implements(np.take)
 def take(array: Any, indices: Any, axis: int) -> LazyArray:
-    return lazy(array)[(slice(None),) * (axis % array.ndim) + (indices,)]
+    taken = lazy(array)[(slice(None),) * (axis % array.ndim) + (indices,)]
+    return taken.copied(range(taken.ndim))
 
 
 @implements(np.lib.stride_tricks.sliding_window_view)
@@ -87,6 +89,13 @@ def pad(array: LazyArray, pad_width: Any, mode: str = "constant", **options: Any
         raise TypeError(f"the cluster can't pad with values that it must compute, as {mode!r} does")
     widths = np.broadcast_to(pad_width, (array.ndim, 2))
     fills = np.broadcast_to(options.get("constant_values", 0), (array.ndim, 2))
+    order = range(array.ndim)
+    if (
+        views.dense(array.shape, order[::-1])
+        == array.expression.strides
+        != views.dense(array.shape, order)
+    ):
+        order = order[::-1]  # NumPy keeps Fortran's order, and no other.
     for axis in np.flatnonzero(widths.any(axis=1)).tolist():
         if mode != "constant":
             indices: Any = np.arange(array.shape[axis])
@@ -97,7 +106,7 @@ def pad(array: LazyArray, pad_width: Any, mode: str = "constant", **options: Any
             for fill, width in zip(fills[axis].astype(array.dtype), widths[axis].tolist())
         )
         array = concatenate([before, array, after], axis)
-    return array
+    return array.copied(order)
 
 
 @implements(np.full_like)
@@ -108,7 +117,7 @@ def full_like(array: LazyArray, fill_value: Any, dtype: Any = None, shape: Any =
 
 implements(np.zeros_like)(lambda array, **options: full_like(array, 0, **options))
 implements(np.ones_like)(lambda array, **options: full_like(array, 1, **options))
-implements(np.copy)(lambda array: array)
+implements(np.copy)(LazyArray.__copy__)
 implements(np.shape)(lambda array: array.shape)
 implements(np.ndim)(lambda array: array.ndim)
 
@@ -117,4 +126,8 @@ implements(np.ndim)(lambda array: array.ndim)
 def result_type(*values: Any) -> np.dtype[Any]:
     arrays = [one for one in values if isinstance(one, LazyArray | np.ndarray)]
     others = [one for one in values if not isinstance(one, LazyArray | np.ndarray)]
-    return np.result_type(*samples_of(*arrays), *others)
+
+    def type_of(*samples: Any) -> np.dtype[Any]:
+        return np.result_type(*samples, *others)
+
+    return type_of(*samples_of(type_of, *arrays))

@@ -1,7 +1,7 @@
 """NumPy's ways to rearrange an array, each as a shape and a map for each of the array's axes."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -44,8 +44,7 @@ def transposed(shape: Shape, order: Sequence[int]) -> View:
     return result, [along(len(shape), order.index(axis)) for axis in range(len(shape))]
 
 
-def indexed(shape: Shape, key: object) -> View:
-    selection = Selection(key, shape)
+def indexed(shape: Shape, selection: Selection) -> View:
     result = selection.result_shape()
     rank = len(result)
     if math.prod(result) == 0:
@@ -66,18 +65,42 @@ def indexed(shape: Shape, key: object) -> View:
     return result, maps
 
 
-def reshaped(shape: Shape, wanted: Any) -> View:
-    result = np.broadcast_to(False, shape).reshape(wanted).shape
-    maps = [along(len(result))] * len(shape)
-    if math.prod(shape) == 0:
-        return result, maps
+def dense(shape: Shape, order: Sequence[int]) -> list[int]:
+    """The strides of a new array whose axes lie in this order, from the outermost."""
+    return [
+        math.prod(shape[inner] for inner in order[order.index(axis) + 1 :]) * (extent > 1)
+        for axis, extent in enumerate(shape)
+    ]
+
+
+def _matching_axes(shape: Shape, result: Shape) -> Iterator[tuple[list[int], list[int]]]:
+    """Each turn gives the fewest axes of each shape that have as many elements."""
     old = [axis for axis, extent in enumerate(shape) if extent > 1]
     new = [axis for axis, extent in enumerate(result) if extent > 1]
-    while old:  # Each turn takes the fewest axes of each shape that have as many elements.
+    while old and 0 not in shape:
         merged, split = [old.pop(0)], [new.pop(0)]
         while (size := math.prod(shape[a] for a in merged)) != math.prod(result[a] for a in split):
             is_short = size < math.prod(result[a] for a in split)
             (merged if is_short else split).append((old if is_short else new).pop(0))
+        yield merged, split
+
+
+def reshaped_strides(shape: Shape, strides: Sequence[int], result: Shape) -> list[int]:
+    """NumPy makes a copy unless the axes that it merges follow each other in memory."""
+    kept = [0] * len(result)
+    for merged, split in _matching_axes(shape, result):
+        if any(strides[a] != strides[b] * shape[b] for a, b in zip(merged, merged[1:])):
+            return dense(result, range(len(result)))
+        for axis in split:
+            kept[axis] = strides[merged[-1]] * math.prod(result[axis + 1 : split[-1] + 1])
+    return kept
+
+
+def reshaped(shape: Shape, wanted: Any) -> View:
+    result = np.broadcast_to(False, shape).reshape(wanted).shape
+    maps = [along(len(result))] * len(shape)
+    for merged, split in _matching_axes(shape, result):
+        size = math.prod(shape[a] for a in merged)
         strides = [
             math.prod(result[a + 1 : split[-1] + 1]) * (a in split) for a in range(len(result))
         ]

@@ -54,7 +54,7 @@ void destroy(Node* node) {
 Expression made(Node node) {
   require(node.rank() <= kMaxAxes, "a computation on the cluster may have at most 8 axes");
   count_of(node.extents);
-  node.order = memory_order_of(node);
+  if (node.strides.empty()) node.strides = strides_in_numpy(node);
   node.has_rounded_integers = has_rounded_integers(node);
   return {new Node(std::move(node)), destroy};
 }
@@ -89,9 +89,10 @@ bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
 
 template <class AnyNode>
 auto plain_fields(AnyNode& node) {
-  auto& [fold, skips_nan, parameter, between] = node.folding;
+  auto& [fold, skips_nan, parameter, between, is_old] = node.folding;
   return std::tie(node.kind, node.type, node.extents, node.values, node.operation, node.axis,
-                  node.ends, node.row_terms, fold, skips_nan, parameter, between);
+                  node.ends, node.rows.terms, node.rows.piece, node.dense_rows.terms,
+                  node.dense_rows.piece, fold, skips_nan, parameter, between, is_old);
 }
 
 using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
@@ -128,6 +129,7 @@ Expression view(const Expression& input, Shape extents, std::vector<AxisMap> map
   }
   if (input->values.size() == 1)
     return made({.type = input->type, .extents = std::move(extents), .values = input->values});
+  Shape strides = strides_of_view(*input, extents, maps);
   Expression base = input;
   if (input->kind == kView &&
       std::ranges::all_of(maps, [](const AxisMap& map) { return map.table.empty(); })) {
@@ -137,12 +139,24 @@ Expression view(const Expression& input, Shape extents, std::vector<AxisMap> map
     maps = std::move(through);
     base = input->inputs.front();
   }
-  if (extents == base->extents && is_identity(maps, extents)) return base;
+  if (extents == base->extents && is_identity(maps, extents))
+    return laid_out(base, std::move(strides));
   return made({.kind = kView,
                .type = base->type,
                .extents = std::move(extents),
                .inputs = {base},
-               .maps = std::move(maps)});
+               .maps = std::move(maps),
+               .strides = std::move(strides)});
+}
+
+Expression laid_out(const Expression& input, Shape strides) {
+  require(std::ssize(strides) == input->rank(), "a layout needs a stride for each axis");
+  for (int a = 0; a < input->rank(); ++a)
+    if (input->extents[a] <= 1) strides[a] = 0;
+  if (strides == input->strides) return input;
+  Node other = *input;
+  other.strides = std::move(strides);
+  return made(std::move(other));
 }
 
 Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs) {
@@ -191,16 +205,9 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
   require(std::ssize(order) == input->rank(), "an axis to reduce is repeated, or does not exist");
   require(folding.fold != Fold::kQuantile || (folding.parameter >= 0 && folding.parameter <= 1),
           "a quantile must be from 0 to 1");
-  if (folding.fold == Fold::kSum || folding.fold == Fold::kMean ||
-      folding.fold == Fold::kVariance) {
-    std::ranges::stable_sort(order.begin() + kept, order.end(), std::greater(), [&](int a) {
-      return std::find(input->order.rbegin(), input->order.rend(), a) - input->order.rbegin();
-    });
-  }
-  Index row_terms = 1;
-  for (auto [a, inner] = std::pair(order.rbegin(), input->order.rbegin());
-       a != order.rend() - kept && inner != input->order.rend() && *a == *inner; ++a, ++inner)
-    row_terms *= input->extents[*a];
+  const Summing summing = summing_of(*input, axes, folding);
+  if (folding.fold == Fold::kSum || folding.fold == Fold::kMean || folding.fold == Fold::kVariance)
+    std::ranges::copy(summing.axes, order.begin() + kept);
   Shape extents;
   std::vector<int> places(order.size());
   for (const int a : order) {
@@ -212,7 +219,8 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
                .extents = {extents.begin(), extents.begin() + kept},
                .inputs = {arranged(input, extents, places)},
                .folding = folding,
-               .row_terms = row_terms});
+               .rows = summing.rows,
+               .dense_rows = summing.dense_rows});
 }
 
 Expression sharing(const Expression& part, const Expression& user) {
@@ -224,6 +232,7 @@ Expression sharing(const Expression& part, const Expression& user) {
 Expression with_inputs(const Node& node, std::vector<Expression> inputs) {
   Node other = node;
   other.inputs = std::move(inputs);
+  other.strides.clear();
   return made(std::move(other));
 }
 

@@ -43,6 +43,14 @@ struct Folding {
   bool skips_nan = false;
   double parameter = 0;  // A quantile, or what a variance takes off the count.
   Between between = Between::kLinear;
+  bool is_before_numpy_2_3 = false;  // Whose order of adding to follow.
+};
+
+// Terms that NumPy would find side by side. It adds each piece of a row pairwise, and the pieces
+// one after another. A row's last piece may be shorter.
+struct Rows {
+  Index terms = 1;
+  Index piece = 1;
 };
 
 struct Node;
@@ -73,8 +81,9 @@ struct Node {
   Shape ends;    // and where each input ends along it.
   // A reduction's input has its own axes, and then those that it reduces.
   Folding folding;
-  Index row_terms = 1;     // How many of its terms at a time NumPy would find side by side.
-  std::vector<int> order;  // See memory_order.hpp.
+  Rows rows;
+  Rows dense_rows;  // For a variance's squares.
+  Shape strides;    // See memory_order.hpp.
   // It was given integers that a double can't hold. They may be passed over, but not used.
   bool has_rounded_integers = false;
 
@@ -86,6 +95,8 @@ struct Node {
 Expression expression_of(const Array& array);
 Expression expression_of(ElementType type, Shape extents, std::vector<double> values);
 Expression view(const Expression& input, Shape extents, std::vector<AxisMap> maps);
+// The same values, which NumPy would hold with these strides.
+Expression laid_out(const Expression& input, Shape strides);
 // One of operation_names(), on inputs of equal extents.
 Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs);
 Expression join(std::vector<Expression> inputs, int axis);

@@ -28,7 +28,7 @@ void advance(const Node& node, Lanes& at, Index by) {
   }
 }
 
-bool is_along_rows(const Node& node) { return node.row_terms > 1 && node.terms() >= kPartialSums; }
+bool is_along_rows(const Node& node) { return node.rows.terms > 1 && node.terms() >= kPartialSums; }
 
 // Calls `take(lane, term, value)` for `count` terms from `first`, a stretch of one lane's at a
 // time. Every lane has its turn before the next stretch, so the blocks that the terms lie in need
@@ -124,10 +124,10 @@ void add_pairwise(const Node& node, const Lanes& lanes, Index first, Index count
 
 // Adds up `term(lane, value)`, and counts the terms.
 template <class Term>
-[[gnu::noinline]] void add_up(const Node& node, const Lanes& lanes, double* __restrict sums,
-                              double* __restrict counts, Term term) {
+[[gnu::noinline]] void add_up(const Node& node, const Rows& rows, const Lanes& lanes,
+                              double* __restrict sums, double* __restrict counts, Term term) {
   std::fill_n(sums, lanes.size(), 0);
-  if (node.row_terms > 1 && node.terms() > std::min(node.row_terms, kPartialSums - 1)) {
+  if (rows.terms > 1 && node.terms() > std::min(rows.terms, kPartialSums - 1)) {
     std::fill_n(counts, lanes.size(), static_cast<double>(node.terms()));
     const auto counted = [=, skips_nan = node.folding.skips_nan](int lane, double value) {
       if (!skips_nan || !std::isnan(value)) return term(lane, value);
@@ -135,8 +135,9 @@ template <class Term>
       return 0.0;
     };
     return with_space(lanes.size(), [&](double* row) {
-      for (Index first = 0; first < node.terms(); first += node.row_terms) {
-        add_pairwise(node, lanes, first, node.row_terms, row, counted);
+      for (Index first = 0, count = 0; first < node.terms(); first += count) {
+        count = std::min(rows.piece, rows.terms - first % rows.terms);
+        add_pairwise(node, lanes, first, count, row, counted);
         std::transform(sums, sums + lanes.size(), row, sums, std::plus());
       }
     });
@@ -156,12 +157,12 @@ template <class Term>
 }
 
 [[gnu::noinline]] void moment(const Node& node, const Lanes& lanes, double* out, double* counts) {
-  add_up(node, lanes, out, counts, [](int /*lane*/, double value) { return value; });
+  add_up(node, node.rows, lanes, out, counts, [](int /*lane*/, double value) { return value; });
   if (node.folding.fold == Fold::kSum) return;
   for (int lane = 0; lane < lanes.size(); ++lane) out[lane] /= counts[lane];
   if (node.folding.fold == Fold::kMean) return;
   with_space(lanes.size(), [&](double* squares) {
-    add_up(node, lanes, squares, counts,
+    add_up(node, node.dense_rows, lanes, squares, counts,
            [out](int lane, double value) { return (value - out[lane]) * (value - out[lane]); });
     for (int lane = 0; lane < lanes.size(); ++lane) {
       const double freedom = std::max(counts[lane] - node.folding.parameter, 0.0);
