@@ -185,6 +185,7 @@ py::tuple field_of(const Handle& self) {
 void define_handle(py::module_& module) {
   py::class_<Handle> type(module, "Handle");
   type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
+      .def_property_readonly("id", [](const Handle& self) { return number(self.record.id); })
       .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
       .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
       .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })
@@ -215,6 +216,9 @@ void define_names(py::module_& module) {
   });
   module.def("open", [](const std::string& name) {
     return call(kReads, [=] { return labels::open(name); });
+  });
+  module.def("name_of", [](std::uint64_t id) {
+    return call(kReads, [=] { return library::name_now(ArrayId{id}); });
   });
   module.def("exists", [](const std::string& name) {
     return call(kReads, [=] { return labels::find(name).has_value(); });

@@ -70,7 +70,7 @@ def _comparable(values: NDArray[Any]) -> NDArray[Any]:
     return np.array([converted(item) for item in values]) if values.dtype == object else values
 
 
-def _are_same(given: Coordinate, wanted: Coordinate) -> bool:
+def are_same(given: Coordinate, wanted: Coordinate) -> bool:
     first, second = given.values, wanted.values
     # Plain numbers that have no units of their own are taken to be in the other's.
     has_other_units = given.meaning and wanted.meaning and given.meaning != wanted.meaning
@@ -87,7 +87,7 @@ def _are_same(given: Coordinate, wanted: Coordinate) -> bool:
 
 def check_coordinate(dim: str, given: Coordinate, wanted: Coordinate) -> None:
     """Raises ValueError unless the two stand for the same places or times."""
-    if not _are_same(given, wanted):
+    if not are_same(given, wanted):
         raise ValueError(
             f"the values or the mask have another coordinate {dim!r} than the array's elements. "
             f"Select or reorder them to match. {BY_POSITION}"

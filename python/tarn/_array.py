@@ -2,15 +2,19 @@
 
 import math
 import operator
+import threading
+import uuid
+import weakref
 from collections.abc import Container, Iterator, Mapping, Sequence
 from types import MappingProxyType
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NoReturn, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from tarn import _native
-from tarn._alignment import Coordinate, check_coordinate, lined_up, names_of
+from tarn._alignment import Coordinate, are_same, check_coordinate, lined_up, names_of
+from tarn._errors import Error
 from tarn._selection import Selection
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -60,6 +64,35 @@ class Shaped:
         return math.prod(self.shape)
 
 
+class _Longest:
+    """The newest handle on an array. To open the array again could end that, if it has grown."""
+
+    def __init__(self, handle: _native.Handle) -> None:
+        self.handle = handle
+
+
+_OPEN: "weakref.WeakValueDictionary[int, _Longest]" = weakref.WeakValueDictionary()
+_UNPICKLING = threading.Lock()
+
+
+def _unpickled(name: str, identity: int, length: int) -> "Array":
+    """The same array under whatever name it has now, and never another that has taken its name."""
+    with _UNPICKLING:
+        known = _OPEN.get(identity)
+        if known is not None and known.handle.shape[0] >= length:
+            return Array(known.handle)
+        while (now := _native.name_of(identity)) is not None:
+            try:
+                if (handle := _native.open(now)).id == identity:
+                    return Array(handle)
+            except Error:
+                if _native.name_of(identity) == now:
+                    raise
+    raise Error(
+        f"the array that was pickled as {name!r} has been removed, or is not shared with you"
+    )
+
+
 class Array(Shaped):
     """A handle on a named array, which `create` and `open` give.
 
@@ -74,7 +107,11 @@ class Array(Shaped):
     _handle: _native.Handle
 
     def __init__(self, handle: _native.Handle) -> None:
+        longest = _OPEN.setdefault(handle.id, _Longest(handle))
+        if handle.shape[0] >= longest.handle.shape[0]:
+            longest.handle = handle
         vars(self).update(
+            _longest=longest,
             name=handle.name,
             dtype=np.dtype(handle.type),
             shape=tuple(handle.shape),
@@ -109,7 +146,18 @@ class Array(Shaped):
         return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return open, (self.name,)
+        return _unpickled, (self.name, self._handle.id, len(self))
+
+    def __iadd__(self, other: object) -> NoReturn:
+        """Python would otherwise bind the name to a NumPy array, and write nothing."""
+        raise TypeError("an array has no operators. For a += b, write a[...] += b")
+
+    __isub__ = __imul__ = __imatmul__ = __itruediv__ = __ifloordiv__ = __imod__ = __iadd__
+    __ipow__ = __ilshift__ = __irshift__ = __iand__ = __ior__ = __ixor__ = __iadd__
+
+    def __dask_tokenize__(self) -> str:
+        """Its values may change at any time, so Dask must take no two uses of it for one."""
+        return uuid.uuid4().hex
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
@@ -170,7 +218,7 @@ class Array(Shaped):
             )
         if given.ndim != self.ndim or given.shape[1:] != self.shape[1:]:
             raise ValueError(f"values of shape {given.shape} can't be appended to {self.shape}")
-        more = {name: np.ravel(elements) for name, elements in (coords or {}).items()}
+        more = {name: self._new_values(name, one) for name, one in (coords or {}).items()}
         for name, elements in more.items():
             if elements.dtype.kind not in "iufU":
                 raise TypeError(
@@ -178,6 +226,24 @@ class Array(Shaped):
                 )
         lists = {name: elements.tolist() for name, elements in more.items()}
         return Array(self._handle.append(given.shape, np.ascontiguousarray(given), lists))
+
+    def _new_values(self, name: str, source: Any) -> NDArray[Any]:
+        """In row-major order of the coordinate's axes. Any units that they name must be its own."""
+        attributes = getattr(source, "attrs", {})
+        label = self._handle.field()[1].get(name) if attributes or names_of(source) else None
+        if label is None:
+            return np.ravel(source)
+        values = np.asarray(source)
+        if sorted(names_of(source)) == sorted(label[0]):
+            values = lined_up(values, names_of(source), label[0])
+        given = Coordinate((), values.ravel(), attributes)
+        own = given._replace(attributes=attributes_of(label[3]))
+        if given.meaning and not are_same(given, own):
+            raise ValueError(
+                f"the new values of {name!r} have {given.meaning}, but the array's have "
+                f"{own.meaning}. Convert them, or append their file with `tarn import --append`"
+            )
+        return given.values
 
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""

@@ -22,12 +22,20 @@ ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsig
 MEANING = ("units", "calendar", "positive", "grid_mapping_name")
 
 
+def _within(part: Any, length: int) -> Any:
+    """Picks from any longer axis what `part` does from one of this length."""
+    if not isinstance(part, slice):
+        return np.arange(length)[part]
+    rows = range(length)[part]
+    return slice(rows.start, None if rows.stop < 0 else rows.stop, rows.step) if rows else slice(0)
+
+
 class FileLikeArray(BackendArray):
     def __init__(self, array: tarn.Array) -> None:
         self.array = array
         self.shape = array.shape
         self.dtype = array.dtype
-        # Dask names tasks after this object's pickle, in which the array is only a name.
+        # Dask names tasks after this object's pickle, which does not change with the values.
         self.opening = uuid.uuid4().hex
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
@@ -42,6 +50,8 @@ class FileLikeArray(BackendArray):
     def _read(self, key: indexing.ExplicitIndexer) -> Any:
         # Not through xarray's adapter, whose older versions get some reversed slices wrong.
         parts = key.tuple
+        if len(self.array) != self.shape[0]:  # It had grown when it was unpickled.
+            parts = _within(parts[0], self.shape[0]), *parts[1:]
         if isinstance(key, indexing.VectorizedIndexer):
             if all(isinstance(part, np.ndarray) for part in parts):
                 return np.asarray(self.array[parts])

@@ -1,7 +1,31 @@
 #include "files/labels/growing.hpp"
+#include "files/meaning.hpp"
+#include "files/time_axis.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn::detail {
+namespace {
+
+// New times that name their units or calendar must mean what they would in the array's.
+void check_units(const labels::Labelled& array, const std::string& name, const Attributes& given,
+                 const std::vector<labels::Number>& numbers) {
+  if (!given.contains("units") && !given.contains("calendar")) return;
+  const labels::Field own = labels::load(array);
+  if (!own.labels.contains(name)) return;
+  labels::Field named = own;
+  labels::Label& label = named.labels.at(name);
+  label.values = labels::Values::of(ElementType::float64, numbers);
+  for (const char* key : {"units", "calendar"})
+    if (given.contains(key)) label.variable.attributes[key] = given.at(key);
+  files::in_context(fmt::format("cannot extend \"{}\"", array.record.name), [&] {
+    if (files::have_same_values(files::in_units_of(own, named, name), label.values)) return;
+    labels::fail(
+        R"(the new values of "{}" are in other units or another calendar than its own, "{}". Convert them)",
+        name, labels::text_of(own.labels.at(name).variable.attributes, "units"));
+  });
+}
+
+}  // namespace
 
 AnyArray extend_with(const std::string& name, ElementType type, int rank, Index count,
                      const NewCoordinates& coordinates, const Fill& fill) {
@@ -17,6 +41,7 @@ AnyArray extend_with(const std::string& name, ElementType type, int rank, Index 
     } else {
       more[key] = Numbers(given.values.begin(), given.values.end());
     }
+    if (given.text.empty()) check_units(array, key, given.attributes, std::get<Numbers>(more[key]));
   }
   const auto erased = [&](const dynamic::Array& longer, Index first) {
     fill(longer.erased(), first);

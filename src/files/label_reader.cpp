@@ -243,7 +243,7 @@ class LabelReader {
     if (std::ranges::any_of(kept_, [&](const auto& entry) { return entry.second == name; }))
       return "another has the same name";
     const Index most = key == "ancillary_variables" ? kMostAncillaryBytes : kMostLabelBytes;
-    if (dynamic::count_of(label.extents) * static_cast<Index>(size_of(label.type)) > most)
+    if (is_too_large(label, most))
       return fmt::format("it is over {} MiB. Import it as an array of its own", most >> 20);
     for (std::size_t axis = 0; axis < label.dimensions.size(); ++axis) {
       const std::string& dimension = label.dimensions[axis];
@@ -266,6 +266,8 @@ class LabelReader {
     if (const auto known = kept_.find(stored.name); known != kept_.end()) return known->second;
     std::string name = Path(stored.name).filename();
     std::string reason = misfit(stored, key);
+    if (stored.holds.empty() && key != "ancillary_variables" && key != "cell_measures")
+      result_.places.try_emplace(name, stored);
     Text text;
     if (reason.empty() && !stored.holds.empty()) {
       text = read_text(stored);

@@ -3,6 +3,8 @@
 #include "files/agreement.hpp"
 #include "files/joining.hpp"
 #include "files/labels/references.hpp"
+#include "files/meaning.hpp"
+#include "files/tiles.hpp"
 #include "files/time_axis.hpp"
 
 namespace tarn::files {
@@ -37,6 +39,8 @@ class Joiner {
     rename_dimension(field, own_time, time_);
     make_mappings_single(field, time_);
     agreement_.add(source.path().string(), described);
+    for (const auto& [name, stored] : described.places)
+      if (!axis_of(stored, own_time)) compare_if_large(source, name, stored);
     for (auto& [name, label] : field.labels) {
       const bool changes = axis_of(label.variable, time_).has_value();
       if (changes && label.variable.extents.size() > 1)
@@ -84,6 +88,23 @@ class Joiner {
   }
 
  private:
+  // Such a coordinate is not kept, so Agreement doesn't see it.
+  void compare_if_large(const Source& source, const std::string& name, const Stored& stored) {
+    const auto [earlier, is_first] = places_.try_emplace(name, source, stored);
+    const Source& first = earlier->second.first;
+    const Stored& model = earlier->second.second;
+    if (is_first || (!is_too_large(model) && !is_too_large(stored))) return;
+    const auto is_same = [&](const Region& tile) {
+      return have_same_values(first.read(model, tile), source.read(stored, tile));
+    };
+    const Shape one(stored.extents.size(), 1);
+    if (model.extents != stored.extents ||
+        !std::ranges::all_of(plan_tiles(stored.extents, one, stored.chunk, sizeof(Number)).tiles,
+                             is_same))
+      fail(R"({} do not match: they have different values of the coordinate "{}")",
+           pair_text(first, source), name);
+  }
+
   static std::string pair_text(const Source& a, const Source& b) {
     return fmt::format("{} and {}", a.path().string(), b.path().string());
   }
@@ -126,6 +147,7 @@ class Joiner {
   std::size_t axis_;
   std::string time_;  // The dimension.
   Agreement agreement_;
+  std::map<std::string, std::pair<Source, Stored>> places_;  // As the first file that has each.
   std::map<std::string, Index>
       bytes_;  // Of each label along time and another axis, in all the parts.
 };

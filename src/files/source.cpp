@@ -102,6 +102,12 @@ Values Source::read(const Region& region) const {
   });
 }
 
+Values Source::read(const Stored& other, const Region& region) const {
+  return with_reader(path_, readings_, [&](const Reader& reader) {
+    return Decoder(other, readings_).decode(reader.read(other, region), region);
+  });
+}
+
 void Source::check_whole() const {
   in_context(path_.string(), [&] {
     if (stamp_of(path_, stored_.name) != stamp_) changed();

@@ -61,6 +61,15 @@ Record record_to_use(const std::string& name) {
   return known ? record.with_length(known->spec.layout.length()) : record;
 }
 
+std::optional<std::string> name_now(ArrayId array) {
+  constexpr std::string_view kWhat = "finding an array's name";
+  const auto names = checked(kWhat, program(kWhat).connection->ask<catalog::NamesOf::Reply>(
+                                        [&](store::Client& store, auto done) {
+                                          store.names_of({array}, std::move(done));
+                                        }));
+  return names.empty() ? std::nullopt : std::optional(names.begin()->second.back());
+}
+
 Description description_of(const Record& record) {
   const detail::Point4& extents = record.layout.extents;
   return {record.name,

@@ -65,6 +65,9 @@ Field View::shown() && {
     if (is_reference(key) && std::ranges::none_of(references_in(own, key), is_hidden))
       field.variable.attributes[key] = value;
   }
+  // With this mark, which came with a mask's attributes, xarray would show numbers as booleans.
+  if (field.variable.type != ElementType::int8 && text_of(own, "dtype") == "bool")
+    field.variable.attributes.erase("dtype");
   return std::move(field);
 }
 
