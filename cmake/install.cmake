@@ -23,4 +23,6 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tarn DESTINATION include)
 install(DIRECTORY ${package_folder} DESTINATION lib/cmake)
 install(FILES ${PROJECT_SOURCE_DIR}/packaging/tarn-node@.service DESTINATION lib/systemd/system)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/packaging/tarn.slurm DESTINATION share/tarn)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tarn)
+# The README is the manual's index, and the manual links to the others.
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/tarn)
+install(DIRECTORY docs examples journal DESTINATION share/doc/tarn)

@@ -1,5 +1,7 @@
 // A program builds against an installation, and runs on a cluster that the installation starts.
 
+#include <regex>
+
 #include "cli/checks.hpp"
 
 namespace tarn::testing {
@@ -51,6 +53,18 @@ class InstallTest : public ::testing::Test {
 TEST_F(InstallTest, BuildsWithTheCommand) {
   ASSERT_THAT(here({prefix_ / "bin/tarn", "c++", "squares.cpp", "-o", "squares"}), succeeds());
   expect_answer_from("./squares");
+}
+
+TEST_F(InstallTest, TheManualHasAnIndexAndNoBrokenLink) {
+  const std::filesystem::path manual = prefix_ / "share/doc/tarn";
+  EXPECT_TRUE(exists(manual / "README.md"));
+  const std::regex link(R"(\w`?\]\(([\w./-]+)[#)])");
+  for (const auto& page : std::filesystem::recursive_directory_iterator(manual)) {
+    if (page.path().extension() != ".md") continue;
+    const std::string text = read_text(page.path());
+    for (std::sregex_iterator found(text.begin(), text.end(), link), end; found != end; ++found)
+      EXPECT_TRUE(exists(page.path().parent_path() / found->str(1))) << page << found->str(1);
+  }
 }
 
 TEST_F(InstallTest, BuildsWithFindPackage) {
