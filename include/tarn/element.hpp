@@ -227,8 +227,12 @@ class Element : detail::mixed_math::Operand {
         }
         return;
       }
-      if (static_cast<T>(number) != number && !std::isnan(static_cast<T>(number)))
+      if (static_cast<T>(number) != number && !std::isnan(static_cast<T>(number))) {
+        if constexpr (std::is_same_v<Number, double>) {
+          if (detail::add_wide_in_step(slot_, index_, number)) return;
+        }
         return update([number](T value) { return static_cast<T>(value + number); });
+      }
     }
     add(static_cast<T>(number));
   }

@@ -104,6 +104,8 @@ const void* load_element_sweep(const std::byte* packed);
 void unload_element_sweep(const void* state);
 void sweep_elements(const void* state, const Row& row);
 
+[[noreturn, gnu::cold]] void refuse_reach();
+
 void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_elements,
                  const AnyStencil& stencil, const std::vector<std::byte>& packed);
 
@@ -153,12 +155,14 @@ class Neighbourhood {
     }
   }
 
-  // The loop fails once too long a reach is known. Until then, it must not crash.
+  // The loop fails once too long a reach is known. There is room to read that far meanwhile.
   template <int kAxis>
   Index noted(Index offset) const {
+    if (offset < -kLargestRadius || offset > kLargestRadius) [[unlikely]]
+      detail::refuse_reach();
     const Index distance = offset < 0 ? -offset : offset;
     reach_[kAxis] = distance > reach_[kAxis] ? distance : reach_[kAxis];
-    return distance > kLargestRadius ? 0 : offset;
+    return offset;
   }
 
   const detail::SweepBox& box_;
@@ -323,8 +327,8 @@ struct StencilAt {
 // Replaces every element of all of `arrays` with the tuple `body(u..., inputs...)`, `sweeps` times,
 // as one loop. Each `u` is an array's Neighbourhood after the sweep before, and each of `inputs`
 // likewise gives another array of the same extents. The body is arithmetic on those and on what it
-// captures: it can't use arrays directly. No array may have the cyclic distribution, and the swept
-// ones must have one layout.
+// captures: it can't use arrays directly. No array may have the cyclic distribution. It is much
+// slower unless the swept ones have one layout.
 template <class... T, int Rank, class Body, class... Inputs>
 void stencil(const std::tuple<Array<T, Rank>...>& arrays,
              const std::type_identity_t<detail::StencilAt<Rank>>& shape, Body body,

@@ -15,4 +15,4 @@ Treating the open arrays as written makes a job that keeps its inputs throw for 
 **Tests.** Both cases, `tests/library/scenarios/step_names.cpp`, and `blocks.Calls.TheNameOfAnIdleCallGoesToOneTryThatKnewOfIt`.
 
 **Cost.** Group format 4, and a list in catalog format 4. A named step asks the catalog once before it is saved, and so needs its majority. An idle
-step's closure may run again. Records that earlier releases wrote stay as they are: an idle one is skipped until it expires, after a week.
+step's closure may run again. For the records of earlier releases, see [old-step-names.md](old-step-names.md).

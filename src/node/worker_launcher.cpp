@@ -44,7 +44,8 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
   std::vector<std::string> environment{
       fmt::format("{}={}", kWorkerVariable, absl::BytesToHexString(std::string(encoded.text()))),
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(),
-      "TMPDIR=" + os::absolute(worker.scratch).string()};
+      "TMPDIR=" + os::absolute(worker.scratch).string(),
+      "OMP_WAIT_POLICY=passive"};  // Each of its threads may have a team.
   if (worker.addresses.empty()) return environment;
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.

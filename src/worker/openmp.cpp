@@ -4,6 +4,7 @@
 
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/linking.hpp"
+#include "worker/segments.hpp"
 
 // Null unless the program uses OpenMP. The last is clang's.
 // NOLINTBEGIN(readability-identifier-naming)
@@ -12,16 +13,20 @@ extern "C" {
 [[gnu::weak]] int omp_get_num_threads();
 [[gnu::weak]] int omp_get_thread_num();
 [[gnu::weak]] int omp_get_level();
+[[gnu::weak]] void omp_set_max_active_levels(int levels);
 [[gnu::weak]] void omp_set_num_threads(int threads);
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
                                  unsigned flags);
-[[gnu::weak]] void __kmpc_push_num_threads(void* place, int thread, int threads);
+[[gnu::weak]] void GOMP_critical_start();
+[[gnu::weak]] void GOMP_critical_end();
+[[gnu::weak]] int __kmpc_global_thread_num(void* place);
 }
 // NOLINTEND(readability-identifier-naming)
 
 namespace tarn::worker::openmp {
 namespace {
 
+using ambient::Ambient;
 using Region = void (*)(void*);
 
 // What the region that this thread is running has asked.
@@ -49,8 +54,11 @@ class CountingRegions {
 };
 CountingRegions& counting_regions = *new CountingRegions;
 
+bool asks_for_size = false;
+constinit std::atomic<bool> main_has_run_region = false;
+
 void allow_teams() {
-  if (ambient::Ambient* ambient = ambient::Ambient::current()) ambient->allow_teams();
+  if (Ambient* ambient = Ambient::current()) ambient->allow_teams();
 }
 
 int get_max_threads() {
@@ -65,11 +73,6 @@ void set_num_threads(int threads) {
 
 void set_num_threads_in_fortran(const int* threads) { set_num_threads(*threads); }
 
-void push_num_threads(void* place, int thread, int threads) {
-  allow_teams();
-  __kmpc_push_num_threads(place, thread, threads);
-}
-
 int get_num_threads() {
   asked.team_size = true;
   return omp_get_num_threads();
@@ -80,25 +83,70 @@ int get_thread_num() {
   return omp_get_thread_num();
 }
 
+bool has_state_of_member() {
+  static const bool kMay = ambient::has_own_thread_locals();
+  return kMay && omp_get_thread_num() != 0 && ambient::has_changed_own_thread_locals();
+}
+
+void run_with_team(Region region, void* data, unsigned threads, unsigned flags) {
+  const auto fork = [&](Team::Work work) {
+    GOMP_parallel([](void* given) { (*static_cast<Team::Work*>(given))(); }, &work, threads, flags);
+  };
+  omp_set_max_active_levels(1);
+  Launch& launch = ThreadScheduler::current().launch();
+  Team::run(fork, [&] {
+    region(data);
+    if (has_state_of_member())
+      launch.ask_for_serial(
+          "its body's OpenMP threads write thread_local or threadprivate variables");
+  });
+  omp_set_max_active_levels(0);
+}
+
 void run_region(Region region, void* data, unsigned threads, unsigned flags) {
-  const ambient::Ambient* ambient = ambient::Ambient::current();
-  if (ambient == nullptr || omp_get_level() > 0) return GOMP_parallel(region, data, threads, flags);
+  const Ambient* ambient = Ambient::current();
+  if (ambient == nullptr && !main_has_run_region) main_has_run_region = true;
+  if (!Fibers::is_on_fiber() || omp_get_level() > 0 || threads == 1 ||
+      (threads == 0 && omp_get_max_threads() == 1))
+    return GOMP_parallel(region, data, threads, flags);
   if (threads > 1 || counting_regions.has(region)) allow_teams();
+  if (ambient->has_teams()) return run_with_team(region, data, threads, flags);
   asked = {};
   GOMP_parallel(region, data, threads, flags);
-  if (ambient->has_teams() || threads == 1 || omp_get_max_threads() == 1 || !asked.thread_number ||
-      asked.team_size)
-    return;
+  if (!asked.thread_number || asked.team_size) return;
   counting_regions.add(region);
   ThreadScheduler& thread = ThreadScheduler::current();
-  thread.launch().give_up(fault(Code::kBusy, "an OpenMP region must run again with its team"));
+  // After a try in segments the workers are replaced, and would forget.
+  const Code code = segments::divide(thread.launch().message()) ? Code::kNeedsSerial : Code::kBusy;
+  thread.launch().give_up(fault(code, "an OpenMP region must run again with its team"));
   thread.fibers().quit();
+}
+
+void start_critical() {
+  GOMP_critical_start();
+  ++ambient::held.locks;
+}
+
+void end_critical() {
+  --ambient::held.locks;
+  GOMP_critical_end();
+}
+
+// A static initialiser may have asked already.
+bool may_ask_for_size() {
+  return std::ranges::any_of(globals::own_objects(), [](const globals::Object& object) {
+    return std::ranges::any_of(object.imports(), [](std::string_view name) {
+      return name.starts_with("omp_get_max_threads") || name.starts_with("omp_set_num_threads") ||
+             name.starts_with("omp_get_num_procs");
+    });
+  });
 }
 
 }  // namespace
 
 void hook_own_modules() {
   if (omp_get_level == nullptr) return;
+  asks_for_size = may_ask_for_size();
   for (const std::string_view fortran : {"", "_"}) {
     globals::redirect(fmt::format("omp_get_max_threads{}", fortran), get_max_threads);
     globals::redirect(fmt::format("omp_get_num_threads{}", fortran), get_num_threads);
@@ -108,7 +156,28 @@ void hook_own_modules() {
   for (const char* name : {"omp_set_num_threads_", "omp_set_num_threads_8_"})
     globals::redirect(name, set_num_threads_in_fortran);
   globals::redirect("GOMP_parallel", run_region);
-  globals::redirect("__kmpc_push_num_threads", push_num_threads);
+  globals::redirect("GOMP_critical_start", start_critical);
+  globals::redirect("GOMP_critical_end", end_critical);
+}
+
+// What main's team has left in thread_local variables doesn't travel, but for the calling thread's.
+bool counts_on_teams() {
+  if (!main_has_run_region) return asks_for_size;
+  if (!ambient::has_own_thread_locals()) return true;
+  if (omp_get_level() > 0) return false;
+  std::atomic<bool> has_state = false;
+  const auto look = [](void* found) {
+    if (has_state_of_member()) *static_cast<std::atomic<bool>*>(found) = true;
+  };
+  GOMP_parallel(look, &has_state, 0, 0);
+  return !has_state;
+}
+
+Status check_runtime() {
+  if (__kmpc_global_thread_num == nullptr) return {};
+  return fault(Code::kInvalid,
+               "the program is linked with LLVM's OpenMP runtime, which can't start in a worker. "
+               "Compile OpenMP's code with g++ or gfortran");
 }
 
 }  // namespace tarn::worker::openmp

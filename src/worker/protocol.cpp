@@ -51,6 +51,7 @@ void Traffic::add(const Traffic& other) {
 void Outcome::add(Outcome other) {
   if (status.ok() && !other.statics.empty()) statics = std::move(other.statics);
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());
+  needs_new_workers |= other.needs_new_workers;
   output.add(other.output);
   math_error = std::max(math_error, other.math_error);
   raised_flags |= other.raised_flags;

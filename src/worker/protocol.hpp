@@ -55,6 +55,13 @@ struct SingleCall {
 // For a loop whose body has reached a static's initialiser. See execute/rehearsal.hpp.
 enum class Rehearse : std::uint8_t { kNot, kToInitialiser, kToEnd };
 
+struct Failure {
+  Index iteration = 0;  // Its row-major position.
+  std::string cause;
+  bool crashed = false;  // The worker can't be trusted any more.
+  TARN_FIELDS(iteration, cause, crashed)
+};
+
 // What to run: all that the caller needs to keep in order to run it again.
 struct Job {
   CodeAddress kernel;
@@ -63,14 +70,9 @@ struct Job {
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
   ambient::Settings ambient;
   Rehearse rehearsal = Rehearse::kNot;
-  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal)
-};
-
-struct Failure {
-  Index iteration = 0;  // Its row-major position.
-  std::string cause;
-  bool crashed = false;  // The worker can't be trusted any more.
-  TARN_FIELDS(iteration, cause, crashed)
+  // Of a try that was cut short. A parallel launch then runs only the iterations before it.
+  std::optional<Failure> known_failure;
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal, known_failure)
 };
 
 // A reduction's partial results. Those of an ordered one are nodes of a binary tree over its
@@ -158,8 +160,10 @@ struct Outcome {
   Status status;
   std::optional<NodeId> suspect;  // The node that failed to answer.
   std::optional<GroupId> needed;  // A group that was touched, and is not in the snapshot.
+  bool needs_new_workers = false;
 
   std::optional<Failure> failure;  // The lowest iteration's.
+  bool is_cut_short = false;       // Unless so: lower iterations may not have ended.
   std::vector<Partial> partials;   // For a single call, its result.
   blocks::BlockSets read;
   blocks::BlockSets overwritten;  // In full.
@@ -175,9 +179,9 @@ struct Outcome {
   diagnostics::Output output;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
-  TARN_FIELDS(status, suspect, needed, failure, partials, read, overwritten, groups_written,
-              arrays_written, sites, traffic, statics, thread, math_error, raised_flags, segments,
-              output, census)
+  TARN_FIELDS(status, suspect, needed, needs_new_workers, failure, is_cut_short, partials, read,
+              overwritten, groups_written, arrays_written, sites, traffic, statics, thread,
+              math_error, raised_flags, segments, output, census)
 
   void add(Outcome other);
 };

@@ -3,6 +3,7 @@
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
+#include "worker/openmp.hpp"
 #include "worker/reach.hpp"
 #include "worker/relay.hpp"
 #include "worker/save.hpp"
@@ -115,7 +116,11 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
     return open.launch->reply_to(std::move(done));
   }
 
-  const bool sets_up = !std::holds_alternative<Idle>(message.kind) && !statics::are_set_up(message);
+  const bool runs_bodies = !std::holds_alternative<Idle>(message.kind);
+  if (runs_bodies && ambient::is_worker_spoilt())
+    return done(Outcome{.status = fault(Code::kBusy, "a body has stopped while it held a lock"),
+                        .needs_new_workers = true});
+  const bool sets_up = runs_bodies && !statics::are_set_up(message);
   if (sets_up && !stop_bodies()) {
     host_.loop.after(kPauseForBodies, [this, message, done] { start(message, done); });
     return;
@@ -174,6 +179,7 @@ Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
                  "one glibc that all have, or all lack, FMA",
                  number(host_.self.node));
   }
+  if (Status status = openmp::check_runtime(); !status.ok()) return status;
   return kernel_at(message.job.kernel);
 }
 

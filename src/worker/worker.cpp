@@ -37,7 +37,6 @@ void tune_heap(const node::WorkerSetup& setup) {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   mathematics_fingerprint();      // It writes signgam, which may soon be among the watched globals.
   statics::hook_own_modules();
-  openmp::hook_own_modules();
   ambient::redirect_own_modules();
   diagnostics::redirect_stops();
   diagnostics::capture_output();
@@ -64,6 +63,7 @@ void tune_heap(const node::WorkerSetup& setup) {
 }  // namespace
 
 void serve_if_worker() {
+  openmp::hook_own_modules();
   const char* text = std::getenv(node::kWorkerVariable);
   if (text == nullptr) return ambient::watch_fortran_options();
   const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));

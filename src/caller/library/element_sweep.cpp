@@ -47,8 +47,7 @@ class LoadedSweep {
     SweepBox box{body_, rows.data(), &rows[arrays.size()], radius()[kLast], {1, 1, 1, 1}};
     for (int a = 0; a < kMaxRank; ++a) box.indices[a] = &index[a];
     kernel_.sweep[0](box);
-    if (!std::ranges::equal(box.reach, radius(), std::less_equal{}))
-      throw Error("the body reached beyond the stencil's radius");
+    if (!std::ranges::equal(box.reach, radius(), std::less_equal{})) refuse_reach();
     for (std::size_t k = 0; k < sweep_.pass.swept; ++k) {
       Bits value = 0;
       const std::size_t size = sweep_.element_sizes[k];

@@ -127,7 +127,17 @@ void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {
 
 void refuse_body(const char* cause) {
   if (library::LocalLoop* local = library::LocalLoop::current) local->refuse(cause);
+  const worker::Team::Turn turn;
   worker::ThreadScheduler::current().fibers().refuse(cause);
+}
+
+bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
+  constexpr const char* kWhat = "an increment";
+  const worker::InRuntime in_runtime;
+  const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
+  loops::OpenStep* step = library::open_step();
+  return step != nullptr && array->layout.contains(index) &&
+         step->put_off(array, array->layout.place_of(index), to_bits(increment));
 }
 
 Bits fetch_add(Slot slot, const Point4& index, Bits increment) {

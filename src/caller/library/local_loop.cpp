@@ -4,6 +4,7 @@
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/execute/body_fibers.hpp"
+#include "worker/execute/value_space.hpp"
 #include "worker/partials.hpp"
 
 // Each is null unless its sanitizer has been loaded.
@@ -25,8 +26,6 @@ bool is_sanitized_alone() { return false; }
 #else
 bool is_sanitized_alone() { return __asan_init != nullptr || __tsan_init != nullptr; }
 #endif
-
-std::size_t aligned_units(std::size_t bytes) { return bytes / sizeof(std::max_align_t) + 1; }
 
 }  // namespace
 
@@ -85,15 +84,15 @@ void LocalLoop::run_chunks(const Buffer& packed) {
   constexpr int kLast = kMaxRank - 1;
   const std::shared_ptr<const void> state(kernel_.load(packed.data()), kernel_.unload);
   const detail::Lattice all{.count = iterations_->spec().extents};
-  std::vector<std::max_align_t> values(aligned_units(worker::kOrderedChunk * kernel_.value_size));
+  const MutableBuffer values = worker::space_for_values(kernel_, worker::kOrderedChunk);
   worker::Partials partials(kernel_, state.get());
   for (Index begin = 0; begin < all.size(); begin += worker::kOrderedChunk) {
     const Index count = std::min(worker::kOrderedChunk, all.size() - begin);
     for (Index done = 0; done < count;) {
       context.index = all.at(begin + done);
-      const detail::Row row{
-          context.index[kLast], std::min(count - done, all.count[kLast] - context.index[kLast]), 1,
-          reinterpret_cast<std::byte*>(values.data()) + done * kernel_.value_size};
+      const detail::Row row{context.index[kLast],
+                            std::min(count - done, all.count[kLast] - context.index[kLast]), 1,
+                            values.data() + done * kernel_.value_size};
       kernel_.run_row(state.get(), row);
       done += row.count;
     }
@@ -176,19 +175,6 @@ void LocalLoop::add(Slot slot, const Point4& index, detail::Write::Kind kind, Bi
 std::byte* LocalLoop::result_space(std::size_t size) {
   outcome_.partials = {{.bytes = std::vector<std::byte>(size)}};
   return outcome_.partials.front().bytes.data();
-}
-
-std::byte* LocalLoop::lane_space(const detail::LaneKernel& kernel) {
-  lane_kernel_ = &kernel;
-  lane_.resize(aligned_units(kernel.argument_size) + aligned_units(kernel.result_size));
-  return reinterpret_cast<std::byte*>(lane_.data());
-}
-
-const std::byte* LocalLoop::run_in_lane() {
-  auto* result = reinterpret_cast<std::byte*>(&lane_[aligned_units(lane_kernel_->argument_size)]);
-  lane_kernel_->run[detail::vector_level()](
-      {reinterpret_cast<const std::byte*>(lane_.data()), result, 1});
-  return result;
 }
 
 void LocalLoop::fail(std::string cause) {

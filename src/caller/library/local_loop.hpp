@@ -3,7 +3,7 @@
 #pragma once
 
 #include "caller/loops/open_step.hpp"
-#include "tarn/lanes.hpp"
+#include "worker/execute/lone_lane.hpp"
 #include "worker/workspace/outbox.hpp"
 
 namespace tarn::library {
@@ -30,8 +30,7 @@ class LocalLoop {
   void end_iteration();
   void place_call(const detail::Anchor& anchor) { locate(anchor.slot, anchor.index); }
   std::byte* result_space(std::size_t size);
-  std::byte* lane_space(const detail::LaneKernel& kernel);
-  const std::byte* run_in_lane();
+  worker::LoneLane& lane() { return lane_; }
 
   // These fail the loop, even if the body goes on.
   [[noreturn]] void refuse(std::string cause);
@@ -57,8 +56,7 @@ class LocalLoop {
   workspace::Outbox writes_;
   worker::Outcome outcome_;
   bool is_in_operator_ = false;
-  const detail::LaneKernel* lane_kernel_ = nullptr;
-  std::vector<std::max_align_t> lane_;  // Its arguments, and then its result.
+  worker::LoneLane lane_;
 };
 
 }  // namespace tarn::library

@@ -34,6 +34,20 @@ bool has_values(const Operation& operation, const Result<Outcome>& result) {
          !result->statics.empty();
 }
 
+// A loop that has been cut short runs again, without the iterations from its failure on.
+Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& operation) {
+  Result<Outcome> result = step.run(operation);
+  while (result.ok() && result->is_cut_short && result->failure->iteration > 0) {
+    Operation lower = operation;
+    const worker::Failure& known = lower.job.known_failure.emplace(*result->failure);
+    diagnostics::Output printed = std::move(result->output);
+    result = step.run(lower);
+    if (result.ok() && result->failure && result->failure->iteration == known.iteration)
+      result->output.add(printed);
+  }
+  return result;
+}
+
 }  // namespace
 
 Status LoopTry::run(Task task) {
@@ -93,7 +107,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     if (total_.thread) thread.go_on_from(*total_.thread);
     if (thread.formats) job.ambient.process.formats = *thread.formats;
 
-    Result<Outcome> result = step_.run(operation);
+    Result<Outcome> result = run_to_lowest_failure(step_, operation);
     std::optional<Buffer> more;
     if (result.code() == Code::kOtherTables) {
       more = globals::capture_more_than(captured);

@@ -64,6 +64,12 @@ std::byte* place_call(const Kernel& kernel, const Anchor& anchor, std::size_t pa
     local->place_call(anchor);
     return nullptr;
   }
+  if (worker::Team::member() != nullptr) [[unlikely]] {
+    const worker::InRuntime in_runtime;
+    ThreadScheduler::current().fibers().check_may_wait();
+    ThreadScheduler::current().fibers().checked_view(anchor.slot, anchor.index);
+    return nullptr;
+  }
   return ThreadScheduler::current().calls().place_call(kernel, anchor, packed_size,
                                                        __builtin_return_address(0));
 }
@@ -80,7 +86,7 @@ void examine_window() {
 }
 void leave_window() { ThreadScheduler::current().windows().leave_window(); }
 void end_call() {
-  if (library::LocalLoop::current != nullptr) [[unlikely]]
+  if (library::LocalLoop::current != nullptr || worker::Team::member() != nullptr) [[unlikely]]
     return;
   const ambient::Kept kept;
   ThreadScheduler::current().meter().end_call();
@@ -88,6 +94,7 @@ void end_call() {
 void fail_call() {
   if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
     return local->fail_with_current_exception();
+  const worker::Team::Turn turn;
   ThreadScheduler::current().fibers().fail_with_current_exception();
 }
 std::byte* result_space(std::size_t size) {

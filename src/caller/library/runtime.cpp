@@ -19,11 +19,14 @@
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/heap.hpp"
+#include "worker/globals/start.hpp"
+#include "worker/openmp.hpp"
 #include "worker/worker.hpp"
 
 namespace tarn::library {
 namespace {
 
+bool is_in_main = false;
 bool has_own_executable = false;
 bool is_forked = false;  // From a connected process, whose threads it lacks.
 
@@ -108,9 +111,10 @@ void leave_cluster(loops::Program& ending) {
 // It is never destroyed, because other threads may use it until the process ends.
 loops::Program* connect() {
   constexpr std::string_view kWhat = "connecting to the cluster";
-  if (!variable(node::kWorkerVariable).empty())
+  if (!variable(node::kWorkerVariable).empty() || (globals::has_started() && !is_in_main))
     throw Error(
-        "Tarn can't be used before main, because workers run a program's static initialisers too");
+        "Tarn can't be used before main, because workers run a program's static initialisers too. "
+        "Open arrays in main");
   if (Status spare = os::check_spare_descriptors(); !spare.ok()) raise(kWhat, spare);
   // TARN_POLICY replaces the cost model by a fixed choice. That wins only where it suits the loop:
   // `fetch` took 0.41 s against 0.53 s on skewed writes. It is unset because a wrong choice costs
@@ -156,6 +160,7 @@ void before_main(const char* built_with) {
   worker::serve_if_worker();
   if (runs_bodies_itself()) globals::heap::enter(globals::heap::Phase::kOff);
   has_own_executable = !runs_bodies_itself();
+  is_in_main = true;
 }
 
 loops::Program& program(std::string_view what) {
@@ -165,6 +170,7 @@ loops::Program& program(std::string_view what) {
         "tarn::on",
         what);
     if (LocalLoop* local = LocalLoop::current) local->refuse(std::move(cause));
+    const worker::Team::Turn turn;
     worker::ThreadScheduler::current().fibers().refuse(std::move(cause));
   }
   if (ambient::starter()) {
@@ -190,7 +196,10 @@ bool is_forked_child() { return is_forked; }
 Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
 
 ambient::Settings capture_settings() {
-  return has_own_executable ? ambient::Settings::capture() : ambient::Settings{};
+  if (!has_own_executable) return {};
+  ambient::Settings settings = ambient::Settings::capture();
+  settings.has_teams = worker::openmp::counts_on_teams();
+  return settings;
 }
 
 void raise(std::string_view what, const Status& status) {

@@ -27,12 +27,6 @@ Status check(loops::Program& program, const AnyStencil& stencil) {
     if (std::ranges::count(earlier, stencil.arrays[k]) > 0)
       return fault(Code::kInvalid, "\"{}\" is {}. An earlier argument of the body gives it already",
                    name, k < stencil.swept ? "swept twice" : "both swept and an input");
-    if (k < stencil.swept && array->spec.layout != swept->spec.layout)
-      return fault(
-          Code::kInvalid,
-          R"("{0}" is not laid out like "{1}", with which it is swept. Copy it to an array )"
-          R"(that is created over the domain() of "{1}")",
-          name, swept->spec.name);
   }
   if (stencil.sweeps < 0 || std::ranges::min(stencil.radius) < 0 ||
       std::ranges::max(stencil.radius) > kLargestRadius)
@@ -61,6 +55,13 @@ struct Sweeps {
   bool must_be_serial() const {
     return program.serial_kernels.has(worker::address_of(by_elements));
   }
+  // A tile writes whole blocks of every swept array, at their home.
+  bool has_tiles() const {
+    return !must_be_serial() &&
+           std::ranges::all_of(std::span(stencil.arrays).first(stencil.swept), [this](Slot slot) {
+             return library::array_in(program, slot)->spec.layout == swept.spec.layout;
+           });
+  }
 
   loops::Operation one_by_elements() const {
     library::ElementSweep sweep{
@@ -86,7 +87,7 @@ struct Sweeps {
   }
 
   Status sweep_once(library::LoopTry& loop) const {
-    if (!must_be_serial()) {
+    if (has_tiles()) {
       Status status = loop.run({by_tiles_for(1), {}, [this] { return one_by_elements(); }});
       if (!has_become_serial(status)) return status;
     }
@@ -98,7 +99,7 @@ struct Sweeps {
   Status sweep_all(library::LoopTry& loop) const {
     bool may_go_deep = true;
     for (Index left = stencil.sweeps; left > 0; --left) {
-      if (may_go_deep && !must_be_serial()) {
+      if (may_go_deep && has_tiles()) {
         Status status = loop.run({by_tiles_for(left)});
         if (status.code != Code::kInitialises && !has_become_serial(status)) return status;
       }
@@ -109,6 +110,12 @@ struct Sweeps {
     return {};
   }
 };
+
+// Null on a thread that has fibers to gather calls from.
+worker::LoneLane* lone_lane() {
+  if (library::LocalLoop* local = library::LocalLoop::current) return &local->lane();
+  return worker::Team::member() != nullptr ? &worker::Team::member()->lane : nullptr;
+}
 
 }  // namespace
 
@@ -126,14 +133,16 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
                       [&](library::LoopTry& loop) { return sweeps.sweep_all(loop); });
 }
 
+void refuse_reach() { refuse_body(stencil_form::kBeyondRadius); }
+
 std::byte* lane_space(const LaneKernel& kernel) {
-  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
-    return local->lane_space(kernel);
+  if (worker::LoneLane* lane = lone_lane()) [[unlikely]]
+    return lane->space(kernel);
   return worker::ThreadScheduler::current().lanes().space(kernel);
 }
 const std::byte* run_in_lane() {
-  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
-    return local->run_in_lane();
+  if (worker::LoneLane* lane = lone_lane()) [[unlikely]]
+    return lane->run();
   return worker::ThreadScheduler::current().lanes().join();
 }
 

@@ -4,6 +4,7 @@
 
 #include "caller/library/runtime.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/catalog/numbering.hpp"
 
 namespace tarn::library {
 namespace {
@@ -44,6 +45,12 @@ NamedTry::NamedTry(loops::Program& program, const std::string& name)
           }))) {
   if (record_.use == NameUse::kPartlyLapsed && !record_.is_idle) raise(what_, partly_lapsed());
   if (record_.use != NameUse::kApplied) return;
+  if (record_.is_unlisted()) {
+    is_skipped_ = std::ranges::all_of(program.arrays.census().live, [](const auto& open) {
+      return catalog::is_from_before_runs(open.second->spec.id);
+    });
+    return;
+  }
   // A job that is run again would go on as if the new array held the step's results.
   const std::optional<std::string> replacement = find_replacement();
   if (replacement && !record_.is_idle) raise(what_, replaced(*replacement));
@@ -70,8 +77,9 @@ std::optional<std::string> NamedTry::find_replacement() const {
 
 std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& written) const {
   store::Naming naming{.is_reused = record_.use != NameUse::kFree,
-                       .attempt = {record_.as_of, written.empty()}};
+                       .attempt = {record_.as_of, written.empty(), record_.is_unlisted()}};
   if (written.empty()) {
+    if (record_.is_unlisted()) return std::nullopt;
     std::set<ArrayId> open;
     for (const auto& [slot, array] : program_.arrays.census().live)
       if (open.size() < blocks::kMaxNamedArrays) open.insert(array->spec.id);
@@ -80,15 +88,17 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
     return naming;
   }
   const auto is_old = [&](ArrayId array) {
-    return record_.is_idle && record_.wrote.contains(array);
+    return record_.is_unlisted() ? catalog::is_from_before_runs(array)
+                                 : record_.is_idle && record_.wrote.contains(array);
   };
   if (std::ranges::all_of(written, is_old)) return std::nullopt;
   if (std::ranges::any_of(written, is_old))
-    raise(what_, fault(Code::kInvalid,
-                       "it was saved before, when it wrote nothing, and of the arrays that it "
-                       "writes now some are new since then, but not all. So it can neither be "
-                       "skipped nor saved, and has written nothing. Remove the others too, or give "
-                       "it a new name"));
+    raise(what_,
+          fault(Code::kInvalid,
+                "it was saved before, with no record of any writes, and of the arrays that it "
+                "writes now some are new since then, but not all. So it can neither be "
+                "skipped nor saved, and has written nothing. Remove the others too, or give "
+                "it a new name"));
   naming.wrote = with_names(written);
   for (const ArrayId array : written) naming.wrote.try_emplace(array);
   return naming;

@@ -57,6 +57,12 @@ Status lost_snapshot() {
                "Run the step again");
 }
 
+KeptGlobals latest_globals(const Step& step) {
+  for (auto kept = step.operations.rbegin(); kept != step.operations.rend(); ++kept)
+    if (!kept->kept_globals.empty()) return kept->kept_globals;
+  return {};
+}
+
 Outcome writes_in(const Outcome& outcome) {
   return {.overwritten = outcome.overwritten,
           .groups_written = outcome.groups_written,
@@ -116,6 +122,8 @@ Status Chain::check_room(const Step& step, std::size_t bytes) const {
 }
 
 Result<Outcome> Chain::run(Step& step, Operation operation) {
+  if (!operation.job.globals.empty())
+    operation.kept_globals = {operation.job.globals, latest_globals(step)};
   const std::size_t bytes = operation.bytes();
   if (Status status = check_room(step, bytes); !status.ok()) return status;
   Lock lock(mutex_);
@@ -136,6 +144,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   }
   record(step, *outcome);
   if (!outcome->groups_written.empty()) {
+    operation.job.globals = {};
     step.operations.push_back(std::move(operation));
     step.kept_bytes += bytes;
     step.spent += spent;
@@ -147,12 +156,33 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
 Status Chain::read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
                    const WorkerGroup::TakeBox& take) {
   Lock lock(mutex_);
-  cover_new_arrays();
-  const Result<Outcome> outcome = persist(lock, step, running_, [&](WorkerGroup& worker_group) {
-    return worker_group.read(slot, boxes, take);
-  });
+  const Result<Outcome> outcome = fetch(lock, step, slot, boxes, take);
   if (outcome.ok()) record(step, *outcome);
   return outcome.status();
+}
+
+Result<std::uint64_t> Chain::read_ahead(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+                                        const WorkerGroup::TakeBox& take) {
+  Lock lock(mutex_);
+  const Result<Outcome> outcome = fetch(lock, step, slot, boxes, take);
+  if (!outcome.ok()) return outcome.status();
+  return bases_;
+}
+
+bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNumber block) {
+  const Lock lock(mutex_);
+  if (snapshot != bases_) return false;
+  Outcome outcome;
+  outcome.read[array].add(block);
+  record(step, outcome);
+  return true;
+}
+
+Result<Outcome> Chain::fetch(Lock& lock, Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+                             const WorkerGroup::TakeBox& take) {
+  cover_new_arrays();
+  return persist(lock, step, running_,
+                 [&](WorkerGroup& worker_group) { return worker_group.read(slot, boxes, take); });
 }
 
 // An operation may use any array that was open when it began. Those that other threads open later
@@ -390,7 +420,8 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
       basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
-    for (const Operation& operation : step->operations) {
+    for (Operation operation : step->operations) {
+      operation.job.globals = operation.kept_globals.whole();
       Outcome outcome = worker_group->run(operation, step->number);
       if (outcome.failure)
         outcome.status =
@@ -422,6 +453,7 @@ Status Chain::renew_basis() {
     }
   }
   basis_ = std::move(*fresh);
+  ++bases_;
   basis_is_lost_ = basis_is_stale_ = false;
   worker_group_ = nullptr;
   return {};

@@ -59,6 +59,11 @@ class Chain {
   Result<worker::Outcome> run(Step& step, Operation operation);
   Status read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
               const WorkerGroup::TakeBox& take);
+  // Like read(), but nothing counts as read yet. It gives the number of the snapshot that it saw.
+  Result<std::uint64_t> read_ahead(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+                                   const WorkerGroup::TakeBox& take);
+  // Counts such a block as read. False if the snapshot has been replaced, so that it may be stale.
+  bool note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNumber block);
 
   Savepoint savepoint(const Step& step);
   // Drops the step's later writes. What it has read since still counts, as the closure has seen it.
@@ -76,6 +81,8 @@ class Chain {
   // Runs `attempt` without the lock and with `busy` set, in new workspaces until it works.
   Result<worker::Outcome> persist(Lock& lock, Step& step, bool& busy,
                                   const std::function<worker::Outcome(WorkerGroup&)>& attempt);
+  Result<worker::Outcome> fetch(Lock& lock, Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
+                                const WorkerGroup::TakeBox& take);
   void welcome_back(Lock& lock);
   std::vector<NodeId> leaders() const;
   Duration stake() const;
@@ -103,6 +110,7 @@ class Chain {
   const std::set<ArrayId> listed_;
   std::set<ArrayId> guarded_;  // The exclusive arrays, unless the chain has ever let go of them.
   std::optional<Basis> basis_;
+  std::uint64_t bases_ = 0;  // How many there have been.
   bool basis_is_stale_ = true;
   bool basis_is_lost_ = false;  // Nodes no longer have all of its snapshot.
   bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.

@@ -22,12 +22,10 @@ constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   Status status;
   const Bits value = writes_.read(array, place, [&]() -> Bits {
-    if (const auto found = cache_.find({array.spec.id, place.block}); found != cache_.end()) {
-      if (const std::optional<Bits> known = found->second.find(array, place.offset)) return *known;
+    for (; status.ok(); status = fetch(array, place)) {
+      if (const std::optional<Bits> known = read_cached(array, place)) return *known;
     }
-    const Result<Bits> fetched = fetch(array, place);
-    status = fetched.status();
-    return fetched.ok() ? *fetched : 0;
+    return 0;
   });
   if (!status.ok()) return status;
   if (later_terms_.empty()) return value;
@@ -38,11 +36,20 @@ Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   return total;
 }
 
+std::optional<Bits> OpenStep::read_cached(const KnownArray& array, layout::Place place) {
+  const auto found = cache_.find({array.spec.id, place.block});
+  if (found == cache_.end()) return std::nullopt;
+  Cached& cached = found->second;
+  if (!cached.is_read)
+    cached.is_read = chain_.note_read(step_, cached.snapshot, array.spec.id, place.block);
+  return cached.is_read ? cached.find(array, place.offset) : std::nullopt;
+}
+
 // One element of a block comes by itself, and the whole block once a second is wanted.
-Result<Bits> OpenStep::fetch(const KnownArray& array, layout::Place place) {
+Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
   const ArrayId id = array.spec.id;
   if (cached_bytes_ > kMostCachedBytes) forget_reads();
-  // Blocks that are read ahead count as read, so only a scan in progress gets them.
+  // Only a scan in progress reads ahead.
   const auto is_whole = [&](BlockNumber block) {
     const auto found = cache_.find({id, block});
     return found != cache_.end() && !found->second.only_offset;
@@ -57,14 +64,15 @@ Result<Bits> OpenStep::fetch(const KnownArray& array, layout::Place place) {
        block < std::min(place.block + wanted, array.layout.block_count()); ++block)
     boxes.push_back(worker::BlockBox::whole(array, block));
   if (alone) boxes = {{place.block, boxes.front().lattice().at(place.offset), {1, 1, 1, 1}}};
-  const Status status =
-      chain_.read(step_, array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
+  const Result<std::uint64_t> snapshot = chain_.read_ahead(
+      step_, array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
         Cached& cached = cache_[{id, box.block}];
         cached_bytes_ += contents.size() - cached.values.size();
         cached = {Buffer::copy_of(contents), alone ? std::optional(place.offset) : std::nullopt};
       });
-  if (!status.ok()) return status;
-  return *cache_.at({id, place.block}).find(array, place.offset);
+  if (!snapshot.ok()) return snapshot.status();
+  for (const worker::BlockBox& box : boxes) cache_.at({id, box.block}).snapshot = *snapshot;
+  return {};
 }
 
 void OpenStep::forget_reads() {
@@ -94,17 +102,22 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
   // the element to do so would make the step depend on it, and is put off where it can be.
   if (workspace::is_float(array->spec.type) &&
       ((earlier != nullptr && !earlier->terms.empty()) || later_terms_.contains(element))) {
-    if (later_terms_made_ < kMostLaterTerms) {
-      ++later_terms_made_;
-      later_terms_[element].push_back(term);
-      return {};
-    }
+    if (put_off(array, place, term)) return {};
     const Result<Bits> value = read(*array, place);
     if (!value.ok()) return value.status();
     writes_.assign(array->spec.slot, place, *value);
   }
   writes_.add(*array, place, term);
   return {};
+}
+
+bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, Bits term) {
+  if (later_terms_made_ == kMostLaterTerms || exact::current_modes() != exact::Modes::kDefault)
+    return false;
+  ++later_terms_made_;
+  written_.try_emplace(array->spec.slot, array);
+  later_terms_[{array->spec.slot, place.block, place.offset}].push_back(term);
+  return true;
 }
 
 // This comes before a write is buffered, so that one that fails has not been made.

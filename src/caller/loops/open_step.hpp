@@ -18,6 +18,8 @@ class OpenStep {
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
   Status assign(const Arrays::Pointer& array, layout::Place place, detail::Bits value);
   Status add(const Arrays::Pointer& array, layout::Place place, detail::Bits increment);
+  // Keeps a term to be added to a float later, without a read. False if it can't.
+  bool put_off(const Arrays::Pointer& array, layout::Place place, detail::Bits term);
 
   // The region lies within the array, and `values` has its size.
   Status get(const KnownArray& array, const layout::Region& region, std::span<std::byte> values);
@@ -46,6 +48,8 @@ class OpenStep {
   struct Cached {
     Buffer values;
     std::optional<std::uint32_t> only_offset;
+    std::uint64_t snapshot = 0;  // As Chain::read_ahead() numbers them.
+    bool is_read = false;
 
     std::optional<detail::Bits> find(const KnownArray& array, std::uint32_t offset) const {
       if (only_offset && offset != *only_offset) return std::nullopt;
@@ -53,7 +57,8 @@ class OpenStep {
     }
   };
 
-  Result<detail::Bits> fetch(const KnownArray& array, layout::Place place);
+  std::optional<detail::Bits> read_cached(const KnownArray& array, layout::Place place);
+  Status fetch(const KnownArray& array, layout::Place place);
   void forget_reads();
   Status flush_writes();
   Result<worker::Outcome> run_now(Operation operation);
@@ -62,7 +67,7 @@ class OpenStep {
   Chain& chain_;
   Step& step_;
   workspace::OwnWrites writes_;
-  // A float element's increments after the first, which come after `writes_`.
+  // A float element's increments after the first, and any of a wider type. They follow `writes_`.
   LaterTerms later_terms_;
   std::size_t later_terms_made_ = 0;
   absl::flat_hash_map<Slot, Arrays::Pointer> written_;

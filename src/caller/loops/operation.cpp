@@ -3,7 +3,7 @@
 namespace tarn::loops {
 
 std::size_t Operation::bytes() const {
-  std::size_t total = sizeof *this + job.packed.size() + job.globals.size();
+  std::size_t total = sizeof *this + job.packed.size() + kept_globals.own_bytes();
   if (const auto* writes = std::get_if<Writes>(&kind))
     for (const workspace::BlockWrites& block : writes->blocks) total += worker::bytes_in(block);
   if (const auto* sums = std::get_if<Sums>(&kind))

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "caller/loops/kept_globals.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::loops {
@@ -40,7 +41,8 @@ struct Operation {
   // Set if its iterations are not the body's, so that it can't be serial. If a worker asks for
   // that, it fails, and this kernel is marked as the one to run instead.
   std::optional<worker::CodeAddress> serial_substitute;
-  std::string what;  // Such as "forall at main.cpp:12".
+  std::string what;          // Such as "forall at main.cpp:12".
+  KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);

@@ -7,9 +7,14 @@
 
 namespace tarn::loops {
 
+// As in C++, a float's sum with a double is a double at first.
 inline detail::Bits add_in_turn(ElementType type, detail::Bits value,
                                 std::span<const detail::Bits> terms) {
-  for (const detail::Bits& term : terms) value = workspace::add_terms(type, value, {&term, 1});
+  for (const detail::Bits& term : terms) {
+    value = workspace::add_terms(ElementType::float64, workspace::term_of(type, value), {&term, 1});
+    if (type == ElementType::float32)
+      value = workspace::add_terms(type, detail::to_bits(-0.0F), {&value, 1});
+  }
   return value;
 }
 

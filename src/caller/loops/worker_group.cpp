@@ -29,6 +29,7 @@ constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are t
 constexpr Duration kLongestPutOff = std::chrono::milliseconds(100);
 constexpr Duration kShortestPutOff = std::chrono::milliseconds(20);
 constexpr Duration kLongestGrace = std::chrono::seconds(10);
+constexpr Duration kLeastWaitAfterFailure = std::chrono::seconds(2);
 constexpr Duration kLongWork = std::chrono::seconds(60);
 
 std::atomic<std::uint64_t> workspaces = 0;
@@ -218,8 +219,10 @@ Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, boo
                              bool in_segments) {
   const Turns::Turn turn = program_.turns.wait(operation.job.globals, serial);
   Outcome outcome = run_in_turn(operation, step, serial, in_segments);
+  if (!serial) outcome.add({.failure = operation.job.known_failure});
   // They can't be trusted any more, and must be gone before the next launch has its turn.
-  if ((outcome.failure && outcome.failure->crashed) || node::is_own_failure(outcome.status))
+  if ((outcome.failure && outcome.failure->crashed) || outcome.needs_new_workers ||
+      node::is_own_failure(outcome.status))
     program_.workers.stop();
   return outcome;
 }
@@ -345,6 +348,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
   placement::Planner planner({message.policy, message.nodes}, holders_,
                              began.time_since_epoch().count());
   std::optional<placement::Plan> plan;
+  std::optional<Time> cut_short_at;
   while (true) {
     std::optional<NodeId> spared;  // Is given up at once, so the answer is still good below.
     // A node whose link is full answers pings late, but the others go on hearing from it.
@@ -360,6 +364,14 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
                            {message.nodes, grace_for});
     plan = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                : std::nullopt;
+    if (plan && outcome.failure) {
+      // Later iterations may never end. It waits for as long as it would take to get here again.
+      const Time now = program_.connection->loop().now();
+      if (!cut_short_at)
+        cut_short_at = now + kLeastWaitAfterFailure + (now - began) + stake_.load();
+      outcome.is_cut_short = outcome.needs_new_workers = now > *cut_short_at;
+      if (outcome.is_cut_short) return outcome;
+    }
     if (plan) continue;
     outcome.traffic.decisions = planner.decisions();
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||

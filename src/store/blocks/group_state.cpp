@@ -132,7 +132,8 @@ Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, 
 Fate GroupState::fate_under(const std::string& name, Try attempt) const {
   const NameUse use = use_of(name);
   if (use != NameUse::kFree && use != NameUse::kLapsed &&
-      !history_.was_idle_before(name, attempt.begun))
+      !history_.was_idle_before(name, attempt.begun) &&
+      !(attempt.replaces_unlisted && record_of(name).is_unlisted()))
     return Fate::kNameTaken;
   // Entries of format 3 don't say when they began, and must be replayed as they were first applied.
   const bool is_denied = attempt.begun == 0 ? calls_.find_name(name) == false

@@ -78,9 +78,10 @@ struct Try {
   // It writes nothing, and its Written are the arrays that it could have. A later try may then take
   // the name all the same.
   bool is_idle = false;
+  bool replaces_unlisted = false;  // Its arrays are newer than any such NameRecord.
   // The recording group has prepared a part. If it has since lost that, the decision is to abort.
   bool has_prepared = false;
-  TARN_FIELDS(begun, is_idle, has_prepared)
+  TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared)
 };
 
 // Whether a transaction of some name was applied. That is remembered while any array that it wrote
@@ -98,6 +99,9 @@ struct NameRecord {
   bool is_idle = false;
   LogIndex as_of = 0;  // Above every entry that had been applied.
   TARN_FIELDS(use, wrote, is_idle, as_of)
+
+  // A release before format 4 applied it, and kept no list of its arrays.
+  bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }
 };
 
 }  // namespace tarn::blocks

@@ -52,4 +52,7 @@ class ArrayRuns {
   std::uint64_t before_run_ = 0;
 };
 
+// Whether a release before format 4 may have created it. Those counted from 1.
+constexpr bool is_from_before_runs(ArrayId array) { return number(array) < ArrayRuns::kCounted; }
+
 }  // namespace tarn::catalog

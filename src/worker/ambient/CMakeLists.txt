@@ -1,1 +1,1 @@
-tarn_part(ambient tarn_globals tarn_exact)
+tarn_part(ambient tarn_globals tarn_diagnostics tarn_exact)

@@ -3,6 +3,8 @@
 #include <mutex>
 
 #include "worker/ambient/exception_flags.hpp"
+#include "worker/diagnostics/stops.hpp"
+#include "worker/globals/allocate.hpp"
 
 // Null unless the program uses OpenMP.
 extern "C" {
@@ -25,8 +27,6 @@ namespace {
 
 constexpr int kHardPause = 2;  // omp_pause_hard
 
-bool is_in_region() { return omp_get_level != nullptr && omp_get_level() > 0; }
-
 // No other launch runs beside a serial one.
 std::mutex left_mutex;
 std::optional<Left> left;
@@ -37,6 +37,8 @@ Ambient::Ambient(const Settings& settings, bool is_serial)
     : callers_(settings.thread),
       is_serial_(is_serial),
       openmp_threads_(settings.openmp_threads),
+      // Only its own thread's variables go back to the caller.
+      has_teams_(settings.has_teams && !(is_serial && has_own_thread_locals())),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr) {
   note_runs_bodies();
@@ -55,8 +57,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
     if (ambient.openmp_threads_ > 0) {
-      // Every core has a body to run already, and only this thread can use arrays.
-      omp_set_max_active_levels(ambient.has_teams_ ? 1 : 0);
+      omp_set_max_active_levels(0);  // But see worker/openmp.hpp.
       omp_set_num_threads(ambient.openmp_threads_);
     }
   }
@@ -91,7 +92,9 @@ void Ambient::publish_left() const {
   left = std::move(latest);
 }
 
+// A body that went on with a made-up result might never end.
 void refuse_from_body(std::string cause) {
+  if (globals::heap::tally.is_counting || starter()) diagnostics::stop(std::move(cause));
   if (Ambient* ambient = Ambient::current()) return ambient->refuse(std::move(cause));
   if (is_bodys_thread()) refuse_from_bodys_thread(std::move(cause));
 }
@@ -160,11 +163,10 @@ void Ambient::note_move() {
 
 bool Ambient::check_stack_is_private() {
   has_news |= thread_locals_.find_change() != nullptr;
-  held.thread |= is_in_team();
-  if (held.thread || is_in_region())
+  if (held.thread)
     ask_for_serial(
-        "the body uses arrays after it has started a thread, or inside an OpenMP region. Read the "
-        "elements first, or let the loop supply the parallelism");
+        "the body uses arrays after it has started a thread. Read the elements first, or let the "
+        "loop supply the parallelism");
   return !held.thread || !leave_threads();
 }
 
@@ -201,7 +203,7 @@ void Ambient::note_flags_cleared(int flags) {
 void Ambient::note_flags_tested(int flags) {
   const int inherited = flags & FE_ALL_EXCEPT & ~held.known_flags;
   if ((inherited & callers_.unknown_flags) != 0) {
-    refuse(
+    refuse_from_body(
         "the body tests floating-point exception flags that an earlier loop may have raised. Call "
         "feclearexcept first");
   } else if (inherited != 0) {
@@ -218,11 +220,7 @@ void Ambient::hold(Held more) {
   detail::context.attention = true;
 }
 
-void Ambient::allow_teams() {
-  if (is_in_region()) return;
-  has_teams_ = true;
-  omp_set_max_active_levels(1);
-}
+bool Ambient::is_in_region() { return omp_get_level != nullptr && omp_get_level() > 0; }
 
 bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_parallel() != 0; }
 

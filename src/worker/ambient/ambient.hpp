@@ -25,8 +25,9 @@ struct Held {
   bool environment = false;       // It has called <cfenv> or uselocale.
   bool thread = false;            // It has started one, which may point into its stack.
   std::uint16_t known_flags = 0;  // The exception flags that owe nothing to earlier iterations.
+  std::uint16_t locks = 0;        // Of libraries, which the next iteration would wait for.
 
-  bool is_empty() const { return !(environment | thread); }
+  bool is_empty() const { return !(environment | thread) && locks == 0; }
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Held held;
 
@@ -116,6 +117,11 @@ class Ambient {
   bool may_move() const { return !needs_look() || is_as_it_began(); }
   // It is about to be, come what may.
   void note_move();
+  // Whether others may run on its thread while it waits. The threads of a team that has ended don't
+  // use its stack, but can't be told from those that do.
+  bool may_suspend() const {
+    return held.locks == 0 && (openmp_threads_ == 0 || !(held.thread || is_in_region()));
+  }
   // Its stack is about to be put aside. False if a thread still uses it, and then the fiber must
   // end instead.
   [[nodiscard]] bool note_suspension() {
@@ -140,6 +146,7 @@ class Ambient {
     globals::heap::is_in_bodys_code = false;
     if (held.environment) uselocale(LC_GLOBAL_LOCALE);
     if (held.thread || (has_teams_ && is_in_team())) leave_threads();
+    if (held.locks != 0 || (openmp_threads_ > 0 && is_in_region())) spoil_worker();
     if (!is_serial_) held = {};
   }
 
@@ -159,7 +166,7 @@ class Ambient {
   void ask_for_serial(const char* cause);
   void refuse(std::string cause);
   // From now on an OpenMP region has the team that it would have in main, and not one thread.
-  void allow_teams();
+  void allow_teams() { has_teams_ = true; }
   bool has_teams() const { return has_teams_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
@@ -169,6 +176,7 @@ class Ambient {
   static bool absorb_fault(const void* address);
 
  private:
+  static bool is_in_region();
   bool needs_look() const { return is_watchful_ | has_news | !held.is_empty(); }
   bool looks_at_each_iteration() const { return thread_locals_.compares() || sets_modes_inline_; }
   void begin_watchfully();
@@ -190,6 +198,7 @@ class Ambient {
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
   const int openmp_threads_;
+  bool has_teams_;
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();
   const bool reports_flags_ = !is_serial_ && program_reads_flags_inline();
@@ -201,7 +210,6 @@ class Ambient {
   int left_error_number_ = callers_.error_number;
   globals::Address stack_ = 0;
   bool has_run_in_turn_ = false;
-  bool has_teams_ = false;
   bool notes_blocks_ = true;
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
@@ -209,7 +217,8 @@ class Ambient {
   const std::shared_ptr<Descriptors> descriptors_ = std::make_shared<Descriptors>();
 };
 
-// Fails the iteration that this thread, or the one that started it, is running.
+// Fails the iteration that this thread, or the one that started it, is running. It returns only
+// where a crash would end the worker.
 void refuse_from_body(std::string cause);
 
 // From any thread, once that launch has ended. Empty on a worker that ran none of it.

@@ -73,7 +73,18 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
                     "main, and pass the values",
                     statement->unit));
   if (statement->unit < -kDisguise) statement->unit += kDisguise;
+  if (verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
   real(statement);
+}
+
+// A unit is locked from the start of a read or write until one of these.
+constexpr std::array kEnds{"_gfortran_st_read_done", "_gfortran_st_write_done"};
+std::array<Function, kEnds.size()> real_ends;
+
+template <std::size_t kWhich>
+void end_transfer(Statement* statement) {
+  real_ends[kWhich](statement);
+  if (held.locks > 0) --held.locks;
 }
 
 template <std::size_t kWhich>
@@ -92,7 +103,14 @@ void watch(std::index_sequence<kWhich...> /*all*/) {
 
 }  // namespace
 
-void watch_fortran_units() { watch(std::make_index_sequence<kFunctions.size()>{}); }
+void watch_fortran_units() {
+  watch(std::make_index_sequence<kFunctions.size()>{});
+  for (std::size_t k = 0; k < kEnds.size(); ++k) {
+    real_ends[k] = reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, kEnds[k]));
+    if (real_ends[k] != nullptr)
+      globals::redirect(kEnds[k], std::array{end_transfer<0>, end_transfer<1>}[k]);
+  }
+}
 
 std::set<int> open_fortran_units() {
   const std::lock_guard lock(mutex);

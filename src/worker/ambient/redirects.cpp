@@ -20,8 +20,8 @@ int* errno_location() {
 }
 
 void* thread_specific(pthread_key_t key) {
-  if (Ambient* ambient = Ambient::current())
-    ambient->refuse(
+  if (Ambient::current() != nullptr)
+    refuse_from_body(
         "the body called pthread_getspecific, whose values stay with main's thread. Use "
         "thread_local, or call the library that does this only in main");
   return pthread_getspecific(key);

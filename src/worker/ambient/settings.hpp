@@ -39,7 +39,8 @@ struct Settings {
   ThreadState thread;
   ProcessState process;
   int openmp_threads = 0;  // 0 unless the program uses OpenMP.
-  TARN_FIELDS(thread, process, openmp_threads)
+  bool has_teams = false;  // As openmp::counts_on_teams() says.
+  TARN_FIELDS(thread, process, openmp_threads, has_teams)
 
   static Settings capture();
 

@@ -92,6 +92,20 @@ void note_own_addresses(ThreadValues& values, const Modules& travelling) {
 
 }  // namespace
 
+bool has_own_thread_locals() {
+  constexpr std::size_t kTarnsBytes = 4096;  // See wrap_main.cpp.
+  return std::ranges::any_of(modules(), [](const Module& module) {
+    return module.library == nullptr &&
+           (!module.object.path().empty() || module.size > kTarnsBytes);
+  });
+}
+
+bool has_changed_own_thread_locals() {
+  return std::ranges::any_of(modules(), [](const Module& module) {
+    return module.library == nullptr && !is_initial(module, 0, module.size);
+  });
+}
+
 std::vector<ThreadValues> capture_thread_locals() {
   constexpr std::size_t kStretch = 512;
   const Modules travelling = modules();

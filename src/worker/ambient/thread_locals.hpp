@@ -27,6 +27,10 @@ struct ThreadValues {
   bool operator==(const ThreadValues&) const = default;
 };
 
+// Whether the program's own modules have any, and whether the calling thread has changed one.
+bool has_own_thread_locals();
+bool has_changed_own_thread_locals();
+
 // The calling thread's.
 std::vector<ThreadValues> capture_thread_locals();
 void assign_thread_locals(std::span<const ThreadValues> values);

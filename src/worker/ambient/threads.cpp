@@ -29,6 +29,7 @@ struct Start {
 constinit Refusal anyones_refusal = nullptr;  // From a thread whose starter is not known.
 constinit std::atomic<int> all_running = 0;
 constinit std::atomic<bool> any_stranded = false;
+constinit std::atomic<bool> is_spoilt = false;
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Starter as_starter;
@@ -107,7 +108,13 @@ void refuse_from_bodys_thread(std::string cause) {
 
 void note_thread_crash() { count_running(*own_start->starter, -1); }
 
-bool has_stranded_threads() { return any_stranded; }
+bool has_bodys_threads() { return all_running > 0; }
+
+void spoil_worker() { is_spoilt = true; }
+
+bool is_worker_spoilt() { return is_spoilt; }
+
+bool has_stranded_threads() { return any_stranded || is_spoilt; }
 
 bool forget_stranded_threads() {
   if (all_running == 0) any_stranded = false;

@@ -44,7 +44,14 @@ void refuse_from_bodys_thread(std::string cause);
 // From such a thread, if it is to end without returning. Async-signal-safe.
 void note_thread_crash();
 
-// Async-signal-safe.
+// Whether any that a body started is still running.
+bool has_bodys_threads();
+
+// A fiber has stopped within an OpenMP region or with a library's lock. No body can run here again.
+void spoil_worker();
+bool is_worker_spoilt();
+
+// Async-signal-safe. In a worker that is spoilt, it always holds.
 bool has_stranded_threads();
 // While no body runs: forgets them if they have all ended, and returns whether so.
 bool forget_stranded_threads();

@@ -23,6 +23,7 @@ using globals::heap::tally;
 using Kind = FiberState::Kind;
 
 constexpr std::size_t kMostRoom = std::size_t{32} << 20;
+constexpr int kMostFirstWaits = 64;
 
 // The Itanium C++ ABI's __cxa_eh_globals.
 struct ExceptionState {
@@ -94,9 +95,10 @@ void BodyFibers::start(FiberState state) {
   context.attention = false;
   set_context();
   errno = 0;
-  static constexpr std::array<void (*)(void*), 6> kEntries{
+  static constexpr std::array<void (*)(void*), 7> kEntries{
       enter<&BodyFibers::run_rows>, enter<&BodyFibers::run_records>, nullptr,
-      enter<&BodyFibers::run_call>, enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>};
+      enter<&BodyFibers::run_call>, enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>,
+      enter<&BodyFibers::run_lanes>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(state.kind)], this));
 }
 
@@ -125,7 +127,9 @@ void BodyFibers::run_rows() {
   DenseRows& dense_rows = thread_.dense_rows();
   while (cursor.find_row()) {
     Index count = cursor.row().count;
-    if (!dense_rows.skips(count)) {
+    if (launch_.has_failed()) [[unlikely]] {
+      count = cursor.count_before_failure();
+    } else if (!dense_rows.skips(count)) {
       state_.kind = Kind::kDense;
       count = dense_rows.run(cursor);
       note_math_error();
@@ -166,8 +170,14 @@ void BodyFibers::run_tile() {
   context.index = state_.tile->region.first;
   context.written = ~std::uint64_t{0};
   if (launch_.sweeps()->sweep(*state_.tile) == Sweeps::Result::kBeyondRadius)
-    fail("the body reached beyond the stencil's radius", false);
+    fail(stencil_form::kBeyondRadius, false);
   thread_.ambient().end();
+}
+
+void BodyFibers::run_lanes() {
+  context.written = ~std::uint64_t{0};
+  thread_.lanes().compute_batch();
+  note_math_error();
 }
 
 void BodyFibers::note_math_error() {
@@ -212,7 +222,16 @@ std::size_t BodyFibers::bytes_held() const {
   return tally.bytes + (state_.writes != nullptr ? state_.writes->bytes() : 0);
 }
 
-bool BodyFibers::may_suspend() { return memory_.admits(bytes_held(), suspended_, room()); }
+// The first iteration may be about to set a global, or to fail. If a later one took its thread
+// before that, it might never give it back.
+bool BodyFibers::may_suspend() {
+  const bool is_first = context.index == Point4{} && state_.kind <= Kind::kIteration;
+  if (is_first && first_waits_ < kMostFirstWaits) [[unlikely]] {
+    ++first_waits_;
+    return false;
+  }
+  return thread_.ambient().may_suspend() && memory_.admits(bytes_held(), suspended_, room());
+}
 
 const void* BodyFibers::suspend(Parked& into) {
   detach_iteration();
@@ -249,6 +268,7 @@ const void* BodyFibers::suspend(Parked& into) {
 
 void BodyFibers::stopped(Fibers::Ending ending) {
   tally = {};
+  Team::disband();
   globals::SealedHeap::in_use = nullptr;
   // An iteration's is noted as it ends, and a shipped call's goes back with its result.
   const bool is_iterations =
@@ -305,11 +325,15 @@ void BodyFibers::end_fiber() {
 void BodyFibers::fail(std::string cause, bool crashed) {
   if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
+  if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kCall)
     return state_.batch->fail(state_.position, {0, std::move(cause), crashed});
   const Index iteration = launch_.pieces()->layout().position_of(context.index);
   launch_.note_failure(iteration);
-  thread_.outcome().add({.failure = Failure{iteration, std::move(cause), crashed}});
+  // Its thread may never rest, if it has started a later iteration.
+  Outcome outcome{.failure = Failure{iteration, std::move(cause), crashed}};
+  thread_.report_reads(outcome);
+  launch_.report(std::move(outcome));
 }
 
 void BodyFibers::refuse(std::string cause, bool crashed) {

@@ -5,6 +5,7 @@
 #include "worker/execute/cursor.hpp"
 #include "worker/execute/fiber.hpp"
 #include "worker/execute/suspended_memory.hpp"
+#include "worker/execute/team.hpp"
 #include "worker/globals/allocate.hpp"
 #include "worker/workspace/own_writes.hpp"
 
@@ -27,6 +28,7 @@ class InRuntime {
 
  private:
   const ambient::Kept kept_;
+  const Team::Turn turn_;
   const std::uint64_t allocations_ = globals::heap::allocations;
   const bool was_counting_ = std::exchange(globals::heap::tally.is_counting, false);
 };
@@ -52,6 +54,7 @@ struct FiberState {
     kCall,
     kFold,
     kTile,
+    kLanes,  // Runs a function for the calls that wait for it.
     kDense,  // Is kRows, but in the kernel's dense version.
   };
   Kind kind = Kind::kRows;
@@ -108,7 +111,10 @@ class BodyFibers {
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
   void fail_with_current_exception();
   // Ends the fiber of a launch that has been given up.
-  [[noreturn]] void quit() { fibers_.finish(); }
+  [[noreturn]] void quit() {
+    Team::crash_unless_on_fiber();
+    fibers_.finish();
+  }
 
  private:
   template <void (BodyFibers::*kBody)()>
@@ -121,6 +127,7 @@ class BodyFibers {
   void run_call();
   void run_fold();
   void run_tile();
+  void run_lanes();
   void stopped(Fibers::Ending ending);
   void heed_objection();
   void end_fiber();
@@ -135,6 +142,7 @@ class BodyFibers {
   bool is_warming_up_;  // For a segment of a serial loop.
   FiberState state_;
   std::size_t suspended_ = 0;
+  int first_waits_ = 0;  // How often the loop's first iteration has kept the thread.
   SuspendedMemory memory_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "worker/execute/value_space.hpp"
+
 namespace tarn::worker {
 
 Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
@@ -68,9 +70,9 @@ OpenPiece& Cursor::open(const Piece& piece) {
   OpenPiece& opened = *spare_.back();
   spare_.pop_back();
   opened.piece = piece;
-  opened.results.resize(std::max(
-      opened.results.size(), piece.iterations.count * value_size_ / sizeof(std::max_align_t) + 1));
-  piece_bytes_ = std::max(piece_bytes_, std::span(opened.results).size_bytes());
+  if (opened.results.size() < piece.iterations.count * value_size_)
+    opened.results = space_for_values(launch_.kernel(), piece.iterations.count);
+  piece_bytes_ = std::max({piece_bytes_, opened.results.size(), sizeof(std::max_align_t)});
   return opened;
 }
 
@@ -94,7 +96,7 @@ bool Cursor::open_next_piece() {
   constexpr int kLast = kMaxRank - 1;
   index_ = lattice.at(begin);
   row_ = {index_[kLast], std::min(count, lattice.count[kLast] - begin % lattice.count[kLast]),
-          lattice.step[kLast], reinterpret_cast<std::byte*>(piece_->results.data())};
+          lattice.step[kLast], piece_->results.data()};
   after_row_ = count - row_.count;
   return true;
 }

@@ -32,8 +32,8 @@ struct BlockTargets {
 struct OpenPiece {
   Piece piece;
   std::shared_ptr<BlockTargets> targets;
-  std::vector<std::max_align_t> results;  // A reduction's values.
-  Index holders = 0;  // Its suspended iterations, and the cursor while it is there.
+  MutableBuffer results{0};  // A reduction's values.
+  Index holders = 0;         // Its suspended iterations, and the cursor while it is there.
 };
 
 class Cursor {
@@ -67,6 +67,11 @@ class Cursor {
   bool follows_failure() const {
     return launch_.has_failed() && launch_.pieces()->layout().position_of(detail::context.index) >=
                                        launch_.lowest_failure();
+  }
+  // How many of the row that find_row() gave have still to run.
+  Index count_before_failure() const {
+    const Index first = launch_.pieces()->layout().position_of(detail::context.index);
+    return std::clamp<Index>((launch_.lowest_failure() - first - 1) / row_.step + 1, 1, row_.count);
   }
   void leave_piece() { release(*std::exchange(piece_, nullptr)); }
 

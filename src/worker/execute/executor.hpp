@@ -15,6 +15,7 @@
 
 #include "placement/model.hpp"
 #include "worker/execute/fiber.hpp"
+#include "worker/execute/sleep_watch.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -55,6 +56,7 @@ class Executor {
   std::atomic<bool> is_working_ = false;
 
   Fibers* fibers_ = nullptr;
+  std::optional<SleepWatch> sleep_watch_;
   placement::Links links_;
   std::mt19937_64 random_{std::random_device{}()};
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;

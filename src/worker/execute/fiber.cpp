@@ -168,7 +168,7 @@ struct Fibers::Switch {
     Crash crash{signal, address, false, diagnostics::take_foretold_cause()};
     crash.backtrace.record();
     ambient::note_thread_crash();
-    pthread_sigqueue(starter, SIGABRT, {.sival_ptr = &crash});
+    interrupt(starter, crash);
     // It ends unknown to the C library, so its stack stays, and with it the crash.
     while (true) syscall(SYS_exit, 0);
   }
@@ -204,6 +204,10 @@ Fibers::~Fibers() {
 
 bool Fibers::is_on_fiber() {
   return Switch::current != nullptr && Switch::current->scheduler_ != nullptr;
+}
+
+void Fibers::interrupt(pthread_t thread, Crash& crash) {
+  pthread_sigqueue(thread, SIGABRT, {.sival_ptr = &crash});
 }
 
 std::size_t Fibers::parked_bytes() { return Parked::Chunk::bytes_in_use; }

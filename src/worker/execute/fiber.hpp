@@ -3,6 +3,8 @@
 // memory order.
 #pragma once
 
+#include <pthread.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -59,6 +61,8 @@ class Fibers {
   // The memory that suspended fibers hold.
   static std::size_t parked_bytes();
   static bool is_on_fiber();  // Any thread may ask this about itself.
+  // Ends another thread's fiber as if it had crashed so.
+  static void interrupt(pthread_t thread, Crash& crash);
 
   // From a fiber.
   const void* suspend(Parked& into);

@@ -23,13 +23,21 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
 
 const std::byte* Lanes::join() {
   Batch& batch = *joining_;
-  if (thread_.launch().is_serial() || !thread_.fibers().may_suspend())
-    return (result_in_place_ = compute(batch, batch.fibers.count(), 1)).data();
+  const detail::LaneKernel& kernel = *batch.kernel;
+  if (has_given_up_ || thread_.launch().is_serial() || !thread_.fibers().may_suspend())
+    return call_alone(kernel, batch.arguments.data() + batch.fibers.count() * kernel.argument_size);
   thread_.ambient().note_move();
   if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
-  const void* result = thread_.fibers().suspend(batch.fibers);
+  const auto* answer = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
   thread_.meter().note_shared_work(batch.ns_per_call);
-  return static_cast<const std::byte*>(result);
+  // A call that is not made is answered with its arguments.
+  const bool is_made = thread_.replies().request_answered().empty();
+  return is_made ? answer : call_alone(kernel, answer);
+}
+
+const std::byte* Lanes::call_alone(const detail::LaneKernel& kernel, const std::byte* arguments) {
+  std::memcpy(lone_.space(kernel), arguments, kernel.argument_size);
+  return lone_.run();
 }
 
 bool Lanes::run_all() {
@@ -43,21 +51,27 @@ bool Lanes::run_all() {
 }
 
 void Lanes::run(Batch& batch) {
-  Buffer results = compute(batch, 0, batch.fibers.count());
-  thread_.replies().wake(std::move(batch.fibers),
-                         {.values = std::move(results), .stride = batch.kernel->result_size});
+  const MutableBuffer results(batch.fibers.count() * batch.kernel->result_size);
+  computing_ = &batch;
+  results_ = results.data();
+  if (!has_given_up_) thread_.fibers().start({.kind = FiberState::Kind::kLanes});
+  Answers answers{.values = results.freeze(), .stride = batch.kernel->result_size};
+  if (has_given_up_) {
+    const Buffer arguments = Buffer::copy_of(batch.arguments);
+    answers = {.values = arguments, .stride = batch.kernel->argument_size, .request = arguments};
+  }
+  thread_.replies().wake(std::move(batch.fibers), std::move(answers));
 }
 
-Buffer Lanes::compute(Batch& batch, std::size_t first, std::size_t count) {
-  const MutableBuffer results(count * batch.kernel->result_size);
+void Lanes::compute_batch() {
+  Batch& batch = *computing_;
+  const std::size_t count = batch.fibers.count();
   const Scheduler& clock = thread_.launch().host().loop;
   const Time start = clock.now();
   batch.kernel->run[detail::vector_level()](
-      {batch.arguments.data() + first * batch.kernel->argument_size, results.data(),
-       static_cast<int>(count)});
+      {batch.arguments.data(), results_, static_cast<int>(count)});
   if (count == kBatchCalls)
     batch.ns_per_call = static_cast<float>((clock.now() - start).count()) / kBatchCalls;
-  return results.freeze();
 }
 
 }  // namespace tarn::worker

@@ -7,6 +7,7 @@
 #include "base/buffer.hpp"
 #include "tarn/lanes.hpp"
 #include "worker/execute/fiber.hpp"
+#include "worker/execute/lone_lane.hpp"
 
 namespace tarn::worker {
 
@@ -26,6 +27,10 @@ class Lanes {
   }
   bool run_all();
 
+  // For a batch's own fiber. If that fails, each call is made by its own, which then fails too.
+  void compute_batch();
+  void give_up() { has_given_up_ = true; }
+
  private:
   struct Batch {
     const detail::LaneKernel* kernel = nullptr;
@@ -35,13 +40,16 @@ class Lanes {
   };
 
   void run(Batch& batch);
-  Buffer compute(Batch& batch, std::size_t first, std::size_t count);
+  const std::byte* call_alone(const detail::LaneKernel& kernel, const std::byte* arguments);
 
   ThreadScheduler& thread_;
   std::list<Batch> batches_;
   Batch* joining_ = nullptr;
   Batch* full_ = nullptr;
-  Buffer result_in_place_;
+  Batch* computing_ = nullptr;
+  std::byte* results_ = nullptr;
+  bool has_given_up_ = false;
+  LoneLane lone_;
 };
 
 }  // namespace tarn::worker

@@ -16,7 +16,7 @@ bool OrderedValues::send_if_partial(const OpenPiece& piece) {
   if (!launch.kernel().ordered ||
       iterations.count == launch.pieces()->chunk(piece.piece.chunk).iterations.count)
     return false;
-  const auto* values = reinterpret_cast<const std::byte*>(piece.results.data());
+  const std::byte* values = piece.results.data();
   for (Index k = 0; k < iterations.count; ++k)
     send(iterations.begin + k, values + k * launch.kernel().value_size);
   return true;

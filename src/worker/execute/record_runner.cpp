@@ -2,6 +2,7 @@
 
 #include "worker/execute/frames.hpp"
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/execute/value_space.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -55,8 +56,8 @@ void RecordRunner::prepare() {
     targets_[array.slot].is_logged = array.layout == loop.spec() && !loop.is_cyclic();
   empty_tables_.assign(slots, launch_.empty_table());
   list_.allocations = &globals::heap::allocations;
-  if (const std::size_t size = launch_.kernel().value_size; size > 0) {
-    values_.resize(2 * kMostInTurn * size / sizeof(std::max_align_t));
+  if (launch_.kernel().value_size > 0) {
+    values_ = space_for_values(launch_.kernel(), 2 * kMostInTurn);
     iterations_.resize(2 * kMostInTurn);
     list_.values = values_.data();
     list_.iterations = iterations_.data();

@@ -147,7 +147,7 @@ class RecordRunner {
   std::vector<exchange::Word> missed_;  // Records to run again with logging.
   bool is_rerun_ = false;
   std::array<bool, 3> misses_often_{};  // By the values carried.
-  std::vector<std::max_align_t> values_;
+  MutableBuffer values_{0};
   std::vector<Index> iterations_;
 
   // The running iteration's values beyond those that it carried.

@@ -32,6 +32,7 @@ class ThreadScheduler {
 
   // The one whose turn it is on this thread.
   static ThreadScheduler& current() { return *running; }
+  static void set_current(ThreadScheduler& thread) { running = &thread; }
 
   // Does a little of what can be done now, and returns whether there was any. If it must wait
   // for other loops, it starts no iterations.

@@ -24,6 +24,8 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
       message_(std::move(message)),
       kernel_(kernel),
       no_blocks_(message_.most_blocks) {
+  if (message_.job.known_failure && !is_serial())
+    lowest_failure_ = message_.job.known_failure->iteration;
   const std::size_t seats = kernel == nullptr ? 1 : host.threads + 1;
   pinned_.reserve(seats);
   while (pinned_.size() < seats)
@@ -365,6 +367,13 @@ Outcome Launch::outcome() {
           .segments = concluded.segments,
           .output = std::move(printed)});
   return concluded;
+}
+
+Outcome Launch::failure_so_far() {
+  if (!has_failed()) return {};
+  report({.output = diagnostics::take_output()});
+  const std::lock_guard lock(mutex_);
+  return {.failure = outcome_.failure, .read = outcome_.read, .output = outcome_.output};
 }
 
 void Launch::note_caller(NodeId node) {

@@ -156,6 +156,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   bool is_idle();
   // All that has been reported.
   Outcome outcome();
+  // While it is busy: any failure, with what has been read and printed.
+  Outcome failure_so_far();
   // What to tell the worker whose request arrived then.
   Load load_since(Time arrived) const;
   void give_up(Status status, std::optional<NodeId> suspect = {}) {

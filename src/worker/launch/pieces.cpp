@@ -24,6 +24,12 @@ Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
       total_ += blocks.count * layout_.block_elements();
     }
   }
+  // Later iterations may never end without the first.
+  const auto first = std::ranges::find_if(blocks_, [this](const detail::Stretch& blocks) {
+    return blocks.count > 0 && layout_.block_at(blocks.at(0)) == 0;
+  });
+  has_first_ = first != blocks_.end();
+  if (has_first_) std::rotate(blocks_.begin(), first, blocks_.end());
   std::ranges::reverse(blocks_);
   piece_iterations_ =
       std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
@@ -56,7 +62,7 @@ void Pieces::adopt(std::unique_ptr<Pieces> other) {
 
 std::vector<PieceRef> Pieces::lend(Index iterations) {
   std::vector<PieceRef> pieces;
-  while (iterations > 0) {
+  while (iterations > 0 && !(has_first_ && handed_out_ == 0)) {
     const std::optional<Piece> piece = next();
     if (!piece) break;
     pieces.push_back(piece->ref());

@@ -60,6 +60,7 @@ class Pieces {
   const bool ordered_;
   std::atomic<Index> total_ = 0;
   Index piece_iterations_ = 1;
+  bool has_first_ = false;  // Of the loop's blocks.
   std::atomic<Index> handed_out_ = 0;
   std::atomic<Index> lent_ = 0;
 

@@ -24,6 +24,7 @@ class PinnedBlocks {
  public:
   // Each thread that runs bodies calls this once. The loop's thread has seat 0.
   static void take_seat();
+  static void share_seat(std::uint32_t seat) { own_seat = seat; }  // See Team.
   static std::uint32_t seat() { return own_seat; }
 
   // `no_blocks` is a table of zeros that is long enough for any array.

@@ -38,7 +38,7 @@ void Reporter::review() {
 void Reporter::answer() {
   ++answers_;
   const bool is_idle = launch_.is_idle();
-  Outcome outcome = is_idle ? launch_.outcome() : Outcome{};
+  Outcome outcome = is_idle ? launch_.outcome() : launch_.failure_so_far();
   if (launch_.is_over()) {
     outcome = launch_.why_over();
   } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {

@@ -8,6 +8,8 @@
 
 namespace tarn::stencil_form {
 
+inline constexpr const char* kBeyondRadius = "the body reached beyond the stencil's radius";
+
 using detail::Point4;
 using layout::Region;
 

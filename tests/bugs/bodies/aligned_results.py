@@ -1,15 +1,4 @@
-"""With -march=native, a reduce or collect of an over-aligned plain struct crashes in Tarn's own code.
-
-Promise: docs/program/reductions.md and loops.md, values "may be plain structs".
-What happens: the body returns `struct alignas(32) Moments`. The loop fails with "the body crashed with signal 11 ...
-Pointers into the caller's memory mean nothing in a body", though the body has no pointer. Without AVX it works.
-Expected: the sums, or a compile error that names the alignment.
-How often: whenever the buffer happens to lie at an odd multiple of 16, which was every run of this case.
-Cause: results are stored in std::vector<std::max_align_t>, aligned to 16 (worker/execute/cursor.cpp, Cursor::open;
-record_runner.cpp, prepare; caller/library/local_loop.cpp), and Kernel has value_size but no alignment.
-"""
-
-# Open bug: expected to fail.
+"""With -march=native, a body may return an over-aligned plain struct."""
 
 from _serial import build, starting
 from rig import Cluster, undecided, verdict

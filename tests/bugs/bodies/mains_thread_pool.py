@@ -1,17 +1,4 @@
-"""A body that hands work to a thread pool which main started hangs for ever.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop"; docs/program/loops.md, it "gets what it would in a plain loop on the calling thread, or its loop fails
-and says what to do".
-What happens: the pool is a global. Its queue travels, but its threads don't. The loop says that it runs serially, and
-then waits for a result that nobody will work out.
-Expected: the plain loop's values, or an error.
-How often: always.
-Cause: only threads that start before main, in libraries, are guarded (worker/globals/start.cpp, has_threads). Nothing
-notices that a serial body sleeps while it has no thread of its own to wake it.
-"""
-
-# Open bug: expected to fail.
+"""A body that waits for a thread pool which main started fails its loop."""
 
 from _serial import check
 

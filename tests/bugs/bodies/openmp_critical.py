@@ -1,16 +1,4 @@
-"""A body that reads an element inside `#pragma omp critical` hangs for ever.
-
-Promise: docs/program/loops.md, a body may use OpenMP, and its loop is serial if it uses an array inside a region;
-docs/guarantees.md, it "computes what it would in a serial loop ... or fails its loop".
-What happens: the guard around a printf was kept when `omp parallel for` became a forall. The read is remote, so the
-iteration is suspended while it holds libgomp's lock, and the next iteration on that thread waits for the lock.
-Expected: the loop ends, or fails.
-How often: always.
-Cause: worker/ambient/ambient.cpp, Ambient::check_stack_is_private, asks only omp_get_level(), which is 0 in a
-critical section outside a parallel region. The lock is in libgomp's own data, so no write to a static is seen.
-"""
-
-# Open bug: expected to fail.
+"""A body may read a remote element inside `#pragma omp critical`."""
 
 from _serial import check
 

@@ -1,11 +1,4 @@
-"""A body that keeps scratch space for each OpenMP thread, and reads an array in its region, fails.
-
-Promise: a refusal does not catch an ordinary body that was right. 0.2.0 runs this loop serially, with the right sums.
-What happens: "a read can't be made by a thread that a body has started".
-Cause: worker/openmp.cpp gives every region a real team once the body has called omp_get_max_threads.
-"""
-
-# Open bug: expected to fail.
+"""A body may keep scratch space for each OpenMP thread, and read an array in its region."""
 
 from _serial import check
 

@@ -1,12 +1,4 @@
-"""An OpenMP region has one thread though its code counts on the number that main was told.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: worker/openmp.cpp gives a team only to a body that asks for its size, or to a region that goes by its thread's
-number alone.
-"""
-
-# Open bug: expected to fail.
+"""An OpenMP region in a body has the number of threads that main was told."""
 
 from _serial import check
 

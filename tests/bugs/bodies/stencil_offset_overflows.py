@@ -1,10 +1,4 @@
-"""A stencil's offset of INT64_MIN is not refused, and reads the cell itself.
-
-Promise: docs/program/stencils.md, "an offset beyond the radius ... throws `tarn::Error`, and writes nothing".
-Cause: include/tarn/stencil.hpp, Neighbourhood::noted, negates the offset, which overflows.
-"""
-
-# Open bug: expected to fail.
+"""A stencil's offset of INT64_MIN is refused."""
 
 from _serial import check
 

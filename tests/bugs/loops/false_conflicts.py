@@ -1,19 +1,4 @@
-"""A step throws Conflict for a change to what it only incremented, or to a block that it never read.
-
-Promise (docs/program/steps.md, "Other programs"): if another program changes "what it only assigned or incremented, both
-count, and the step comes second". It throws Conflict for "a block that it read".
-
-What happens:
-  increment  `rain(0) += 0.1` on an array of floats conflicts with another writer's increment. `+= 0.1f` merges.
-  scan       a plain `for` over blocks 0 to 2 conflicts with a write to block 60. One over blocks 0 and 1 doesn't.
-
-Expected: all four steps are saved. Shows every time.
-
-Cause: include/tarn/element.hpp, add_number(): outside a body, a double that no float equals becomes a read and a
-compare_exchange. src/caller/loops/open_step.cpp, fetch(): up to 64 blocks that are read ahead count as read.
-"""
-
-# Open bug: expected to fail.
+"""A step doesn't conflict over a double that it added to a float, or blocks that it only read ahead."""
 
 import rig
 

@@ -1,17 +1,4 @@
-"""A step is refused because one unchanged global table is counted again for each of its loops.
-
-Promise (docs/program/errors.md, Limits): what a step may keep in the program is its "puts, element writes and arguments".
-docs/program/loops.md: a body may read globals.
-
-What happens: the program has a global vector of 4 MB. A step of 300 small sweeps, with no puts, element writes or arguments, throws at
-the 200th or so on three nodes of 256M: "a step keeps its puts, element writes and arguments until it is saved, and may keep 768 MiB".
-
-Expected: it is saved, as it is with a small table (the control). Shows every time.
-
-Cause: src/caller/loops/operation.cpp, Operation::bytes() adds the size of the captured globals for every loop, changed or not.
-"""
-
-# Open bug: expected to fail.
+"""An unchanged global table counts once toward what a step may keep, however many loops it has."""
 
 import rig
 

@@ -1,16 +1,4 @@
-"""Two arrays that were created over one domain can have different layouts, and a coupled stencil then refuses them.
-
-Promise: docs/program/stencils.md, swept arrays "need one layout, as those that are created over one domain have".
-docs/program/arrays.md: arrays "over equal domains" share owners "always".
-What happens: on 8 nodes, one program creates "a" over {170, 230, 310} while it has an array of {3100, 170, 230} open. Another
-creates "b" over {170, 230, 310}. A stencil over both throws '"b" is not laid out like "a"'.
-Expected: it runs, as it does if the large array was not open (the control).
-How often: every time.
-Cause: src/base/layout/plan.cpp, with_deal, lays a new array beside whatever its program has open. The last row of the table in
-arrays.md says so, and contradicts the first.
-"""
-
-# Open bug: expected to fail.
+"""A coupled stencil sweeps arrays that were created over one domain, but got different layouts."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -76,17 +76,29 @@ TEST_F(CoupledStencils, RunSeriallyIfTheyMust) {
   EXPECT_EQ(calls, 2 * 7 * 14);
 }
 
-TEST_F(CoupledStencils, NeedDistinctArraysOfOneLayout) {
+TEST_F(CoupledStencils, NeedDistinctArrays) {
   create(Domain{60, 70}.distributed(Distribution::block, {16, 16}));
   const auto error_with = [&](const Array<float, 2>& second) {
     const auto swap = [](auto u, auto v) { return std::pair(v(0, 0), u(0, 0)); };
     return error_from([&] { stencil(std::tuple(b->array, second), Stencil<2>(0, {}), swap); });
   };
   EXPECT_THAT(error_with(b->array), HasSubstr("swept twice"));
-  EXPECT_THAT(
-      error_with(fresh<float>("d", Domain{60, 70}.distributed(Distribution::block, {9, 9}))),
-      HasSubstr("not laid out like"));
   expect_agreement();
+}
+
+TEST_F(CoupledStencils, MayHaveDifferentLayouts) {
+  const auto u = fresh<int>("u", Domain{60, 70}.distributed(Distribution::block, {16, 16}));
+  const auto v = fresh<int>("v", Domain{60, 70}.distributed(Distribution::block_cyclic, {9, 9}));
+  forall(u.domain(), [=](Index y, Index x) {
+    u(y, x) = static_cast<int>(x);
+    v(y, x) = static_cast<int>(100 + y);
+  });
+  stencil(std::tuple(u, v), Stencil<2>(1, {wrap, wrap}, 3),
+          [](auto one, auto other) { return std::pair(other(1, 0), one(0, 1)); });
+  const auto is_wrong = [=](Index y, Index x) {
+    return u(y, x) != 100 + (y + 2) % 60 || v(y, x) != (x + 2) % 70 ? 1 : 0;
+  };
+  EXPECT_EQ(reduce(u.domain(), sum, is_wrong), 0);
 }
 
 }  // namespace
