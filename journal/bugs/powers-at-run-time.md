@@ -16,3 +16,8 @@
 **Tried.** `__builtin_constant_p` is settled after unrolling, in which versions differ. Always calling the library would make `pow(x,
 2)` differ from a plain optimised program's. A helper's function of a constant has two answers in plain builds too, at `-O0` and `-O3`,
 and Tarn always gives the first.
+
+**A test was replaced.** Three lines of `Numbers.DoNotDependOnWhichArgumentsTheCompilerKnows` wanted the same power for a known and an
+unknown exponent. A plain optimised program has two answers there, so no build could pass both them and the case while `pow(x, 2)`
+stays a product. They now want an unknown exponent to give the serial loop's bits, and a known one the same bits in a dense and a
+scattered loop.

@@ -106,9 +106,23 @@ TEST(Numbers, DoNotDependOnWhichArgumentsTheCompilerKnows) {
   };
   expect_alike([](double x, int n) { return series(x, 16 * n); });
   expect_alike([](double /*x*/, int n) { return std::log(std::complex(1.0, 0.1 * n)).real(); });
-  expect_alike([](double x, int n) { return std::pow(x / 3, 2 * n); });
-  expect_alike([](double x, int n) { return std::pow(x / 3, -n); });
-  expect_alike([](float x, int n) -> double { return std::pow(x / 3, 2.F * n); });
+  // As in a plain program, a power may differ if its exponent is known. Its versions may not.
+  const auto expect_versions_alike = [&](auto formula) {
+    forall(a.domain(), [=](Index i) { out(i) = formula(a(i), one); });
+    std::vector<double> expected;
+    for (const double x : in.values) expected.push_back(formula(x, one));
+    EXPECT_TRUE(same_bits(out.get(), expected));
+    forall(a.domain(), [=](Index i) { out(i) = formula(a(i), 1); });
+    expected = out.get();
+    forall(a.domain(), [=](Index i) {
+      const Index far = i * 7919 % a.domain().size();
+      out(far) = formula(a(far), 1);
+    });
+    EXPECT_TRUE(same_bits(out.get(), expected));
+  };
+  expect_versions_alike([](double x, int n) { return std::pow(x / 3, 2 * n); });
+  expect_versions_alike([](double x, int n) { return std::pow(x / 3, -n); });
+  expect_versions_alike([](float x, int n) -> double { return std::pow(x / 3, 2.F * n); });
 #ifndef __clang__
   static_assert(std::acos(-1.0) > 3 && std::acos(-1) > 3 && std::acos(-1.F) > 3);
 #endif
