@@ -69,7 +69,8 @@ struct ExportOptions {
 // Writes one snapshot of some arrays, with their attributes, coordinates and layouts, as NetCDF-4
 // (.nc) or Zarr (.zarr). Each variable takes the part of its array's name after the last slash.
 // The file appears whole or not at all, with the permissions of one that it replaces. `progress` is
-// called once more just before then. Inside a step, the snapshot is the step's.
+// called once more just before then. Inside a step, the snapshot is the step's, and it fails if
+// another program has extended an array since this one opened it.
 void export_arrays(const std::vector<std::string>& names, const std::filesystem::path& file,
                    const ExportOptions& options = {});
 

@@ -1,6 +1,6 @@
 # An append ignored the units and axes that its coordinates named
 
-- **Showed:** `python/append_ignores_units` stored 12 hours as 12 days. `files/extend_ignores_units` has the same from C++, and bounds with their axes swapped.
+- **Showed:** `python/append_ignores_units` stored 12 hours as 12 days. `files/extend_ignores_units` has the same from C++, and bounds with their axes swapped. `files/append_ignores_netcdf_units` has a netCDF4 variable.
 - **Found by:** a tester (model) of the clients.
 - **Cause:** only the numbers were taken.
 - **Fix:** times that would mean something else in the array's units are refused, and named axes are lined up.

@@ -6,4 +6,5 @@
 - **Fix:** the subclass lasts only until `open_dataset` has chunked the dataset, and calls its `set_close`. Later chunking goes by the data's pickle, which now
   differs for each opening.
 - **Tests:** both cases and `python/chunked_opens_share_keys`, with xarray 2023.1 and 2026.9.
+- **Also:** closing a dataset from `open_mfdataset` raised, for want of a function to call (`files/datasets_cannot_be_closed`).
 - **Cost:** none. **Tried:** nothing else.

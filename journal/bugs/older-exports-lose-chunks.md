@@ -6,6 +6,7 @@
 - **Fix:** every release has written all chunks, and its metadata in a form that zarr-python doesn't: `zarr/exports.cpp` goes by that.
 - **Tests:** the case, and in `test_backups.py` the old forms of `test_every_lost_file_of_a_store_is_noticed` and of the blanked export.
 - **Cost:** an old export whose metadata another program has rewritten is read as that program's.
-- **Tried:** to accept by default an export that was blanked in place. zarr deletes a chunk that holds only the fill value, so that store has the
+- **Tried:** to go by the keys of Zarr 3 alone took a stranger's store for an export (`files/stranger_taken_for_an_export`), so their order and the fill value count too.
+  And to accept by default an export that was blanked in place. zarr deletes a chunk that holds only the fill value, so that store has the
   very bytes of one that has lost the chunk, and no reader can tell them apart. Another fill value would keep the file, but
   other programs would then show NaN as data, or a resized array's new part as zeros. So the message names both causes, and `--blanked` settles it.

@@ -186,6 +186,14 @@ void define_handle(py::module_& module) {
   py::class_<Handle> type(module, "Handle");
   type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
       .def_property_readonly("id", [](const Handle& self) { return number(self.record.id); })
+      .def_property_readonly("stamp",
+                             [](const Handle& self) {
+                               const library::Record& record = self.record;
+                               const Buffer bytes = wire::encode_flat(
+                                   std::tuple(record.name, record.layout, record.attributes));
+                               return std::hash<std::string_view>()(
+                                   {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+                             })
       .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
       .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
       .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })

@@ -75,11 +75,12 @@ _OPEN: "weakref.WeakValueDictionary[int, _Longest]" = weakref.WeakValueDictionar
 _UNPICKLING = threading.Lock()
 
 
-def _unpickled(name: str, identity: int, length: int) -> "Array":
+def _unpickled(name: str, identity: int, length: int, stamp: int) -> "Array":
     """The same array under whatever name it has now, and never another that has taken its name."""
     with _UNPICKLING:
         known = _OPEN.get(identity)
-        if known is not None and known.handle.shape[0] >= length:
+        # One that is as long, and has other attributes, may be the older.
+        if known is not None and (known.handle.shape[0] > length or known.handle.stamp == stamp):
             return Array(known.handle)
         while (now := _native.name_of(identity)) is not None:
             try:
@@ -146,7 +147,7 @@ class Array(Shaped):
         return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickled, (self.name, self._handle.id, len(self))
+        return _unpickled, (self.name, self._handle.id, len(self), self._handle.stamp)
 
     def __iadd__(self, other: object) -> NoReturn:
         """Python would otherwise bind the name to a NumPy array, and write nothing."""
@@ -229,18 +230,21 @@ class Array(Shaped):
 
     def _new_values(self, name: str, source: Any) -> NDArray[Any]:
         """In row-major order of the coordinate's axes. Any units that they name must be its own."""
-        attributes = getattr(source, "attrs", {})
+        # Both xarray and netCDF4 give their attributes so.
+        attributes = {
+            key: str(getattr(source, key)) for key in ("units", "calendar") if hasattr(source, key)
+        }
         label = self._handle.field()[1].get(name) if attributes or names_of(source) else None
         if label is None:
             return np.ravel(source)
         values = np.asarray(source)
         if sorted(names_of(source)) == sorted(label[0]):
             values = lined_up(values, names_of(source), label[0])
-        given = Coordinate((), values.ravel(), attributes)
-        own = given._replace(attributes=attributes_of(label[3]))
-        if given.meaning and not are_same(given, own):
+        own = Coordinate((), values.ravel(), attributes_of(label[3]))
+        given = own._replace(attributes={**own.attributes, **attributes})
+        if own.meaning and not (given.meaning and are_same(given, own)):
             raise ValueError(
-                f"the new values of {name!r} have {given.meaning}, but the array's have "
+                f"the new values of {name!r} have {attributes}, but the array's have "
                 f"{own.meaning}. Convert them, or append their file with `tarn import --append`"
             )
         return given.values

@@ -28,6 +28,7 @@ class Reduction(Enum):
 
 class Handle:
     id: int
+    stamp: int  # A hash of its name, length and attributes.
     name: str
     type: str
     shape: list[int]

@@ -136,6 +136,10 @@ class VariableWithOwnKeys(xr.Variable):
         return super().chunk(*arguments, **options)
 
 
+def _close() -> None:
+    """There is nothing to close, but open_mfdataset needs a function for it."""
+
+
 class DatasetBeingOpened(xr.Dataset):
     """Once xarray has chunked it, it and its variables become plain ones."""
 
@@ -146,7 +150,7 @@ class DatasetBeingOpened(xr.Dataset):
             if isinstance(variable, VariableWithOwnKeys):
                 cast(Any, variable).__class__ = xr.Variable
         cast(Any, self).__class__ = xr.Dataset
-        self.set_close(close)
+        self.set_close(close or _close)
 
 
 class TarnBackend(BackendEntrypoint):

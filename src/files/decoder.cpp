@@ -87,13 +87,13 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
     }
     if (encoding_.ranges == Encoding::Ranges::settled) continue;
     const bool as_stored = !encoding_.stored_range.excludes(stored[k]);
-    if (as_stored && encoding_.ranges == Encoding::Ranges::likely_stored) continue;
+    if (as_stored && encoding_.has_untyped_limits) continue;
     if (as_stored) add(evidence_->within_stored, stored[k]);
     if (as_stored != encoding_.unpacked_range.excludes(decoded[k])) continue;
     if (encoding_.ranges == Encoding::Ranges::either) ask_about(stored[k]);
     // No value is blanked on a guess.
-    if (encoding_.ranges == Encoding::Ranges::likely_stored) {
-      if (encoding_.is_code(stored[k])) continue;
+    if (encoding_.has_untyped_limits) {
+      if (encoding_.is_flag(stored[k])) continue;
       ask_about(stored[k]);
     }
     if (!as_stored) add(evidence_->only_within_unpacked, stored[k]);
@@ -104,7 +104,7 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
 // Stored limits shut out a few codes, such as those for land. Unpacked ones, taken as stored, would
 // shut out more values than they let in.
 void Decoder::check_whole() const {
-  if (encoding_.ranges != Encoding::Ranges::likely_unpacked) return;
+  const bool is_stored = encoding_.ranges == Encoding::Ranges::likely_stored;
   const std::lock_guard lock(evidence_->mutex);
   const std::set<Number>& beyond = evidence_->only_within_unpacked;
   const std::size_t within = evidence_->within_stored.size();
@@ -112,7 +112,9 @@ void Decoder::check_whole() const {
   constexpr Number kWidestCodes = 255;
   const auto is_likely_code = [&](Number value) {
     const Range& limits = encoding_.stored_range;
-    return encoding_.is_code(value) ||
+    const Range all = range_of(encoding_.stored_type);
+    return encoding_.is_flag(value) ||
+           Range{all.least + kMostCodes, all.most - kMostCodes}.excludes(value) ||
            !Range{limits.least - kWidestCodes, limits.most + kWidestCodes}.excludes(value);
   };
   // Floats are the usual way to give unpacked limits, so it takes more than a field that is even.
@@ -120,11 +122,11 @@ void Decoder::check_whole() const {
     return encoding_.has_float_limits ? std::ranges::all_of(beyond, is_likely_code)
                                       : *beyond.rbegin() - *beyond.begin() <= kWidestCodes;
   };
-  const bool may_be_codes =
-      !beyond.empty() && beyond.size() <= kMostCodes && (within > 0 || are_only_codes());
+  const bool may_be_codes = !is_stored && !beyond.empty() && beyond.size() <= kMostCodes &&
+                            (within > 0 || are_only_codes());
   const bool look_stored =
       may_be_codes || (beyond.size() <= within && beyond.size() < kMostEvidence);
-  if (evidence_->disputed && look_stored) ask_about(*evidence_->disputed);
+  if (evidence_->disputed && look_stored != is_stored) ask_about(*evidence_->disputed);
 }
 
 template <class Raw, class Decoded>

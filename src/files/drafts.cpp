@@ -22,7 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 using labels::fail;
 
-constexpr std::string_view kAside = ".old-";
+// An export's draft and the store that it moves aside have the same token after these.
+constexpr const char* kDraft = ".partial-";
+constexpr const char* kAside = ".old-";
 
 struct Drafts {
   std::mutex mutex;  // Also held while one takes its destination's place.
@@ -105,6 +107,24 @@ fs::path without_links(const fs::path& name) {
   }
 }
 
+// Of the stores that exports have moved aside from this one's place.
+std::vector<std::string> tokens_beside(const fs::path& store) {
+  const std::string prefix = store.filename().string() + kAside;
+  std::vector<std::string> tokens;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(store.parent_path(), error)) {
+    const std::string name = entry.path().filename();
+    if (catalog::is_token_under(prefix, name)) tokens.push_back(name.substr(prefix.size()));
+  }
+  return tokens;
+}
+
+// Whether a draft has left its folder.
+bool was_published(const fs::path& folder) {
+  std::error_code error;
+  return fs::is_directory(folder, error) && fs::is_empty(folder, error);
+}
+
 [[noreturn]] void name_is_taken() {
   fail("it already exists. Choose another name, or ask to overwrite it");
 }
@@ -114,13 +134,10 @@ fs::path without_links(const fs::path& name) {
 std::optional<fs::path> store_moved_aside(const fs::path& name) {
   std::error_code error;
   if (fs::status(name, error).type() != fs::file_type::not_found) return std::nullopt;
-  const fs::path store = without_links(name);
-  const std::string prefix = store.filename().string() + std::string(kAside);
+  const std::string store = without_links(name);
   std::vector<std::string> found;
-  for (const auto& entry : fs::directory_iterator(store.parent_path(), error)) {
-    if (catalog::is_token_under(prefix, entry.path().filename().native()))
-      found.push_back(entry.path());
-  }
+  for (const std::string& token : tokens_beside(store))
+    if (!was_published(fmt::format("{}{}{}", store, kDraft, token))) found.push_back(fmt::format("{}{}{}", store, kAside, token));
   if (found.size() > 1)
     fail("exports that were killed have left no {}, but these: {}. Rename the one that you want",
          name.string(), fmt::join(found, ", "));
@@ -128,7 +145,10 @@ std::optional<fs::path> store_moved_aside(const fs::path& name) {
 }
 
 Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
-    : destination_(destination), is_folder_(is_folder), overwrite_(overwrite) {
+    : destination_(destination),
+      is_folder_(is_folder),
+      overwrite_(overwrite),
+      token_(dynamic::unique_token()) {
   if (!fs::is_directory(destination.parent_path()))
     fail("there is no folder {}", destination.parent_path().string());
   if (const std::optional<fs::path> aside =
@@ -138,7 +158,7 @@ Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
     fs::rename(*aside, without_links(destination), ignored);
   }
   if (check_destination()) destination_ = fs::canonical(destination);
-  folder_ = destination_.string() + ".partial-" + dynamic::unique_token();
+  folder_ = destination_.string() + kDraft + token_;
   const std::lock_guard lock(drafts().mutex);
   check(::mkdir(folder_.c_str(), S_IRWXU), "write in", destination_.parent_path());
   drafts().folders.insert(folder_);
@@ -165,12 +185,15 @@ void Draft::publish(const std::function<void()>& last_look) const {
   for (const fs::path& part : parts) sync(part);
   last_look();
   may_be_published_ = true;
-  fs::path old;
+  // If an export that is still going on moved one of these, it has finished with it once ours has
+  // the name.
+  std::vector<std::string> replaced{token_};
+  if (is_folder_) std::ranges::copy(tokens_beside(destination_), std::back_inserter(replaced));
   {
     const std::lock_guard lock(drafts().mutex);
     if (check_destination() || !take_free_name()) {
       if (!check_destination()) name_is_taken();
-      old = replace();
+      replace();
     }
     // The new name must last before the old contents go. A folder need not be readable.
     try {
@@ -180,9 +203,10 @@ void Draft::publish(const std::function<void()>& last_look) const {
           fmt::format("{}. It was written, but may not outlast a power cut", error.what()));
     }
   }
-  // It goes with the draft's folder. Where it is, what was left of it could pass for a whole store.
+  // They go with the draft's folder. Where they are, what was left of one could pass for a store.
   std::error_code ignored;
-  if (!old.empty()) fs::rename(old, path(), ignored);
+  for (const std::string& token : replaced)
+    fs::rename(destination_.string() + kAside + token, folder_ / token, ignored);
 }
 
 bool Draft::check_destination() const {
@@ -210,20 +234,20 @@ bool Draft::take_free_name() const {
   return true;
 }
 
-fs::path Draft::replace() const {
+void Draft::replace() const {
   if (!is_folder_) {
     check(::rename(path().c_str(), destination_.c_str()), "replace", destination_);
-    return {};
+    return;
   }
   const int result = rename_with(RENAME_EXCHANGE, path(), destination_);
   if (result == 0 || !is_unsupported()) {
     check(result, "replace", destination_);
-    return path();
+    return;
   }
   // As on NFS. Between the two, store_moved_aside() finds the old store.
-  fs::path old = destination_.string() + std::string(kAside) + dynamic::unique_token();
+  const fs::path old = destination_.string() + kAside + token_;
   check(::rename(destination_.c_str(), old.c_str()), "replace", destination_);
-  if (::rename(path().c_str(), destination_.c_str()) == 0) return old;
+  if (::rename(path().c_str(), destination_.c_str()) == 0) return;
   const std::string cause = std::strerror(errno);
   if (::rename(old.c_str(), destination_.c_str()) == 0 || !fs::exists(old))
     fail("cannot replace {}: {}", destination_.string(), cause);

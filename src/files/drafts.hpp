@@ -45,13 +45,13 @@ class Draft {
   // Whether there is something to replace. Throws if it may not be.
   bool check_destination() const;
   bool take_free_name() const;
-  // Returns where the old contents are now.
-  std::filesystem::path replace() const;
+  void replace() const;
 
   std::filesystem::path destination_;
   std::filesystem::path folder_;  // Beside the destination.
   bool is_folder_;
   bool overwrite_;
+  std::string token_;
   mutable bool may_be_published_ = false;
 };
 

@@ -90,12 +90,6 @@ std::vector<Number> Encoding::as_stored(const Values& values, ElementType declar
   return numbers;
 }
 
-bool Encoding::is_code(Number stored) const {
-  const Range all = range_of(stored_type);
-  return std::ranges::count(flags, stored) > 0 || stored > all.most - kMostCodes ||
-         (all.least < 0 && stored < all.least + kMostCodes);
-}
-
 std::optional<Values> values_of(const Variable& variable, const char* name) {
   const auto found = variable.attributes.find(name);
   if (found == variable.attributes.end()) return std::nullopt;

@@ -1,6 +1,7 @@
 // How a variable's values are stored, as its attributes tell by the CF and NetCDF conventions.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -33,6 +34,7 @@ struct Encoding {
   enum class Ranges : std::uint8_t { settled, either, likely_stored, likely_unpacked };
   Ranges ranges = Ranges::settled;
   bool has_float_limits = false;
+  bool has_untyped_limits = false;  // Nothing but habit then says that they are stored.
   std::vector<Number>
       flags;  // The variable's flag_values, as stored, if the ranges are not settled.
   // The limits make the values unsigned, but may instead be these, on unpacked signed values.
@@ -42,8 +44,7 @@ struct Encoding {
 
   bool is_packed() const { return scale || offset; }
   bool doubts_limits() const { return ranges != Ranges::settled || range_if_signed; }
-  // Whether a stored value is one of the flags, or lies at an end of its type, as codes do.
-  bool is_code(Number stored) const;
+  bool is_flag(Number stored) const { return std::ranges::count(flags, stored) > 0; }
   Number unpacked(Number stored) const { return stored * scale.value_or(1) + offset.value_or(0); }
   // The stored values that an attribute's numbers stand for.
   std::vector<Number> as_stored(const Values& values, ElementType declared_type) const;

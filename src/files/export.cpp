@@ -22,18 +22,19 @@ bool are_same(const library::Record& a, const library::Record& b) {
   return a.id == b.id && a.layout == b.layout && a.attributes == b.attributes;
 }
 
+std::vector<library::Record> look_up(const std::vector<std::string>& names) {
+  std::vector<library::Record> records;
+  std::ranges::transform(names, std::back_inserter(records), library::record_of);
+  return records;
+}
+
 // Sets `instant` to one at which the arrays had the lengths, attributes and coordinates that this
 // gives: their records were the same before it and after it.
 std::vector<labels::Labelled> catch_still(const std::vector<std::string>& names,
                                           std::optional<library::Instant>& instant) {
-  const auto look_up = [&] {
-    std::vector<library::Record> records;
-    std::ranges::transform(names, std::back_inserter(records), library::record_to_use);
-    return records;
-  };
   return labels::look_up_together([&] {
-    const std::vector<library::Record> records = look_up();
-    const auto is_steady = [&] { return std::ranges::equal(records, look_up(), are_same); };
+    const std::vector<library::Record> records = look_up(names);
+    const auto is_steady = [&] { return std::ranges::equal(records, look_up(names), are_same); };
     try {
       instant.emplace(records);
     } catch (const Error&) {
@@ -137,8 +138,11 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
   std::optional<library::Instant> instant;
-  for (const labels::Labelled& array : catch_still(names, instant)) {
+  std::vector<library::Record> records;
+  for (labels::Labelled& array : catch_still(names, instant)) {
+    records.push_back(array.record);
     arrays.emplace_back(instant->handles()[arrays.size()], array.record.type);
+    array.record.layout.set_length(arrays.back().extents().front());
     fields.push_back(labels::load(array, labels::Axes::kOfVariable));
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
@@ -146,6 +150,8 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   const auto writer = is_zarr ? files::create_zarr(draft.path(), contents, options.zarr_version)
                               : files::create_netcdf(draft.path(), contents);
   const Index total = copy_out(*instant, arrays, contents, *writer, options.progress);
+  if (instant->may_move() && !std::ranges::equal(records, look_up(names), are_same))
+    throw Conflict("an array was extended or edited");
   instant.reset();
   writer->close();
   files::make_restorable(draft.path(), contents, *writer);

@@ -1,3 +1,4 @@
+#include "files/calendar.hpp"
 #include "files/labels/growing.hpp"
 #include "files/meaning.hpp"
 #include "files/time_axis.hpp"
@@ -18,7 +19,12 @@ void check_units(const labels::Labelled& array, const std::string& name, const A
   for (const char* key : {"units", "calendar"})
     if (given.contains(key)) label.variable.attributes[key] = given.at(key);
   files::in_context(fmt::format("cannot extend \"{}\"", array.record.name), [&] {
-    if (files::have_same_values(files::in_units_of(own, named, name), label.values)) return;
+    const auto are_times = [&](const labels::Field& field) {
+      return files::has_origin(labels::text_of(field.labels.at(name).variable.attributes, "units"));
+    };
+    if (are_times(own) == are_times(named) &&
+        files::have_same_values(files::in_units_of(own, named, name), label.values))
+      return;
     labels::fail(
         R"(the new values of "{}" are in other units or another calendar than its own, "{}". Convert them)",
         name, labels::text_of(own.labels.at(name).variable.attributes, "units"));

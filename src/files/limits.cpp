@@ -145,6 +145,7 @@ void read_limits(const Stored& variable, Readings::Limits chosen, Encoding& enco
   } else {
     encoding.ranges = Encoding::Ranges::likely_unpacked;
   }
+  encoding.has_untyped_limits = limits.kind == Kind::untyped;
   encoding.has_float_limits = limits.kind == Kind::floats;
   if (const auto flags = variable.attributes.find("flag_values");
       flags != variable.attributes.end() && std::holds_alternative<Values>(flags->second))

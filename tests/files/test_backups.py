@@ -136,6 +136,15 @@ def test_an_export_that_was_blanked_in_place(tmp_path: Path, is_old: bool) -> No
     np.testing.assert_array_equal(through(store, options="--blanked")[0].v, [1, np.nan])
 
 
+def test_an_old_export_is_known_without_its_consolidated_metadata(tmp_path: Path) -> None:
+    store = tmp_path / "a.zarr"
+    run(TARN, "export", array_of(tmp_path, "v", {"v": ("x", [1], {})}), store, "--zarr-version", 3)
+    make_as_0_2_0(store)
+    (store / "zarr.json").write_text('{"zarr_format": 3, "node_type": "group"}')
+    (store / "v/c/0").unlink()
+    assert "it is absent" in refused(store)
+
+
 def test_a_store_with_the_metadata_of_an_old_export_may_leave_chunks_out(tmp_path: Path) -> None:
     encoding = {"v": {"chunks": 1, "compressor": None}}
     xr.Dataset({"v": ("x", [1.0, np.nan])}).to_zarr(tmp_path / "a.zarr", encoding=encoding)

@@ -121,7 +121,7 @@ def test_options_win(tmp_path: Path, stored: Any, attributes: Any, outcomes: Any
         (
             np.array([5, 250, 253, 254], "u1"),
             {"scale_factor": 0.1, "valid_range": [0, 100]},
-            {"": [0.5, NAN, NAN, NAN]},
+            {"": ASKS, "--limits stored": [0.5, NAN, NAN, NAN]},
         ),
         (
             np.array([-15000, 200, 1500], "i2"),

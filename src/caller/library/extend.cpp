@@ -42,7 +42,7 @@ Status claim_array(loops::Program& program, Change& change) {
   Status status = send(program, amend);
   for (int k = 0; k < kMostRedos && status.code == Code::kConflict && change.redo; ++k) {
     const Pause pause({change.record});
-    std::optional<Record> now = find_record(change.record.name);
+    std::optional<Record> now = find_record(name_now(amend.array).value_or(change.record.name));
     if (!now || now->id != amend.array || now->layout.length() != amend.length) break;
     Relabelling again = change.redo(*now);
     change.record = std::move(*now);

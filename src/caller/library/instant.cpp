@@ -9,6 +9,20 @@ namespace {
 
 constexpr std::string_view kWhat = "taking a snapshot";
 
+// The step may have used the program's handle, so that can't be replaced. In an extension's
+// function it is longer than the record, whose coordinates then don't fit it.
+loops::Arrays::Pointer handle_in_step(loops::Program& program, const Record& record) {
+  loops::Arrays::Pointer known = program.arrays.find(record.id);
+  if (!known) return program.arrays.add(record);
+  const Index more = known->spec.layout.length() - record.layout.length();
+  if (more == 0 || (more > 0 && !record.attributes.contains(catalog::kCoordinatesKey)))
+    return known;
+  throw Error(
+      fmt::format("\"{}\" has another length in this step than on the cluster, as it has been or "
+                  "is being extended. Use it outside the step",
+                  record.name));
+}
+
 }  // namespace
 
 struct Instant::Own {
@@ -30,8 +44,9 @@ Instant::Instant(const std::vector<Record>& records) {
   loops::Program& running = program(kWhat);
   loops::Reach reach;
   for (const Record& record : records) {
-    const loops::Arrays::Pointer array =
-        open_step() != nullptr ? running.arrays.add(record) : running.arrays.make_unlisted(record);
+    const loops::Arrays::Pointer array = open_step() != nullptr
+                                             ? handle_in_step(running, record)
+                                             : running.arrays.make_unlisted(record);
     handles_.push_back(handle_for(*array));
     reach.fixed[array->spec.slot] = array;
   }

@@ -54,13 +54,6 @@ std::optional<Record> find_record(const std::string& name) {
   return checked(opening(name), std::move(record));
 }
 
-Record record_to_use(const std::string& name) {
-  Record record = record_of(name);
-  const auto known =
-      open_step() != nullptr ? program("tarn::open").arrays.find(record.id) : nullptr;
-  return known ? record.with_length(known->spec.layout.length()) : record;
-}
-
 std::optional<std::string> name_now(ArrayId array) {
   constexpr std::string_view kWhat = "finding an array's name";
   const auto names = checked(kWhat, program(kWhat).connection->ask<catalog::NamesOf::Reply>(

@@ -22,8 +22,6 @@ struct Opened {
 Record record_of(const std::string& name);
 // Empty if there is no such array that this user may read.
 std::optional<Record> find_record(const std::string& name);
-// Inside a step, it has the length that the program knows, as with open().
-Record record_to_use(const std::string& name);
 // Empty if the array is gone, or this user may not read it.
 std::optional<std::string> name_now(ArrayId array);
 Description description_of(const Record& record);

@@ -22,6 +22,22 @@ bool has_own_style(const Store& store, const Path& file) {
          std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
+// Other writers of Zarr 3 begin with zarr_format, as its specification does.
+bool has_sorted_keys(const Store& store, const Path& file) {
+  const Data bytes = store.read(file);
+  const auto in_order = nlohmann::ordered_json::parse(
+      std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()), nullptr, false);
+  return in_order.dump() == read_json(store, file).dump();
+}
+
+bool has_own_fill(const Json& metadata) {
+  const Json& type = metadata.at("data_type");
+  const bool holds_floats = type == "float32" || type == "float64";
+  return metadata.at("fill_value") == (holds_floats       ? Json("NaN")
+                                       : type == "string" ? Json("")
+                                                          : Json(0));
+}
+
 // zarr-python, which is what consolidates metadata, always adds storage_transformers.
 bool has_own_keys(const Json& metadata, bool is_3) {
   using Keys = std::set<std::string>;
@@ -46,6 +62,8 @@ bool is_exported(const Store& store, const Path& folder, const Json& metadata,
   }
   if (!has_own_keys(metadata, is_3)) return false;
   if (!is_3) return has_own_style(store, folder / ".zarray");
+  if (!has_own_fill(metadata) || !has_sorted_keys(store, folder / "zarr.json")) return false;
+  if (has_own_style(store, folder / "zarr.json")) return true;
   const Json all = consolidated(store, folder.parent_path(), is_3);
   return all.contains(folder.filename().string()) && all.at(folder.filename().string()) == metadata;
 }
@@ -55,7 +73,7 @@ std::set<Path> files_of_export(const Store& store, const Path& root, bool is_ver
   if (!all.is_object()) return {};
   const auto is_own = [&](const Json& entry) {
     if (!is_version_3) return entry.contains(kWholeKey);
-    return has_own_keys(entry, true) ||
+    return (has_own_keys(entry, true) && has_sorted_keys(store, root / "zarr.json")) ||
            (entry.contains("attributes") && entry.at("attributes").contains(kWholeKey));
   };
   if (std::ranges::none_of(all, is_own) &&

@@ -88,6 +88,9 @@ beside("edit", extend)
 
 edit = f"{TARN} set v --coordinate "
 require("beside another edit", lab.run(writer, "once", edit + "x note=kept"), "extended")
+renames = f'{edit} x comment=too && /usr/bin/python3 -c \'import tarn; tarn.rename("v", "w")\''
+require("beside an edit and a renaming", lab.run(writer, "once", renames), "extended")
+lab.py('tarn.rename("w", "v")')
 require("in other units", lab.run(writer, "once", edit + "time units=hours"), "conflict")
 x = check_export()["x"]
 verdict((x.units, x.note) == ("m", "kept"), f"all got through, and x has {x.ncattrs()}")

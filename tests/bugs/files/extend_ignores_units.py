@@ -10,7 +10,7 @@ daily = program(
 #include <tarn/files.hpp>
 #include <tarn/tarn.hpp>
 int main() {
-  for (const char* units : {"hours since 2000-01-02", "days since 2000-1-1 00:00"}) try {
+  for (const char* units : {"hours since 2000-01-02", "hours", "days since 2000-1-1 00:00"}) try {
     tarn::extend<double, 1>("v", 1, {{"time", {.values = {2}, .attributes = {{"units", units}}}}, {"edges", {.values = {2, 3}}}},
                             [](const auto&, tarn::Index) {});
     std::puts("extended");
@@ -30,4 +30,7 @@ edges = xr.DataArray([[3, 5], [4, 6]], dims=("n", "time"))
 tarn.open("v").append([0, 0], coords={"time": [3, 5], "edges": edges})"""
 )
 edges = np.ravel(lab.exported("v")["edges"][:]).tolist()
-verdict(said == ["refused", "extended"] and edges == [0, 1, 2, 3, 3, 4, 5, 6], f"{said}, {edges}")
+verdict(
+    said == ["refused", "refused", "extended"] and edges == [0, 1, 2, 3, 3, 4, 5, 6],
+    f"{said}, {edges}",
+)
