@@ -137,7 +137,8 @@ std::optional<fs::path> store_moved_aside(const fs::path& name) {
   const std::string store = without_links(name);
   std::vector<std::string> found;
   for (const std::string& token : tokens_beside(store))
-    if (!was_published(fmt::format("{}{}{}", store, kDraft, token))) found.push_back(fmt::format("{}{}{}", store, kAside, token));
+    if (!was_published(fmt::format("{}{}{}", store, kDraft, token)))
+      found.push_back(fmt::format("{}{}{}", store, kAside, token));
   if (found.size() > 1)
     fail("exports that were killed have left no {}, but these: {}. Rename the one that you want",
          name.string(), fmt::join(found, ", "));
