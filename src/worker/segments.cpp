@@ -33,11 +33,12 @@ void watch(const std::weak_ptr<Launch>& weak, const std::shared_ptr<Watchdog>& d
   const std::shared_ptr<Launch> launch = weak.lock();
   if (!launch || launch->is_over() || launch->is_idle()) return;
   const Index progress = dog->warm_iterations + launch->pieces()->started();
+  const double cpu_ns = launch->host().idle_poll.working_cpu_ns();
   if (std::exchange(dog->progress, progress) != progress) {
-    dog->cpu_ns = os::process_cpu_ns();
+    dog->cpu_ns = cpu_ns;
     dog->age_ns = launch->age_ns();
-  } else if (std::max(os::process_cpu_ns() - dog->cpu_ns,
-                      (launch->age_ns() - dog->age_ns) / kWaitsPerWork) > dog->patience_ns) {
+  } else if (std::max(cpu_ns - dog->cpu_ns, (launch->age_ns() - dog->age_ns) / kWaitsPerWork) >
+             dog->patience_ns) {
     return launch->give_up(undivided());
   }
   launch->host().loop.after(kBetweenLooks, [weak, dog] { watch(weak, dog); });

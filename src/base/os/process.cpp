@@ -95,6 +95,12 @@ std::string describe_end(int wait_status) {
   return fmt::format("was killed by signal {} ({})", number, ::strsignal(number));
 }
 
+std::string describe_address_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return {};
+  return fmt::format(" (its node's `ulimit -v` of {} MiB may be too low)", limit.rlim_cur >> 20);
+}
+
 Path install_prefix() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }

@@ -45,6 +45,8 @@ bool die_with(pid_t parent);
 
 // A status from waitpid() in words, such as "exited with code 127".
 std::string describe_end(int wait_status);
+// To follow a message about a worker that may have run out of addresses. Empty if it has no limit.
+std::string describe_address_limit();
 
 // The folder that has this program's bin/, lib/ and include/.
 Path install_prefix();

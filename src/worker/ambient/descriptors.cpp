@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "worker/ambient/ambient.hpp"
+#include "worker/globals/allocate.hpp"
 #include "worker/globals/linking.hpp"
 
 namespace tarn::ambient {
@@ -40,7 +41,8 @@ enum class Effect : std::uint8_t {
   kCloses,
   kClosesStream,
   kControls,
-  kMaps
+  kMaps,
+  kUnmaps
 };
 
 struct Calls {
@@ -86,6 +88,7 @@ constexpr std::array kCalls = std::to_array<Calls>({
     {"", Effect::kClosesStream, "fclose"},
     {"d", Effect::kControls, "fcntl fcntl64"},
     {"----d", Effect::kMaps, "mmap mmap64"},
+    {"", Effect::kUnmaps, "munmap"},
 });
 
 constexpr std::size_t count_names() {
@@ -140,6 +143,7 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
   const Kept kept;
   const auto number = static_cast<int>(result);
   const auto command = static_cast<int>(arguments[1]);
+  globals::heap::Tally& tally = globals::heap::tally;
   switch (calls.effect) {
     case Effect::kControls:
       if (command != F_DUPFD && command != F_DUPFD_CLOEXEC) break;
@@ -155,6 +159,13 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
     case Effect::kOpensPair:
       for (int end = 0; number == 0 && end < 2; ++end)
         descriptors.note_opened(reinterpret_cast<int*>(arguments[calls.arguments.find('2')])[end]);
+      break;
+    case Effect::kMaps:
+      if (result != -1 && tally.is_counting) tally.bytes += arguments[1];
+      break;
+    case Effect::kUnmaps:
+      if (number == 0 && tally.is_counting)
+        tally.bytes -= std::min<std::size_t>(tally.bytes, arguments[1]);
       break;
     case Effect::kCloses:
       return descriptors.note_closed(static_cast<int>(arguments[0]));

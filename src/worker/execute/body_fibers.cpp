@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/os/process.hpp"
 #include "tarn/detail/unchanged.hpp"
 #include "tarn/error.hpp"
 #include "worker/ambient/environment.hpp"
@@ -54,6 +55,8 @@ std::string cause_of(const Fibers::Crash& crash, const Launch& launch) {
 std::string describe_current_exception() {
   try {
     throw;
+  } catch (const std::bad_alloc& error) {
+    return fmt::format("the body threw: {}{}", error.what(), os::describe_address_limit());
   } catch (const std::exception& error) {
     return fmt::format("the body threw: {}", error.what());
   } catch (...) {
@@ -224,16 +227,16 @@ std::size_t BodyFibers::bytes_held() const {
 
 // The first iteration may be about to set a global, or to fail. If a later one took its thread
 // before that, it might never give it back.
-bool BodyFibers::may_suspend() {
+bool BodyFibers::may_suspend(std::size_t more) {
   const bool is_first = context.index == Point4{} && state_.kind <= Kind::kIteration;
   if (is_first && first_waits_ < kMostFirstWaits) [[unlikely]] {
     ++first_waits_;
     return false;
   }
-  return thread_.ambient().may_suspend() && memory_.admits(bytes_held(), suspended_, room());
+  return thread_.ambient().may_suspend() && memory_.admits(bytes_held() + more, suspended_, room());
 }
 
-const void* BodyFibers::suspend(Parked& into) {
+const void* BodyFibers::suspend(Parked& into, std::size_t more) {
   detach_iteration();
   thread_.writes().set_logged_aside();
   if (state_.sample != nullptr) [[unlikely]]
@@ -248,7 +251,7 @@ const void* BodyFibers::suspend(Parked& into) {
   if (!thread_.ambient().note_suspension()) [[unlikely]]
     fibers_.finish();
 
-  const std::size_t held = bytes_held();
+  const std::size_t held = bytes_held() + more;
   const globals::heap::Tally own_tally = std::exchange(tally, {});
   memory_.add(held, suspended_);
   const void* value = fibers_.suspend(into);

@@ -87,8 +87,9 @@ class BodyFibers {
   FiberState& state() { return state_; }
   bool is_in_shipped_call() const { return state_.kind == FiberState::Kind::kCall; }
   // If not, it must do without, as in a serial loop: the whole thread waits for what it reads.
-  bool may_suspend();
-  const void* suspend(Parked& into);
+  // `more` is what the runtime will hold for it meanwhile.
+  bool may_suspend(std::size_t more = 0);
+  const void* suspend(Parked& into, std::size_t more = 0);
   // Leaves the rest of the row or list to another fiber.
   void detach_iteration();
   void end_iteration();

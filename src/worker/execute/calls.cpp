@@ -45,7 +45,7 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
 
   const InRuntime in_runtime;
   Site& site = site_of(kernel, anchor.source, size);
-  if (!thread_.ambient().may_move() || !fibers.may_suspend()) {
+  if (!thread_.ambient().may_move() || !fibers.may_suspend(size)) {
     count(site, {Kind::kHere});
     thread_.meter().begin_call(*site.estimates);
     return nullptr;
@@ -125,7 +125,8 @@ const std::byte* Calls::ship_call() {
       batch.records.size() + result_bytes(batch) >= kBatchBytes || batch.load_ns >= kBatchWorkNs)
     full_ = &batch;
   const std::size_t offset = batch.records.last();
-  const CallRecord result(static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers)));
+  const CallRecord result(static_cast<const std::byte*>(
+      thread_.fibers().suspend(batch.fibers, batch.records.size() - offset)));
   if (result.header.state == CallHeader::State::kDeclined) [[unlikely]] {
     in_runtime.reset();
     const CallRecord call(thread_.replies().request_answered().data() + offset);

@@ -12,7 +12,7 @@ constexpr double kShortestTimedNs = 1e6;
 }  // namespace
 
 Reporter::Reporter(Launch& launch)
-    : launch_(launch), iterations_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
+    : launch_(launch), start_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
 
 void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   Scheduler& loop = launch_.host().loop;
@@ -87,7 +87,7 @@ void Reporter::time_iterations() {
   const Mark now{launch_.pieces()->started(), launch_.age_ns(),
                  launch_.host().idle_poll.working_cpu_ns(),
                  static_cast<double>(launch_.bytes_scanned())};
-  if (launch_.exchange().awaits_calls) iterations_ = {};
+  if (launch_.exchange().awaits_calls) iterations_ = start_;
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);

@@ -42,7 +42,8 @@ class Reporter {
   Time asked_at_;
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
-  Mark iterations_;
+  const Mark start_;
+  Mark iterations_ = start_;
   Mark records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;
