@@ -86,7 +86,7 @@ Arguments command_for(const Arguments& given) {
   Arguments command = words(compiler != nullptr ? compiler : "");
   if (command.empty()) command = {"g++"};
   const bool has_fortran = find(given, kFortranFiles) != nullptr;
-  append(command, {"-O3", "-I", prefix / "include"});
+  append(command, {"-O3", "-I", prefix / "include", "-I", prefix / "include/tarn/detail/system"});
   append(command, words(TARN_COMPILE_OPTIONS));
   if (!has_fortran || find(given, kCxxFiles) != nullptr) {
     command.emplace_back("-std=c++20");
