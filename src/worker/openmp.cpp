@@ -1,6 +1,7 @@
 #include "worker/openmp.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <dlfcn.h>
 
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/linking.hpp"
@@ -17,6 +18,7 @@ extern "C" {
 [[gnu::weak]] void omp_set_num_threads(int threads);
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
                                  unsigned flags);
+[[gnu::weak]] void GOMP_barrier();
 [[gnu::weak]] void GOMP_critical_start();
 [[gnu::weak]] void GOMP_critical_end();
 [[gnu::weak]] int __kmpc_global_thread_num(void* place);
@@ -88,14 +90,36 @@ bool has_state_of_member() {
   return kMay && omp_get_thread_num() != 0 && ambient::has_changed_own_thread_locals();
 }
 
-void run_with_team(Region region, void* data, unsigned threads, unsigned flags) {
+// Each of these takes a region, its data, a number of threads, and up to five more whole numbers.
+constexpr std::array kStarters{"GOMP_parallel_reductions",
+                               "GOMP_parallel",
+                               "GOMP_parallel_sections",
+                               "GOMP_parallel_loop_static",
+                               "GOMP_parallel_loop_dynamic",
+                               "GOMP_parallel_loop_guided",
+                               "GOMP_parallel_loop_runtime",
+                               "GOMP_parallel_loop_nonmonotonic_dynamic",
+                               "GOMP_parallel_loop_nonmonotonic_guided",
+                               "GOMP_parallel_loop_nonmonotonic_runtime",
+                               "GOMP_parallel_loop_maybe_nonmonotonic_runtime"};
+using Start = absl::FunctionRef<void(Region, void* data)>;
+
+// The first starter finds its reductions in the first word of a region's data.
+struct Share {
+  void* reductions;
+  Team::Work work;
+};
+
+void run_with_team(Start start, Region region, void* data, void* reductions) {
   const auto fork = [&](Team::Work work) {
-    GOMP_parallel([](void* given) { (*static_cast<Team::Work*>(given))(); }, &work, threads, flags);
+    Share share{reductions, work};
+    start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
   omp_set_max_active_levels(1);
   Launch& launch = ThreadScheduler::current().launch();
   Team::run(fork, [&] {
     region(data);
+    GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
     if (has_state_of_member())
       launch.ask_for_serial(
           "its body's OpenMP threads write thread_local or threadprivate variables");
@@ -103,16 +127,16 @@ void run_with_team(Region region, void* data, unsigned threads, unsigned flags) 
   omp_set_max_active_levels(0);
 }
 
-void run_region(Region region, void* data, unsigned threads, unsigned flags) {
+void run_region(Start start, Region region, void* data, unsigned threads, void* reductions) {
   const Ambient* ambient = Ambient::current();
   if (ambient == nullptr && !main_has_run_region) main_has_run_region = true;
   if (!Fibers::is_on_fiber() || omp_get_level() > 0 || threads == 1 ||
       (threads == 0 && omp_get_max_threads() == 1))
-    return GOMP_parallel(region, data, threads, flags);
+    return start(region, data);
   if (threads > 1 || counting_regions.has(region)) allow_teams();
-  if (ambient->has_teams()) return run_with_team(region, data, threads, flags);
+  if (ambient->has_teams()) return run_with_team(start, region, data, reductions);
   asked = {};
-  GOMP_parallel(region, data, threads, flags);
+  start(region, data);
   if (!asked.thread_number || asked.team_size) return;
   counting_regions.add(region);
   ThreadScheduler& thread = ThreadScheduler::current();
@@ -120,6 +144,25 @@ void run_region(Region region, void* data, unsigned threads, unsigned flags) {
   const Code code = segments::divide(thread.launch().message()) ? Code::kNeedsSerial : Code::kBusy;
   thread.launch().give_up(fault(code, "an OpenMP region must run again with its team"));
   thread.fibers().quit();
+}
+
+// Only the first gives a result.
+template <std::size_t kWhich>
+unsigned start_region(Region region, void* data, unsigned threads, long a, long b, long c, long d,
+                      long e) {
+  static const auto kReal =
+      reinterpret_cast<decltype(&start_region<kWhich>)>(dlsym(RTLD_DEFAULT, kStarters[kWhich]));
+  unsigned result = 0;
+  const auto start = [&](Region chosen, void* given) {
+    result = kReal(chosen, given, threads, a, b, c, d, e);
+  };
+  run_region(start, region, data, threads, kWhich == 0 ? *static_cast<void**>(data) : nullptr);
+  return result;
+}
+
+template <std::size_t... kWhich>
+void hook_starters(std::index_sequence<kWhich...> /*all*/) {
+  (globals::redirect(kStarters[kWhich], start_region<kWhich>), ...);
 }
 
 void start_critical() {
@@ -155,7 +198,7 @@ void hook_own_modules() {
   globals::redirect("omp_set_num_threads", set_num_threads);
   for (const char* name : {"omp_set_num_threads_", "omp_set_num_threads_8_"})
     globals::redirect(name, set_num_threads_in_fortran);
-  globals::redirect("GOMP_parallel", run_region);
+  hook_starters(std::make_index_sequence<kStarters.size()>{});
   globals::redirect("GOMP_critical_start", start_critical);
   globals::redirect("GOMP_critical_end", end_critical);
 }
