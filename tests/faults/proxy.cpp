@@ -105,11 +105,13 @@ class Proxy::Connection {
     carry(front_, back_, *dialler_, node_);
   }
 
-  // One message of the handshake is left in each direction.
+  // What is left of the handshake is the node's answer and welcome, and the dialler's proof.
   void carry(const os::Descriptor& in, const os::Descriptor& out, Party from, Party to) {
     std::string bytes;
     LateRequests late;
-    bool open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
+    bool open = true;
+    for (int left = &in == &back_ ? 2 : 1; open && left > 0; --left, bytes.clear())
+      open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
     for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
       cross_slow_link(bytes.size());
       open = await_way(from, to) &&
