@@ -117,7 +117,8 @@ void run_with_team(Start start, Region region, void* data, void* reductions) {
   };
   omp_set_max_active_levels(1);
   Launch& launch = ThreadScheduler::current().launch();
-  Team::run(fork, [&] {
+  Team::run(fork, [&, modes = ambient::current_modes()] {
+    ambient::set_modes(modes);  // A thread of the pool may have been made for another loop.
     region(data);
     GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
     if (has_state_of_member())

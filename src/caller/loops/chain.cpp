@@ -58,9 +58,9 @@ Status lost_snapshot() {
 }
 
 KeptGlobals latest_globals(const Step& step) {
-  for (auto kept = step.operations.rbegin(); kept != step.operations.rend(); ++kept)
-    if (!kept->kept_globals.empty()) return kept->kept_globals;
-  return {};
+  const auto found = std::find_if(step.operations.rbegin(), step.operations.rend(),
+                                  [](const Operation& kept) { return !kept.kept_globals.empty(); });
+  return found != step.operations.rend() ? found->kept_globals : KeptGlobals();
 }
 
 Outcome writes_in(const Outcome& outcome) {
