@@ -44,6 +44,27 @@ TEST_F(Quotas, CountAPageForEachSmallBlock) {
   EXPECT_EQ(edit(series(100'000, 1000)).status.code, Code::kOk);
 }
 
+TEST_F(Quotas, TakeBackTheCoordinatesThatARemovedArrayLeft) {
+  const std::string left = ".coordinates/" + std::string(24, 'a');
+  const std::string fresh = ".coordinates/" + std::string(24, 'b');
+  const auto sized = [](std::string name, Index length, const std::string& coordinates = "") {
+    Create create = series(length, length);
+    create.array.name = std::move(name);
+    if (!coordinates.empty()) create.array.attributes[kCoordinatesKey] = coordinates;
+    return create;
+  };
+  set_quota(std::uint64_t{8} * 3000);
+  for (const Create& made : {sized(left, 1000), sized("a", 1000, left), sized(fresh, 1000)})
+    ASSERT_TRUE(edit(made).status.ok());
+  EXPECT_EQ(edit(sized("b", 1000)).status.code, Code::kNoSpace);
+  edit(Remove{"a"});
+  EXPECT_EQ(edit(sized("b", 2000, left)).status.code, Code::kNoSpace);
+  EXPECT_TRUE(state.directory().open(left, "ann").ok());
+  EXPECT_TRUE(edit(sized("b", 2000)).status.ok());
+  EXPECT_FALSE(state.directory().open(left, "ann").ok());
+  EXPECT_TRUE(state.directory().open(fresh, "ann").ok());
+}
+
 TEST_F(Quotas, WhatAnEarlierFormatAcceptedIsKeptAndCanShrink) {
   set_quota(1'000'000);
   std::uint64_t sequence = 0;

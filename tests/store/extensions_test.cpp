@@ -96,6 +96,24 @@ TEST_F(Ages, ALeasedArrayOutlastsAClockThatJumpsButNotItsLease) {
   EXPECT_EQ(run(admin, &Client::open, name).code(), Code::kNotFound);
 }
 
+TEST_F(Ages, EndWhenAClusterThatNoProgramUsesIsAboutToStop) {
+  const std::string token(24, 'a');
+  const Caller admin = connect("");
+  const auto tidy = [&] {
+    for (const auto& [node, server] : servers) server->tidy();
+    world.run_for(200ms);
+  };
+  const std::vector<std::string> names{".pending/leased/" + token, ".coordinates/" + token, "kept"};
+  for (const std::string& name : names)
+    ASSERT_THAT(fill(admin, create(admin, name), GroupId{0}, 1), IsOk());
+  tidy();
+  for (const std::string& name : names) EXPECT_THAT(run(admin, &Client::open, name), IsOk());
+  for (int round = 0; round < 4; ++round) tidy();
+  for (const std::string& name : names)
+    EXPECT_EQ(run(admin, &Client::open, name).ok(), name == "kept");
+  for (const auto& [node, server] : servers) EXPECT_EQ(server->status().blobs.blobs_held, 1);
+}
+
 TEST_F(Ages, ACallerWhoseClockIsDaysSlowIsServed) {
   const Caller early = connect("");
   const std::uint32_t born_s = early.process.unix_seconds();

@@ -61,6 +61,10 @@ RangeSet Directory::next_ids() const {
 Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (Status status = check_owned(name, origin); !status.ok()) return {status};
   note_use(entries_.at(name).array, origin);
+  const std::string reference(reference_in(entries_.at(name).array.attributes));
+  if (is_coordinates(reference) && entries_.contains(reference))
+    later_.left_coordinates.insert(reference);
+  later_.left_coordinates.erase(name);
   const ArrayId id = extract(name).id;
   dropping_.insert(id);
   later_.former_names.forget(id);

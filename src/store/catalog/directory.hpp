@@ -78,6 +78,9 @@ class Directory {
   // Refuses an array, new or in place of the one with its ID, that would take its owner beyond
   // their quota or their share of the catalog. What takes no more than before is never refused.
   Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota) const;
+  // Removes the owner's coordinates that removed arrays have left, unless some array, or `wanted`,
+  // has them.
+  void remove_left_coordinates(const ArrayInfo& wanted);
   // Format 3's rule: kNoSpace if the elements of `array` and the user's others would pass the
   // quota.
   Status check_quota_as_format_3(const ArrayInfo& array, const std::string& user,
@@ -125,7 +128,8 @@ class Directory {
     std::uint32_t now_s = 0;
     FormerNames former_names;
     std::uint64_t stock_epoch = 0;
-    TARN_FIELDS(claims, now_s, former_names, stock_epoch)
+    std::set<std::string> left_coordinates;  // Those that some removed array had.
+    TARN_FIELDS(claims, now_s, former_names, stock_epoch, left_coordinates)
   };
 
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;

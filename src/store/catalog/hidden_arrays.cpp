@@ -103,6 +103,14 @@ void Directory::release(const std::string& reference) {
     remove(reference, {});
 }
 
+void Directory::remove_left_coordinates(const ArrayInfo& wanted) {
+  for (const std::string& name : ageing()) {
+    if (later_.left_coordinates.contains(name) && entries_.at(name).array.owner == wanted.owner &&
+        name != reference_in(wanted.attributes) && name != wanted.name)
+      remove(name, {});
+  }
+}
+
 std::vector<std::string> Directory::ageing() const {
   std::vector<std::string> names;
   for (const NamedArray* entry : starting_with(kPendingPrefix))

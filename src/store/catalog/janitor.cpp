@@ -86,6 +86,19 @@ void Janitor::tidy() {
   }
 }
 
+// A program may be connecting at this very moment, so what is new is left alone.
+void Janitor::note_idleness() {
+  if (!replica_.leading()) return;
+  entry::Abandon abandon;
+  const std::set<std::string> before = std::exchange(ageing_when_idle_, {});
+  for (const std::string& name : replica_.state().directory().ageing())
+    (before.contains(name) ? abandon.names : ageing_when_idle_).insert(name);
+  if (abandon.names.empty()) return;
+  replica_.propose(abandon, [this](const Result<Outcome>& removed) {
+    if (removed.ok()) take_up();
+  });
+}
+
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
   std::vector<std::pair<GroupId, net::Request>> requests;

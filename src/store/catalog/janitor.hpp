@@ -25,6 +25,8 @@ class Janitor {
   void take_up();
   // That, and it moves the catalog's clocks on. It is called every few seconds.
   void tidy();
+  // Removes the arrays that were ageing at the last call too. See server::Server::tidy.
+  void note_idleness();
 
  private:
   // Times one value of a counter in the state, from when this node first saw it.
@@ -43,6 +45,7 @@ class Janitor {
   Arbiter& arbiter_;
   blocks::Router router_;
   bool taking_stock_ = false;  // Unasked.
+  std::set<std::string> ageing_when_idle_;
   Stopwatch tick_;
   Stopwatch hour_;
   std::map<ArrayId, std::vector<Done<>>> waiting_;  // For each array that is being dropped.

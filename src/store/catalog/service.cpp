@@ -249,6 +249,8 @@ void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
   parts_->router.call(HasLeft{group, node}, std::move(done));
 }
 
+void Service::tidy() { parts_->janitor.note_idleness(); }
+
 Rights& Service::rights() { return parts_->rights; }
 
 }  // namespace tarn::catalog

@@ -52,6 +52,8 @@ class Service {
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
   Rights& rights();
+  // See server::Server::tidy.
+  void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.
   void has_left(GroupId group, NodeId node, Done<bool> done);
   // As far as this node's replica knows, if it has one.

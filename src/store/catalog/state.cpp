@@ -75,7 +75,7 @@ Outcome State::on(const entry::Apply& apply) {
   return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
     if (Status status = directory_.check_coordinates(change.edit, apply.user); !status.ok())
       return {status};
-    if (Status room = check_share(change.edit, apply.user); !room.ok()) return {room};
+    if (Status room = make_room_for(change.edit, apply.user); !room.ok()) return {room};
     return std::visit([&](const auto& wanted) { return edit(wanted, origin); }, change.edit);
   });
 }
@@ -116,6 +116,12 @@ Outcome State::on(const entry::Tick& tick) {
   return {};
 }
 
+Outcome State::on(const entry::Abandon& abandon) {
+  for (const std::string& name : directory_.ageing())
+    if (abandon.names.contains(name)) directory_.remove(name, {});
+  return {};
+}
+
 Outcome State::on(const entry::EndHour& end) {
   outcomes_.end_hour(end.hour, end.born_before_s);
   return {};
@@ -136,9 +142,13 @@ std::optional<std::uint64_t> State::quota_of(const std::string& user) const {
   return found == map().users.end() ? std::nullopt : found->second.quota_bytes;
 }
 
-Status State::check_share(const Edit& edit, const std::string& user) const {
+Status State::make_room_for(const Edit& edit, const std::string& user) {
   const std::optional<ArrayInfo> wanted = directory_.wanted_by(edit, user);
-  return wanted ? directory_.check_share(*wanted, quota_of(wanted->owner)) : Status{};
+  if (!wanted) return {};
+  const auto check = [&] { return directory_.check_share(*wanted, quota_of(wanted->owner)); };
+  if (check().ok()) return {};
+  directory_.remove_left_coordinates(*wanted);
+  return check();
 }
 
 Status State::check_quota_as_format_3(const Edit& edit, const std::string& user) const {

@@ -97,12 +97,18 @@ struct Stock {
   TARN_FIELDS(epoch, holdings)
 };
 
+// Removes those of these that are still ageing, as no program is left to use them.
+struct Abandon {
+  std::set<std::string> names;
+  TARN_FIELDS(names)
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
                            entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
                            entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
-                           entry::Outrun, entry::Stock>;
+                           entry::Outrun, entry::Stock, entry::Abandon>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -137,12 +143,13 @@ class State {
   Outcome on(const entry::SweepOfFormat3& sweep);
   Outcome on(const entry::Conclude& conclude);
   Outcome on(const entry::Tick& tick);
+  Outcome on(const entry::Abandon& abandon);
   Outcome on(const entry::EndHour& end);
   Outcome on(const entry::StartMoves& start);
   Outcome on(const entry::FinishMove& finish);
 
   std::optional<std::uint64_t> quota_of(const std::string& user) const;
-  Status check_share(const Edit& edit, const std::string& user) const;
+  Status make_room_for(const Edit& edit, const std::string& user);
   Status check_quota_as_format_3(const Edit& edit, const std::string& user) const;
   Outcome edit(const Create& create, const Origin& origin);
   Outcome edit(const Remove& remove, const Origin& origin);

@@ -146,7 +146,9 @@ Status Server::check_key(const std::string& user, std::uint32_t generation) {
 }
 
 void Server::tidy() {
-  if (parts_->started) parts_->blocks.tidy();
+  if (!parts_->started) return;
+  parts_->catalog.tidy();
+  parts_->blocks.tidy();
 }
 
 NodeStatus Server::status() {

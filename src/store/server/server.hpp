@@ -45,7 +45,7 @@ class Server {
   const catalog::ClusterMap& map() const;
   // Whether a client's key is valid: see catalog::Rights.
   Status check_key(const std::string& user, std::uint32_t generation);
-  // Frees the space that would be freed within seconds. It is for a node that is soon to stop, as
+  // Frees the space that would be freed in time. It is for a node that is soon to stop, as
   // no program has been connected to any node for a second. Call it a few times before then.
   void tidy();
   // Only once start() has succeeded.
