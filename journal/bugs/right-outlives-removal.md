@@ -5,6 +5,7 @@
 | `operate/unshared_lock_stays` | a lock's renewals were not checked | the gate looks up what the lock holds, and drops its renewal | `LoweredRights` |
 | `operate/unshare_misses_cut_nodes` | nobody asked whether the nodes had heard | `tarn share` and `tarn::share` name those that don't confirm | `TwoUsers.UnsharingNamesTheNodesThatDidNotConfirm`, `LoweredRights` |
 | `operate/unshare_breaks_other_loops` | a snapshot covers every open array | it leaves out those that are refused, and a loop that uses one gets the refusal | the case |
+| `operate/right_given_back_fails_other_loops`, found by a tester (model) of the core | the refusal was passed on if no array was refused when each was tried | the snapshot is tried again, up to 20 times | the case |
 | `operate/cancel_is_forgotten` | one node remembered it, in memory | every node is told, and the program remembers | the case, `RequestsTest` |
 | a node that restarted alone took a revoked key | it went by the map on its own disk | it takes no user's key until it has heard from the catalog | `Rights.NorDoesItGoByTheMapOnItsOwnDisk` |
 | a revoked key's workers stayed in a large cluster | only a closing connection ended them, and most nodes have none | a new map ends them | `RequestsTest`, `operate/grid_revokes_workers` |

@@ -77,6 +77,8 @@ std::vector<NodeId> leaders_in(const store::Client& store) {
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
                          std::optional<store::Locks> locks, bool lasting) {
+  // A right that was taken away may be back before find_lost() sees which it was.
+  int unexplained_refusals_left = 20;
   std::map<ArrayId, Status> refused;
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};
@@ -90,7 +92,10 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
     const bool may_be_lost =
         taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
-    if (!may_be_lost || !reach.fixed.empty() || !find_lost(program, scope, basis, refused) ||
+    if (!may_be_lost || !reach.fixed.empty()) return taken;
+    const bool tries_again = find_lost(program, scope, basis, refused) ||
+                             (taken.code() == Code::kDenied && unexplained_refusals_left-- > 0);
+    if (!tries_again ||
         std::ranges::any_of(locked.arrays, [&](ArrayId array) { return refused.contains(array); }))
       return taken;
   }
