@@ -14,6 +14,7 @@ struct AddOptions {
 };
 
 Status add_remote(Membership& membership, AddOptions options) {
+  if (Status host = check_host(options.member.host); !host.ok()) return host;
   if (options.member.machine.empty()) options.member.machine = options.member.host;
   const auto id = membership.add(options.member, options.replaced);
   if (!id.ok()) return id.status();

@@ -89,6 +89,15 @@ void add_cluster_options(CLI::App& command, os::Path& file) {
       ->excludes(by_file);
 }
 
+Status check_host(const std::string& host) {
+  // An IPv6 address has two colons or more.
+  if (std::ranges::count(host, ':') != 1 && !host.starts_with('[')) return {};
+  return fault(Code::kInvalid,
+               "'{}' is not a host's name or address. Give it without brackets, and the port with "
+               "--port. Nothing changed",
+               host);
+}
+
 void pass_arguments_through(CLI::App& command) {
   command.set_help_flag();
   command.set_version_flag();

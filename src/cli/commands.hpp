@@ -41,6 +41,9 @@ Status run_array_command(std::vector<std::string> arguments);
 // cluster that programs keep in ./tarn-data.
 void add_cluster_options(CLI::App& command, os::Path& file);
 
+// Refuses a host that has a port joined to it.
+Status check_host(const std::string& host);
+
 // For a command that hands its arguments, --help too, to another program: it finds them in
 // command.remaining().
 void pass_arguments_through(CLI::App& command);

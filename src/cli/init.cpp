@@ -25,6 +25,7 @@ Status init(const InitOptions& options) {
   config::Cluster cluster = options.cluster;
   for (const std::string& entry : options.hosts) {
     const std::pair<std::string, std::string> place = absl::StrSplit(entry, '@');
+    if (Status host = check_host(place.first); !host.ok()) return host;
     for (int offset = 0; offset < options.nodes_per_host; ++offset) {
       cluster.nodes.push_back({.id = static_cast<NodeId>(cluster.nodes.size()),
                                .host = place.first,

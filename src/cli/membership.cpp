@@ -1,5 +1,8 @@
 #include "cli/membership.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 
 #include "cli/local_cluster.hpp"
@@ -68,7 +71,14 @@ Status Membership::change(const std::optional<catalog::Member>& added,
   return changed.ok() ? refresh() : changed.status();
 }
 
+// Commands take turns, or one could write an older map, or an older file, over another's.
 Status Membership::refresh() {
+  const os::Path& path = store_->connection().cluster_file();
+  // Where a folder can't be locked, as on NFS, the next command mends the file.
+  const auto folder = os::open(path.parent_path() / ".", O_RDONLY);
+  if (folder.ok()) ::flock(folder->get(), LOCK_EX);
+  if (auto latest = config::read_cluster(path); latest.ok() && latest->id == file_.id)
+    file_ = std::move(*latest);
   const auto refreshed = store_->ask(&store::Client::refresh_map);
   if (!refreshed.ok()) return refreshed.status();
   std::vector<config::Node> members = config::with_listed_addresses(file_, node::nodes_of(map()));

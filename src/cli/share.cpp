@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
+#include "store/catalog/roster.hpp"
 #include "store/server/uninformed.hpp"
 
 namespace tarn::cli {
@@ -44,6 +45,11 @@ Status share(ShareOptions options) {
   }
   const auto store = StoreConnection::open(options.cluster_file);
   if (!store.ok()) return store.status();
+  for (const std::string& user : options.users) {
+    if (user == kEverybody) continue;
+    if (Status known = catalog::check_user_exists((*store)->map(), user); !known.ok())
+      return fault(known.code, "{}. Nothing changed", known.message);
+  }
   const Right given = options.write ? Right::write : Right::read;
   for (const std::string& user : options.users) {
     const auto shared = (*store)->ask(&store::Client::share, options.array, user,
