@@ -11,7 +11,7 @@ the log could not take the checkpoints that let it reuse its space.
 **Fix.** The catalog's leader asks `RoomGuard` before each edit that is not needed to make room or to take a right away. The reserve grows with the
 states, and a cramped log renews its checkpoints early whenever they fit.
 
-**Tests.** The two cases.
+**Tests.** The two cases. The first version of the fix also refused the temporary arrays of scattered reads, as a tester (model) of it found: `operate/full_disk_refuses_scattered_reads`.
 
 **Cost.** A node sets aside three times its saved states more. With under 256 MiB free, a catalog of over 256 KiB takes no new array or attribute.
 

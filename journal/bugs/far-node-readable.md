@@ -9,7 +9,8 @@
 **Fix.** Each start searches the readable trees for nodes' marks, shallow folders first. A node also waits, before it listens, until each running node whose
 workers could read its folder has ended them, which that node shows by its link. If it doesn't within 15 s, the new node refuses to start.
 
-**Tests.** `node.FarNeighbour`.
+**Tests.** `node.FarNeighbour`. A tester (model) of the fix found that keys beside a stopped cluster were missed: `operate/stopped_cluster_readable`.
+What the search can't list is still missed: `operate/unlisted_node_readable`.
 
 **Cost.** A start lists every folder under `--allow-read` once, and waits up to 3 s for that.
 

@@ -85,6 +85,15 @@ std::optional<Running> as_node(const os::Path& process) {
       {.prefix = program.parent_path().parent_path(), .readable = allowed_by(words, place)}};
 }
 
+// It goes by names alone, as anybody may have written the file, and could name what workers need.
+bool is_key(const os::Path& file) {
+  static const config::Cluster kUsual;
+  std::error_code error;
+  return (file.filename() == kUsual.node_key || file.filename() == kUsual.client_key) &&
+         fs::is_regular_file(fs::symlink_status(file, error)) &&
+         fs::exists(file.parent_path() / "cluster.toml", error);
+}
+
 std::string link_name_of(const os::Path& path) {
   return fmt::format("{}{:016x}", kLinkPrefix,
                      storage::checksum_of(std::as_bytes(std::span(path.native()))));
@@ -122,6 +131,9 @@ void Neighbours::search() {
       if (is_mark(entry->path())) {
         const std::lock_guard lock(mutex_);
         searched_out_.push_back(folders.front());
+      } else if (is_key(entry->path())) {
+        const std::lock_guard lock(mutex_);
+        searched_out_.push_back(entry->path());
       } else if (!entry->is_symlink(gone) && entry->is_directory(gone)) {
         folders.push_back(entry->path());
       }

@@ -1,6 +1,7 @@
 #include "store/catalog/service.hpp"
 
 #include "store/blocks/protocol.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/catalog/pauses.hpp"
 #include "store/catalog/reshaper.hpp"
@@ -20,6 +21,16 @@ bool is_always_taken(const Edit& edit) {
   return std::holds_alternative<Remove>(edit) || std::holds_alternative<ChangeMembers>(edit) ||
          std::holds_alternative<ChangeUser>(edit) ||
          (share != nullptr && share->right != Right::write);
+}
+
+// Some reads need an array for their result, which they renew and soon remove.
+bool is_for_a_result(const Edit& edit) {
+  constexpr std::size_t kMostBytes = 1024;
+  const auto* create = std::get_if<Create>(&edit);
+  if (create != nullptr)
+    return is_pending(create->array.name) && weight_of(create->array) <= kMostBytes;
+  const auto* change = std::get_if<SetAttributes>(&edit);
+  return change != nullptr && change->changes.empty();
 }
 
 bool adds_attributes(const Edit& edit) {
@@ -152,7 +163,7 @@ struct Service::Parts {
     if (!replica.leading() || is_always_taken(change.edit) ||
         !state.outcomes().is_open(change.call))
       return {};
-    return options.check_room(!adds_attributes(change.edit) ||
+    return options.check_room(!adds_attributes(change.edit) || is_for_a_result(change.edit) ||
                               state.directory().bytes() + wire::encode_flat(change.edit).size() <=
                                   kTinyBytes);
   }
