@@ -41,7 +41,8 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   // Whose program it is.
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
-  add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, health::Report{});
+  add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
+      health::Report{});
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});
   return all;

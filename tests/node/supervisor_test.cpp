@@ -31,7 +31,7 @@ TEST_F(SupervisorTest, RunsOneWorkerForAProgram) {
   ASSERT_EQ(program_.start().message, "");
   EXPECT_EQ(program_.worker_pid(), worker);
   EXPECT_EQ(program_.probe("threads"), "2");
-  EXPECT_EQ(program_.probe("variables"), "TARN_WORKER LD_LIBRARY_PATH TMPDIR ");
+  EXPECT_EQ(program_.probe("variables"), "TARN_WORKER LD_LIBRARY_PATH TMPDIR OMP_WAIT_POLICY ");
   EXPECT_EQ(std::stoi(program_.probe("niceness")),
             std::min(::getpriority(PRIO_PROCESS, cluster_.pid(0)) + 10, 19));
 }

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 #include <functional>
 #include <map>
 #include <string>
@@ -66,7 +67,7 @@ void lock(const Numbers& array) {
 
 void litter(const Numbers& array) {
   tarn::on(array(0), [] {
-    std::FILE* file = std::fopen("litter", "w");
+    std::FILE* file = std::fopen((std::string(std::getenv("TMPDIR")) + "/litter").c_str(), "w");
     const std::vector<char> bytes(kSize, 'x');
     while (true) {
       std::fwrite(bytes.data(), 1, bytes.size(), file);
