@@ -11,3 +11,5 @@
 
 **Not restored.** `Judged.ALinkThatFlapsStaysAside` has no spell of 9 s. A node is taken back after 7.5 s by design, which another test requires each time, so a
 link that is well for 9 s is used in between.
+
+The buffer pool is still not poisoned under AddressSanitizer, and ThreadSanitizer still has its two suppressions.
