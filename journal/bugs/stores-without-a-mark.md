@@ -12,7 +12,7 @@
 voters'. One that is not this node's stays out, unchanged, and passes for an empty disk so that the others resume.
 
 **Tests.** Those cases, and `store.Founding.TheLogRestoresMarksThatWereLost`. The first case only deletes marks, so the label now
-catches it; `store.Release` has stores that the releases really wrote.
+catches it; `store.Release` with `InMidMove` has stores that the releases really wrote.
 
 **Cost.** The first start after an upgrade takes one more exchange. Log records 3 gain the label.
 

@@ -36,6 +36,8 @@ Result<NodeId> start_local_node(Membership& membership, const AddOptions& option
   if (!ports.ok()) return ports.status();
   catalog::Member member = membership.map().members.front();
   member.port = ports->front().port;
+  // A catalog that was restored from a backup may have forgotten a node whose folder is still here.
+  member.id = std::ranges::max(local.nodes_present());
   auto id = membership.add(member, options.replaced);
   if (!id.ok()) return id;
   const auto started = start_until_answering(local, membership.connection(), {*id});

@@ -35,7 +35,7 @@ Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> rep
                  number(other.id), other.host, other.port);
   }
   // The map doesn't show the IDs of nodes that have left, and those are never reused.
-  member.id = map().members.back().id;
+  member.id = std::max(member.id, map().members.back().id);
   config::Cluster grown = file_;
   grown.nodes.push_back(
       {NodeId{number(member.id) + 1}, member.host, member.port, member.machine, member.rack});

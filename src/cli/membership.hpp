@@ -19,7 +19,7 @@ class Membership {
   Connection& connection() { return store_->connection(); }
   const catalog::ClusterMap& map() const { return store_->map(); }
 
-  // Each returns once the catalog has recorded the change. add() chooses the member's ID.
+  // Each returns once the catalog has recorded the change. add() chooses an ID above the member's.
   Result<NodeId> add(catalog::Member member, std::optional<NodeId> replaced);
   Status drain(NodeId node);
 

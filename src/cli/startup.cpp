@@ -91,6 +91,7 @@ class Startup {
       if (status.ok() && !status->store.refusal.ok())
         return {SIZE_MAX, kPatienceForFolder, no_answer(id, status->store.refusal)};
       if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
+      if (id > nodes_.back()) continue;  // cluster.toml has yet to list it.
       outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};
     }
     return outstanding;

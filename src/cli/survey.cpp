@@ -42,8 +42,40 @@ Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& n
   return fault(Code::kUnreachable, "the cluster went down while it was being asked");
 }
 
+std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id) {
+  std::map<NodeId, replication::ReplicaStatus> reports;
+  for (const auto& [node, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    const auto& held = status->store.replicas;
+    const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
+    if (found != held.end()) reports[node] = *found;
+  }
+  return reports;
+}
+
+// The map may be an emptied node's first one, or that of a catalog that has gone back.
+void keep_later_nodes(const Connection& connection, Survey& survey) {
+  const auto catalogs = reports_on(survey, kCatalogGroup);
+  const bool is_confirmed = std::ranges::any_of(
+      catalogs, [](const auto& report) { return report.second.role == Role::kLeader; });
+  std::vector<catalog::Member>& members = survey.map.members;
+  const std::vector<config::Node>& listed = connection.cluster().nodes;
+  const NodeId last = members.back().id;
+  if (!is_confirmed && listed.back().id > last) {
+    std::erase_if(members,
+                  [&](const catalog::Member& member) { return !survey.nodes.contains(member.id); });
+  }
+  for (const config::Node& node : listed) {
+    const bool has_replicas =
+        survey.answers(node.id) && !survey.nodes.at(node.id)->store.replicas.empty();
+    if (node.id > last && (!is_confirmed || has_replicas))
+      members.push_back({node.id, node.host, node.port, node.machine, node.rack});
+  }
+}
+
 // The file's list of nodes may be out of date.
 void follow_members(Connection& connection, Survey& survey) {
+  keep_later_nodes(connection, survey);
   connection.set_nodes(node::nodes_of(survey.map));
   for (std::size_t k = 0; k < survey.map.members.size(); ++k) {
     survey.map.members[k].host = connection.cluster().nodes[k].host;
@@ -55,17 +87,6 @@ void follow_members(Connection& connection, Survey& survey) {
   std::vector<NodeId> unasked = connection.node_ids();
   std::erase_if(unasked, [&](NodeId id) { return survey.nodes.contains(id); });
   survey.nodes.merge(connection.ask_each(unasked, node::GetStatus{}));
-}
-
-std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id) {
-  std::map<NodeId, replication::ReplicaStatus> reports;
-  for (const auto& [node, status] : survey.nodes) {
-    if (!status.ok()) continue;
-    const auto& held = status->store.replicas;
-    const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
-    if (found != held.end()) reports[node] = *found;
-  }
-  return reports;
 }
 
 // What the nodes that answer, and yet lack replicas, have to do with an outage.

@@ -7,6 +7,7 @@
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
+#include "cli/membership.hpp"
 #include "cli/missing_blocks.hpp"
 #include "cli/ports.hpp"
 #include "cli/startup.hpp"
@@ -105,6 +106,13 @@ Status start(const LocalCluster& local, const UpOptions& options) {
                            ? start_until_serving(local, **connection, all)
                            : start_until_answering(local, **connection, options.only);
   if (!started.ok()) return started.status();
+  // An interrupted `tarn add` may have left a member out of the file.
+  if ((*connection)->node_ids().back() > all.back()) {
+    const auto membership = Membership::open(local.config_file());
+    if (!membership.ok()) return membership.status();
+    const auto listed = config::read_cluster(local.config_file());
+    if (listed.ok() && listed->nodes.back().id > all.back()) return start(local, options);
+  }
   if (options.while_used) return {};
   fmt::print("Started {} of {} nodes. To use them:\n  export TARN_CLUSTER={}\n", *started,
              all.size(), local.config_file().string());

@@ -47,9 +47,11 @@ void StoreTest::found(const std::vector<int>& machines,
   world.run_for(2s);
 }
 
-catalog::Member StoreTest::start_new_node(int machine) {
+catalog::Member StoreTest::start_new_node(int machine,
+                                          const std::function<void(NodeId, sim::Disk&)>& load) {
   catalog::Member member = member_on(disks_.size(), machine);
   disks_.push_back(&world.add_disk());
+  if (load) load(member.id, *disks_.back());
   start_node(member.id);
   return member;
 }

@@ -56,7 +56,8 @@ class StoreTest : public testing::Test {
   void found(const std::vector<int>& machines,
              const std::function<void(NodeId, sim::Disk&)>& load = {});
   // Starts a node that is not a member yet.
-  catalog::Member start_new_node(int machine);
+  catalog::Member start_new_node(int machine,
+                                 const std::function<void(NodeId, sim::Disk&)>& load = {});
   void start_node(NodeId node);
   void crash(NodeId node);
   sim::Disk& disk(NodeId node) { return *disks_[number(node)]; }

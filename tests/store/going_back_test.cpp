@@ -160,5 +160,34 @@ TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
   }
 }
 
+TEST_F(StoreTest, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
+  found({0, 1, 2});
+  const GroupId group{0};
+  const ArrayId array = create(connect(""), "a");
+  using Images = std::map<NodeId, sim::Disk::Image>;
+  // Restarts the nodes, on those of the folders that are given, and gives the ones that they had.
+  const auto restart_on = [&](const Images& folders) {
+    Images before;
+    world.run_for(1s);
+    for (const catalog::Member& member : first.members) crash(member.id);
+    for (const catalog::Member& member : first.members) before[member.id] = disk(member.id).image();
+    for (const auto& [node, folder] : folders) disk(node).restore(folder);
+    for (const catalog::Member& member : first.members) start_node(member.id);
+    return before;
+  };
+  const Images monday = restart_on({});
+  const Caller caller = connect("");
+  for (int write = 0; write < 40; ++write) ASSERT_THAT(fill(caller, array, group, 2), IsOk());
+  const Images tuesday = restart_on(monday);
+  ASSERT_THAT(fill(connect(""), array, group, 3), IsOk());
+
+  for (const auto& [node, folder] : tuesday) {
+    restart_on({{node, folder}});
+    EXPECT_THAT(get(connect(""), array, group), Gives(3));
+    world.run_for(5s);
+    EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace tarn::store

@@ -1,4 +1,4 @@
-// What the first release stored opens whole. release/writer.cpp says what it wrote.
+// What the releases stored opens whole. release/README.md says how it was made.
 #include <bit>
 #include <filesystem>
 #include <fstream>
@@ -13,18 +13,24 @@ namespace {
 
 using blocks::Bits;
 
+// `cluster` is a folder of one of the archives.
+void load(const std::string& cluster, NodeId node, sim::Disk& disk) {
+  const auto folder = fmt::format("{}/{}/node-{}/store", RELEASE_DATA, cluster, number(node));
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    std::ostringstream contents;
+    contents << std::ifstream(entry.path()).rdbuf();
+    const auto file = *disk.open(entry.path().filename(), {.create = true});
+    EXPECT_THAT(file->write(0, std::as_bytes(std::span(contents.view()))), IsOk());
+    EXPECT_THAT(file->sync(), IsOk());
+  }
+}
+
 class Release : public StoreTest {
  protected:
-  Release() {
-    found({0, 0, 0}, [](NodeId node, sim::Disk& disk) {
-      const auto folder = fmt::format("{}/node-{}/store", RELEASE_DATA, number(node));
-      for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-        std::ostringstream contents;
-        contents << std::ifstream(entry.path()).rdbuf();
-        const auto file = *disk.open(entry.path().filename(), {.create = true});
-        EXPECT_THAT(file->write(0, std::as_bytes(std::span(contents.view()))), IsOk());
-        EXPECT_THAT(file->sync(), IsOk());
-      }
+  // Node 0 has the store of `others`.
+  void start(const std::string& others = ".") {
+    found({0, 0, 0}, [&](NodeId node, sim::Disk& disk) {
+      load(node == NodeId{0} ? others : ".", node, disk);
     });
   }
 
@@ -71,6 +77,7 @@ class Release : public StoreTest {
 };
 
 TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
+  start();
   expect_everything();
 
   const Caller caller = connect("");
@@ -84,6 +91,88 @@ TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
   world.run_for(5s);
   expect_everything();
 }
+
+// It looks like this cluster's from long ago, and is replaced like that.
+TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
+  start("e267bbe/3-1");
+  world.run_for(5s);
+  crash(NodeId{1});
+  expect_everything();
+}
+
+// The release, and the numbers that name a folder of release/mover.cpp.
+class InMidMove : public StoreTest,
+                  public testing::WithParamInterface<std::tuple<std::string, int, int>> {
+ protected:
+  // Node 2 has the store of `others`, if that is given.
+  void start(const std::string& others = {}) {
+    const auto& [release, machine, steps] = GetParam();
+    const std::string cluster = fmt::format("{}/{}-{}", release, machine, steps);
+    const auto fill_disk = [&](NodeId node, sim::Disk& disk) {
+      load(node == NodeId{2} && !others.empty() ? others : cluster, node, disk);
+    };
+    found({0, 1, 2}, fill_disk);
+    start_new_node(machine, fill_disk);
+  }
+
+  void expect_whole() {
+    const Caller caller = connect("");
+    const auto array = run(caller, &Client::open, "a");
+    ASSERT_THAT(array, IsOk());
+    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+      EXPECT_THAT(get(caller, array->id, GroupId{group}), Gives(1100 + group));
+  }
+
+  bool has_moved() { return servers.at(NodeId{0})->map().members[1].id == NodeId{2}; }
+};
+
+TEST_P(InMidMove, TheClusterOpensWholeAndEndsTheMove) {
+  start();
+  expect_whole();
+  ASSERT_TRUE(world.run_until([&] { return has_moved(); }, 60s));
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) crash(node);
+  expect_whole();
+}
+
+TEST_P(InMidMove, MarkingSurvivesPowerCutsAndANodeThatIsAway) {
+  const auto& [release, machine, steps] = GetParam();
+  start();
+  for (int cut = 0; cut < 12; ++cut) {
+    for (std::uint32_t id = 0; id < 4; ++id) {
+      const NodeId node{id};
+      if (servers.contains(node)) crash(node);
+      if (cut > 0) continue;
+      disk(node).wipe();
+      load(fmt::format("{}/{}-{}", release, machine, steps), node, disk(node));
+    }
+    for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{3}}) start_node(node);
+    world.run_for(cut * cut * 300us);
+  }
+  world.run_for(2s);
+  start_node(NodeId{2});
+  expect_whole();
+}
+
+TEST_P(InMidMove, ALongerLogOfAnotherClusterReplacesNothing) {
+  start(".");
+  world.run_for(5s);
+  EXPECT_FALSE(servers.at(NodeId{2})->status().refusal.ok());
+  crash(NodeId{2});
+  disk(NodeId{2}).wipe();
+  start_node(NodeId{2});
+  expect_whole();
+}
+
+TEST_P(InMidMove, AStoreWithOtherEntriesIsLeftOutUnmarked) {
+  start(std::get<0>(GetParam()) == "e267bbe" ? "9c78e1f/3-1" : "e267bbe/3-1");
+  world.run_for(5s);
+  EXPECT_THAT(servers.at(NodeId{2})->status().refusal.message, testing::HasSubstr("another"));
+  EXPECT_THAT(*disk(NodeId{2}).list("founding."), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Release, InMidMove,
+                         testing::Combine(testing::Values("9c78e1f", "a653020", "e267bbe"),
+                                          testing::Values(1, 3), testing::Range(1, 4)));
 
 }  // namespace
 }  // namespace tarn::store

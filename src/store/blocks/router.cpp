@@ -107,10 +107,13 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
     return call->done(std::move(reply));
   }
   call->last_fault = reply.status();
-  choose_next(*call, reply.status());
+  // The group may have moved, and the map that this refusal makes its owner fetch is near.
+  const bool awaits_map =
+      call->failures == 0 && reply.code() == Code::kNotLeader && !leader_in(reply.status());
+  if (!awaits_map) choose_next(*call, reply.status());
 
   Scheduler& scheduler = transport_.scheduler();
-  const int pauses = std::max(0, ++call->failures - kAttemptsWithoutPause);
+  const int pauses = std::max(awaits_map ? 1 : 0, ++call->failures - kAttemptsWithoutPause);
   const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
   call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
   if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());

@@ -173,7 +173,10 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
 Service::~Service() = default;
 
 std::unique_ptr<replication::StateMachine> Service::make_state_machine(GroupId group) {
-  if (const auto old = parts_->members.extract(group)) old.mapped().replica->on_leadership(false);
+  if (const auto old = parts_->members.extract(group)) {
+    old.mapped().replica->on_leadership(false);
+    parts_->node.blobs.set_references(group, {});
+  }
   const auto replica = std::make_shared<Replica>(group, parts_->node);
   parts_->members.emplace(group, Member{replica});
   return std::make_unique<ReplicaMachine>(replica);

@@ -52,11 +52,13 @@ class Replica::Machine final : public replication::StateMachine {
 };
 
 Replica::Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-                 std::function<void()> on_leadership, std::function<void(std::size_t)> on_logged)
+                 std::vector<NodeId> listed, std::function<void()> on_leadership,
+                 std::function<void(std::size_t)> on_logged)
     : host_(host),
       transport_(transport),
       scheduler_(transport.scheduler()),
       cache_(cache),
+      listed_(std::move(listed)),
       on_leadership_(std::move(on_leadership)),
       on_logged_(std::move(on_logged)) {}
 
@@ -81,8 +83,11 @@ void Replica::begin() {
 
 void Replica::gather_maps(Task then) {
   std::vector<net::Request> requests;
-  for (const Member& member : cache_.map().members)
-    requests.push_back(net::request({.node = member.id}, GetMap{cache_.map().version}));
+  std::set<NodeId> nodes(listed_.begin(), listed_.end());
+  for (const Member& member : cache_.map().members) nodes.insert(member.id);
+  requests.reserve(nodes.size());
+  for (const NodeId node : nodes)
+    requests.push_back(net::request({.node = node}, GetMap{cache_.map().version}));
   const auto one_done =
       gather(requests.size(), [then = std::move(then)](const Status&) { then(); });
   transport_.call_each(std::move(requests), {.timeout = kGatheringPatience},

@@ -15,7 +15,8 @@ class Replica {
  public:
   // `on_leadership` is called whenever leading() changes, and `on_logged` with each entry's size.
   Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-          std::function<void()> on_leadership, std::function<void(std::size_t)> on_logged);
+          std::vector<NodeId> listed, std::function<void()> on_leadership,
+          std::function<void(std::size_t)> on_logged);
 
   // Empties the state, and gives the host's handle on it.
   std::unique_ptr<replication::StateMachine> make_state_machine();
@@ -44,6 +45,7 @@ class Replica {
   net::Transport& transport_;
   Scheduler& scheduler_;
   MapCache& cache_;
+  std::vector<NodeId> listed_;  // See ServiceOptions.
   std::function<void()> on_leadership_;
   std::function<void(std::size_t)> on_logged_;
   State state_;

@@ -60,7 +60,7 @@ struct Service::Parts {
         router(transport, cache.holders(), kRouterDeadline),
         rights(transport, cache, host),
         replica(
-            host, transport, cache, [this] { on_leadership(); }, options.on_logged),
+            host, transport, cache, options.listed, [this] { on_leadership(); }, options.on_logged),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),

@@ -20,6 +20,7 @@ class Rights;
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
+  std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;
   // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.

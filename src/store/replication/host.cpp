@@ -278,10 +278,21 @@ class NodeHost final : public Host {
     }
     if (Replica* replica = touch(group)) {
       replica->receive(from, std::move(message));
+      if (replica->raft().is_astray()) empty(group);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
       enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = tombstone(group).last}}});
       advance_soon();
     }
+  }
+
+  void empty(GroupId group) {
+    spdlog::warn(
+        "the log of {} is of another history than its other voters', as from a backup that the "
+        "cluster has gone back behind. It will be copied from them",
+        name_of(group));
+    for (Task& answer : replicas_.extract(group).mapped()->abandon())
+      scheduler_.post(lifetime_.guard(std::move(answer)));
+    add(group, {}, factory_(group));
   }
 
   Tombstone tombstone(GroupId group) const {

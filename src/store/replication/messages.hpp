@@ -104,11 +104,20 @@ struct VoteReply {
   TARN_FIELDS(round, granted, stamp, after_loss)
 };
 
+// The end of a log. See excerpt.hpp.
+struct Excerpt {
+  Position commit;
+  Position last;
+  std::vector<std::pair<Position, std::uint64_t>> checksums;  // Of its last commands.
+  TARN_FIELDS(commit, last, checksums)
+};
+
 // A restarted replica asks what its peers hold.
 struct Query {
   Incarnation asker = 0;
   bool to_voter = false;  // The receiver is one, as far as the asker knows.
-  TARN_FIELDS(asker, to_voter)
+  Excerpt log;
+  TARN_FIELDS(asker, to_voter, log)
 };
 
 enum class Condition : std::uint8_t {
@@ -124,7 +133,9 @@ struct Report {
   Position last;
   Membership members;
   Position dropped;  // The end of the log that it had when it left the group, if it did.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped)
+  Excerpt log;
+  bool contradicts = false;  // The asker's log, as the query showed it.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)
 };
 
 struct Message {

@@ -66,6 +66,8 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
+  // Whether most voters have shown that its log is of another history. It must then begin again.
+  bool is_astray() const;
   LogIndex saved() const { return local_.saved; }
   // Whether it leads followers that keep up, or follows a leader that it has just heard.
   bool calm() const;
@@ -89,6 +91,7 @@ class Raft {
     bool reached_floor = false;
     // The last message that came too early. Keeping it saves waiting a tick for the next.
     std::optional<std::pair<NodeId, Message>> held;
+    std::set<NodeId> against;  // The voters whose whole logs can't be of one history with this one.
   };
 
   struct Campaign {
@@ -156,6 +159,7 @@ class Raft {
   void note_incarnation(NodeId node, Incarnation incarnation);
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
+  bool weigh_against_log(NodeId from, const Report& report);
   void hold_back(NodeId from, Message message);
   void review_survey();
   void check_floor();

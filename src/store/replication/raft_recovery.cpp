@@ -1,3 +1,4 @@
+#include "store/replication/excerpt.hpp"
 #include "store/replication/membership.hpp"
 #include "store/replication/raft.hpp"
 
@@ -35,7 +36,8 @@ void Raft::ask_for_reports() {
 }
 
 void Raft::ask_for_report(NodeId node) {
-  send(node, Query{incarnation_, contains(recovery_->survey.members().voters, node)});
+  send(node, Query{incarnation_, contains(recovery_->survey.members().voters, node),
+                   excerpt_of(local_.entries, local_.commit)});
 }
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
@@ -46,7 +48,11 @@ void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
 void Raft::on(NodeId from, const Query& query) {
   const Stamp before = stamp_;
   note_incarnation(from, query.asker);
-  send(from, report(query.asker));
+  Report answer = report(query.asker);
+  answer.log = excerpt_of(local_.entries, local_.commit);
+  answer.contradicts =
+      compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
+  send(from, std::move(answer));
   if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
   if (stamp_ == before) return;
@@ -59,12 +65,34 @@ void Raft::on_report(NodeId from, Term term, Report report) {
   // Its query is on the way, and a change of stamp then could spoil the first election.
   note_incarnation(from, report.reporter);
   Survey& survey = recovery_->survey;
+  if (weigh_against_log(from, report) && !survey.accepts_loss()) return;
   const std::set<NodeId> asked = survey.nodes_to_ask();
   survey.record(from, term, std::move(report));
   for (const NodeId node : survey.nodes_to_ask()) {
     if (node != from && !asked.contains(node)) ask_for_report(node);
   }
   review_survey();
+}
+
+// Gives whether the report must be ignored: one of the two logs is to be given up first.
+bool Raft::weigh_against_log(NodeId from, const Report& report) {
+  const bool contradicts = report.contradicts || compare(local_.entries, local_.commit,
+                                                         report.log) == Likeness::kContradictory;
+  // Of a majority that has caught up, one has whatever was committed.
+  const bool lacks_commit =
+      report.condition == Condition::kTrusted && report.log.last.index < local_.commit &&
+      epoch_of(report.log.last.term) == epoch_of(local_.entries.position(local_.commit).term);
+  recovery_->against.erase(from);
+  if (!recovery_->verdict && report.condition >= Condition::kIntact &&
+      (contradicts || lacks_commit))
+    recovery_->against.insert(from);
+  return contradicts || is_astray();
+}
+
+bool Raft::is_astray() const {
+  return recovery_ && !recovery_->verdict && !recovery_->against.empty() &&
+         most_voters(local_.entries.members(),
+                     [this](NodeId node) { return recovery_->against.contains(node); });
 }
 
 void Raft::hold_back(NodeId from, Message message) {

@@ -24,6 +24,8 @@ class Survey {
   // The operator's word that the best of all reports will do, however many are damaged.
   void accept_loss() { accepts_loss_ = true; }
 
+  bool accepts_loss() const { return accepts_loss_; }
+
   // Call it at each tick.
   void age_reports();
 

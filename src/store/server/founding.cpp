@@ -87,6 +87,7 @@ Status Founding::start(bool holds_blobs) {
 
 void Founding::vouch() {
   if (own_.is_bound() || contents_ != Contents::kLog || !refusal_.ok()) return;
+  kinship_.end();
   own_ = {Stage::kMember, kUnmarkedFounding};
   save(own_);
   untold_ = is_witness(self_) ? listed_ : untold_;

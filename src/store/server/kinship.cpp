@@ -2,59 +2,15 @@
 
 #include <algorithm>
 
-#include "store/replication/entries.hpp"
-#include "store/storage/checksum.hpp"
-
 namespace tarn::server {
 namespace {
 
-using replication::Entries;
-using replication::Position;
 using replication::ReplicaStatus;
 
-constexpr std::size_t kCommandsInExcerpt = 32;
 constexpr net::CallOptions kAskOptions{.timeout = std::chrono::seconds(3)};
 
-std::optional<std::uint64_t> checksum_at(const Entries& entries, LogIndex index) {
-  const auto* command = std::get_if<Buffer>(&entries.at(index).content);
-  if (command == nullptr) return std::nullopt;
-  return storage::checksum_of(command->bytes());
-}
-
 Excerpt excerpt_of(const replication::Host& host, const ReplicaStatus& replica) {
-  const Entries& entries = *host.entries(replica.group);
-  Excerpt excerpt{entries.position(replica.commit_index), entries.last()};
-  for (LogIndex index = entries.last().index;
-       index > entries.base().index && excerpt.checksums.size() < kCommandsInExcerpt; --index) {
-    if (const auto checksum = checksum_at(entries, index))
-      excerpt.checksums.emplace_back(entries.position(index), *checksum);
-  }
-  return excerpt;
-}
-
-// A leader of a later term than a committed entry's has that entry.
-bool passes_over(Position later, Position commit) {
-  return later.term > commit.term && later.index <= commit.index;
-}
-
-Likeness compare(const Entries& entries, const Excerpt& own, const Excerpt& theirs) {
-  if (passes_over(own.last, theirs.commit) || passes_over(own.commit, theirs.commit) ||
-      passes_over(theirs.last, own.commit) || passes_over(theirs.commit, own.commit))
-    return Likeness::kContradictory;
-  Likeness likeness =
-      own.last.index < theirs.commit.index ? Likeness::kShorter : Likeness::kCompatible;
-  const LogIndex committed = std::min(own.commit.index, theirs.commit.index);
-  for (const auto& [position, checksum] : theirs.checksums) {
-    if (position.index <= entries.base().index || position.index > own.last.index) continue;
-    if (!entries.holds(position)) {
-      if (position.index <= committed) return Likeness::kContradictory;
-    } else if (checksum_at(entries, position.index) == checksum) {
-      likeness = Likeness::kAlike;
-    } else {
-      return Likeness::kContradictory;
-    }
-  }
-  return likeness;
+  return replication::excerpt_of(*host.entries(replica.group), replica.commit_index);
 }
 
 }  // namespace
@@ -65,12 +21,10 @@ CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity
   for (const ReplicaStatus& replica : host.status()) {
     const auto theirs = request.logs.find(replica.group);
     if (theirs == request.logs.end() || !host.has_saved(replica.group)) continue;
-    // After an accepted loss the logs may rightly differ, and the later epoch prevails.
-    if (!has_identity && replication::epoch_of(replica.last_term) > 0) continue;
     Excerpt own = excerpt_of(host, replica);
-    const Likeness likeness = has_identity
-                                  ? Likeness::kContradictory
-                                  : compare(*host.entries(replica.group), own, theirs->second);
+    const Likeness likeness =
+        has_identity ? Likeness::kContradictory
+                     : compare(*host.entries(replica.group), replica.commit_index, theirs->second);
     reply[replica.group] = {likeness, std::move(own)};
   }
   return reply;
@@ -88,13 +42,13 @@ void Kinship::ask(const Task& heard) {
     net::call(transport_, {node}, request, kAskOptions,
               [=, this](const Result<CompareLogs::Reply>& reply) {
                 asking_.erase(node);
-                if (!reply.ok()) return;
+                if (!reply.ok() || is_over_) return;
                 std::map<GroupId, Likeness>& answer = answers_[node] = {};
                 for (const auto& [group, own] : request.logs) {
                   const auto theirs = reply->find(group);
                   if (theirs == reply->end() || host_.entries(group) == nullptr) continue;
                   const auto& [said, excerpt] = theirs->second;
-                  const Likeness seen = compare(*host_.entries(group), own, excerpt);
+                  const Likeness seen = compare(*host_.entries(group), own.commit.index, excerpt);
                   answer[group] = seen >= Likeness::kAlike ? std::max(said, seen) : said;
                 }
                 heard();

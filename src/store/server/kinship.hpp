@@ -6,26 +6,12 @@
 #include <set>
 #include <vector>
 
-#include "store/replication/messages.hpp"
+#include "store/replication/excerpt.hpp"
 
 namespace tarn::server {
 
-// The end of a log.
-struct Excerpt {
-  replication::Position commit;
-  replication::Position last;
-  std::vector<std::pair<replication::Position, std::uint64_t>> checksums;  // Of its last commands.
-  TARN_FIELDS(commit, last, checksums)
-};
-
-// What one log says about another. Each overrides those before it.
-enum class Likeness : std::uint8_t {
-  kNone,           // There is no whole log to compare with.
-  kShorter,        // It ends before the other's last commit.
-  kCompatible,     // They have no command in common.
-  kAlike,          // They have the same command in the same place.
-  kContradictory,  // No one history could have made both.
-};
+using replication::Excerpt;
+using replication::Likeness;
 
 // Between nodes. The reply has the groups of which the receiver has a whole log.
 struct CompareLogs {
@@ -56,6 +42,8 @@ class Kinship {
 
   // Asks the voters again, and calls `heard` after each answer.
   void ask(const Task& heard);
+  // The host is about to hear others, and its logs to change.
+  void end() { is_over_ = true; }
   // It waits only for those that are among `members`.
   Verdict verdict(const std::set<NodeId>& members) const;
 
@@ -66,6 +54,7 @@ class Kinship {
   NodeId self_;
   net::Transport& transport_;
   const replication::Host& host_;
+  bool is_over_ = false;
   std::set<NodeId> asking_;
   std::map<NodeId, std::map<GroupId, Likeness>> answers_;
 };

@@ -24,7 +24,7 @@ Result<Allegiance> Mark::read() const {
   if (!names.ok()) return names.status();
   Allegiance found;
   for (const std::string& name : *names) {
-    const Result<Allegiance> merged = merge(found, name);
+    Result<Allegiance> merged = merge(found, name);
     if (!merged.ok()) return merged;
     found = *merged;
   }

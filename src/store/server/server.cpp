@@ -30,7 +30,8 @@ struct Server::Parts {
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
             options.replication)),
-        catalog(transport, *host, self, first, with_hooks(std::move(options.catalog))),
+        catalog(transport, *host, self, first,
+                with_hooks(std::move(options.catalog), options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks),
@@ -44,7 +45,8 @@ struct Server::Parts {
     return options;
   }
 
-  catalog::ServiceOptions with_hooks(catalog::ServiceOptions options) {
+  catalog::ServiceOptions with_hooks(catalog::ServiceOptions options, std::vector<NodeId> listed) {
+    options.listed = std::move(listed);
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };

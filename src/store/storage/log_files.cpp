@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/storage/log_list.hpp"
+
 namespace tarn::storage {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr std::size_t kMostSpares = 1;
 
 // A file grows by writing zeros ahead, so that few syncs have to save a new size. The step starts
 // small, to keep an idle node's log small, and is limited so that no one commit waits long.
-constexpr std::uint64_t kLeastGrowth = std::uint64_t{64} << 10;
+constexpr std::uint64_t kLeastGrowth = std::uint64_t{60} << 10;
 constexpr std::uint64_t kMostGrowth = std::uint64_t{1} << 20;
 
 constexpr std::uint64_t kCrampedBelow = std::uint64_t{16} << 20;
@@ -29,6 +31,8 @@ Result<std::vector<LogFrame>> LogFiles::load() {
   }
   std::ranges::stable_sort(segments_, {}, &Segment::last_sequence);
 
+  if (Status listed = check_list(frames); !listed.ok()) return listed;
+
   std::vector<LogFrame> needed;
   if (frames.empty()) {
     release(1);
@@ -43,6 +47,32 @@ Result<std::vector<LogFrame>> LogFiles::load() {
     if (sequence >= oldest_needed) needed.push_back(std::move(frame));
   }
   return needed;
+}
+
+Status LogFiles::check_list(const std::map<std::uint64_t, LogFrame>& frames) {
+  const auto listed = read_log_list(disk_);
+  if (!listed || frames.empty()) return {};
+  for (const Segment& segment : segments_) {
+    if (listed->contains(segment.name) ||
+        segment.last_sequence < std::max<std::uint64_t>(frames.rbegin()->second.oldest_needed, 1))
+      continue;
+    return fault(Code::kInvalid,
+                 "{} mixes files of two times, as if a backup was copied over it: {} is not of the "
+                 "others' time. Nothing changed; delete the folder, and then put the backup there",
+                 disk_.path(), segment.name);
+  }
+  return {};
+}
+
+// A segment is listed before it gets a frame.
+Status LogFiles::update_list() {
+  if (listed_.contains(segments_.back().name)) return {};
+  std::set<std::string> names;
+  for (const Segment& segment : segments_) names.insert(segment.name);
+  for (const Segment& spare : spares_) names.insert(spare.name);
+  Status status = write_log_list(disk_, names);
+  if (status.ok()) listed_ = std::move(names);
+  return status;
 }
 
 Result<LogFiles::Segment> LogFiles::read_segment(const std::string& name,
@@ -72,6 +102,7 @@ Status LogFiles::write(const LogFrame& frame) {
   const Payload body = wire::encode(frame);
   const std::uint64_t size = frame_size(body);
   if (Status status = make_room(size); !status.ok()) return status;
+  if (Status status = update_list(); !status.ok()) return status;
   Segment& segment = segments_.back();
 
   const std::uint64_t end = segment.used + size;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,8 @@ class LogFiles {
   LogFiles(Disk& disk, std::uint64_t segment_bytes, std::uint64_t seed)
       : disk_(disk), segment_bytes_(segment_bytes), next_name_(seed) {}
 
-  // The intact frames that are still needed, in order and durable. Damage leaves gaps.
+  // The intact frames that are still needed, in order and durable. Damage leaves gaps. kInvalid
+  // if the files are of two times: see log_list.hpp.
   Result<std::vector<LogFrame>> load();
 
   // Writes and syncs the next frame, and reuses or removes the segments that it makes needless.
@@ -43,6 +45,8 @@ class LogFiles {
   };
 
   Result<Segment> read_segment(const std::string& name, std::map<std::uint64_t, LogFrame>& frames);
+  Status check_list(const std::map<std::uint64_t, LogFrame>& frames);
+  Status update_list();
   Status make_room(std::uint64_t size);
   void release(std::uint64_t oldest_needed);
 
@@ -53,6 +57,7 @@ class LogFiles {
   std::uint64_t room_left_ = 0;
   std::deque<Segment> segments_;  // Oldest first.
   std::vector<Segment> spares_;
+  std::set<std::string> listed_;  // Since the start.
 };
 
 }  // namespace tarn::storage

@@ -1,0 +1,41 @@
+#include "store/storage/log_list.hpp"
+
+#include "base/wire.hpp"
+#include "store/storage/checksum.hpp"
+
+namespace tarn::storage {
+namespace {
+
+constexpr const char* kName = "log-list";
+constexpr std::uint8_t kVersion = 1;
+
+// The version, the checksum and the encoded names. Bytes of an earlier list may follow.
+using Stored = std::tuple<std::uint8_t, std::uint64_t, Buffer>;
+
+}  // namespace
+
+std::optional<std::set<std::string>> read_log_list(Disk& disk) {
+  const auto file = disk.open(kName, {});
+  const auto size = file.ok() ? (*file)->size() : file.status();
+  if (!size.ok()) return std::nullopt;
+  std::vector<std::byte> bytes(*size);
+  if (!(*file)->read(0, bytes).ok()) return std::nullopt;
+  wire::Reader reader(Buffer::copy_of(Bytes(bytes)));
+  Stored stored;
+  reader.get(stored);
+  const auto& [version, checksum, names] = stored;
+  if (!reader.ok() || version != kVersion || checksum != checksum_of(names.bytes()))
+    return std::nullopt;
+  return wire::decode<std::set<std::string>>(names);
+}
+
+Status write_log_list(Disk& disk, const std::set<std::string>& names) {
+  const Buffer encoded = wire::encode_flat(names);
+  const Buffer bytes = wire::encode_flat(Stored{kVersion, checksum_of(encoded.bytes()), encoded});
+  const auto file = disk.open(kName, {.create = true});
+  Status status = file.ok() ? (*file)->write(0, bytes.bytes()) : file.status();
+  if (status.ok()) status = (*file)->sync();
+  return status.code == Code::kNoSpace ? disk.remove(kName) : status;
+}
+
+}  // namespace tarn::storage
