@@ -45,9 +45,10 @@ def chosen_cases(names: list[str], seeds: range) -> list[Case]:
 
 def batches(cases: list[Case]) -> list[list[Case]]:
     """Deals the cases out, so that a batch has several kinds."""
-    sure = [case for case in cases if not case.may_not_compile]
+    apart = [case for case in cases if case.may_not_compile or case.flags]
+    sure = [case for case in cases if case not in apart]
     count = -(-len(sure) // CASES_IN_A_BATCH)
-    return [sure[k::count] for k in range(count)] + [[c] for c in cases if c.may_not_compile]
+    return [sure[k::count] for k in range(count)] + [[case] for case in apart]
 
 
 def report(outcomes: list[Outcome]) -> None:

@@ -84,9 +84,11 @@ class Case:
     may_be_refused: bool = False
     # A loop that ran serially for no reason would be right, but would test nothing.
     may_run_serially: bool = False
+    flags: list[str] = field(default_factory=list)  # For both compilers.
     declarations: list[str] = field(default_factory=list)
     preparations: list[str] = field(default_factory=list)
     statements: list[str] = field(default_factory=list)
+    findings: list[str] = field(default_factory=list)  # What main records at the end.
     outputs: list[Array] = field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -142,6 +144,7 @@ class Case:
 
     def source(self, serial: bool = False) -> str:
         records = [f'record("{a.name}", {a.name}.get());' for a in self.outputs]
+        records += [f'record("finding", {each});' for each in self.findings]
         run = ["void run() {", *self.preparations, *self.statements, *records, "}"]
         text = indented([*self.declarations, *run]).replace("@(", ".write(" if serial else "(")
         return f"namespace {self.name} {{\n{text}}}\n"

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import access, control, loops, numerics, state
+from . import access, control, loops, numerics, state, surroundings
 from .body import Body, Read, Statement, Style
 from .case import Case
 from .loops import LONG, MEDIUM, SERIAL, SHORT
@@ -276,3 +276,68 @@ def axes_with_writes(case: Case) -> None:
     style = replace(WRITES, reads={**NEAR, access.output_read: 6}, length=(1, 2), opening=None)
     style = replace(style, tables=SMALL, targets=SMALL)
     loops.along(case, having(style, access.let, access.own_write), loops.domain(case, SERIAL, 2))
+
+
+@kind()
+def disguised_globals(case: Case) -> None:
+    if case.seed % 2 == 0:
+        stateful(case, surroundings.disguised_global, sizes=SHORT, count=3)
+    else:
+        stateful(case, surroundings.disguised_static)
+
+
+@kind()
+def statics_come_back(case: Case) -> None:
+    """main reads what a stencil's sweeps, or a loop, have left."""
+    if case.seed % 2 == 0:
+        case.may_run_serially = True
+        loops.stencil(case, having(DENSE, surroundings.tally), SHORT)
+    else:
+        stateful(case, surroundings.tally, surroundings.stream_format, count=2)
+
+
+@kind()
+def errors_after_loops(case: Case) -> None:
+    """main reads errno, and an exception flag without a call."""
+    style = Style(FAR, {access.lookup: 1}, length=(0, 1), required=(surroundings.math_errors,))
+    loop = loops.forall_text(case, style, loops.domain(case, case.dice.choice([MEDIUM, LONG])))
+    loops.attempt(case, f"clear_errors();\n{loop}\nrecord_errors();")
+
+
+@kind(2)
+def workers_process(case: Case) -> None:
+    """Descriptors, the environment, shared buffers, and writes to what was handed in."""
+    case.may_be_refused = True
+    choices = [surroundings.process_state] * 6 + [surroundings.pointer_into_argument]
+    stateful(case, *choices)
+
+
+@kind()
+def generic_code(case: Case) -> None:
+    style = having(
+        DENSE, numerics.generic_helper, numerics.generic_helper, numerics.limits_in_lanes
+    )
+    loops.loop(case, replace(style, length=(0, 1), hashed=True), MEDIUM)
+
+
+@kind()
+def zeros_and_powers(case: Case) -> None:
+    if case.seed % 2 == 0:
+        style = replace(having(DENSE, numerics.zeros_of_both_signs), length=(0, 0))
+        loops.loop(case, style, MEDIUM)
+    else:
+        loops.loop(case, having(READS, numerics.zeros_of_both_signs, numerics.power), MEDIUM)
+
+
+@kind()
+def wide_increments(case: Case) -> None:
+    style = replace(having(READS, surroundings.wide_increment), length=(0, 1))
+    loops.forall(case, style, loops.domain(case, MEDIUM))
+
+
+@kind()
+def openmp(case: Case) -> None:
+    case.flags.append("-fopenmp")
+    case.may_run_serially = True
+    style = Style(NEAR, {access.let: 1}, length=(1, 2))
+    loops.loop(case, having(style, surroundings.team, surroundings.shared_loop), (1, 200))

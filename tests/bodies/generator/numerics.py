@@ -71,3 +71,29 @@ def lanes(body: Body) -> None:
         "}\nreturn x + y;\n}",
     ]
     body.keep(number("tarn::lanes(" + "\n".join(function) + f", {a}, {b})", type))
+
+
+def generic_helper(body: Body) -> None:
+    body.keep(number(f"described({body.read()})", FLOATS[1]))
+
+
+def limits_in_lanes(body: Body) -> None:
+    type = body.dice.choice(FLOATS)
+    limit = body.dice.choice(["epsilon()", "min()", "digits"])
+    function = f"[](auto x) {{ return x * std::numeric_limits<decltype(x)>::{limit}; }}"
+    body.keep(number(f"tarn::lanes({function}, {operands(body, type, 1)[0]})", type))
+
+
+def zeros_of_both_signs(body: Body) -> None:
+    a, b = operands(body, FLOATS[1], 2)
+    function = body.dice.choice(["least", "greatest"])
+    zeros = f"{function}(std::copysign(0.0, whole({a})), std::copysign(0.0, whole({b})))"
+    body.keep(number(f"std::copysign(1.0, {zeros})", FLOATS[1]))
+
+
+def power(body: Body) -> None:
+    """With a constant exponent, and with one that is known only at run time."""
+    (x,), name = operands(body, FLOATS[1], 1), body.case.new_name("exponent")
+    body.case.preparations.append(f"const f64 {name} = quotient({body.dice.choice([2, -1])}, 1);")
+    body.keep(number(f"std::pow({x} / 7, {name})", FLOATS[1]))
+    body.keep(number(f"square({x} / 7)", FLOATS[1]))

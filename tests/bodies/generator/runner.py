@@ -117,7 +117,8 @@ class Runner:
         (folder / "serial.cpp").write_text(program(cases, serial=True))
         (folder / "cases.cpp").write_text(program(cases, serial=False))
         serial = folder / "serial"
-        build(*SERIAL_COMPILER, "-I", HARNESS / "serial", f"{serial}.cpp", "-o", serial)
+        more = cases[0].flags
+        build(*SERIAL_COMPILER, *more, "-I", HARNESS / "serial", f"{serial}.cpp", "-o", serial)
         done = subprocess.run(
             [serial, *(c.name for c in cases)], stdout=subprocess.PIPE, check=True
         )
@@ -125,12 +126,12 @@ class Runner:
 
         last_on_cluster = {setting.cluster: setting for setting in settings}.values()
         for setting in settings:
-            command = [str(self._executable(setting, folder))]
+            command = [str(self._executable(setting, more, folder))]
             command += ["--tidy"] * (setting in last_on_cluster)
             yield from self._run(command, cases, setting, expected)
 
-    def _executable(self, setting: Setting, folder: Path) -> Path:
-        flags = setting.flags.split()
+    def _executable(self, setting: Setting, more: list[str], folder: Path) -> Path:
+        flags = setting.flags.split() + more
         compiled = folder / f"cases{''.join(flags)}.o"
         linked = compiled.with_suffix(f".{setting.width}")
         if not compiled.exists():

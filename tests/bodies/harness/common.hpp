@@ -1,6 +1,12 @@
 // What a drawn case uses in both of its programs: the one on Tarn, and the plain serial one.
 #pragma once
 
+#ifdef _OPENMP
+#include <omp.h>
+#endif
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -12,12 +18,14 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <iostream>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <numeric>
 #include <stdexcept>
 #include <string>
+#include <thread>
 #include <tuple>
 #include <type_traits>
 #include <unordered_map>
@@ -80,6 +88,30 @@ inline int local_hour(std::time_t time) {
   std::tm local{};
   localtime_r(&time, &local);
   return local.tm_hour;
+}
+
+// Up to 2^20 times 2^exponent, of either sign.
+inline f64 scaled(u64 word, int exponent) {
+  return std::ldexp(static_cast<i32>(word) >> 11, exponent);
+}
+
+// A template that asks about its number's type.
+template <class T>
+f64 described(T&& number) {
+  using Number = std::remove_cvref_t<T>;
+  return static_cast<f64>(std::forward<T>(number)) / std::numeric_limits<Number>::digits +
+         std::is_floating_point_v<Number> + 2 * std::is_signed_v<Number>;
+}
+
+inline int walked_variable(std::string_view start) {
+  for (char** entry = environ; *entry != nullptr; ++entry)
+    if (std::string_view(*entry).starts_with(start)) return std::atoi(*entry + start.size());
+  return -1;
+}
+
+inline char first_digit(f64 number) {
+  int point = 0, sign = 0;
+  return *fcvt(number, 3, &point, &sign);
 }
 
 [[noreturn, gnu::noinline]] inline void fail(Index position) {
@@ -168,6 +200,20 @@ void record(const std::string& label, const T& value) {
   } else {
     std::apply([&](const auto&... part) { (record(label, part), ...); }, value);
   }
+}
+
+// The exception flags are used without a call, where there is a way.
+inline void clear_errors() {
+  errno = 0;
+#ifdef __x86_64__
+  __builtin_ia32_ldmxcsr(__builtin_ia32_stmxcsr() & ~FE_DIVBYZERO);
+#endif
+}
+inline void record_errors() {
+  record("errno", int{errno});
+#ifdef __x86_64__
+  record("flag", __builtin_ia32_stmxcsr() & FE_DIVBYZERO);
+#endif
 }
 
 // Records how a loop or step ended: as nothing, or as its error.

@@ -33,6 +33,10 @@ auto zeros(const std::string& name, const tarn::Domain<Rank>& domain) {
   return tarn::create<T>(name, domain);
 }
 
+inline f64 least(f64 a, f64 b) { return std::fmin(a, b); }
+inline f64 greatest(f64 a, f64 b) { return std::fmax(a, b); }
+inline f64 square(f64 a) { return std::pow(a, 2); }
+
 [[gnu::noinline]] inline void crash() {
   volatile int* volatile nowhere = nullptr;
   *nowhere = 0;

@@ -26,6 +26,11 @@ auto zeros(const std::string& name, const auto& domain) {
   return input(name, domain, [](Index) { return T{}; });
 }
 
+// The compiler can't swap these calls' operands.
+inline f64 (*volatile least)(f64, f64) = ::fmin;
+inline f64 (*volatile greatest)(f64, f64) = ::fmax;
+inline f64 square(f64 a) { return a * a; }
+
 inline void crash() { throw std::runtime_error("crashed"); }
 
 inline int run_cases(int count, char** arguments, const std::map<std::string, void (*)()>& cases) {
