@@ -43,11 +43,8 @@ int start_thread(const void* code, ThreadMain main, void* argument,
   if (is_tarns(code) || !(detail::context.in_body || starter()) ||
       (!is_for_team && is_for_tarn(code)))
     return create(main, argument);
-  Ambient* ambient = Ambient::current();
-  if (ambient != nullptr) ambient->hold({.thread = true});
-  return start_bodys_thread(main, argument,
-                            ambient != nullptr ? ambient->descriptors() : inherited_descriptors(),
-                            create);
+  if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
+  return start_bodys_thread(main, argument, create);
 }
 
 void refuse_random(const void* code, const char* name) {

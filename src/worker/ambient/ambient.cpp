@@ -55,6 +55,7 @@ Ambient* Ambient::current() { return turn_taker; }
 
 Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
+    Descriptors::of_this_thread().use(ambient.opened_);
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
     if (ambient.openmp_threads_ > 0) {
       omp_set_max_active_levels(0);  // But see worker/openmp.hpp.

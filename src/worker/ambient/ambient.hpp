@@ -170,7 +170,6 @@ class Ambient {
   bool has_teams() const { return has_teams_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
-  const std::shared_ptr<Descriptors>& descriptors() const { return descriptors_; }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);
@@ -214,7 +213,7 @@ class Ambient {
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
   std::set<std::string> missed_files_;
-  const std::shared_ptr<Descriptors> descriptors_ = std::make_shared<Descriptors>();
+  const std::shared_ptr<Descriptors::Opened> opened_ = std::make_shared<Descriptors::Opened>();
 };
 
 // Fails the iteration that this thread, or the one that started it, is running. It returns only

@@ -174,9 +174,18 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
   }
 }
 
-Word checked(const Watched& function, const Arguments& arguments) {
+// Nothing else may run meanwhile, or an interposed function that it calls would take `caller` for
+// its own.
+Word pass_on(Function real, const Arguments& arguments, const void* caller) {
+  redirected_caller = caller;
+  const Word result = std::apply(real, arguments);
+  redirected_caller = nullptr;
+  return result;
+}
+
+Word checked(const Watched& function, const Arguments& arguments, const void* caller) {
   Descriptors* descriptors = Descriptors::current();
-  if (descriptors == nullptr) return std::apply(function.real, arguments);
+  if (descriptors == nullptr) return pass_on(function.real, arguments, caller);
   const Calls& calls = *function.calls;
   const bool is_anonymous = calls.effect == Effect::kMaps && (arguments[3] & MAP_ANONYMOUS) != 0;
   for (std::size_t k = 0; k < calls.arguments.size() && !is_anonymous; ++k) {
@@ -187,18 +196,14 @@ Word checked(const Watched& function, const Arguments& arguments) {
     const Kept kept;
     descriptors->note_closed(fileno(reinterpret_cast<std::FILE*>(arguments[0])));
   }
-  const Word result = std::apply(function.real, arguments);
+  const Word result = pass_on(function.real, arguments, caller);
   note_effect(*descriptors, calls, arguments, result);
   return result;
 }
 
 template <std::size_t kNumber>
 Word entry(Word a, Word b, Word c, Word d, Word e, Word f) {
-  const Watched& function = watched()[kNumber];
-  redirected_caller = __builtin_return_address(0);
-  const Word result = checked(function, {a, b, c, d, e, f});
-  redirected_caller = nullptr;
-  return result;
+  return checked(watched()[kNumber], {a, b, c, d, e, f}, __builtin_return_address(0));
 }
 
 constexpr auto kEntries = []<std::size_t... kNumbers>(std::index_sequence<kNumbers...>) {
@@ -274,12 +279,12 @@ Word checked_syscall(Word number, Word a, Word b, Word c, Word d, Word e, Word f
     return -1;
   }
   const auto function = std::ranges::find(watched(), named->second, &Watched::name);
-  redirected_caller = __builtin_return_address(0);
-  const Word result =
-      function != watched().end()
-          ? checked(*function, {a, b, c, d, e, f})
-          : reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, named->second))(a, b, c, d, e, f);
-  redirected_caller = nullptr;
+  const Arguments arguments{a, b, c, d, e, f};
+  const void* const caller = __builtin_return_address(0);
+  const Word result = function != watched().end()
+                          ? checked(*function, arguments, caller)
+                          : pass_on(reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, named->second)),
+                                    arguments, caller);
   // Some of them return an int, and leave the rest of the register undefined.
   const bool is_wide = number == SYS_lseek || number == SYS_mmap;
   return is_wide ? result : static_cast<int>(result);
@@ -303,26 +308,35 @@ int fortified_dprintf(int descriptor, int /*level*/, const char* format, ...) {
 
 }  // namespace
 
+Descriptors& Descriptors::of_this_thread() {
+  thread_local Descriptors own;
+  return own;
+}
+
 Descriptors* Descriptors::current() {
-  Ambient* ambient = Ambient::current();
-  return ambient != nullptr ? ambient->descriptors().get() : inherited_descriptors().get();
+  return Ambient::current() != nullptr ? &of_this_thread() : inherited_descriptors();
+}
+
+void Descriptors::use(std::shared_ptr<Opened> opened) {
+  const std::lock_guard lock(mutex_);
+  opened_ = std::move(opened);
 }
 
 void Descriptors::note_opened(int descriptor) {
   const Kept kept;
   const std::lock_guard lock(mutex_);
-  opened_.insert(descriptor);
+  opened_->insert(descriptor);
 }
 
 void Descriptors::note_closed(int descriptor) {
   const std::lock_guard lock(mutex_);
-  opened_.erase(descriptor);
+  opened_->erase(descriptor);
 }
 
 // A negative one is no descriptor, and what a body prints is passed on.
 bool Descriptors::check(int descriptor) {
   if (descriptor < 0 || descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) return true;
-  if (const std::lock_guard lock(mutex_); opened_.contains(descriptor)) return true;
+  if (const std::lock_guard lock(mutex_); opened_->contains(descriptor)) return true;
   refuse_from_body(descriptor == STDIN_FILENO
                        ? kReadInput
                        : "the body used a descriptor that it had not opened itself. Read or write "

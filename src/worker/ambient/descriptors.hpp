@@ -5,16 +5,22 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <memory>
 #include <mutex>
 
 namespace tarn::ambient {
 
-// Those that may be used.
+// Those that a thread that runs bodies may use now. So may the threads that they start, which may
+// serve many launches.
 class Descriptors {
  public:
+  using Opened = absl::flat_hash_set<int>;
+
+  static Descriptors& of_this_thread();
   // Null unless this thread runs a body, or a body has started it.
   static Descriptors* current();
 
+  void use(std::shared_ptr<Opened> opened);  // Of the launch whose turn it is.
   void note_opened(int descriptor);
   void note_closed(int descriptor);
   // If not, it fails the body and sets errno.
@@ -22,7 +28,7 @@ class Descriptors {
 
  private:
   std::mutex mutex_;
-  absl::flat_hash_set<int> opened_;
+  std::shared_ptr<Opened> opened_;
 };
 
 // In a worker, before any body runs: watches the calls that the executable and its own libraries

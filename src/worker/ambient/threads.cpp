@@ -23,7 +23,7 @@ struct Start {
   ThreadMain main;
   void* argument;
   Starter* starter;
-  std::shared_ptr<Descriptors> descriptors;
+  Descriptors* descriptors;
 };
 
 constinit Refusal anyones_refusal = nullptr;  // From a thread whose starter is not known.
@@ -72,11 +72,11 @@ bool strand_threads() {
   return true;
 }
 
-int start_bodys_thread(ThreadMain main, void* argument, std::shared_ptr<Descriptors> descriptors,
+int start_bodys_thread(ThreadMain main, void* argument,
                        absl::FunctionRef<int(ThreadMain, void*)> create) {
   if (as_starter.thread == pthread_t{}) as_starter.thread = pthread_self();
   Starter& starter = own_start != nullptr ? *own_start->starter : as_starter;
-  auto* const start = new Start{main, argument, &starter, std::move(descriptors)};
+  auto* const start = new Start{main, argument, &starter, Descriptors::current()};
   count_running(starter, 1);
   const int error = create(run_started, start);
   if (error != 0) {
@@ -96,9 +96,8 @@ std::optional<pthread_t> starter() {
   return own_start != nullptr ? std::optional(own_start->starter->thread) : std::nullopt;
 }
 
-const std::shared_ptr<Descriptors>& inherited_descriptors() {
-  static constinit const std::shared_ptr<Descriptors> kNone;
-  return own_start != nullptr ? own_start->descriptors : kNone;
+Descriptors* inherited_descriptors() {
+  return own_start != nullptr ? own_start->descriptors : nullptr;
 }
 
 void refuse_from_bodys_thread(std::string cause) {

@@ -7,7 +7,6 @@
 #include <absl/functional/function_ref.h>
 #include <pthread.h>
 
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -31,14 +30,14 @@ bool strand_threads();
 
 // Starts a thread for a body with `create`, which is pthread_create.
 using ThreadMain = void* (*)(void*);
-int start_bodys_thread(ThreadMain main, void* argument, std::shared_ptr<Descriptors> descriptors,
+int start_bodys_thread(ThreadMain main, void* argument,
                        absl::FunctionRef<int(ThreadMain, void*)> create);
 // Whether a body started the calling thread.
 bool is_bodys_thread();
 // For one that was started so, the thread that runs its body. Async-signal-safe.
 std::optional<pthread_t> starter();
 // For one that was started so, its body's. Otherwise null.
-const std::shared_ptr<Descriptors>& inherited_descriptors();
+Descriptors* inherited_descriptors();
 // From such a thread: fails the iteration that its starter is running.
 void refuse_from_bodys_thread(std::string cause);
 // From such a thread, if it is to end without returning. Async-signal-safe.
