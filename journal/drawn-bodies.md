@@ -59,3 +59,9 @@ No run gave a wrong number, so `tarn c++` refuses nothing more. All were on a pr
 | clang 14 | `-O3 -march=native`, `-O2` | 76 | |
 | clang 22 | as for g++ 16.2 | 68 and 44 | no loop sent its iterations to their data, though with the others dozens did. Its `flatten` inlines one level only, so the body keeps a frame of its own, which can't be abandoned |
 | clang 23.1, with `flatten` on `value_of` too | `-O3 -march=native`, `-O2` | 38 | 228 runs, all right, and 122 loops sent their iterations. g++ 16.2 on 38 others: 222 right, 6 refused, 151 sent |
+
+## Kinds that were added after 0.2.0
+
+Eight kinds follow the faults that a review of 0.2.0 found by hand. With two seeds, each of them was wrong on that release. The reference
+calls `fmin` through a pointer, since a plain compiler may swap its operands too. A generator can't reach the names of libraries or of
+steps, so those have only their cases.

@@ -6,11 +6,13 @@
 
 **Cause.** libgfortran's table of units is the worker's.
 
-**Fix.** The caller notes which units are open, and a statement on one of those fails the loop. If a body's `newunit` gets the number
-of one of them, the body is told another, so the two can't be confused.
+**Fix.** The caller notes which units are open, and a statement on one of those fails the loop. An `inquire` that asks only whether it
+is open is told so. Workers open scratch files under the numbers that `newunit` gave `main`, so a body's units get others.
 
-**Tests.** The case, and `bodies/fortran_own_units`.
+**Tests.** The case, `bodies/fortran_own_units` and `bodies/fortran_beside_mains_units`.
 
-**Cost.** A lock for each statement in `main`. It relies on the layout of libgfortran 5's statements.
+**Cost.** A lock for each statement in `main`, and an empty file in each worker for each such number. It relies on the layout of
+libgfortran 5's statements.
 
-**Tried.** To refuse every unit that the body had not opened would catch the usual search for a free one.
+**Tried.** At first a body whose `newunit` clashed was told another number. A tester (model) of that fix found that `ftell` did not know it,
+that output of derived types was taken for `main`'s, and that the search for a free unit was refused.

@@ -12,3 +12,8 @@ then uses its element more than once, or by name, does not compile.
 
 **Still open.** `sizeof`, an overload or specialisation for `float`, and `std::is_same` of an element (`bodies/size_of_a_proxy`). We tried the
 last, and `std::map::emplace` of an element no longer compiled.
+
+`sizeof` can't be given another answer, so we tried to make such a helper fail to compile. If `a(i)` returns a reference to a temporary,
+an element can't be passed by value. But then `[=](Index k) { return a(k); }` doesn't compile either, since both copy the element in the
+same way, and a helper that takes `const T&` still sees the proxy. A plain loop over the same array in `main` sees it too, so the answer
+does not depend on the layout.

@@ -19,5 +19,10 @@ and Tarn always gives the first.
 
 **A test was replaced.** Three lines of `Numbers.DoNotDependOnWhichArgumentsTheCompilerKnows` wanted the same power for a known and an
 unknown exponent. A plain optimised program has two answers there, so no build could pass both them and the case while `pow(x, 2)`
-stays a product. They now want an unknown exponent to give the serial loop's bits, and a known one the same bits in a dense and a
-scattered loop.
+stays a product. They now want an unknown exponent to give the serial loop's bits, and a known one the product or quotient, in a
+dense and in a scattered loop. A tester (model) found our first replacement weaker, as it did not say what a known exponent gives.
+
+**What the fix broke.** That tester also found `bodies/power_in_a_helper`: a body has its helpers inlined, so it can know an exponent that
+`main` does not. We kept the fix, since every answer is now that of some plain build, and none depends on the layout. Before, a run-time
+exponent gave an answer that no plain build gives. Always calling the library would settle both cases. But it would change the last bit of
+every `pow(x, 2)` from 0.2.0's and from any optimised plain program's, and such bodies would no longer be vectorised.

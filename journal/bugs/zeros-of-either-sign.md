@@ -8,5 +8,17 @@
 
 **Test.** `bodies/least_of_two_zeros`. **Cost.** None: they were calls already.
 
-**Still open.** Which of two NaNs `+` and `*` give, the case's second half. No option fixes the order of their operands, and making
-every stored NaN canonical would change the bits that a plain copy keeps.
+**Still open.** Which of two NaNs `+` and `*` give, the case's second half. Neither C++ nor IEEE 754 says, and plain builds differ too. A
+plain loop of `0.3 * a[k] + 0.7 * b[k]` over 1,003 pairs of a positive and a negative NaN gave, with g++ 12.2:
+
+| options | `-O0` | `-O1`, `-O2` | `-O3` | `-O3 -mavx2` |
+|---|---|---|---|---|
+| negative results | 1,003 | 0 | 1 | 1,003 |
+
+Tarn's answer should still not depend on the layout, and we have found no way to that.
+
+| attempt | why not |
+|---|---|
+| one version of each body, as under `-fopenmp-simd` | tried, and the case passes. But no loop is dense then, and it is no cure: the plain `-O3` loop above is one version, and its tail differs from the rest |
+| make every stored NaN the same | reasoned only. `0.0 / 0` and a plain copy would then lose the bits that every plain build gives them |
+| fix the operands' order | g++ has no such option |

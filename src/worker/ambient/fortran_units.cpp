@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include <array>
+#include <cstring>
 #include <mutex>
 
 #include "worker/ambient/ambient.hpp"
@@ -12,17 +13,29 @@
 namespace tarn::ambient {
 namespace {
 
-// How libgfortran.so.5 is told of a statement.
+// How libgfortran.so.5 is told of a statement. It reads only the fields that `flags` names.
 struct Statement {
-  std::int32_t flags;
-  std::int32_t unit;
+  std::int32_t flags = 0;
+  std::int32_t unit = 0;
+  std::array<void*, 4> others{};
+  std::int32_t* status = nullptr;
 };
-constexpr std::int32_t kFailed = 3, kOpensFile = 1 << 8, kInquiresOfFile = 1 << 14,
-                       kOpensNewUnit = 1 << 23;
-constexpr std::size_t kPlaceOfNewUnit = 296;
-
-// A body's new unit may have the number of one of main's. The body is then given this much less.
-constexpr int kDisguise = 1 << 24;
+struct Inquiry : Statement {
+  std::int32_t* exists;
+  std::int32_t* is_open;
+};
+struct Opening : Statement {
+  std::array<void*, 3> before{};
+  const char* kind = "scratch";
+  std::size_t kind_length = std::strlen(kind);
+  std::array<void*, 26> between{};
+  std::int32_t* new_unit = nullptr;
+  std::array<void*, 8> after{};
+};
+constexpr std::int32_t kFailed = 3, kHasStatus = 1 << 5;
+constexpr std::int32_t kOpensFile = 1 << 8, kOpensKind = 1 << 9, kOpensNewUnit = 1 << 23;
+constexpr std::int32_t kInquiresIfOpen = 1 << 8, kInquiresOfFile = 1 << 14;
+constexpr std::int32_t kInquiresFurther = ~(2 * kInquiresIfOpen - 1);
 
 enum class Verb : std::uint8_t {
   kOpen,
@@ -59,20 +72,20 @@ void note_in_main(Verb verb, const Statement& done) {
 }
 
 void run_in_body(Verb verb, Statement* statement, Function real) {
-  if (verb == Verb::kOpen && (statement->flags & kOpensNewUnit) != 0) {
+  const bool has_no_unit = (verb == Verb::kOpen && (statement->flags & kOpensNewUnit) != 0) ||
+                           (verb == Verb::kInquire && (statement->flags & kInquiresOfFile) != 0);
+  const bool is_mains = !has_no_unit && caller_has_fortran_unit(statement->unit);
+  // As in the search for a free unit.
+  if (is_mains && verb == Verb::kInquire && (statement->flags & kInquiresFurther) == 0) {
     real(statement);
-    if ((statement->flags & kFailed) == 0 && caller_has_fortran_unit(statement->unit))
-      **reinterpret_cast<std::int32_t**>(reinterpret_cast<std::byte*>(statement) +
-                                         kPlaceOfNewUnit) -= kDisguise;
+    if ((statement->flags & kInquiresIfOpen) != 0) *static_cast<Inquiry*>(statement)->is_open = 1;
     return;
   }
-  if (verb == Verb::kInquire && (statement->flags & kInquiresOfFile) != 0) return real(statement);
-  if (caller_has_fortran_unit(statement->unit))
+  if (is_mains)
     diagnostics::stop(
         fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
                     "main, and pass the values",
                     statement->unit));
-  if (statement->unit < -kDisguise) statement->unit += kDisguise;
   if (verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
   real(statement);
 }
@@ -110,6 +123,26 @@ void watch_fortran_units() {
     if (real_ends[k] != nullptr)
       globals::redirect(kEnds[k], std::array{end_transfer<0>, end_transfer<1>}[k]);
   }
+}
+
+void reserve_fortran_units(const std::set<int>& callers) {
+  static auto& reserved = *new std::set<int>;
+  std::int32_t status = 0;
+  // A new unit gets the highest number below -9 that is free.
+  for (std::int32_t unit = -1; std::ranges::any_of(
+           callers, [&](int wanted) { return wanted < unit && !reserved.contains(wanted); });) {
+    Opening opening{{.flags = kHasStatus | kOpensKind | kOpensNewUnit, .status = &status}};
+    opening.new_unit = &unit;
+    reals[static_cast<std::size_t>(Verb::kOpen)](&opening);
+    if (status != 0) break;
+    reserved.insert(unit);
+  }
+  std::erase_if(reserved, [&](int unit) {
+    if (callers.contains(unit)) return false;
+    Opening closing{{.flags = kHasStatus, .unit = unit, .status = &status}};
+    reals[static_cast<std::size_t>(Verb::kClose)](&closing);
+    return true;
+  });
 }
 
 std::set<int> open_fortran_units() {

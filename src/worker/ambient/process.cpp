@@ -149,6 +149,7 @@ Status adopt(const ProcessState& state) {
   if (!before || before->streams != state.streams) adopt(state.streams);
   if (capture_formats() != state.formats) set_formats(state.formats);
   if (!before || before->fortran != state.fortran) adopt(state.fortran);
+  reserve_fortran_units(state.fortran_units);
   if (!before || before->rand48 != state.rand48)
     adopt_rand48(state.rand48.first, state.rand48.second);
   if (status.ok()) adopted = state;

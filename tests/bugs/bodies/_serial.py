@@ -4,6 +4,7 @@ Each program is built twice. With -DCONTROL it avoids the fault, and must be rig
 with the plain loop or, where `may_refuse` allows, if it doesn't compile or is refused with a message from Tarn.
 """
 
+import re
 from typing import NoReturn
 
 from rig import SCRATCH, TARN, Cluster, run, undecided, verdict
@@ -43,12 +44,14 @@ inline void compare(const char* what, double got, double want) {
 
 // Prints whether the work fails with these words.
 void fails(const char* what, const char* words, auto work) {
+  std::fputs("<failing>\n", stderr);
   try {
     work();
     std::printf("WRONG %s: it did not fail\n", what);
   } catch (const tarn::Error& error) {
     std::strstr(error.what(), words) ? std::printf("same %s\n", what) : std::printf("WRONG %s: %s\n", what, error.what());
   }
+  std::fputs("</failing>\n", stderr);
 }
 
 void test();
@@ -122,7 +125,7 @@ def check(
 
 
 def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoReturn:
-    """For a program that makes its own comparisons. No loop of it may run serially."""
+    """For a program that makes its own comparisons. Only a loop that is to fail may run serially."""
     cluster = Cluster(3, "--threads", 2, "--memory", "256M")
     built = build("subject", source, *flags)
     if built.returncode:
@@ -130,7 +133,9 @@ def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoR
     done = cluster.run("./subject", env=env)
     print(done.stdout + done.stderr)
     faults = starting(done.stdout, "WRONG") + starting(done.stdout, "REFUSED")
-    faults += [line for line in done.stderr.splitlines() if "serially" in line]
+    # A refusal may come while the body's thread runs, and then its loop is tried serially first.
+    notes = re.sub("<failing>.*?</failing>", "", done.stderr, flags=re.S)
+    faults += [line for line in notes.splitlines() if "serially" in line]
     if done.returncode:
         faults.append(f"it ended with status {done.returncode}")
     same = len(starting(done.stdout, "same"))

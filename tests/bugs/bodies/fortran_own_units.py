@@ -10,6 +10,10 @@ module units
   implicit none
   integer :: diary
 contains
+  integer function noted()
+    write(diary, *) 1
+    noted = 1
+  end function
   subroutine open_units() bind(c)
     open(newunit=diary, file='diary.txt')
     open(20, status='scratch')
@@ -26,7 +30,8 @@ contains
     open(newunit=own, status='scratch')
     write(own, *) text
     if (is_noted == 1) write(diary, *) text
-    if (is_noted == 2) inquire(unit=21, opened=is_open)
+    if (is_noted == 2) rewind(21)
+    if (is_noted == 3) write(text, *) noted()
     rewind(own)
     read(own, *) echoed
     close(own)
@@ -46,6 +51,8 @@ void test() {
   compare("its own", total(0), 28);
   fails("main's, while its own is open", "Fortran unit -10", [&] { total(1); });
   fails("one that main opened by use", "Fortran unit 21", [&] { total(2); });
+  fails("within another statement", "Fortran unit -10", [&] { total(3); });
+  compare("its own again", total(0), 28);
 }
 """,
     "units.f90",
