@@ -16,3 +16,6 @@ libgfortran 5's statements.
 
 **Tried.** At first a body whose `newunit` clashed was told another number. A tester (model) of that fix found that `ftell` did not know it,
 that output of derived types was taken for `main`'s, and that the search for a free unit was refused.
+
+Its test then showed that a body which stopped inside a `write` was tried again and again, since a worker that holds a lock gave its launch up
+before the failure was reported. Such a loop now runs serially, up to its failure.

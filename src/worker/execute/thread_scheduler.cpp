@@ -27,6 +27,10 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
 
 bool ThreadScheduler::advance(bool must_wait) {
   if (ambient::has_stranded_threads() && !launch_->is_serial()) [[unlikely]] {
+    // New workers would only meet the same failure again.
+    if (ambient::is_worker_spoilt() && launch_->has_failed())
+      launch_->ask_for_serial(
+          "an iteration has failed while it held a lock, as Fortran's output does");
     launch_->give_up(fault(Code::kBusy, "a body has left a thread running in its worker"));
     return true;
   }
