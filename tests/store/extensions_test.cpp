@@ -78,6 +78,26 @@ TEST_F(Extensions, OneThatAnEditInterruptsMayTryAgain) {
   EXPECT_EQ(length(ann), 2);
 }
 
+TEST_F(Extensions, APauseHoldsOthersEditsBackForAMoment) {
+  const Caller ann = connect();
+  const Caller admin = connect("");
+  const auto edit_waits = [&](const Caller& pauser, std::uint64_t token, std::uint64_t own) {
+    EXPECT_THAT(run(pauser, &Client::pause, catalog::Pause{token, {array}}), IsOk());
+    const Time began = ann.process.now();
+    const catalog::Amend edit{array, 1, 1, {{"units", "K"}}, {}, {}, own};
+    EXPECT_THAT(run(ann, &Client::amend, edit), IsOk());
+    const Duration waited = ann.process.now() - began;
+    EXPECT_LT(waited, catalog::Pause::kLongest + 1s);
+    EXPECT_THAT(run(pauser, &Client::pause, catalog::Pause{token}), IsOk());
+    return waited > 1s;
+  };
+  EXPECT_FALSE(edit_waits(ann, 1, 1));
+  EXPECT_TRUE(edit_waits(ann, 2, 0));
+  EXPECT_TRUE(edit_waits(admin, 3, 3));
+  ASSERT_THAT(run(admin, &Client::change_user, catalog::ChangeUser{.user = "bob"}), IsOk());
+  EXPECT_FALSE(edit_waits(connect("bob"), 4, 0));  // He may not read it.
+}
+
 class Ages : public StoreTest {
  protected:
   Ages() { found({0, 1, 2}); }
