@@ -230,10 +230,9 @@ class Array(Shaped):
 
     def _new_values(self, name: str, source: Any) -> NDArray[Any]:
         """In row-major order of the coordinate's axes. Any units that they name must be its own."""
-        # Both xarray and netCDF4 give their attributes so.
-        attributes = {
-            key: str(getattr(source, key)) for key in ("units", "calendar") if hasattr(source, key)
-        }
+        named = dict(getattr(source, "attrs", {}))  # netCDF4 has them as members instead.
+        found = {key: named.get(key, getattr(source, key, None)) for key in ("units", "calendar")}
+        attributes = {key: str(value) for key, value in found.items() if value is not None}
         label = self._handle.field()[1].get(name) if attributes or names_of(source) else None
         if label is None:
             return np.ravel(source)

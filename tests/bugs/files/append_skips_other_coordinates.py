@@ -1,0 +1,28 @@
+"""Python's append takes values of another height, and a time twice if that is not the axis's own coordinate.
+
+Expected: a refusal, as from `tarn import --append`.
+Cause: python/tarn/_array.py compares no coordinate that has no axes, and labels/growing.cpp orders only the axis's own.
+"""
+
+# Open bug: expected to fail.
+
+from _files import Lab, nc
+from rig import verdict
+
+lab = Lab()
+first = nc(
+    v=("Time", [1.0], dict(coordinates="XTIME height")),
+    XTIME=("Time", [0.0], dict(units="days since 2000-01-01")),
+    height=("", 2.0, {}),
+)
+lab.ok("import", "--append", first, "--var", "v", "--as", "v")
+taken = lab.py(
+    """import xarray as xr
+for what, height, time in ("a time twice;", 2, 0), ("another height;", 10, 1):
+    try:
+        tarn.open("v").append(xr.DataArray([1.0], {"height": height}, "Time"), coords={"XTIME": [time]})
+        print(what)
+    except (ValueError, tarn.Error):
+        pass"""
+)
+verdict(not taken, f"it took: {taken or 'neither'}")
