@@ -15,6 +15,9 @@ that a user's 16-bit number could share step names was mistaken: those go by the
 **Tests.** `store.Founding.NoPartOfAnArraysId...`, `...TheOperatorsArraysAreServedWhileTheCatalogIsNot`,
 `bugs.store.forgotten_array_takes_writes`, and the planted bug `array-of-another-founding`.
 
+At first a node that ran on kept the IDs of a lost leader (`store/unwritten_array_is_forgotten`). It now asks again whenever
+the map says that a right was taken away, as it does after going back.
+
 **Cost.** A node that restarts while the catalog has no majority serves the operator no array until the catalog is back. Probes
 are 32 bytes longer.
 

@@ -277,7 +277,9 @@ bool GroupState::must_give_way(const Access& access) const {
 }
 
 bool GroupState::holds(const Claim& claim) const {
-  return (claim.blocks.empty() || !epochs_.is_lost(claim.since)) && versions_.holds(claim);
+  // A snapshot that the group has not reached is of a history that it has lost.
+  const bool is_lost = claim.since > applied_ || epochs_.is_lost(claim.since);
+  return (claim.blocks.empty() || !is_lost) && versions_.holds(claim);
 }
 
 bool GroupState::any_dropped(const BlockSets& blocks) const {

@@ -61,7 +61,14 @@ Status Rights::check_size(const Needs& needs) {
   return fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest);
 }
 
+void Rights::note_own(const RangeSet& ids) {
+  if (std::exchange(own_as_of_, cache_.map().unshared_at) != cache_.map().unshared_at)
+    own_ids_ = {};
+  own_ids_.add(ids);
+}
+
 bool Rights::are_own(const Needs& needs) const {
+  if (own_as_of_ != cache_.map().unshared_at) return needs.arrays.empty();
   return std::ranges::all_of(
       needs.arrays, [this](const auto& need) { return own_ids_.contains(number(need.first)); });
 }
@@ -71,6 +78,8 @@ bool Rights::is_current(const std::string& user, const Needs& needs) const {
   return std::ranges::all_of(needs.arrays, [&](const auto& need) {
     const auto found = known_.find(need.first);
     return found != known_.end() &&
+           replication::epoch_of(found->second.version) ==
+               replication::epoch_of(cache_.map().version) &&
            (found->second.grant.owner == user || found->second.version >= cache_.map().unshared_at);
   });
 }
@@ -120,8 +129,8 @@ void Rights::ask_catalog() {
 
 void Rights::learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply) {
   has_fresh_map_ = true;
-  note_own(reply.own_ids);
   if (reply.map) cache_.learn(*reply.map);
+  note_own(reply.own_ids);
   if (known_.size() > kMaxKnown) known_.clear();
   reply.grants.resize(arrays.size());
   for (std::size_t position = 0; position < arrays.size(); ++position) {

@@ -42,7 +42,7 @@ class Rights {
   // The map has come from the catalog's leader, and not only from this node's own disk.
   void note_map_is_fresh() { has_fresh_map_ = true; }
   // The catalog's leader has said that no other founding's arrays have these IDs.
-  void note_own(const RangeSet& ids) { own_ids_.add(ids); }
+  void note_own(const RangeSet& ids);
 
  private:
   struct Known {
@@ -65,6 +65,8 @@ class Rights {
   const replication::Host& host_;
   blocks::Router router_;
   RangeSet own_ids_;
+  // The map's `unshared_at` when they were heard. A catalog that has gone back raises it.
+  std::uint64_t own_as_of_ = 0;
   std::map<ArrayId, Known> known_;
   // One request to the catalog is under way at a time. These came too late for it.
   std::vector<Question> waiting_;

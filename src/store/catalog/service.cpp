@@ -205,11 +205,11 @@ struct Service::Parts {
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (probe.founding != host.founding())
         return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));
-      rights.note_own(probe.next_ids);
       if (const auto map = wire::decode<ClusterMap>(probe.map)) {
         cache.learn(*map);
         rights.note_map_is_fresh();
       }
+      rights.note_own(probe.next_ids);
       reshaper.drop_departed();
       done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
                       options.disk_is_full(), reshaper.astray()});
