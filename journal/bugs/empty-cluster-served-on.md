@@ -13,6 +13,8 @@ Each node notes the last added node beside the node key, and won't found a clust
 
 **Tests.** Those cases, `store.Founding.AnEmptyClusterStops...` and `...OneFolderOfAFoundingThatWasNeverUsed...`.
 
+The first case could ask before the real folder's node had started, and now waits for that.
+
 **Cost.** One node on a folder of another founding that was used stops the cluster, until it is stopped. Where nodes may not write
 beside their key there is no note, and nothing can tell such a start from the first.
 

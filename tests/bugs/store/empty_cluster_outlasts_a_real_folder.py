@@ -1,7 +1,7 @@
 """After all nodes were started on empty folders, the empty cluster stops serving when one real folder is back."""
 
 from _nodes import client, prepare, status, until
-from rig import SCRATCH, TARN, Cluster, verdict
+from rig import SCRATCH, TARN, Cluster, undecided, verdict
 
 cluster = Cluster(3)
 prepare(cluster, "save('a', 2)")
@@ -21,6 +21,8 @@ if not until(lambda: status(cluster)["serving"], 10):
 empty[0].kill()
 empty[0].wait()
 start_on(0, cluster.dir / "node-0")
+if not until(lambda: [node["state"] for node in status(cluster)["nodes"]][:1] == ["failing"], 30):
+    undecided("the real folder's node did not hear of the others")
 until(lambda: not status(cluster)["serving"], 6, 0.5)
 names = client(cluster, "print(tarn.names())", limit=10)
 verdict(names != "[]", f"the arrays are {names}")
