@@ -11,17 +11,6 @@
 
 #ifndef __clang__
 
-namespace tarn::detail {
-
-// Whether the compiler knows this to be true once it has inlined, and before it unrolls any loop.
-// That is when it measures objects. __builtin_constant_p comes later, when versions differ.
-[[gnu::always_inline]] inline bool is_known(bool condition) {
-  char pair[2];
-  return __builtin_object_size(pair + (condition ? 1 : 0), 0) == 1;
-}
-
-}  // namespace tarn::detail
-
 // `result` may use `call`, the library's own function.
 #define TARN_UNFOLDED(Type, spelling, name, parameters, result)             \
   extern "C" [[gnu::gnu_inline]] inline Type spelling parameters noexcept { \
@@ -42,11 +31,8 @@ namespace tarn::detail {
 #define TARN_OF_TWO(T, name) TARN_UNFOLDED_REAL(T, name, (T x, T y), call(x, y))
 #define TARN_OF_ORDER(T, name) TARN_UNFOLDED_REAL(T, name, (int n, T x), call(n, x))
 // g++ puts these two for pow() wherever it knows the exponent.
-#define TARN_POWER(T, name)                                    \
-  TARN_UNFOLDED_REAL(T, name, (T x, T y),                      \
-                     tarn::detail::is_known(y == 2)    ? x* x  \
-                     : tarn::detail::is_known(y == -1) ? 1 / x \
-                                                       : call(x, y))
+#define TARN_POWER(T, name) \
+  TARN_UNFOLDED_REAL(T, name, (T x, T y), y == 2 ? x * x : y == -1 ? 1 / x : call(x, y))
 #define TARN_OF_COMPLEX(T, name) \
   TARN_UNFOLDED_BUILTIN(__complex__ T, name, (__complex__ T z), call(z))
 #define TARN_REAL_OF_COMPLEX(T, name) TARN_UNFOLDED_BUILTIN(T, name, (__complex__ T z), call(z))

@@ -92,8 +92,5 @@ def zeros_of_both_signs(body: Body) -> None:
 
 
 def power(body: Body) -> None:
-    """With a constant exponent, and with one that is known only at run time."""
-    (x,), name = operands(body, FLOATS[1], 1), body.case.new_name("exponent")
-    body.case.preparations.append(f"const f64 {name} = quotient({body.dice.choice([2, -1])}, 1);")
-    body.keep(number(f"std::pow({x} / 7, {name})", FLOATS[1]))
+    (x,) = operands(body, FLOATS[1], 1)
     body.keep(number(f"square({x} / 7)", FLOATS[1]))

@@ -1,11 +1,4 @@
-"""A helper that is given the constant exponent 2 may compute another last bit in a body than in main's plain loop.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot".
-Cause: g++ multiplies where it knows the exponent, and calls the library elsewhere. A body has its helpers inlined, and
-main may not. Plain builds differ in the same way. journal/bugs/powers-at-run-time.md has the alternatives.
-"""
-
-# Open bug: expected to fail.
+"""A helper that is given the exponent 2 computes the same in a body as in a plain loop of the same program."""
 
 from _serial import check
 

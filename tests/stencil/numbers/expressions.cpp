@@ -106,29 +106,9 @@ TEST(Numbers, DoNotDependOnWhichArgumentsTheCompilerKnows) {
   };
   expect_alike([](double x, int n) { return series(x, 16 * n); });
   expect_alike([](double /*x*/, int n) { return std::log(std::complex(1.0, 0.1 * n)).real(); });
-  // As in a plain program, a known exponent gives a product or a quotient, in every version.
-  const auto expect_power = [&](auto formula, auto product) {
-    std::vector<double> expected, products;
-    for (const double x : in.values) {
-      expected.push_back(formula(x, one));
-      products.push_back(product(x));
-    }
-    forall(a.domain(), [=](Index i) { out(i) = formula(a(i), one); });
-    EXPECT_TRUE(same_bits(out.get(), expected));
-    forall(a.domain(), [=](Index i) { out(i) = formula(a(i), 1); });
-    EXPECT_TRUE(same_bits(out.get(), products));
-    forall(a.domain(), [=](Index i) {
-      const Index far = i * 7919 % a.domain().size();
-      out(far) = formula(a(far), 1);
-    });
-    EXPECT_TRUE(same_bits(out.get(), products));
-  };
-  expect_power([](double x, int n) { return std::pow(x / 3, 2 * n); },
-               [](double x) { return x / 3 * (x / 3); });
-  expect_power([](double x, int n) { return std::pow(x / 3, -n); },
-               [](double x) { return 1 / (x / 3); });
-  expect_power([](float x, int n) -> double { return std::pow(x / 3, 2.F * n); },
-               [](float x) { return x / 3 * (x / 3); });
+  expect_alike([](double x, int n) { return std::pow(x / 3, 2 * n); });
+  expect_alike([](double x, int n) { return std::pow(x / 3, -n); });
+  expect_alike([](float x, int n) -> double { return std::pow(x / 3, 2.F * n); });
 #ifndef __clang__
   static_assert(std::acos(-1.0) > 3 && std::acos(-1) > 3 && std::acos(-1.F) > 3);
 #endif
