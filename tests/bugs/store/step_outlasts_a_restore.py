@@ -1,0 +1,54 @@
+"""A step that is open while all nodes are restored from backups overwrites a later write, once the log is as long again.
+
+Promise: docs/guarantees.md, steps are strictly serializable.
+Cause: a restore leaves no sign, so the log's indices recur. A snapshot would have to name its history, as by its last call.
+"""
+
+# Open bug: expected to fail.
+
+import shutil
+from _nodes import client, prepare
+from rig import Cluster, must, program, undecided, verdict
+
+adder = program(
+    r"""
+#include <tarn/tarn.hpp>
+#include <cstdio>
+int main() {
+  const auto a = tarn::open<long, 1>("a");
+  try {
+    tarn::step([&] {
+      const long seen = a(0);
+      std::printf("read %ld\n", seen), std::fflush(stdout);
+      std::getchar();
+      a(0) = seen + 1;
+    });
+    std::puts("saved");
+  } catch (const tarn::Error& e) { std::printf("refused: %s\n", e.what()); }
+}
+"""
+)
+cluster = Cluster(3)
+prepare(cluster, "tarn.create('a', (8,), 'int64')[0] = 0")
+cluster.down()
+must("cp", "-a", cluster.dir, "backup")
+cluster.up()
+prepare(cluster, "a = tarn.open('a')\nfor n in range(200): a[7] = n")
+step = cluster.start(adder)
+if step.stdout.readline() != "read 0\n":
+    undecided("the step did not begin")
+cluster.down()
+for node in range(3):
+    shutil.rmtree(cluster.dir / f"node-{node}")
+    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+cluster.up()
+prepare(cluster, "tarn.open('a').fetch_add(0, 1000)")
+prepare(
+    cluster, "b = tarn.create('b', (12,), 'int64', block=(1,))\nfor n in range(2400): b[n % 12] = n"
+)
+said = step.communicate("\n", timeout=120)[0].strip()
+value = client(cluster, "print(tarn.open('a')[0])")
+verdict(
+    value == ("1001" if said == "saved" else "1000"),
+    f"after the restore 1000 was added and acknowledged; then the step's +1 was {said[:90]}; the element is {value}",
+)
