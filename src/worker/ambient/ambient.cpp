@@ -13,6 +13,7 @@ extern "C" {
 [[gnu::weak]] int omp_pause_resource_all(int kind);
 [[gnu::weak]] void omp_set_max_active_levels(int levels);
 [[gnu::weak]] void omp_set_num_threads(int threads);
+[[gnu::weak]] void omp_set_schedule(int kind, int chunk);
 }
 
 namespace tarn::ambient {
@@ -37,6 +38,7 @@ Ambient::Ambient(const Settings& settings, bool is_serial)
     : callers_(settings.thread),
       is_serial_(is_serial),
       openmp_threads_(settings.openmp_threads),
+      openmp_schedule_(settings.openmp_schedule),
       // Only its own thread's variables go back to the caller.
       has_teams_(settings.has_teams && !(is_serial && has_own_thread_locals())),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
@@ -60,6 +62,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
     if (ambient.openmp_threads_ > 0) {
       omp_set_max_active_levels(0);  // But see worker/openmp.hpp.
       omp_set_num_threads(ambient.openmp_threads_);
+      omp_set_schedule(ambient.openmp_schedule_.first, ambient.openmp_schedule_.second);
     }
   }
   if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);

@@ -197,6 +197,7 @@ class Ambient {
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
   const int openmp_threads_;
+  const std::pair<int, int> openmp_schedule_;
   bool has_teams_;
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();

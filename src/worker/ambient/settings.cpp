@@ -6,6 +6,7 @@
 #include "worker/ambient/exception_flags.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_max_threads();
+extern "C" [[gnu::weak]] void omp_get_schedule(int* kind, int* chunk);
 
 namespace tarn::ambient {
 
@@ -40,8 +41,11 @@ void ThreadState::install() const {
 }
 
 Settings Settings::capture() {
-  return {ThreadState::capture(), capture_process_state(),
-          omp_get_max_threads != nullptr ? omp_get_max_threads() : 0};
+  Settings settings{ThreadState::capture(), capture_process_state()};
+  if (omp_get_max_threads == nullptr) return settings;
+  settings.openmp_threads = omp_get_max_threads();
+  omp_get_schedule(&settings.openmp_schedule.first, &settings.openmp_schedule.second);
+  return settings;
 }
 
 }  // namespace tarn::ambient

@@ -38,9 +38,10 @@ struct ThreadState {
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  int openmp_threads = 0;  // 0 unless the program uses OpenMP.
-  bool has_teams = false;  // As openmp::counts_on_teams() says.
-  TARN_FIELDS(thread, process, openmp_threads, has_teams)
+  int openmp_threads = 0;               // 0 unless the program uses OpenMP.
+  bool has_teams = false;               // As openmp::counts_on_teams() says.
+  std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
+  TARN_FIELDS(thread, process, openmp_threads, has_teams, openmp_schedule)
 
   static Settings capture();
 
