@@ -200,7 +200,9 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   void transmit_to(NodeId node, CallNumber call, Envelope envelope, bool is_repeat = false) {
     const auto link = peers_.link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
-    reachability_.sent(node, call != kOneWay);
+    // Watching a node keeps a connection to it, which a last resort is worth only beside a cut.
+    if (is_neighbour(node) || goes_direct(envelope.request.method) || reachability_.has_detours())
+      reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     // The other end may have closed the connection for a detour that this end has no need of.
     Calls::Reroute reroute;

@@ -79,6 +79,11 @@ std::optional<NodeId> Reachability::detour_to(NodeId node) const {
   return found == peers_.end() ? std::nullopt : found->second.detour;
 }
 
+bool Reachability::has_detours() const {
+  return std::ranges::any_of(peers_,
+                             [](const auto& entry) { return entry.second.detour.has_value(); });
+}
+
 void Reachability::tick() {
   now_ += kTick;
   patience_ = std::max(patience_ - patience_ / kTicksToCalm, kLeastPatience);

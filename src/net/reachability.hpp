@@ -45,6 +45,7 @@ class Reachability {
   // Asking keeps a silent peer under watch.
   bool is_silent(NodeId node);
   std::optional<NodeId> detour_to(NodeId node) const;
+  bool has_detours() const;
   // How long a peer may be silent. It grows when one turns out to have been only busy.
   Duration patience() const { return patience_; }
 
