@@ -10,6 +10,7 @@
 workers could read its folder has ended them, which that node shows by its link. If it doesn't within 15 s, the new node refuses to start.
 
 **Tests.** `node.FarNeighbour`. A tester (model) of the fix found that keys beside a stopped cluster were missed: `operate/stopped_cluster_readable`.
+Another found that hiding a user's own key closed their home to bodies, so only keys that the node's account can read are hidden: `operate/own_key_closes_home`.
 What the search can't list is still missed: `operate/unlisted_node_readable`.
 
 **Cost.** A start lists every folder under `--allow-read` once, and waits up to 3 s for that.

@@ -1,6 +1,7 @@
 #include "node/neighbours.hpp"
 
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <cctype>
 #include <deque>
@@ -86,12 +87,14 @@ std::optional<Running> as_node(const os::Path& process) {
 }
 
 // It goes by names alone, as anybody may have written the file, and could name what workers need.
+// One that this account can't read needs no hiding, which would close the folders above it.
 bool is_key(const os::Path& file) {
   static const config::Cluster kUsual;
   std::error_code error;
   return (file.filename() == kUsual.node_key || file.filename() == kUsual.client_key) &&
          fs::is_regular_file(fs::symlink_status(file, error)) &&
-         fs::exists(file.parent_path() / "cluster.toml", error);
+         fs::exists(file.parent_path() / "cluster.toml", error) &&
+         ::access(file.c_str(), R_OK) == 0;
 }
 
 std::string link_name_of(const os::Path& path) {
