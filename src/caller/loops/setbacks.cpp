@@ -47,6 +47,7 @@ Status Setbacks::after_fault(const worker::Outcome& outcome, const store::Snapsh
   // It may have left uploads on the disks, or the work on too few of them.
   waited_for_space_ = false;
   bad_disks_.clear();
+  first_conflict_.reset();  // It may be the fault that kept others in the way.
 
   if (status.code == Code::kNoWorker && outcome.suspect &&
       !bereaved_.insert(*outcome.suspect).second &&
