@@ -8,7 +8,7 @@
 **Cause.** A team's other threads could not use arrays, so a team was given only on evidence from the body itself.
 
 **Fix.** They can now, in turn, through the body's scheduler (`execute/team.hpp`). A team is then never wrong, and is given whenever the
-program may know its size. LLVM's runtime, which needs `/dev/shm` and so has always ended its worker, is refused by name.
+program may know its size. LLVM's runtime, which has always ended its worker, probably for want of `/dev/shm`, is refused by name.
 
 **Tests.** Both cases, `bodies/openmp_team_uses_arrays` and `bodies/openmp_threadprivate`.
 
@@ -16,5 +16,5 @@ program may know its size. LLVM's runtime, which needs `/dev/shm` and so has alw
 run as it does in `main`. Workers' teams wait passively.
 
 **Tried.** Running the members in turn on one thread would keep the bits, but needs its own barriers, schedules and `threadprivate`. Teams
-for all programs would cost every one its speed and bits. Teams beside `threadprivate` state gave wrong sums, as the other threads' values
+for all programs would cost every one its speed and bits. By reasoning alone, teams beside `threadprivate` state would give wrong sums, as the other threads' values
 neither travel nor come back. Those programs keep one thread, so `bodies/openmp_team_beside_threadprivate` is open.

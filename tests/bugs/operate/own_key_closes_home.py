@@ -1,6 +1,6 @@
 """A body reads and lists ordinary files under --allow-read, though a user keeps their key there."""
-from _lab import Lab, said, until
-from rig import SCRATCH, TARN, must, program, undecided, verdict
+from _lab import Lab, until
+from rig import SCRATCH, program, undecided, verdict
 import shutil
 
 reader = program(
