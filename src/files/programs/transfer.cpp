@@ -104,6 +104,9 @@ void define_import(CLI::App& command) {
   command.add_option("--as", given->array, "The new array's name")->required();
   command.add_flag("--append", given->append,
                    "Add to the end of the array along time, or make one that can grow");
+  // It imports an export in which somebody has blanked whole chunks. It is off because a chunk that
+  // was lost looks just the same. Give it only if you blanked them. There is no figure to measure.
+  // See journal/bugs/older-exports-lose-chunks.md.
   command.add_flag("--blanked", given->readings.is_blanked,
                    "The chunks that a Zarr export lacks were blanked on purpose");
   add_choice(command, "--fill", given->readings.fill,
