@@ -4,7 +4,7 @@
 import time
 
 from _embedded import folder, says, until_stopped
-from rig import TARN, must, program, undecided, verdict
+from rig import TARN, must, program, run, undecided, verdict
 
 exe = program(
     r"""
@@ -29,7 +29,7 @@ def trial(name: str, *flags: str) -> tuple[bool, str]:
     must(TARN, "up", "--dir", work / "tarn-data", "--nodes", 3, "--disk", "96M", *flags)
     for day in range(12):
         said = says(work, exe, day)
-        size = sum(file.stat().st_blocks for file in work.rglob("*")) >> 11
+        size = run("du", "-sm", work).stdout.split()[0]  # A worker's folder may go meanwhile.
         if said != "saved":
             return (
                 False,

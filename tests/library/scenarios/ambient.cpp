@@ -349,6 +349,12 @@ TEST_F(Ambient, RandomNumbersWithHiddenStateAreRefused) {
   EXPECT_THAT(refusal_of([] { return std::rand(); }), AllOf(advice, HasSubstr("rand()")));
   EXPECT_THAT(refusal_of([] { return drand48(); }), AllOf(advice, HasSubstr("drand48()")));
   EXPECT_THAT(refusal_of([] { return std::random_device{}(); }), advice);
+}
+
+TEST_F(Ambient, ARefusalOnABodysThreadFailsItsLoop) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer can't follow a jump out of its pthread_join";
+#endif
   EXPECT_THAT(refusal_of([] { return std::async(std::launch::async, random).get(); }),
               HasSubstr("tarn::Random"));
 }
