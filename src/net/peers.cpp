@@ -47,7 +47,7 @@ std::shared_ptr<Link> Peers::Slot::best() const {
   const auto if_usable = [](const std::shared_ptr<Link>& one) {
     return one && one->usable() ? one : nullptr;
   };
-  const auto first = if_usable(link.lock());
+  auto first = if_usable(link.lock());
   if (first && first->was_opened()) return first;
   const auto second = if_usable(spare.lock());
   return second ? second : first;

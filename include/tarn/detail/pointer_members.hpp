@@ -21,8 +21,8 @@ constexpr bool shows_pointer();
 template <bool kTakesPointers, std::size_t kPlace>
 struct AnyMember {
   template <class T>
-  requires(kTakesPointers || !shows_pointer<T>()) operator T()
-      const;  // NOLINT(google-explicit-constructor)
+  // NOLINTNEXTLINE(google-explicit-constructor): it stands for a member's initialiser.
+  requires(kTakesPointers || !shows_pointer<T>()) operator T() const;
   template <class T>
   requires(!kTakesPointers && shows_pointer<T>()) operator T() const = delete;
 };
