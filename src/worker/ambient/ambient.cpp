@@ -98,7 +98,9 @@ void Ambient::publish_left() const {
 
 // A body that went on with a made-up result might never end.
 void refuse_from_body(std::string cause) {
+#ifndef __SANITIZE_THREAD__  // It can't follow a jump out of a call that it intercepts.
   if (globals::heap::tally.is_counting || starter()) diagnostics::stop(std::move(cause));
+#endif
   if (Ambient* ambient = Ambient::current()) return ambient->refuse(std::move(cause));
   if (is_bodys_thread()) refuse_from_bodys_thread(std::move(cause));
 }
