@@ -2,6 +2,9 @@
 // exit.
 #pragma once
 
+// Asio picks its allocator by a macro of the standard library's, so that must come first.
+#include <version>
+
 #include <asio/ip/tcp.hpp>
 #include <deque>
 #include <memory>
