@@ -29,7 +29,8 @@ bool is_due_to_outage(const Record& record, const Attempt& attempt) {
   return !attempt.conflict && std::ranges::any_of(record.outages, [&](const Outage& outage) {
     return operation.began <= outage.to && outage.from <= operation.ended &&
            operation.ended <= outage.to + kAftermath &&
-           (lacks_majority || (outage.disks_full && (says("full") || says("No space left"))));
+           (lacks_majority || (outage.disks_full &&
+                               (says("full") || says("No space left") || says("File too large"))));
   });
 }
 
