@@ -14,4 +14,4 @@ brief lock's age, and a new leader that inherits one grants no other for a secon
 **Tried.** These were reasoned about. Putting every writer first would let two ceaseless writers starve the readers. Only waking writers first is not enough, as
 a write may have to load its block before it is proposed.
 
-**Left.** A step that locks several arrays waits at each in turn: `operate/readers_hold_each_array_in_turn`.
+A step that locks several arrays was [a bug of its own](readers-held-each-array-in-turn.md).

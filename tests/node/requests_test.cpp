@@ -32,7 +32,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   // The user's right to the array.
   add(blocks::Element{.op = {.array = array}}, blocks::Observe{.arrays = {array}},
       blocks::Poll{.arrays = {array}}, blocks::Read{.array = array},
-      blocks::Validate{.claim = {.blocks = {{array, {}}}}});
+      blocks::ExpectWriter{.array = array}, blocks::Validate{.claim = {.blocks = {{array, {}}}}});
   // Whose call it is, and the right to any arrays.
   add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
       blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},

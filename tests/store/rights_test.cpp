@@ -125,6 +125,45 @@ TEST_F(QueuedReaders, HoldUpSeveralWritersLocksForFiveSecondsInAll) {
   EXPECT_EQ(*locked, 3);
 }
 
+// Readers queue at each array, whose turns end a second before those of the array before it.
+class ReadersOfSeveralArrays : public Rights {
+ protected:
+  ReadersOfSeveralArrays() {
+    for (const char* name : {"b", "c", "d", "e"}) {
+      all[create(ann, name)] = {kGroup};
+      EXPECT_THAT(run(ann, &Client::share, name, "bob", Right::read), IsOk());
+    }
+    for (auto one = all.rbegin(); one != all.rend(); ++one) {
+      for (int reader = 0; reader < 8; ++reader) {
+        bob.client.lock_briefly({*one}, [held = held](Result<Locks> locks) {
+          if (locks.ok()) held->push_back(std::move(*locks));
+        });
+      }
+      world.run_for(1s);
+    }
+  }
+  ~ReadersOfSeveralArrays() override { held->clear(); }
+
+  Scope all;
+  std::shared_ptr<std::vector<Locks>> held = std::make_shared<std::vector<Locks>>();
+};
+
+TEST_F(ReadersOfSeveralArrays, HoldUpAWriterOfThemAllForFiveSecondsInAll) {
+  const Duration began = world.now();
+  EXPECT_THAT(run(ann, &Client::lock, all), IsOk());
+  EXPECT_LT(world.now() - began, 5s);
+  world.run_for(45s);
+  EXPECT_EQ(held->size(), 32);
+}
+
+TEST_F(ReadersOfSeveralArrays, AreNotStoppedByAWriterThatWaitsForAnother) {
+  const Result<Locks> rival = run(ann, &Client::lock, Scope{*all.begin()});
+  ASSERT_THAT(rival, IsOk());
+  ann.client.lock(all, [](const Result<Locks>&) {});
+  world.run_for(40s);
+  EXPECT_GE(held->size(), 24);
+}
+
 TEST_F(QueuedReaders, GainNoTimeFromANewLeader) {
   const auto added = std::make_shared<bool>();
   ann.client.element(gate(), op(blocks::ElementOp::Kind::kFetchAdd, array, gate(), 1),

@@ -75,6 +75,11 @@ void answer(Replica& replica, Lock request, Done<> done) {
   write(replica, std::move(access), std::nullopt, std::move(request), {}, std::move(done));
 }
 
+void answer(Replica& replica, ExpectWriter request, const Done<bool>& done) {
+  if (!replica.leading()) return done(replica.not_leader());
+  done(replica.expect_writer(request.array));
+}
+
 void answer(Replica& replica, Abandon request, Done<> done) {
   // The replica that asks may be the only one that can't hear the caller.
   const Surroundings& node = replica.node();

@@ -263,6 +263,17 @@ struct Lock {
 // whether it is renewed or not. A user who may only read an array can take no other kind.
 inline constexpr GroupId kBriefLock = kCatalogGroup;
 
+// Says that a writer is on its way to this array's gate, so the leader grants no brief lock on the
+// array for a moment. Gives whether one is held now.
+struct ExpectWriter {
+  static constexpr net::Method kMethod = 330;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  ArrayId array{};
+  TARN_FIELDS(group, array)
+};
+
 // Releases all that `id` holds or waits for in this group, for good.
 struct Unlock {
   static constexpr net::Method kMethod = 311;

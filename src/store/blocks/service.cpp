@@ -166,7 +166,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                         {self, transport, host, blobs}}}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                Salvage, ListLastWhole, ListHoldings>(transport);
+                Salvage, ListLastWhole, ListHoldings, ExpectWriter>(transport);
   parts_->tick();
 }
 

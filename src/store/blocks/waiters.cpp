@@ -8,7 +8,7 @@
 namespace tarn::blocks {
 namespace {
 
-// For the writers that waited at the last leader to find the new one.
+// For a writer that is expected, or that waited at the last leader, to be heard from again.
 constexpr Duration kTimeToReturn = std::chrono::seconds(1);
 
 bool is_brief_lock(const Access& access) {
@@ -33,7 +33,7 @@ bool Waiters::is_stopped(const Access& access, bool by_brief_lock) const {
 bool Waiters::must_let_writers_pass(const Access& brief) const {
   return std::ranges::any_of(brief.to_lock, [&](ArrayId array) {
     if (state_.locks().holders().contains(array)) return false;
-    return scheduler_.now() < no_brief_locks_until_ ||
+    return scheduler_.now() < no_brief_locks_until_ || writers_expected_until_.contains(array) ||
            std::ranges::any_of(owed_, [&](const auto& item) {
              return needs(item.second, array) && !is_stopped(item.second, false);
            });
@@ -96,6 +96,14 @@ void Waiters::finish(Ticket ticket) {
   if (owed_.erase(ticket.number) > 0 && owed_.empty()) wake();
 }
 
+bool Waiters::expect_writer(ArrayId array) {
+  const auto holder = state_.locks().holders().find(array);
+  const bool is_held = holder != state_.locks().holders().end();
+  if (is_held && holder->second.group != kBriefLock) return false;
+  writers_expected_until_[array] = scheduler_.now() + kTimeToReturn;
+  return is_held;
+}
+
 void Waiters::begin_leading() {
   const auto is_brief = [](const auto& item) { return item.second.group == kBriefLock; };
   if (std::ranges::any_of(state_.locks().holders(), is_brief))
@@ -103,6 +111,8 @@ void Waiters::begin_leading() {
 }
 
 void Waiters::tick() {
+  std::erase_if(writers_expected_until_,
+                [this](const auto& item) { return item.second <= scheduler_.now(); });
   const auto is_brief = [](const auto& item) { return is_brief_lock(item.second.access); };
   if (std::ranges::any_of(waiters_, is_brief)) wake();
 }

@@ -37,6 +37,8 @@ class Waiters {
   void fail_all(const Status& status);
   // Call it when a write has had its answer.
   void finish(Ticket ticket);
+  // See ExpectWriter.
+  bool expect_writer(ArrayId array);
   void begin_leading();
   void tick();
 
@@ -62,6 +64,7 @@ class Waiters {
   std::uint64_t next_number_ = 0;
   std::map<std::uint64_t, Waiter> waiters_;
   std::map<std::uint64_t, Access> owed_;  // Stopped by a brief lock, and not yet answered.
+  std::map<ArrayId, Time> writers_expected_until_;
   Time no_brief_locks_until_{};
 };
 

@@ -7,6 +7,8 @@ namespace tarn::store {
 namespace {
 
 constexpr Duration kGateCheckInterval = std::chrono::seconds(1);
+constexpr Duration kFirstReminder = std::chrono::milliseconds(100);
+constexpr Duration kReminderInterval = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -41,8 +43,30 @@ void Locker::lock(Scope scope, bool is_brief, Done<Locks> done) {
   Scope gated = std::move(scope);
   for (auto& [array, groups] : gated) groups.push_back(gate_of(array));
   Locks locks = open(gated, is_brief);
-  pass_gate(
-      std::make_shared<Attempt>(Attempt{std::move(gated), std::move(locks), std::move(done)}));
+  const auto attempt =
+      std::make_shared<Attempt>(Attempt{std::move(gated), std::move(locks), std::move(done)});
+  pass_gate(attempt);
+  if (!is_brief && attempt->scope.size() > 1) clear_the_way(attempt, kFirstReminder);
+}
+
+// While a brief lock stops a writer at one gate, the later gates grant none, so that it waits for
+// all its arrays' readers at once. Behind another writer it may wait for hours, and stops nobody.
+void Locker::clear_the_way(const std::shared_ptr<Attempt>& attempt, Duration delay) {
+  cluster_.scheduler().after(delay, [this, weak = std::weak_ptr(attempt)] {
+    const auto attempt = weak.lock();
+    if (!attempt || attempt->ended) return;
+    std::vector<blocks::ExpectWriter> later;
+    for (const auto& [array, groups] : attempt->scope) {
+      if (array > attempt->gated) later.push_back({gate_of(array), array});
+    }
+    if (later.empty()) return;
+    cluster_.call(blocks::ExpectWriter{gate_of(attempt->gated), attempt->gated},
+                  [this, weak, later](const Result<bool>& is_read) {
+                    if (is_read.ok() && *is_read)
+                      cluster_.call_all(later, [](const Result<std::vector<bool>>&) {});
+                    if (const auto waiting = weak.lock()) clear_the_way(waiting, kReminderInterval);
+                  });
+  });
 }
 
 void Locker::pass_gate(const std::shared_ptr<Attempt>& attempt) {

@@ -31,6 +31,7 @@ class Locker {
   Locks open(const Scope& scope, bool is_brief);
   void unlock(const CallId& id);
   void pass_gate(const std::shared_ptr<Attempt>& attempt);
+  void clear_the_way(const std::shared_ptr<Attempt>& attempt, Duration delay);
   void lock_rest(const std::shared_ptr<Attempt>& attempt);
   void watch_gates(const std::shared_ptr<Attempt>& attempt);
   void fail(Attempt& attempt, const Status& failure);

@@ -1,11 +1,7 @@
-"""Readers hold up an exclusive step for up to 5 s for each of its arrays, and the writes that wait behind it for as long.
+"""Readers of all its arrays together hold up an exclusive step, and the writes behind it, for 5 s.
 
 Promise: readers can hold up a write to an array for 5 s (docs/operate/users.md).
-Cause: the step passes its arrays' gates one by one, and is owed its turn only at the one where it waits (store/blocks/waiters.cpp).
-Asking at all gates at once could deadlock two writers, so a fix needs a request that only keeps brief locks away.
 """
-
-# Open bug: expected to fail.
 
 import time
 

@@ -56,10 +56,10 @@ using Messages =
           catalog::ReadGrants, catalog::Reshape, catalog::CheckReplica, blocks::Element,
           blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate, blocks::Stage,
           blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve, blocks::Forget,
-          blocks::Lock, blocks::Unlock, blocks::Settle, blocks::WasApplied, blocks::DropArray,
-          blocks::Renew, blocks::Abandon, node::GetStatus, node::GetKnownMap, node::CancelProgram,
-          node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo,
-          Status>;
+          blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle, blocks::WasApplied,
+          blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus, node::GetKnownMap,
+          node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
+          catalog::ArrayInfo, Status>;
 
 }  // namespace
 

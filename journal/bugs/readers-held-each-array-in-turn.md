@@ -1,0 +1,16 @@
+# Readers held up a step for 5 s for each array that it locked
+
+**Showed** as an exclusive step on six arrays, and the increments behind it, that waited far over 5 s beside another user's loops.
+**Found by** a tester (model) of the fix for readers' brief locks.
+
+**Cause.** A step passes its arrays' gates one by one, and was owed its turn only at the gate where it waited. The later gates went on granting brief locks.
+
+**Fix.** A new request, `ExpectWriter`, makes a gate grant no brief lock on an array for a second. A writer that has waited 0.1 s asks its present gate whether a
+brief lock stops it. If so it sends that request to its later gates, and repeats this every 0.4 s. The leader keeps it in memory only.
+
+**Tests.** `store.ReadersOfSeveralArrays`, `operate/readers_hold_each_array_in_turn`.
+
+**Cost.** One new request. A reader's brief lock may come up to 1.5 s later than it needs to.
+
+**Tried.** These were reasoned about. Locking all gates at once could deadlock two writers. Keeping readers away whenever a writer waits would stop them for hours
+behind another writer's long step.
