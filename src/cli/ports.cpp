@@ -1,7 +1,12 @@
 #include "cli/ports.hpp"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <thread>
+
+#include "cli/connection.hpp"
+#include "node/admin_protocol.hpp"
 
 namespace tarn::cli {
 
@@ -27,6 +32,35 @@ Status locked_out(const LocalCluster& local, const config::Node& node) {
       "node {} cannot listen, as another process has port {}, perhaps a node of a copy of this "
       "folder. Stop that process; or run `tarn down --dir {}`, and give the node a free port in {}",
       number(node.id), node.port, local.folder().string(), local.config_file().string());
+}
+
+Status check_no_port_is_shared(const LocalCluster& local, const config::Cluster& cluster) {
+  const os::Path record = local.folder() / ".last-ports";
+  if (const auto last = Connection::open(record); last.ok()) {
+    if ((*last)->cluster().nodes == cluster.nodes) return {};
+    std::vector<NodeId> moved;
+    std::optional<config::Node> kept;
+    for (const config::Node& old : (*last)->cluster().nodes) {
+      const auto same = std::ranges::find(cluster.nodes, old.port, &config::Node::port);
+      if (same == cluster.nodes.end()) {
+        moved.push_back(old.id);
+      } else {
+        kept = *same;
+      }
+    }
+    for (const auto& [node, reply] : (*last)->ask_each(moved, node::CheckFolder{})) {
+      if (!kept || !absl::StrContains(reply.status().message, "another copy")) continue;
+      return fault(
+          Code::kBusy,
+          "node {} still has port {}, as it does in a copy of this folder that is running. "
+          "That copy's users could write here by mistake, so give every node a new port "
+          "in {}",
+          number(kept->id), kept->port, local.config_file().string());
+    }
+  }
+  // A cluster must start on a full disk too.
+  std::ignore = config::write_cluster(record, cluster);
+  return {};
 }
 
 Result<std::vector<ReservedPort>> change_ports(const LocalCluster& local, config::Cluster cluster) {

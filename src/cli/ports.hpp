@@ -16,6 +16,10 @@ std::vector<config::Node> nodes_locked_out(const LocalCluster& local,
 // Says that the node's port is taken, and what to do.
 Status locked_out(const LocalCluster& local, const config::Node& node);
 
+// Fails if only some ports have changed since the last start, and a copy of this folder serves one
+// of the old ones. That copy's users would come here whenever one of its nodes is down.
+Status check_no_port_is_shared(const LocalCluster& local, const config::Cluster& cluster);
+
 // Gives every node a new port in cluster.toml, and gives the holds on those. No node may be
 // running.
 Result<std::vector<ReservedPort>> change_ports(const LocalCluster& local, config::Cluster cluster);

@@ -136,7 +136,8 @@ Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, 
   if (Status made = make_node_folders(local, *cluster, options); !made.ok()) return made;
   std::vector<config::Node> blocked = nodes_locked_out(local, *cluster, options.only);
   const bool may_change = options.while_used && !is_running;
-  if (blocked.empty()) {
+  const Status apart = check_no_port_is_shared(local, *cluster);
+  if (blocked.empty() && apart.ok()) {
     Status status = start(local, options);
     // A copy of this folder may have been started at the same moment, and have given way since.
     const bool has_met_copy = absl::StrContains(status.message, "cannot listen") ||
@@ -144,7 +145,7 @@ Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, 
     if (!may_change || !has_met_copy) return status;
     if (const auto stopped = local.stop(local.nodes_present()); !stopped.ok()) return status;
   } else if (!may_change) {
-    return locked_out(local, blocked.front());
+    return apart.ok() ? locked_out(local, blocked.front()) : apart;
   }
   const auto ports = change_ports(local, *cluster);
   return ports.ok() ? start(local, options) : ports.status();
