@@ -9,7 +9,6 @@
 | `Homes` | both neighbours of a slow node failing | it is restored, and failed: the slow node got three groups where two would do. Groups with least choice are now placed first |
 | `SmallMemory` | sparse writes that hold whole blocks | the same loop must be refused for lack of room, or else be saved whole. It can't be required to fail, as spilled blocks are now encoded and may fit |
 
-**Not restored.** `Judged.ALinkThatFlapsStaysAside` has no spell of 9 s. A node is taken back after 7.5 s by design, which another test requires each time, so a
-link that is well for 9 s is used in between.
+`Judged.ALinkThatFlapsStaysAside` has its [spell of 9 s](flapping-link-taken-back.md) again.
 
 The buffer pool is still not poisoned under AddressSanitizer, and ThreadSanitizer still has its two suppressions.

@@ -203,6 +203,9 @@ class Node {
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
+    settings.catalog.is_faulty = [this](NodeId node) {
+      return health_ && health_->is_faulty(node);
+    };
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
     server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
     check_keys();

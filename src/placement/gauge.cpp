@@ -14,25 +14,29 @@ constexpr std::size_t kKeptWhileBehind = 2;
 
 }  // namespace
 
-bool Gauge::add(double rate, Duration taken, double usual) {
+bool Gauge::add(double rate, Duration taken, double usual, Duration starved) {
   if ((is_behind(rate, usual) || is_low(usual)) && taken < kTelling && bytes_ < kMostBytes) {
     bytes_ *= kGrowth;
     return true;
   }
-  const bool twice = is_behind(rate, usual) && !rates_.empty() && is_behind(rates_.back(), usual);
-  rates_.push_back(rate);
-  while (rates_.size() > (twice ? kKeptWhileBehind : kKept)) rates_.pop_front();
+  const bool twice =
+      is_behind(rate, usual) && !transfers_.empty() && is_behind(transfers_.back().rate, usual);
+  transfers_.push_back({rate, 2 * starved > taken});
+  while (transfers_.size() > (twice ? kKeptWhileBehind : kKept)) transfers_.pop_front();
   if (!is_behind(rate, usual) || taken > kGrowth * kTelling) bytes_ = kLeastBytes;
   return is_behind(rate, usual) && !twice;
 }
 
 std::optional<double> Gauge::rate(double usual) const {
-  if (rates_.empty() || (rates_.size() < kKeptWhileBehind && is_low(usual))) return std::nullopt;
-  return std::ranges::max(rates_);
+  if (transfers_.empty() || (transfers_.size() < kKeptWhileBehind && is_low(usual)))
+    return std::nullopt;
+  return best();
 }
 
-bool Gauge::is_low(double usual) const {
-  return !rates_.empty() && is_behind(std::ranges::max(rates_), usual);
-}
+bool Gauge::is_in_doubt() const { return std::ranges::any_of(transfers_, &Transfer::was_starved); }
+
+double Gauge::best() const { return std::ranges::max(transfers_, {}, &Transfer::rate).rate; }
+
+bool Gauge::is_low(double usual) const { return !transfers_.empty() && is_behind(best(), usual); }
 
 }  // namespace tarn::placement

@@ -24,18 +24,28 @@ class Gauge {
   std::size_t bytes() const { return bytes_; }
 
   // `rate` is the transfer's, or that of all traffic meanwhile if that is more. `usual` is other
-  // machines', or 0. Gives whether it wants another transfer at once.
-  bool add(double rate, Duration taken, double usual);
+  // machines', or 0. `starved` is how long the node waited for a core meanwhile. Gives whether it
+  // wants another transfer at once.
+  bool add(double rate, Duration taken, double usual, Duration starved = {});
   // Nothing could be measured, or what was is too old.
-  void clear() { rates_.clear(); }
+  void clear() { transfers_.clear(); }
 
   // Whether it is well below the usual.
   bool is_low(double usual) const;
   // Empty while it rests on one transfer, if that was low.
   std::optional<double> rate(double usual) const;
+  // Whether that rests on a transfer that mostly waited for a core, and so may be far too low.
+  bool is_in_doubt() const;
 
  private:
-  std::deque<double> rates_;  // Oldest first.
+  struct Transfer {
+    double rate = 0;
+    bool was_starved = false;
+  };
+
+  double best() const;
+
+  std::deque<Transfer> transfers_;  // Oldest first.
   std::size_t bytes_ = kLeastBytes;
 };
 

@@ -1,6 +1,7 @@
 #include "placement/health.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tarn::placement {
 namespace {
@@ -9,8 +10,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFreshFor = 3s;
 constexpr std::size_t kFewestToCompare = 3;
-// With the time to measure, a node is back within 10 s. One that fails more often stays aside.
+// With the time to measure, a node is back within 10 s.
 constexpr Duration kHoldFor = 7500ms;
+// A node flaps if its last spells, good and bad, were both brief.
+constexpr Duration kBriefSpell = 10s;
+constexpr Duration kHoldWhileFlappingFor = 9500ms;
 // Where other programs take from most nodes, who loses most changes from moment to moment.
 constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
@@ -35,11 +39,11 @@ double median_of(std::vector<double> values) {
 }
 
 // Only slow disks are measured while the cluster is idle, and theirs must not become the usual.
-double usual_of(const std::map<NodeId, double>& rates, std::size_t members) {
+double usual_of(const Rates& rates, std::size_t members) {
   if (rates.size() < kFewestToCompare || 2 * rates.size() <= members) return 0;
   std::vector<double> values;
   values.reserve(rates.size());
-  for (const auto& [node, rate] : rates) values.push_back(rate);
+  for (const auto& [node, rate] : rates) values.push_back(rate.value);
   return median_of(std::move(values));
 }
 
@@ -82,12 +86,13 @@ void Judge::hear(NodeId node, const Measurements& measurements, Time now) {
 
 // Nodes that share a link or a disk have one rate, even those whose reports can't get through. One
 // of them may be starved of a core while it measures, so it is their median.
-std::map<NodeId, double> Judge::fresh_rates(Resource resource, Time now) const {
+Rates Judge::fresh_rates(Resource resource, Time now) const {
   if (resource == Resource::kProcessors) return fresh_processors(now);
   const bool is_link = resource == Resource::kLink;
   struct Shared {
     std::vector<NodeId> nodes;
     std::vector<double> rates;
+    std::size_t in_doubt = 0;
   };
   std::map<std::pair<std::string_view, std::uint64_t>, Shared> devices;
   for (const auto& [node, report] : reports_) {
@@ -95,19 +100,21 @@ std::map<NodeId, double> Judge::fresh_rates(Resource resource, Time now) const {
     Shared& shared = devices[{measured.machine, is_link ? 0 : measured.device}];
     shared.nodes.push_back(node);
     const auto rate = is_link ? measured.link_bytes_per_s : measured.disk_bytes_per_s;
-    if (rate && now - report.heard <= kFreshFor) shared.rates.push_back(*rate);
+    if (!rate || now - report.heard > kFreshFor) continue;
+    shared.rates.push_back(*rate);
+    shared.in_doubt += (is_link ? measured.link_in_doubt : measured.disk_in_doubt) ? 1 : 0;
   }
-  std::map<NodeId, double> rates;
+  Rates rates;
   for (const auto& [name, shared] : devices) {
     if (shared.rates.empty()) continue;
-    const double rate = median_of(shared.rates);
+    const Rate rate{median_of(shared.rates), 2 * shared.in_doubt >= shared.rates.size()};
     for (const NodeId node : shared.nodes) rates[node] = rate;
   }
   return rates;
 }
 
 // Nodes that share their cores count as one.
-std::map<NodeId, double> Judge::fresh_processors(Time now) const {
+Rates Judge::fresh_processors(Time now) const {
   std::map<NodeId, ProcessorUse> uses;
   std::map<std::uint64_t, ProcessorUse> pools;
   for (const auto& [node, report] : reports_) {
@@ -117,11 +124,11 @@ std::map<NodeId, double> Judge::fresh_processors(Time now) const {
     pools[use->pool].own += use->own;
     pools[use->pool].threads += use->threads;
   }
-  std::map<NodeId, double> rates;
+  Rates rates;
   for (auto& [node, use] : uses) {
     use.own = pools.at(use.pool).own;
     use.threads = pools.at(use.pool).threads;
-    rates[node] = use.part_left();
+    rates[node] = {use.part_left()};
   }
   return rates;
 }
@@ -146,7 +153,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   std::erase_if(cases_, [&](const auto& entry) { return has_left(entry.first.first); });
   const std::vector<NodeId> hung = weigh_hung_disks(members.size(), now);
   for (const Resource resource : kResources) {
-    const std::map<NodeId, double> rates = fresh_rates(resource, now);
+    const Rates rates = fresh_rates(resource, now);
     const double median = usual_of(rates, members.size());
     double any_processors = 0;
     double& usual = resource == Resource::kLink   ? usual_.link
@@ -155,10 +162,11 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
     if (median > 0) usual = median;
     if (usual <= 0) continue;
     const bool all_busy = resource == Resource::kProcessors && usual < kLeastUsualProcessors;
-    for (const auto& [node, rate] : rates) {
+    for (const auto& [node, measured] : rates) {
+      const auto [rate, in_doubt] = measured;
       if (resource == Resource::kDisk && std::ranges::binary_search(hung, node)) continue;
       const double speed = all_busy ? 1 : std::max(rate / usual, kLeastSpeed);
-      cases_[{node, resource}].weigh(resource, speed, now);
+      cases_[{node, resource}].weigh(resource, speed, now, in_doubt);
     }
   }
 
@@ -177,14 +185,29 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   health_.version = {term_, health_.version.second + 1};
 }
 
-// Quick to lower a speed and slow to raise it.
-void Judge::Case::weigh(Resource resource, double measured, Time now) {
+bool Judge::is_faulty(NodeId node) const {
+  return health_.is_set_aside(node) &&
+         std::ranges::any_of(std::array{Resource::kLink, Resource::kDisk}, [&](Resource resource) {
+           const auto found = cases_.find({node, resource});
+           return found != cases_.end() && found->second.is_proven &&
+                  Slowness{resource, found->second.speed}.is_set_aside();
+         });
+}
+
+// Quick to lower a speed and slow to raise it. A measurement that is in doubt can only raise it.
+void Judge::Case::weigh(Resource resource, double measured, Time now, bool in_doubt) {
   const double threshold = slow_below(resource);
   const bool is_aside = Slowness{resource, speed}.is_set_aside();
   const bool worse =
       speed == 1 ? measured < threshold : !is_aside && measured * kLeastChange < speed;
   const bool better =
       speed < 1 && measured > speed * kLeastChange && !Slowness{resource, measured}.is_set_aside();
+  const bool bad = speed == 1 ? worse : !better;
+  if (bad && !in_doubt) shown = now;
+  is_proven = now - shown < kHoldFor;
+  if (bad && in_doubt) return worse_since.reset();
+  note_spell(bad, now);
+
   if (!worse) worse_since.reset();
   if (!better) better_since.reset();
   if (worse && !worse_since) worse_since = now;
@@ -194,11 +217,23 @@ void Judge::Case::weigh(Resource resource, double measured, Time now) {
   }
   least_since_better = std::min(least_since_better, measured);
 
+  const bool flaps = brief_spells >= 2;
   if (worse && now - *worse_since >= time_to_confirm(resource)) {
-    *this = {.speed = measured};
-  } else if (better && now - *better_since >= kHoldFor) {
-    *this = {.speed = least_since_better >= threshold ? 1 : least_since_better};
+    publish(measured);
+  } else if (better && now - *better_since >= (flaps ? kHoldWhileFlappingFor : kHoldFor)) {
+    publish(least_since_better >= threshold ? 1 : least_since_better);
   }
+}
+
+void Judge::Case::note_spell(bool bad, Time now) {
+  if (std::exchange(is_bad, bad) == bad) return;
+  brief_spells = now - std::exchange(spell_began, now) < kBriefSpell ? brief_spells + 1 : 0;
+}
+
+void Judge::Case::publish(double new_speed) {
+  speed = new_speed;
+  worse_since.reset();
+  better_since.reset();
 }
 
 }  // namespace tarn::placement

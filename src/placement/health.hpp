@@ -42,7 +42,11 @@ struct Measurements {
   std::string machine;       // Whose nodes share one link.
   std::uint64_t device = 0;  // The same for those of its nodes that share a disk.
   bool disk_hangs = false;
-  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs)
+  // As Gauge::is_in_doubt().
+  bool link_in_doubt = false;
+  bool disk_in_doubt = false;
+  TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
+              link_in_doubt, disk_in_doubt)
 };
 
 struct Slowness {
@@ -74,6 +78,12 @@ struct UsualRates {
   TARN_FIELDS(link, disk)
 };
 
+struct Rate {
+  double value = 0;
+  bool in_doubt = false;
+};
+using Rates = std::map<NodeId, Rate>;
+
 class Judge {
  public:
   // It takes over from the judge that made `health`, whose version stands until there is a change.
@@ -87,6 +97,9 @@ class Judge {
   std::uint64_t term() const { return term_; }
   const Health& health() const { return health_; }
   UsualRates usual() const { return usual_; }
+  // Whether the node is set aside for a link or a disk that is still shown to be slow, beyond
+  // doubt. Only such a node may be replaced.
+  bool is_faulty(NodeId node) const;
 
  private:
   // The case against one resource of one node.
@@ -95,18 +108,25 @@ class Judge {
     std::optional<Time> worse_since;  // Than that.
     std::optional<Time> better_since;
     double least_since_better = 0;
+    Time shown;             // When it was last found bad, beyond doubt.
+    bool is_proven = true;  // Whether that was shortly before the last word of it.
+    bool is_bad = false;    // In this spell.
+    Time spell_began;
+    int brief_spells = 0;  // In a row, before this one.
 
-    void weigh(Resource resource, double measured, Time now);
+    void weigh(Resource resource, double measured, Time now, bool in_doubt = false);
+    void note_spell(bool bad, Time now);
+    void publish(double new_speed);
   };
   struct Report {
     Measurements measurements;
     Time heard;
   };
 
-  std::map<NodeId, double> fresh_rates(Resource resource, Time now) const;
+  Rates fresh_rates(Resource resource, Time now) const;
   // Needs no usual rate, of which an idle cluster has none. Gives the nodes whose disks hang.
   std::vector<NodeId> weigh_hung_disks(std::size_t members, Time now);
-  std::map<NodeId, double> fresh_processors(Time now) const;
+  Rates fresh_processors(Time now) const;
 
   Health health_;
   std::uint64_t term_;

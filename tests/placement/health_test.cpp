@@ -68,7 +68,7 @@ TEST_F(Judged, AHungDiskIsSetAsideThoughNoDiskIsInUseUnlessMostHang) {
 }
 
 TEST_F(Judged, ALinkThatFlapsStaysAside) {
-  for (const Duration spell : {2s, 5s, 7s}) {
+  for (const Duration spell : {2s, 5s, 7s, 9s}) {
     const std::uint64_t before = changes();
     for (int flap = 0; flap < 20; ++flap) {
       set_link(kVictim, 0.1);
@@ -79,6 +79,19 @@ TEST_F(Judged, ALinkThatFlapsStaysAside) {
     EXPECT_LE(changes() - before, 1);
     EXPECT_THAT(aside(), ElementsAre(kVictim));
   }
+}
+
+TEST_F(Judged, ALinkThatFlapsEveryNineSecondsIsTakenBackOnlyOnce) {
+  for (int flap = 0; flap < 20; ++flap) {
+    set_link(kVictim, 0.1);
+    run_for(9s);
+    set_link(kVictim, 1);
+    run_for(9s);
+  }
+  EXPECT_LE(changes(), 3);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+  run_for(1s);
+  EXPECT_THAT(aside(), IsEmpty());
 }
 
 TEST_F(Judged, AMomentsSlownessAndOrdinaryNoiseChangeNothing) {
@@ -122,6 +135,29 @@ TEST_F(Judged, ProcessorsThatOthersShareCountInProportion) {
   nodes[kVictim].processors->own = 0.4;
   run_for(2s);
   EXPECT_THAT(aside(), ElementsAre(kVictim));
+}
+
+TEST_F(Judged, RatesThatAreInDoubtSetNoNodeAside) {
+  nodes[kVictim].link_bytes_per_s = nodes[kVictim].disk_bytes_per_s = kRate / 100;
+  nodes[kVictim].link_in_doubt = nodes[kVictim].disk_in_doubt = true;
+  run_for(60s);
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Judged, OnlyALinkOrDiskThatIsStillShownToBeSlowMakesANodeFaulty) {
+  nodes[kVictim].processors = {3, 4, 0, 0.4, 4};
+  run_for(60s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+  EXPECT_FALSE(judge.is_faulty(kVictim));
+  set_link(kVictim, 0.2);
+  run_for(60s);
+  EXPECT_TRUE(judge.is_faulty(kVictim));
+  nodes[kVictim].link_in_doubt = true;
+  run_for(8s);
+  EXPECT_FALSE(judge.is_faulty(kVictim));
+  nodes[kVictim].disk_hangs = nodes[kVictim].disk_in_doubt = true;
+  run_for(60s);
+  EXPECT_TRUE(judge.is_faulty(kVictim));
 }
 
 TEST_F(Judged, AQuotaCountsThoughTheCoresAreIdle) {
@@ -201,6 +237,15 @@ TEST(Gauge, DoubtsOneSlowTransfer) {
   measure(gauge, kRate);
   EXPECT_TRUE(gauge.add(kRate / 100, 1s, kRate));
   EXPECT_NEAR(gauge.rate(kRate).value_or(0), kRate, 1);
+}
+
+TEST(Gauge, IsInDoubtWhileItRestsOnATransferThatMostlyWaitedForACore) {
+  Gauge gauge;
+  for (const auto& [starved, in_doubt] :
+       {std::pair(400ms, false), {600ms, true}, {0ms, true}, {0ms, false}}) {
+    gauge.add(kRate / 100, 1s, kRate, starved);
+    EXPECT_EQ(gauge.is_in_doubt(), in_doubt);
+  }
 }
 
 TEST(Gauge, FindsSlownessAndRecoveryInOneGo) {

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/os/control_groups.hpp"
@@ -50,6 +51,28 @@ double disk_bytes(pid_t process) {
       total += number_in(words[1]);
   });
   return static_cast<double>(total);
+}
+
+CoreWaits core_waits() {
+  CoreWaits waits;
+  std::error_code error;
+  std::filesystem::directory_iterator thread("/proc/self/task", error);
+  for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    read_lines(thread->path() / "schedstat", [&](const auto& words) {
+      const auto id = static_cast<pid_t>(number_in(thread->path().filename().string()));
+      if (words.size() > 1) waits[id] = number_in(words[1]);
+    });
+  }
+  return waits;
+}
+
+std::chrono::nanoseconds longest_wait_since(const CoreWaits& before) {
+  std::uint64_t longest = 0;
+  for (const auto& [thread, total] : core_waits()) {
+    const std::uint64_t earlier = before.contains(thread) ? before.at(thread) : 0;
+    longest = std::max(longest, total - std::min(total, earlier));
+  }
+  return std::chrono::nanoseconds(longest);
 }
 
 std::uint64_t device_of(const std::filesystem::path& folder) {

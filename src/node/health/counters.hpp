@@ -3,8 +3,10 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,6 +17,12 @@ std::vector<std::uint64_t> network_bytes();
 
 // What a process has read from disks and written to them.
 double disk_bytes(pid_t process);
+
+// How long each thread of this process has waited for a core, in nanoseconds.
+using CoreWaits = std::map<pid_t, std::uint64_t>;
+CoreWaits core_waits();
+// The most that one thread has waited since `before`.
+std::chrono::nanoseconds longest_wait_since(const CoreWaits& before);
 
 // The number of the device that holds a folder.
 std::uint64_t device_of(const std::filesystem::path& folder);

@@ -91,10 +91,11 @@ void LinkMeter::tick(std::vector<NodeId> peers, bool is_slow, double usual) {
 
 void LinkMeter::begin() {
   Scheduler& loop = transport_.scheduler();
+  CoreWaits waits = core_waits();
   began_ = loop.now();
   // Nodes that start together must not probe together.
   due_ = began_ + kProbeEvery / 2 + Duration(loop.random() % (kProbeEvery / 2).count());
-  probe_ = {++probes_, gauge_.bytes(), began_, network_bytes()};
+  probe_ = {++probes_, gauge_.bytes(), began_, network_bytes(), std::move(waits)};
   loop.after(kOverdue, lifetime_.guard([this, number = probes_] {
     if (probe_ && probe_->number == number) end();
   }));
@@ -131,7 +132,7 @@ void LinkMeter::end() {
   // If nothing has come back, less than a piece has.
   const std::size_t echoed = std::max(probe.echoed, piece_bytes());
   const double moved = std::max(2 * static_cast<double>(echoed), most_moved(probe.traffic));
-  if (gauge_.add(moved / seconds(taken), taken, usual_)) begin();
+  if (gauge_.add(moved / seconds(taken), taken, usual_, longest_wait_since(probe.waits))) begin();
 }
 
 void DiskMeter::tick(std::size_t sharers, bool is_slow, double usual) {
@@ -153,7 +154,7 @@ std::optional<double> DiskMeter::rate() const {
 }
 
 void DiskMeter::begin() {
-  probe_ = {gauge_.bytes(), loop_.now(), traffic_.so_far()};
+  probe_ = {gauge_.bytes(), loop_.now(), traffic_.so_far(), core_waits()};
   const auto status = std::make_shared<Status>();
   loop_.offload(
       [&disk = disk_, bytes = probe_->bytes, status] { *status = write_probe(disk, bytes); },
@@ -172,7 +173,8 @@ bool DiskMeter::note_progress() {
   const double others = std::max(0.0, traffic_.so_far() - probe_->traffic - own);
   const Duration taken = loop_.now() - probe_->began;
   measured_ = loop_.now();
-  return gauge_.add((own + others) * static_cast<double>(sharers_) / seconds(taken), taken, usual_);
+  return gauge_.add((own + others) * static_cast<double>(sharers_) / seconds(taken), taken, usual_,
+                    longest_wait_since(probe_->waits));
 }
 
 ProcessorMeter::ProcessorMeter(std::uint32_t threads, Rise::Processes processes)

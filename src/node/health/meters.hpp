@@ -40,6 +40,7 @@ class LinkMeter {
 
   void tick(std::vector<NodeId> peers, bool is_slow, double usual);
   std::optional<double> rate() const { return gauge_.rate(usual_); }
+  bool is_in_doubt() const { return gauge_.is_in_doubt(); }
 
  private:
   struct Probe {
@@ -47,6 +48,7 @@ class LinkMeter {
     std::size_t bytes = 0;
     Time began;
     std::vector<std::uint64_t> traffic;
+    CoreWaits waits;
     std::size_t echoed = 0;
   };
 
@@ -78,6 +80,7 @@ class DiskMeter {
   // `sharers` is how many nodes may have the same disk.
   void tick(std::size_t sharers, bool is_slow, double usual);
   std::optional<double> rate() const;
+  bool is_in_doubt() const { return gauge_.is_in_doubt(); }
   bool hangs() const { return disk_.longest_wait() >= storage::kHungAfter; }
 
  private:
@@ -85,6 +88,7 @@ class DiskMeter {
     std::size_t bytes = 0;
     Time began;
     double traffic = 0;
+    CoreWaits waits;
   };
 
   void begin();

@@ -68,7 +68,8 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
 }
 
 placement::Measurements Service::measurements() const {
-  return {link_.rate(), disk_.rate(), processors_.use(), machine_, device_, disk_.hangs()};
+  return {link_.rate(), disk_.rate(),  processors_.use(),   machine_,
+          device_,      disk_.hangs(), link_.is_in_doubt(), disk_.is_in_doubt()};
 }
 
 void Service::tick() {

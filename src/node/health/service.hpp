@@ -22,6 +22,8 @@ class Service {
 
   const placement::Health& health() const { return health_; }
   placement::Measurements measurements() const;
+  // See placement::Judge. Only the catalog's leader knows.
+  bool is_faulty(NodeId node) const { return judge_ && judge_->is_faulty(node); }
 
  private:
   void tick();

@@ -43,9 +43,10 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   if (reply.ok() && reply->is_full) health_.full.insert(node);
   const bool is_silent = !reply.ok() || !reply->can_write;
   if (!is_silent && !transport_.avoids(node)) return contact.unfit_since.reset();
+  (is_silent ? health_.silent : health_.slow).insert(node);
+  if (!is_silent && !is_faulty_(node)) return contact.unfit_since.reset();
   const Time now = transport_.scheduler().now();
   if (!contact.unfit_since) contact.unfit_since = now;
-  (is_silent ? health_.silent : health_.slow).insert(node);
   if (now - *contact.unfit_since >= repair_after_) health_.away.insert(node);
 }
 

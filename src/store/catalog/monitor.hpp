@@ -6,14 +6,18 @@
 
 #include "store/catalog/map_cache.hpp"
 #include "store/catalog/planner.hpp"
+#include "store/catalog/service.hpp"
 
 namespace tarn::catalog {
 
 // Works only on the catalog's leader. A new leader has a new one, and counts absences from zero.
 class Monitor {
  public:
-  Monitor(net::Transport& transport, const MapCache& cache, Duration repair_after)
-      : transport_(transport), cache_(cache), repair_after_(repair_after) {}
+  Monitor(net::Transport& transport, const MapCache& cache, const ServiceOptions& options)
+      : transport_(transport),
+        cache_(cache),
+        repair_after_(options.repair_after),
+        is_faulty_(options.is_faulty) {}
 
   // Asks every member once, giving the map to those that lack it, and then calls `then`.
   void probe(Probe probe, Task then);
@@ -27,7 +31,7 @@ class Monitor {
  private:
   struct Contact {
     std::uint64_t version = 1;        // Every node starts with the first map.
-    std::optional<Time> unfit_since;  // Silent or slow.
+    std::optional<Time> unfit_since;  // Silent, or slow and faulty.
   };
 
   void hear(NodeId node, const Result<ProbeReply>& reply);
@@ -35,6 +39,7 @@ class Monitor {
   net::Transport& transport_;
   const MapCache& cache_;
   Duration repair_after_;
+  std::function<bool(NodeId)> is_faulty_;
   std::map<NodeId, Contact> contacts_;
   std::uint64_t newest_version_ = 0;
   Health health_;

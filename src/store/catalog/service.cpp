@@ -73,8 +73,7 @@ struct Service::Parts {
   void on_leadership() {
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
-    steward =
-        std::make_shared<Steward>(transport, replica, cache, janitor, router, options.repair_after);
+    steward = std::make_shared<Steward>(transport, replica, cache, janitor, router, options);
     steward->wake();
   }
 

@@ -20,6 +20,8 @@ class Rights;
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
+  // Whether a node that is set aside counts as away, and is not merely short of cores.
+  std::function<bool(NodeId)> is_faulty = [](NodeId) { return true; };
   std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;

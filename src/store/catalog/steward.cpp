@@ -24,13 +24,13 @@ std::string describe(const std::vector<NodeId>& nodes) {
 }  // namespace
 
 Steward::Steward(net::Transport& transport, Replica& replica, const MapCache& cache,
-                 Janitor& janitor, blocks::Router& router, Duration repair_after)
+                 Janitor& janitor, blocks::Router& router, const ServiceOptions& options)
     : scheduler_(transport.scheduler()),
       replica_(replica),
       janitor_(janitor),
       router_(router),
-      monitor_(transport, cache, repair_after),
-      interval_(std::clamp(repair_after / 4, kShortestInterval, kLongestInterval)) {}
+      monitor_(transport, cache, options),
+      interval_(std::clamp(options.repair_after / 4, kShortestInterval, kLongestInterval)) {}
 
 void Steward::wake() {
   if (retired_) return;

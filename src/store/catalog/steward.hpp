@@ -14,7 +14,7 @@ namespace tarn::catalog {
 class Steward : public std::enable_shared_from_this<Steward> {
  public:
   Steward(net::Transport& transport, Replica& replica, const MapCache& cache, Janitor& janitor,
-          blocks::Router& router, Duration repair_after);
+          blocks::Router& router, const ServiceOptions& options);
 
   // Starts a round now, or as soon as the one under way has ended.
   void wake();
