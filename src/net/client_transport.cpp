@@ -22,7 +22,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
   void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
   void set_nodes(std::vector<config::Node> nodes) override {
     nodes_ = std::move(nodes);
-    std::ranges::sort(nodes_, {}, &config::Node::id);
+    for (const config::Node& node : nodes_) newest_ = std::max(newest_, std::optional(node.id));
     list_peers();
   }
   void set_seeds(std::vector<config::Node> seeds) override {
@@ -35,12 +35,11 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
   }
 
  private:
-  // IDs only grow.
+  // IDs only grow, so a seed that is no newer than some member has been is listed or has left.
   void list_peers() {
     std::vector<config::Node> peers = nodes_;
-    std::ranges::copy_if(seeds_, std::back_inserter(peers), [this](const config::Node& seed) {
-      return nodes_.empty() || nodes_.back().id < seed.id;
-    });
+    std::ranges::copy_if(seeds_, std::back_inserter(peers),
+                         [this](const config::Node& seed) { return newest_ < seed.id; });
     set_peers(std::move(peers));
   }
 
@@ -90,7 +89,8 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
 
   bool is_neighbour(NodeId /*node*/) const override { return true; }
 
-  std::vector<config::Node> nodes_;  // In order of ID.
+  std::vector<config::Node> nodes_;
+  std::optional<NodeId> newest_;  // Of all that have been among them.
   std::vector<config::Node> seeds_;
   Shortcuts shortcuts_;
 };

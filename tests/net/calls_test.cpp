@@ -218,12 +218,16 @@ TEST_P(CallsTest, ACallBetweenWorkersOutlastsTheirNodesConnection) {
   EXPECT_TRUE(cluster.await(pending).ok());
 }
 
+// Node 1 leaves from the middle of the list, and then from its end. It stays among the seeds.
 TEST_P(CallsTest, TheNodeListCanChange) {
-  const Answer pending = cluster.hold(*client, node_address(1));
-  client->set_nodes({cluster.config.nodes[0], cluster.config.nodes[2]});
-  EXPECT_THAT(cluster.await(pending), FailsWith(Code::kUnreachable, "left the cluster"));
-  client->set_nodes(cluster.config.nodes);
-  EXPECT_EQ(text_of(cluster.call(*client, text_request(node_address(1), kEcho))), "hello");
+  const std::vector<config::Node>& all = cluster.config.nodes;
+  for (const auto& rest : {std::vector{all[0], all[2]}, std::vector{all[0]}}) {
+    const Answer pending = cluster.hold(*client, node_address(1));
+    client->set_nodes(rest);
+    EXPECT_THAT(cluster.await(pending), FailsWith(Code::kUnreachable, "left the cluster"));
+    client->set_nodes(all);
+    EXPECT_EQ(text_of(cluster.call(*client, text_request(node_address(1), kEcho))), "hello");
+  }
 }
 
 TEST_P(CallsTest, SeedsThatAreNewerThanTheNodeListCanBeCalled) {
