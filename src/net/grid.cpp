@@ -28,6 +28,18 @@ std::size_t Grid::most_neighbours() const {
   return neighbours;
 }
 
+std::vector<std::size_t> Grid::neighbours(std::size_t from) const {
+  std::vector<std::size_t> neighbours;
+  for (std::size_t place = 1; place < nodes_; place *= side_) {
+    const std::size_t digit = from / place % side_;
+    for (std::size_t shift = 1; shift < side_; ++shift) {
+      const std::size_t other = from - digit * place + (digit + shift) % side_ * place;
+      if (other < nodes_) neighbours.push_back(other);
+    }
+  }
+  return neighbours;
+}
+
 // In a grid that is not full, a step that lowers a digit always lands on a node; and if there is no
 // such step, then no step goes past `to`.
 absl::InlinedVector<std::size_t, 4> Grid::steps(std::size_t from, std::size_t to) const {

@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
+#include <vector>
 
 #include "net/frame.hpp"
 
@@ -30,6 +31,8 @@ class Grid {
 
   bool has_relays() const { return side_ < nodes_; }
   std::size_t most_neighbours() const;
+
+  std::vector<std::size_t> neighbours(std::size_t from) const;
 
   // The neighbours of `from` that are one step nearer to `to`, best first. There is at least one
   // unless the two are the same.

@@ -216,8 +216,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     transmit(**link, call, std::move(envelope), std::move(reroute));
   }
 
-  // The first step through the grid that is neither silent nor slow; or else the destination
-  // itself.
+  // The first step through the grid that is neither silent nor slow; or else another neighbour,
+  // which has other steps. To go direct would give a node that all call a connection to each.
   NodeId next_node(const Envelope& envelope) {
     const NodeId destination = envelope.request.to.node;
     if (!grid_.has_relays() || goes_direct(envelope.request.method) ||
@@ -227,11 +227,23 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     const auto from = peers_.rank_of(id_);
     const auto to = peers_.rank_of(destination);
     if (!from || !to) return destination;
-    for (const std::size_t step : grid_.steps(*from, *to)) {
-      const NodeId node = peers_.nodes()[step].id;
-      if (node == destination || !(reachability_.is_silent(node) || avoids(node))) return node;
+    const auto steps = grid_.steps(*from, *to);
+    for (const std::size_t step : steps)
+      if (step == *to || may_relay(step)) return peers_.nodes()[step].id;
+    const auto is_another = [&](std::size_t step) { return std::ranges::count(steps, step) == 0; };
+    std::optional<NodeId> unconnected;
+    for (const std::size_t aside : grid_.neighbours(*from)) {
+      if (std::ranges::none_of(grid_.steps(aside, *to), is_another) || !may_relay(aside)) continue;
+      const NodeId node = peers_.nodes()[aside].id;
+      if (peers_.is_connected(node)) return node;
+      unconnected = unconnected.value_or(node);
     }
-    return destination;
+    return unconnected.value_or(destination);
+  }
+
+  bool may_relay(std::size_t rank) {
+    const NodeId node = peers_.nodes()[rank].id;
+    return !reachability_.is_silent(node) && !avoids(node);
   }
 
   // The request is kept until it is answered, to be sent another way if the relay is lost.

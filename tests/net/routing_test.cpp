@@ -115,6 +115,18 @@ TEST(Routing, CallsGoRoundPausedRelays) {
   EXPECT_EQ(text_of(cluster.call(*cluster.nodes[0], request)), "hello");
 }
 
+TEST(Routing, ANodeWhoseRelaysAreAllLostIsNotCalledDirectly) {
+  TestCluster cluster(kNodes);
+  for (const std::size_t relay : {8, 72}) cluster.nodes[relay].reset();
+  const Answer answer = cluster.hold(*cluster.nodes[0], node_address(80));
+  const auto forwarded = [](const auto& node) {
+    return node && node->sent().bytes != Traffic{}.bytes;
+  };
+  EXPECT_GT(std::count_if(cluster.nodes.begin() + 1, cluster.nodes.end() - 1, forwarded), 0);
+  cluster.held.back()(Payload{Buffer::copy_of("round")});
+  EXPECT_EQ(text_of(cluster.await(answer)), "round");
+}
+
 TEST(Routing, MessagesGoRoundAPausedRelay) {
   TestCluster cluster(kNodes, {}, {8});
   cluster.pause(*cluster.nodes[8]);
