@@ -53,6 +53,23 @@ void Nemesis::run_round() {
        &Nemesis::fill_all_disks, &Nemesis::kill_all_nodes, &Nemesis::lose_majority}));
 }
 
+void Nemesis::run_bad_link() {
+  if (link_deck_.empty()) {
+    link_deck_.assign(bad_links().begin(), bad_links().end());
+    std::ranges::shuffle(link_deck_, random_);
+  }
+  const BadLink fault = link_deck_.back();
+  link_deck_.pop_back();
+  const int node = draw_carried_node();
+  count(fmt::format("spoil a link: {}", fault.name), std::to_string(node));
+  fault.inflict(rig_.proxy(), Party::node(node), Party::node(next_after(node)));
+  node_cut_ = rig_.proxy().cut();
+  run_lesser_faults(1500ms, 4s);
+  node_cut_ = nullptr;
+  mend_links(rig_.proxy());
+  status_ = rig_.await_health();
+}
+
 void Nemesis::run_and_recover(Fault fault) {
   (this->*fault)();
   status_ = rig_.await_health();
@@ -125,11 +142,15 @@ void Nemesis::pause_node() {
   rig_.signal_node(node, SIGCONT);
 }
 
-void Nemesis::cut(int node) {
-  const Party victim = Party::node(node);
+int Nemesis::next_after(int node) const {
   const std::vector<int> members = rig_.members();
   const auto next = std::ranges::upper_bound(members, node);
-  const Party peer = Party::node(next == members.end() ? members.front() : *next);
+  return next == members.end() ? members.front() : *next;
+}
+
+void Nemesis::cut(int node) {
+  const Party victim = Party::node(node);
+  const Party peer = Party::node(next_after(node));
   const std::vector<std::pair<const char*, Proxy::Cut>> cuts{
       {"from everybody", [=](Party from, Party to) { return from == victim || to == victim; }},
       {"from its peers, but not from callers",

@@ -9,6 +9,7 @@
 #include <random>
 #include <string>
 
+#include "faults/bad_links.hpp"
 #include "faults/rig.hpp"
 
 namespace tarn::faults {
@@ -27,6 +28,10 @@ class Nemesis {
 
   // One change of the cluster's members or of where replicas are, with other faults meanwhile.
   void run_change();
+
+  // One fault of a node's links, with a few lesser ones during it. They are dealt from a deck of
+  // all bad_links().
+  void run_bad_link();
 
   // Cuts every node off from every other for longer than the callers' deadline.
   void outlast_deadline();
@@ -82,6 +87,7 @@ class Nemesis {
   os::Descriptor draw_worker();
   int draw_node();
   int draw_carried_node();
+  int next_after(int node) const;
   int draw_among(const std::vector<int>& some) { return some[below(some.size())]; }
   int draw_caller();
   int below(std::size_t limit) { return static_cast<int>(random_() % limit); }
@@ -95,6 +101,7 @@ class Nemesis {
   std::vector<Fault> node_deck_;
   std::vector<Fault> change_deck_;
   std::vector<Fault> lesser_deck_;
+  std::vector<BadLink> link_deck_;
   Proxy::Cut node_cut_;
   std::map<std::string, std::size_t> starts_;  // Of callers, by role.
   int corruptible_;

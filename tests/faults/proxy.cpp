@@ -1,5 +1,6 @@
 #include "faults/proxy.hpp"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -15,6 +16,7 @@ using Clock = std::chrono::steady_clock;
 using LateRequests = std::list<std::pair<Clock::time_point, std::string>>;
 
 constexpr auto kLateBy = 3s;
+constexpr std::size_t kLargestPacket = 1400;
 
 // Reads the start of the dialler's greeting: see src/net/handshake.cpp.
 std::optional<Party> dialler_in(const std::string& message) {
@@ -96,8 +98,8 @@ class Proxy::Connection {
       const Lock lock(proxy_.mutex_);
       dialler_ = dialler_in(greeting);
     }
-    if (!dialler_ || !await_way(*dialler_, node_) || !connect_to(back_, back_port_) ||
-        !send_all(back_, greeting)) {
+    if (!dialler_ || !await_admission() || !await_way(*dialler_, node_) ||
+        !connect_to(back_, back_port_) || !send_all(back_, greeting)) {
       const Lock lock(proxy_.mutex_);
       return sever();
     }
@@ -110,11 +112,14 @@ class Proxy::Connection {
     std::string bytes;
     LateRequests late;
     bool open = true;
-    for (int left = &in == &back_ ? 2 : 1; open && left > 0; --left, bytes.clear())
-      open = receive_handshake(in, bytes) && await_way(from, to) && send_all(out, bytes);
+    std::size_t delayed = 0;
+    for (int left = &in == &back_ ? 2 : 1; open && left > 0; --left, bytes.clear()) {
+      open = receive_handshake(in, bytes) && cross_flaw(in, from, to, bytes.size(), delayed) &&
+             await_way(from, to) && send_all(out, bytes);
+    }
     for (net::Header header; bytes.clear(), open && receive_frame(in, header, bytes);) {
       cross_slow_link(bytes.size());
-      open = await_way(from, to) &&
+      open = cross_flaw(in, from, to, bytes.size(), delayed) && await_way(from, to) &&
              (header.kind == net::FrameKind::kRequest ? pass_request(from, header, bytes, late)
                                                       : pass_reply(to, header, bytes)) &&
              send_all(out, bytes);
@@ -127,6 +132,36 @@ class Proxy::Connection {
   bool await_way(Party from, Party to) {
     Lock lock(proxy_.mutex_);
     proxy_.changed_.wait(lock, [&] { return severed_ || !proxy_.cut_ || !proxy_.cut_(from, to); });
+    return !severed_;
+  }
+
+  bool is_flawed(Party from, Party to) const {
+    return !severed_ && proxy_.flaw_.where && proxy_.flaw_.where(from, to);
+  }
+
+  bool await_admission() {
+    Lock lock(proxy_.mutex_);
+    proxy_.changed_.wait(lock, [&] {
+      return !is_flawed(*dialler_, node_) || !proxy_.flaw_.takes_no_new_connections;
+    });
+    return !severed_;
+  }
+
+  // What has arrived behind a frame shares its delay. `delayed` counts the bytes that have had it.
+  bool cross_flaw(const os::Descriptor& in, Party from, Party to, std::size_t bytes,
+                  std::size_t& delayed) {
+    Lock lock(proxy_.mutex_);
+    const Flaw& flaw = proxy_.flaw_;
+    if (delayed < bytes && is_flawed(from, to) && flaw.delay > 0ms) {
+      int behind = 0;
+      ::ioctl(in.get(), FIONREAD, &behind);
+      delayed = bytes + static_cast<std::size_t>(behind);
+      proxy_.changed_.wait_for(lock, flaw.delay, [&] { return severed_; });
+    }
+    delayed -= std::min(delayed, bytes);
+    proxy_.changed_.wait(lock, [&] {
+      return bytes <= kLargestPacket || !flaw.loses_large_packets || !is_flawed(from, to);
+    });
     return !severed_;
   }
 
@@ -239,6 +274,17 @@ void Proxy::set_cut(Cut cut, bool reset) {
   }
   cut_ = std::move(cut);
   reset_ = reset;
+  changed_.notify_all();
+}
+
+Proxy::Cut Proxy::cut() {
+  const Lock lock(mutex_);
+  return cut_;
+}
+
+void Proxy::set_flaw(Flaw flaw) {
+  const Lock lock(mutex_);
+  flaw_ = std::move(flaw);
   changed_.notify_all();
 }
 

@@ -39,6 +39,15 @@ class Proxy {
   // Whether traffic from one party to another is stopped.
   using Cut = std::function<bool(Party from, Party to)>;
 
+  // What is wrong with the ways that `where` picks, which otherwise work.
+  struct Flaw {
+    Cut where;
+    // A frame that fills more than one Ethernet packet is stopped, and so is all behind it.
+    bool loses_large_packets = false;
+    bool takes_no_new_connections = false;
+    std::chrono::milliseconds delay{};  // Each frame takes from this to twice as long.
+  };
+
   // What becomes of a trapped request.
   enum class Fate : std::uint8_t {
     kDeliver,
@@ -72,6 +81,9 @@ class Proxy {
   // Replaces the last cut. What is stopped waits, as it would in TCP, and nothing is stopped by
   // null. With `reset`, connections that it stopped are then broken rather than resumed.
   void set_cut(Cut cut, bool reset = false);
+  Cut cut();
+  // Replaces the last flaw, and leaves the cut as it is.
+  void set_flaw(Flaw flaw);
   void break_connections(Party party);
   // Until it is replaced, all frames to and from `party` share one link of this rate. 0 lifts it.
   void set_rate(Party party, double bytes_per_second);
@@ -101,6 +113,7 @@ class Proxy {
   std::condition_variable changed_;
   Cut cut_;
   bool reset_ = false;
+  Flaw flaw_;
   Party slow_;
   double slow_bytes_per_second_ = 0;
   std::chrono::steady_clock::time_point slow_link_free_at_;

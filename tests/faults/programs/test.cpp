@@ -34,13 +34,17 @@ int inflict_faults(const RigOptions& options, const Course& course) {
   Nemesis nemesis(rig, [&](const std::string& line) { log << line << std::endl; });
   int next_outage = kFaultsPerLongOutage / 2;
   const auto end = std::chrono::steady_clock::now() + 1s * course.seconds;
-  for (int round = 1; nemesis.total() < course.faults; ++round) {
-    if (course.seconds > 0 && std::chrono::steady_clock::now() > end) break;
+  const auto has_time = [&] {
+    return course.seconds <= 0 || std::chrono::steady_clock::now() <= end;
+  };
+  for (int round = 1; nemesis.total() < course.faults && has_time(); ++round) {
     round % course.rounds_per_change == 0 ? nemesis.run_change() : nemesis.run_round();
     if (nemesis.total() < next_outage) continue;
     nemesis.outlast_deadline();
     next_outage += kFaultsPerLongOutage;
   }
+  for (std::size_t round = 0; round < bad_links().size() && has_time(); ++round)
+    nemesis.run_bad_link();
   for (const auto& [kind, count] : nemesis.counts()) fmt::print("{:>5}  {}\n", count, kind);
   fmt::print("{:>5}  faults in all, from seed {}\n\n", nemesis.total(), options.seed);
   return report(rig);

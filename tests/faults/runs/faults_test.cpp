@@ -57,6 +57,14 @@ TEST_F(Faults, AndChangesOfMembersBreakNoPromise) {
   EXPECT_GT(count("model read back", Outcome::kDone), 2);
 }
 
+TEST_F(Faults, OfLinksBreakNoPromise) {
+  rig.emplace(RigOptions{.folder = scratch.path() / "rig", .machines = 5});
+  Nemesis nemesis(*rig, print);
+  for (std::size_t round = 0; round < bad_links().size(); ++round) nemesis.run_bad_link();
+  expect_no_violation();
+  EXPECT_GT(count("model read back", Outcome::kDone), 0);
+}
+
 TEST_F(Faults, OnTwoHundredNodesBreakNoPromise) {
   start(200);
   Nemesis nemesis(*rig, print);

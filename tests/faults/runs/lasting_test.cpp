@@ -2,6 +2,7 @@
 // `./run bench lasting-faults` times the waits.
 #include <gmock/gmock.h>
 
+#include "faults/bad_links.hpp"
 #include "faults/lasting_faults.hpp"
 #include "support/scratch.hpp"
 
@@ -9,6 +10,8 @@ namespace tarn::faults {
 
 // NOLINTNEXTLINE(readability-identifier-naming): GoogleTest looks for this name.
 void PrintTo(const LastingFault& fault, std::ostream* out) { *out << fault.name; }
+// NOLINTNEXTLINE(readability-identifier-naming)
+void PrintTo(const BadLink& fault, std::ostream* out) { *out << fault.name; }
 
 namespace {
 
@@ -32,6 +35,11 @@ bool has_got_past(const Record& record, Instant from) {
          });
 }
 
+bool callers_get_on(const Rig& rig) {
+  return testing::eventually(
+      [&, from = now()] { return has_got_past(read_record(rig.record_folder()), from); });
+}
+
 class Lasting : public ::testing::TestWithParam<LastingFault> {};
 
 TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
@@ -39,13 +47,9 @@ TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
   const testing::Scratch scratch;
   Rig rig({.folder = scratch.path() / "rig", .nodes = fault.nodes, .machines = fault.machines});
   start_mixed_load(rig);
-  const auto callers_get_on = [&] {
-    return testing::eventually(
-        [&, from = now()] { return has_got_past(read_record(rig.record_folder()), from); });
-  };
-  ASSERT_TRUE(callers_get_on());
+  ASSERT_TRUE(callers_get_on(rig));
   const Inflicted inflicted = fault.inflict(rig, 0);
-  EXPECT_TRUE(callers_get_on());
+  EXPECT_TRUE(callers_get_on(rig));
   EXPECT_TRUE(testing::eventually([&] { return inflicted.is_shown(rig.status()); }));
   inflicted.lift();
   EXPECT_TRUE(testing::eventually([&] { return !inflicted.is_shown(rig.status()); }));
@@ -55,6 +59,25 @@ TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
 
 INSTANTIATE_TEST_SUITE_P(Fault, Lasting,
                          ::testing::ValuesIn(lasting_faults().begin(), lasting_faults().end()),
+                         ::testing::PrintToStringParamName());
+
+class LastingBadLink : public ::testing::TestWithParam<BadLink> {};
+
+TEST_P(LastingBadLink, StopsNoCaller) {
+  const testing::Scratch scratch;
+  Rig rig({.folder = scratch.path() / "rig", .machines = 5});
+  start_mixed_load(rig);
+  ASSERT_TRUE(callers_get_on(rig));
+  const int leader = rig.await_health().at("groups").at(0).at("leader");
+  GetParam().inflict(rig.proxy(), Party::node(leader), Party::node((leader + 1) % rig.size()));
+  EXPECT_TRUE(callers_get_on(rig));
+  mend_links(rig.proxy());
+  const testing::Outcome verdict = rig.finish();
+  EXPECT_EQ(verdict.exit_code, 0) << verdict;
+}
+
+INSTANTIATE_TEST_SUITE_P(Fault, LastingBadLink,
+                         ::testing::ValuesIn(bad_links().begin(), bad_links().end()),
                          ::testing::PrintToStringParamName());
 
 TEST(SlowNode, IsReplacedIfItStaysSlow) {

@@ -58,6 +58,21 @@ TEST(Verdict, AnOutageExcusesOnlyItsOwnKindOfErrorAndNotForLong) {
   EXPECT_THAT(find_violations(record), says("an error while"));
 }
 
+TEST(Verdict, ARefusalForRoomIsExcusedOnlyWhileAllDisksAreFull) {
+  for (const char* error : {"the disk is full", "No space left on device", "File too large"}) {
+    Record record = record_of(Outcome::kFailed, 0);
+    record.attempts[0].error = error;
+    for (const Outage other : {Outage{15, 30}, Outage{.from = 21, .to = 30, .disks_full = true}}) {
+      record.outages = {other};
+      EXPECT_THAT(find_violations(record), says("an error while"));
+    }
+    record.outages = {{.from = 15, .to = 30, .disks_full = true}};
+    EXPECT_THAT(find_violations(record), IsEmpty());
+    record.attempts[0].error = "its workers keep ending";
+    EXPECT_THAT(find_violations(record), says("an error while"));
+  }
+}
+
 TEST(Verdict, OnlyASilentCallerMayLoseItsLocksAndNeverWithAConflict) {
   constexpr Instant kSecond = 1'000'000'000;
   Record record = record_of(Outcome::kFailed, 0);
