@@ -3,8 +3,10 @@
 - **Showed:** `scale.TwoHundredNodes` failed now and then on a busy machine, with 102 sockets at one node. Just after `tarn up` under load, one had 147,
   of which 125 had been opened by nodes that are not its neighbours.
 - **Found by:** CI.
-- **Cause:** a call went direct if its relays were silent, as they are while a cluster starts or is overloaded. Such a connection stays for 5 to 10 s.
-- **Fix:** the call goes to another neighbour, which has other relays. It goes direct only if none is left, or after six relays.
-- **Tests:** `net.Routing.ANodeWhoseRelaysAreAllLostIsNotCalledDirectly`.
+- **Cause:** a call went direct if its relays were silent, as they are while a cluster starts or is overloaded. And all the neighbours of a silent node sought it through third nodes
+  drawn from anywhere, each of which then dialled it. Such a connection stays for 5 to 10 s.
+- **Fix:** the call goes to another neighbour, which has other relays. It goes direct only if none is left, or after six relays. Seven searches in eight go through
+  the silent node's own neighbours.
+- **Tests:** `net.Routing.ANodeWhoseRelaysAreAllLostIsNotCalledDirectly` and `ASilentNodeIsSought...`.
 - **Cost:** one more step for those calls.
 - **Tried:** only reasoned about: closing such a connection after each call, which costs a handshake each time and bounds nothing.

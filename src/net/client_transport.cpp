@@ -87,7 +87,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
     for (const auto role : {Caller::Role::kNode, Caller::Role::kWorker}) close_links_to(node, role);
   }
 
-  bool is_neighbour(NodeId /*node*/) const override { return true; }
+  bool are_neighbours(NodeId /*one*/, NodeId /*other*/) const override { return true; }
 
   std::vector<config::Node> nodes_;
   std::optional<NodeId> newest_;  // Of all that have been among them.

@@ -230,7 +230,9 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     const auto steps = grid_.steps(*from, *to);
     for (const std::size_t step : steps)
       if (step == *to || may_relay(step)) return peers_.nodes()[step].id;
-    const auto is_another = [&](std::size_t step) { return std::ranges::count(steps, step) == 0; };
+    const auto is_another = [&](std::size_t step) {
+      return step != *from && std::ranges::count(steps, step) == 0;
+    };
     std::optional<NodeId> unconnected;
     for (const std::size_t aside : grid_.neighbours(*from)) {
       if (std::ranges::none_of(grid_.steps(aside, *to), is_another) || !may_relay(aside)) continue;
@@ -293,9 +295,11 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     }
   }
 
-  bool is_neighbour(NodeId node) const override {
-    const auto from = peers_.rank_of(id_);
-    const auto to = peers_.rank_of(node);
+  bool is_neighbour(NodeId node) const { return are_neighbours(id_, node); }
+
+  bool are_neighbours(NodeId one, NodeId other) const override {
+    const auto from = peers_.rank_of(one);
+    const auto to = peers_.rank_of(other);
     return from && to && std::ranges::count(grid_.steps(*from, *to), *to) > 0;
   }
 

@@ -20,6 +20,7 @@ constexpr int kTicksToCalm = 100;
 constexpr Duration kLeastMargin = 100ms;
 constexpr int kMarginInRoundTrips = 4;
 constexpr std::size_t kThirdNodesTried = 2;
+constexpr std::uint64_t kSearchesPerWideOne = 8;
 constexpr int kMostSearchesInTick = 8;
 
 }  // namespace
@@ -175,17 +176,20 @@ void Reachability::check_detour(NodeId node, NodeId through) {
 }
 
 // Those that this node has just heard are best, and those on a machine of either end are worst.
-// None needs a connection outside the grid.
+// None needs a connection outside the grid from this end, and seldom from the other, which all its
+// neighbours may be searching for at once.
 std::vector<NodeId> Reachability::third_nodes(NodeId node) {
-  std::vector<std::pair<std::tuple<bool, bool, std::uint64_t>, NodeId>> ranked;
+  std::vector<std::pair<std::tuple<bool, bool, bool, std::uint64_t>, NodeId>> ranked;
+  const bool is_wide = loop_.random() % kSearchesPerWideOne == 0;
   for (const config::Node& member : owner_.members()) {
     const auto known = peers_.find(member.id);
     if (member.id == self_ || member.id == node) continue;
-    if (known == peers_.end() ? !owner_.is_neighbour(member.id)
+    if (known == peers_.end() ? !owner_.are_neighbours(self_, member.id)
                               : known->second.silent_since.has_value())
       continue;
     ranked.push_back({{share_machine(member.id, self_) || share_machine(member.id, node),
-                       known == peers_.end(), loop_.random()},
+                       !is_wide && !owner_.are_neighbours(member.id, node), known == peers_.end(),
+                       loop_.random()},
                       member.id});
   }
   const auto end = ranked.begin() + std::min<std::ptrdiff_t>(std::ssize(ranked), kThirdNodesTried);

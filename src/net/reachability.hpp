@@ -26,7 +26,8 @@ class Reachability {
     virtual void abandon_links(NodeId node) = 0;
     virtual const std::vector<config::Node>& members() const = 0;  // In order of id.
     virtual bool has_several_machines() const = 0;
-    virtual bool is_neighbour(NodeId node) const = 0;  // In a small cluster, all are.
+    virtual bool are_neighbours(NodeId one,
+                                NodeId other) const = 0;  // In a small cluster, all are.
 
    protected:
     ~Owner() = default;

@@ -40,6 +40,10 @@ void expect_all_but(const std::set<std::size_t>& unreachable,
   }
 }
 
+bool has_sent(const std::unique_ptr<NodeTransport>& node) {
+  return node && node->sent().bytes != Traffic{}.bytes;
+}
+
 TEST(Grid, EveryRouteIsShortAndNeighboursAreFew) {
   for (const std::size_t nodes : {65, 82, 289, 290, 400, 401, 1000, 1001}) {
     const Grid grid(nodes);
@@ -119,12 +123,23 @@ TEST(Routing, ANodeWhoseRelaysAreAllLostIsNotCalledDirectly) {
   TestCluster cluster(kNodes);
   for (const std::size_t relay : {8, 72}) cluster.nodes[relay].reset();
   const Answer answer = cluster.hold(*cluster.nodes[0], node_address(80));
-  const auto forwarded = [](const auto& node) {
-    return node && node->sent().bytes != Traffic{}.bytes;
-  };
-  EXPECT_GT(std::count_if(cluster.nodes.begin() + 1, cluster.nodes.end() - 1, forwarded), 0);
+  EXPECT_GT(std::count_if(cluster.nodes.begin() + 1, cluster.nodes.end() - 1, has_sent), 0);
   cluster.held.back()(Payload{Buffer::copy_of("round")});
   EXPECT_EQ(text_of(cluster.await(answer)), "round");
+}
+
+TEST(Routing, ASilentNodeIsSoughtMostlyThroughItsOwnNeighbours) {
+  TestCluster cluster(kNodes, {}, {0});
+  const std::vector<std::size_t> neighbours = Grid(kNodes).neighbours(0);
+  cluster.pause(*cluster.nodes[0]);
+  for (const std::size_t node : neighbours)
+    cluster.nodes[node]->send(text_request(node_address(0), kEcho));
+  cluster.run_until([&] {
+    return std::ranges::none_of(
+        neighbours, [&](std::size_t node) { return cluster.nodes[node]->unreachable().empty(); });
+  });
+  cluster.run_for(milliseconds(100));
+  EXPECT_LT(std::ranges::count_if(cluster.nodes, has_sent), 2 * std::ssize(neighbours) - 4);
 }
 
 TEST(Routing, MessagesGoRoundAPausedRelay) {
