@@ -6,6 +6,5 @@
 - **Fix:** [pauses](../pauses.md). A reader also keeps the coordinates by an empty pending array, so its read may take any time. An extension makes its
   change again on top of an edit, unless that changed its dimensions or a coordinate along its axis.
 - **Tests:** `files/ceaseless_writers_starve_nobody`, and `store.Extensions.APauseHoldsOthersEditsBackForAMoment`.
-- **Cost:** a new request, and a field in `Amend`. A reader can hold up each extension for 3 s. An extension that takes over 3 s to rewrite its
-  coordinates can still lose to an editor, and throws `Conflict` after eight tries.
+- **Cost:** a new request, and a field in `Amend`. A reader can hold up each extension for 3 s. A rewrite that takes longer needed [another fix](slow-rewriter-starved.md).
 - **Tried:** nothing else.

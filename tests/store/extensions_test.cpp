@@ -98,6 +98,26 @@ TEST_F(Extensions, APauseHoldsOthersEditsBackForAMoment) {
   EXPECT_FALSE(edit_waits(connect("bob"), 4, 0));  // He may not read it.
 }
 
+TEST_F(Extensions, OnlyAnOwnersPauseIsKeptAndOnlyWhileItIsSentAgain) {
+  using enum catalog::Pause::Kind;
+  const Caller ann = connect();
+  const Caller admin = connect("");
+  const auto is_behind = [&](const Caller& caller, std::uint64_t token, auto kind) {
+    return run(caller, &Client::pause, catalog::Pause{token, {array}, kind})->is_behind;
+  };
+  ASSERT_THAT(run(admin, &Client::change_user, catalog::ChangeUser{.user = "bob"}), IsOk());
+  ASSERT_THAT(run(ann, &Client::share, "a", "bob", Right::write), IsOk());
+  EXPECT_FALSE(is_behind(connect("bob"), 1, kKept));
+  EXPECT_FALSE(is_behind(ann, 2, kKept));
+  for (int k = 0; k < 8; ++k) {
+    EXPECT_TRUE(is_behind(admin, 3, kKept));
+    EXPECT_FALSE(is_behind(ann, 2, kKept));
+    world.run_for(1s);
+  }
+  world.run_for(catalog::Pause::kLongest);
+  EXPECT_FALSE(is_behind(admin, 0, kQuestion));
+}
+
 class Ages : public StoreTest {
  protected:
   Ages() { found({0, 1, 2}); }

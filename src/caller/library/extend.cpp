@@ -39,16 +39,17 @@ struct Change {
 Status claim_array(loops::Program& program, Change& change) {
   constexpr int kMostRedos = 8;
   catalog::Amend& amend = change.amend;
+  std::optional<Turn> turn;
+  amend.pause = Turn::is_taken(change.record) ? turn.emplace(change.record).token() : 0;
   Status status = send(program, amend);
   for (int k = 0; k < kMostRedos && status.code == Code::kConflict && change.redo; ++k) {
-    const Pause pause({change.record});
+    if (!turn) amend.pause = turn.emplace(change.record).token();
     std::optional<Record> now = find_record(name_now(amend.array).value_or(change.record.name));
     if (!now || now->id != amend.array || now->layout.length() != amend.length) break;
     Relabelling again = change.redo(*now);
     change.record = std::move(*now);
     amend.changes = std::move(again.changes);
     amend.expected = std::move(again.expected);
-    amend.pause = pause.token();
     status = send(program, amend);
   }
   return status;

@@ -161,12 +161,14 @@ Opened create(Attributes attributes, const Labelled* model,
 
 Field load(const Labelled& array, Axes axes) { return view_of(array, axes).shown(); }
 
-Packed::Packed(std::shared_ptr<const std::string> bytes) : bytes_(std::move(bytes)) {
-  if (bytes_->size() <= kMostInlineBytes) {
-    reference_ = absl::Base64Escape(*bytes_);
-    return;
-  }
-  reference_ = library::hidden_name(catalog::kCoordinatesPrefix);
+std::string new_reference_to(const std::string& packed) {
+  return packed.size() <= kMostInlineBytes ? absl::Base64Escape(packed)
+                                           : library::hidden_name(catalog::kCoordinatesPrefix);
+}
+
+Packed::Packed(std::shared_ptr<const std::string> bytes)
+    : bytes_(std::move(bytes)), reference_(new_reference_to(*bytes_)) {
+  if (!is_stored_field(reference_)) return;
   try {
     library::preparing([&] { library::create_bytes(reference_, *bytes_); });
   } catch (const Error&) {
@@ -224,16 +226,20 @@ Revision::Revision(const Labelled& array, const std::function<void(View&)>& chan
 
 void update(const std::string& array_name, const std::function<void(Field&)>& change) {
   library::finish_saves();
-  for (std::optional<library::Pause> pause;;) {
+  std::optional<library::Turn> turn;
+  for (ArrayId contested{};;) {
     const Labelled array = look_up(array_name);
+    if (array.record.id != contested) turn.reset();
     Revision revision(array, [&](View& view) { change(view.field); });
     library::Relabelling relabelling = revision.relabelling();
-    if (pause) relabelling.pause = pause->token();
+    if (turn) relabelling.pause = turn->token();
     try {
-      return revision.packed().hand_over([&] { library::relabel(array.record, relabelling); });
-    } catch (const Conflict&) {
-      if (!pause || pause->has_lapsed()) pause.emplace(std::vector{array.record});
+      if (turn || !library::Turn::is_taken(array.record))
+        return revision.packed().hand_over([&] { library::relabel(array.record, relabelling); });
+    } catch (const Conflict&) {  // It starts again, in its turn.
     }
+    if (!turn) turn.emplace(array.record);
+    contested = array.record.id;
   }
 }
 

@@ -50,6 +50,9 @@ Opened create(Attributes attributes, const Labelled* model,
 // Describes any array, imported or not, with those of its labels that fit its axes.
 Field load(const Labelled& array, Axes axes = Axes::kOfArray);
 
+// A value for kFieldKey: the bytes themselves, or a name for an array that is yet to hold them.
+std::string new_reference_to(const std::string& packed);
+
 // A field in the form in which it is kept. Its array of bytes, if it needs one, is made at once.
 // That is removed with this, unless an array has come to name it.
 class Packed {

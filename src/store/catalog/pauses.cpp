@@ -20,13 +20,32 @@ std::optional<ArrayId> array_changed_by(const Edit& edit, const Directory& direc
 }  // namespace
 
 void Pauses::set(const Pause& pause, const std::string& user, const Directory& directory) {
-  if (pause.arrays.empty()) return end(user, pause.token);
+  const auto is_same = [&](const Held& held) {
+    return held.user == user && held.pause.token == pause.token;
+  };
+  if (pause.arrays.empty()) return end(is_same);
   if (pause.token == 0 || std::ranges::count(held_, user, &Held::user) >= kMostForEachUser) return;
-  Pause allowed{pause.token};
-  for (const auto& [array, names] : directory.names_of(pause.arrays, user))
+  Pause allowed{.token = pause.token, .kind = pause.kind};
+  for (const auto& [array, names] : directory.names_of(pause.arrays, user)) {
     allowed.arrays.insert(array);
-  held_.push_back({user, std::move(allowed)});
-  scheduler_.after(Pause::kLongest, [this, user, token = pause.token] { end(user, token); });
+    if (!user.empty() && directory.find(array)->owner != user) allowed.kind = Pause::Kind::kBrief;
+  }
+  const bool is_kept = allowed.kind == Pause::Kind::kKept;
+  held_.insert(is_kept ? std::ranges::find_if(held_, is_same) : held_.end(),
+               {user, std::move(allowed), ++serials_});
+  scheduler_.after(Pause::kLongest, [this, serial = serials_] {
+    end([=](const Held& held) { return held.serial == serial; });
+  });
+}
+
+bool Pauses::is_behind(const Pause& pause, const std::string& user) const {
+  const auto is_asked = [&](ArrayId array) { return pause.arrays.contains(array); };
+  for (const Held& held : held_) {
+    if (held.user == user && held.pause.token == pause.token) break;
+    if (held.pause.kind == Pause::Kind::kKept && std::ranges::any_of(held.pause.arrays, is_asked))
+      return true;
+  }
+  return false;
 }
 
 void Pauses::await(const Edit& edit, const std::string& user, const Directory& directory,
@@ -46,12 +65,11 @@ void Pauses::await(const Edit& edit, const std::string& user, const Directory& d
   one_ended({});
 }
 
-// A request that was repeated has made several.
-void Pauses::end(const std::string& user, std::uint64_t token) {
+void Pauses::end(const std::function<bool(const Held&)>& is_over) {
   std::list<Held> ended;
   for (auto next = held_.begin(); next != held_.end();) {
     const auto held = next++;
-    if (held->user == user && held->pause.token == token) ended.splice(ended.end(), held_, held);
+    if (is_over(*held)) ended.splice(ended.end(), held_, held);
   }
   for (const Held& held : ended)
     for (const auto& one_ended : held.waiting) one_ended({});

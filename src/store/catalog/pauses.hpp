@@ -14,6 +14,7 @@ class Pauses {
   explicit Pauses(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void set(const Pause& pause, const std::string& user, const Directory& directory);
+  bool is_behind(const Pause& pause, const std::string& user) const;
   // Runs `then` once the pauses that hold back this edit now have ended. Later ones don't count, so
   // no edit waits for longer than Pause::kLongest.
   void await(const Edit& edit, const std::string& user, const Directory& directory, Task then);
@@ -22,13 +23,15 @@ class Pauses {
   struct Held {
     std::string user;
     Pause pause;
+    std::uint64_t serial = 0;
     std::vector<std::function<void(const Status&)>> waiting;
   };
 
-  void end(const std::string& user, std::uint64_t token);
+  void end(const std::function<bool(const Held&)>& is_over);
 
   Scheduler& scheduler_;
-  std::list<Held> held_;  // Oldest first.
+  std::list<Held> held_;  // Oldest first. One that was sent again has several, side by side.
+  std::uint64_t serials_ = 0;
 };
 
 }  // namespace tarn::catalog

@@ -84,11 +84,18 @@ struct Pause {
   static constexpr net::Method kMethod = 408;
   static constexpr net::Lane kLane = net::Lane::kControl;
   static constexpr Duration kLongest = std::chrono::seconds(3);
-  using Reply = Nothing;
+  // One that is kept is of an array's owner or the operator. Sent again, it keeps its place for
+  // another kLongest. That holds no change back for longer, but others ask before they send theirs.
+  enum class Kind : std::uint8_t { kBrief, kKept, kQuestion };
+  struct Reply {
+    bool is_behind = false;  // One that is kept on any of the arrays is older than the token's.
+    TARN_FIELDS(is_behind)
+  };
   static constexpr GroupId group = kCatalogGroup;
-  std::uint64_t token = 0;  // Drawn by the caller, and not 0.
+  std::uint64_t token = 0;  // Drawn by the caller, and not 0 unless this is a question.
   std::set<ArrayId> arrays;
-  TARN_FIELDS(token, arrays)
+  Kind kind = Kind::kBrief;
+  TARN_FIELDS(token, arrays, kind)
 };
 
 struct Create {

@@ -135,9 +135,10 @@ struct Service::Parts {
       pauses.await(entry->change.edit, caller.user, replica.state().directory(),
                    [=, this] { apply(entry, done); });
     });
-    serve_confirmed<Pause>([this](const std::string& user, const Pause& pause, const Done<>& done) {
-      pauses.set(pause, user, replica.state().directory());
-      done(Nothing{});
+    serve_confirmed<Pause>([this](const std::string& user, const Pause& pause, const auto& done) {
+      if (pause.kind != Pause::Kind::kQuestion)
+        pauses.set(pause, user, replica.state().directory());
+      done(Pause::Reply{pauses.is_behind(pause, user)});
     });
     net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
       replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {

@@ -118,7 +118,7 @@ void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> do
   parts_->cluster.call(catalog::NamesOf{std::move(arrays)}, std::move(done));
 }
 
-void Client::pause(const catalog::Pause& pause, Done<> done) {
+void Client::pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done) {
   parts_->cluster.call(pause, std::move(done));
 }
 

@@ -124,7 +124,7 @@ class Client {
   void publish(catalog::Publish publish, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
-  void pause(const catalog::Pause& pause, Done<> done);
+  void pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done);
   // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
   // return, from every node that the catalog can reach. kNotFound: no such array or user.
   void share(std::string name, std::string user, Right right, Done<> done);
