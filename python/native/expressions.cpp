@@ -24,28 +24,6 @@ std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& form
   return expressions;
 }
 
-labels::Values values_from(const py::handle& given) {
-  const auto [type, bytes] = given.cast<std::pair<std::string, py::buffer>>();
-  return {type_named(type), copy_of<std::byte>(bytes)};
-}
-
-labels::TypedAttributes attributes_from(const py::dict& given) {
-  labels::TypedAttributes attributes;
-  for (const auto& [name, value] : given) {
-    labels::Attribute& attribute = attributes[name.cast<std::string>()];
-    if (py::isinstance<py::str>(value)) {
-      attribute = value.cast<std::string>();
-    } else if (py::isinstance<py::tuple>(value)) {
-      attribute = values_from(value);
-    } else if (py::isinstance<py::list>(value)) {
-      attribute = value.cast<labels::Strings>();
-    } else {
-      attribute = labels::JsonText{value.cast<py::bytes>()};
-    }
-  }
-  return attributes;
-}
-
 using Names = std::vector<std::string>;
 using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
 // A name, values, dimensions, attributes, labels, and the file's attributes.

@@ -1,6 +1,8 @@
 // What the parts of the module share.
 #pragma once
 
+#include <pybind11/stl.h>
+
 #include <cstring>
 
 #include "files/labels/stored.hpp"
@@ -22,6 +24,28 @@ std::vector<T> copy_of(const pybind11::buffer& buffer) {
   std::vector<T> values(memory.bytes().size() / sizeof(T));
   if (!values.empty()) std::memcpy(values.data(), memory.bytes().data(), values.size() * sizeof(T));
   return values;
+}
+
+inline labels::Values values_from(const pybind11::handle& given) {
+  const auto [type, bytes] = given.cast<std::pair<std::string, pybind11::buffer>>();
+  return {type_named(type), copy_of<std::byte>(bytes)};
+}
+
+inline labels::TypedAttributes attributes_from(const pybind11::dict& given) {
+  labels::TypedAttributes attributes;
+  for (const auto& [name, value] : given) {
+    labels::Attribute& attribute = attributes[name.cast<std::string>()];
+    if (pybind11::isinstance<pybind11::str>(value)) {
+      attribute = value.cast<std::string>();
+    } else if (pybind11::isinstance<pybind11::tuple>(value)) {
+      attribute = values_from(value);
+    } else if (pybind11::isinstance<pybind11::list>(value)) {
+      attribute = value.cast<labels::Strings>();
+    } else {
+      attribute = labels::JsonText{value.cast<pybind11::bytes>()};
+    }
+  }
+  return attributes;
 }
 
 }  // namespace tarn::python

@@ -5,7 +5,9 @@
 #include <pybind11/stl.h>
 
 #include "caller/dynamic/loops.hpp"
-#include "files/labels/growing.hpp"
+#include "files/additions.hpp"
+#include "files/agreement.hpp"
+#include "files/labels/reopening.hpp"
 #include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
@@ -133,6 +135,23 @@ labels::NewElements exactly(const NewElements& given) {
   return more;
 }
 
+// What came with new values: the name of a label, or none for the array's own, and attributes.
+using Meanings = std::vector<std::pair<std::string, labels::TypedAttributes>>;
+
+void check_additions(const labels::Labelled& array, const labels::NewElements& more,
+                     const Meanings& meanings) {
+  if (more.empty() && meanings.empty()) return;
+  const labels::Field field = labels::load(array);
+  try {
+    for (const auto& [name, attributes] : meanings) files::check_meaning(field, name, attributes);
+  } catch (const Error& error) {
+    throw std::invalid_argument(fmt::format(
+        "{}. Convert them, or if only their attributes are wrong, give np.asarray() of them",
+        error.what()));
+  }
+  files::check_times(field, more);
+}
+
 void define_writes(py::class_<Handle>& type) {
   type.def("write_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
     run(kWrites, [=, array = self.array, memory = Memory(in, false)] {
@@ -140,8 +159,11 @@ void define_writes(py::class_<Handle>& type) {
     });
   });
   type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
-                        const NewElements& given) {
+                        const NewElements& given,
+                        const std::vector<std::pair<std::string, py::dict>>& described) {
     const labels::NewElements more = exactly(given);
+    Meanings meanings;
+    for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
     return call(kWrites, [=, known = self, memory = Memory(in, false)] {
       // Its attributes may have changed, and must stay so. If it has been renamed, the catalog
       // checks what the handle knows.
@@ -152,6 +174,7 @@ void define_writes(py::class_<Handle>& type) {
         throw Conflict("\"" + held.name +
                        "\" has been extended or replaced since it was opened, so nothing was "
                        "appended. Open it again");
+      check_additions(now, more, meanings);
       const auto fill = [&](const dynamic::Array& longer, Index first) {
         dynamic::Region box = dynamic::whole(extents);
         box.first.front() = first;
@@ -182,25 +205,26 @@ py::tuple field_of(const Handle& self) {
   return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes));
 }
 
+std::set<std::string> placing_labels(const Handle& self) {
+  const labels::Field field = labels::load(self);
+  std::set<std::string> names;
+  for (const auto& [name, label] : field.labels)
+    if (files::says_where(field, name)) names.insert(name);
+  return names;
+}
+
 void define_handle(py::module_& module) {
   py::class_<Handle> type(module, "Handle");
   type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
       .def_property_readonly("id", [](const Handle& self) { return number(self.record.id); })
-      .def_property_readonly("stamp",
-                             [](const Handle& self) {
-                               const library::Record& record = self.record;
-                               const Buffer bytes = wire::encode_flat(
-                                   std::tuple(record.name, record.layout, record.attributes));
-                               return std::hash<std::string_view>()(
-                                   {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-                             })
       .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
       .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
       .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })
       .def_property_readonly(
           "dimensions",
           [](const Handle& self) { return labels::dimensions_of(self.description()); })
-      .def("field", field_of);
+      .def("field", field_of)
+      .def("placing_labels", placing_labels);
   define_elements(type);
   define_reads(type);
   define_writes(type);
@@ -224,6 +248,9 @@ void define_names(py::module_& module) {
   });
   module.def("open", [](const std::string& name) {
     return call(kReads, [=] { return labels::open(name); });
+  });
+  module.def("reopen", [](const std::string& name, Index least_length) {
+    return call(kReads, [=] { return labels::reopen(name, least_length); });
   });
   module.def("name_of", [](std::uint64_t id) {
     return call(kReads, [=] { return library::name_now(ArrayId{id}); });

@@ -1,7 +1,8 @@
 """Arrays on a Tarn cluster, which TARN_CLUSTER names. docs/program/python.md is the manual."""
 
-# A process loads each shared library once. These bring the environment's own OpenSSL and C++
+# A process loads each shared library once. These bring the environment's own OpenSSL, Expat and C++
 # library, which under conda are newer than the system's, and which its other packages need.
+import pyexpat  # noqa: F401
 import ssl  # noqa: F401
 from typing import TYPE_CHECKING, Any
 

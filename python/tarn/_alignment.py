@@ -1,23 +1,138 @@
 """Lines up values that name their axes, such as a DataArray's, with the axes of an array."""
 
-import re
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Container, Hashable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tarn._coordinates import Coordinate, are_same, is_reordered
+from tarn._sources import Source, are_default, source_of
+
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
-TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
+# A new time is often computed from the date that its values have, and so rounded.
+ROUNDING = np.timedelta64(1, "ms")
+
+Dims = Sequence[Hashable]
 
 
-def names_of(value: object) -> tuple[str, ...]:
-    """The names of a value's axes, or none if they are only the default ones."""
-    dims = tuple(getattr(value, "dims", ()))
-    return () if all(dim == f"dim_{axis}" for axis, dim in enumerate(dims)) else dims
+@dataclass(frozen=True)
+class Target:
+    """The part of an array that some values are for."""
+
+    dims: Dims  # A new axis has a name of its own, which is not text.
+    shape: Sequence[int]
+    array_dims: Dims
+    coordinates: Callable[[], Mapping[Hashable, Coordinate]]  # Those that lie within the part.
+    # Only of an append: the coordinates that must agree, whatever their axes. It also collects the
+    # attributes that come with them, and under "" with the values.
+    placing: Container[Hashable] | None = None
+    meanings: list[tuple[str, Mapping[str, Any]]] = field(default_factory=list)
+
+    def item(self, axis: int, index: int) -> "Target":
+        """What one index along an axis leaves of the later axes."""
+
+        def coordinates() -> Mapping[Hashable, Coordinate]:
+            return {
+                name: _picked(one, self.dims[axis], index)
+                for name, one in self.coordinates().items()
+                if set(one.dims).isdisjoint(self.dims[:axis])
+            }
+
+        rest = slice(axis + 1, None)
+        return replace(self, dims=self.dims[rest], shape=self.shape[rest], coordinates=coordinates)
 
 
-def lined_up(values: NDArray[Any], own: Sequence[str], dims: Sequence[str | None]) -> NDArray[Any]:
+def _picked(whole: Coordinate, dim: Hashable, index: int) -> Coordinate:
+    if dim not in whole.dims:
+        return whole
+    axis = whole.dims.index(dim)
+    values = np.asarray(whole.values.take(index, axis, mode="clip"))
+    return whole._replace(dims=whole.dims[:axis] + whole.dims[axis + 1 :], values=values)
+
+
+def is_labelled(value: Any) -> bool:
+    """Whether it, or any item if it is a list, says more than its numbers."""
+    if isinstance(value, list | tuple):
+        return not (len(value) and np.isscalar(value[0])) and any(map(is_labelled, value))
+    if np.isscalar(value) or type(value) is np.ndarray:
+        return False
+    source = source_of(value)
+    return bool(source.dims or source.attributes or source.is_strict)
+
+
+def is_strict(value: Any) -> bool:
+    """Whether it can't go by position."""
+    source = source_of(value)
+    return source.is_strict and bool(source.dims)
+
+
+def aligned(value: Any, values: NDArray[Any], target: Target, loosely: bool = False) -> Any:
+    """Puts the `values` of `value` in the target's order. Raises ValueError if they are of other
+    places or times. `loosely` lets any value's axes have other names.
+    """
+    if not is_labelled(value):
+        return values
+    if isinstance(value, list | tuple):
+        axis = len(target.dims) - values.ndim
+        is_along = axis >= 0 and len(value) == target.shape[axis]
+        items = [
+            aligned(
+                item, values[k, ...], target.item(axis, k) if is_along else target, loosely=True
+            )
+            for k, item in enumerate(value)
+        ]
+        return np.stack(np.broadcast_arrays(*items)) if is_along else _only(items)
+    source = source_of(value)
+    if loosely:
+        source = source._replace(is_strict=False)
+    target.meanings.append(("", source.attributes))
+    if len(source.dims) != values.ndim or are_default(target.array_dims):
+        return values
+    if not source.dims and target.placing is None:
+        return values
+    if not source.is_strict and _has_repeats(source.dims, target.dims):
+        return values
+    renamed, placed = ({}, {}) if source.is_strict else _places_of(source, target)
+    axes = {**{dim: dim for dim in source.dims}, **renamed, **placed}
+    lined = lined_up(values, [axes[dim] for dim in source.dims], target.dims)
+    _check_coordinates(source, target, axes, renamed)
+    _check_order(source, target, placed)
+    return lined
+
+
+def _only(items: list[NDArray[Any]]) -> NDArray[Any]:
+    if len(items) != 1:
+        raise ValueError(f"a list of {len(items)} does not fit the array's elements. {BY_POSITION}")
+    return items[0]
+
+
+def _has_repeats(*all_dims: Dims) -> bool:
+    return any(len(set(dims)) < len(dims) for dims in all_dims)
+
+
+def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any, Any]]:
+    """The target's axes for those whose names the array lacks: first for any that hold the same
+    quantity, as `latitude` and `lat` do, and then for the rest, by position.
+    """
+    strange = [dim for dim in source.dims if dim not in target.array_dims]
+    free = [dim for dim in target.dims if dim not in source.dims]
+    renamed = {}
+    for dim in strange:
+        given = source.coordinate(dim)
+        if given is None or not given.quantity:
+            continue
+        own = target.coordinates()
+        alike = [one for one in free if one in own and own[one].quantity == given.quantity]
+        if len(alike) == 1:
+            renamed[dim] = alike[0]
+            free.remove(alike[0])
+    rest = [dim for dim in strange if dim not in renamed]
+    return renamed, dict(zip(reversed(rest), reversed(free)))
+
+
+def lined_up(values: NDArray[Any], own: Dims, dims: Dims) -> NDArray[Any]:
     """Gives `values`, whose axes are `own`, the axes `dims`, of length 1 where it lacks one."""
     if list(own) == list(dims):
         return values
@@ -27,68 +142,67 @@ def lined_up(values: NDArray[Any], own: Sequence[str], dims: Sequence[str | None
         raise ValueError(f"the axes {tuple(own)} do not fit the axes {tuple(dims)}. {BY_POSITION}")
     values = values.reshape([values.shape[axis] for axis in kept])
     values = values.transpose([names.index(dim) for dim in dims if dim in names])
-    return values[tuple(slice(None) if dim in names else None for dim in dims)]
+    return values[(..., *(slice(None) if dim in names else None for dim in dims))]
 
 
-class Coordinate(NamedTuple):
-    dims: tuple[str, ...]
-    values: NDArray[Any]
-    attributes: Mapping[str, Any]
-
-    @property
-    def meaning(self) -> dict[str, str]:
-        """What says which times its numbers are, if they are times."""
-        units = str(self.attributes.get("units", ""))
-        if self.values.dtype.kind not in "iuf" or not TIME_UNITS.search(units):
-            return {}
-        return {
-            key: self.attributes[key] for key in ("units", "calendar") if key in self.attributes
-        }
-
-    def decoded(self) -> NDArray[Any]:
-        if not self.meaning:
-            return self.values
-        import xarray as xr
-
-        numbers = xr.Dataset({"times": ("times", self.values, self.meaning)})
-        return xr.decode_cf(numbers, decode_timedelta=True)["times"].values
-
-
-def _comparable(values: NDArray[Any]) -> NDArray[Any]:
-    """Dates of the real calendar become NumPy's, whichever class they are of."""
-
-    def converted(item: Any) -> Any:
-        if not hasattr(item, "isoformat"):
-            return item
-        calendar = getattr(item, "calendar", "proleptic_gregorian")
-        if calendar in ("standard", "gregorian", "julian"):
-            item = item.change_calendar("proleptic_gregorian")
-        elif calendar != "proleptic_gregorian":
-            return f"{item.isoformat()} in {calendar}"
-        return np.datetime64(item.isoformat())
-
-    return np.array([converted(item) for item in values]) if values.dtype == object else values
+def _check_coordinates(
+    source: Source, target: Target, axes: Mapping[Any, Any], renamed: Mapping[Any, Any]
+) -> None:
+    own = target.coordinates()
+    former = {new: old for old, new in renamed.items()}
+    found = {name: source.coordinate(former.get(name, name)) for name in own}
+    shared = {name: one for name, one in found.items() if one is not None}
+    indexed = {name for name in shared if own[name].dims == (name,)}
+    for name, given in shared.items():
+        wanted, dims = own[name], [axes.get(dim, dim) for dim in given.dims]
+        if not source.is_strict and _is_text(given) != _is_text(wanted):
+            continue
+        if target.placing is not None:
+            if not (given.meaning or wanted.meaning):  # Times are compared as dates.
+                target.meanings.append((str(name), given.attributes))
+            if name in target.placing and not _can_follow(given._replace(dims=tuple(dims)), wanted):
+                _refuse(name)
+        # Another coordinate counts where it is all that tells an axis's places apart.
+        elif (
+            dims and set(dims) == set(wanted.dims) and (name in indexed or indexed.isdisjoint(dims))
+        ):
+            values = lined_up(given.values, dims, wanted.dims)
+            is_repeated = not source.is_strict and values.size == 1 < wanted.values.size
+            if not is_repeated and not are_same(given._replace(values=values), wanted):
+                _refuse(name)
 
 
-def are_same(given: Coordinate, wanted: Coordinate) -> bool:
-    first, second = given.values, wanted.values
-    # Plain numbers that have no units of their own are taken to be in the other's.
-    has_other_units = given.meaning and wanted.meaning and given.meaning != wanted.meaning
-    if has_other_units or first.dtype.kind in "mMO":
-        first, second = _comparable(given.decoded()), _comparable(wanted.decoded())
-    kinds = {first.dtype.kind, second.dtype.kind}
-    if kinds == {"f"}:
-        narrower = min(first.dtype, second.dtype)
-        first, second = first.astype(narrower), second.astype(narrower)
-    elif kinds.isdisjoint("mM"):
-        return bool(first.tolist() == second.tolist())
-    return len(kinds) == 1 and np.array_equal(first, second, equal_nan=True)
+def _can_follow(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether they agree at every element. One may have axes along which the other is constant."""
+    if given.values.dtype.kind in "mMO" and not _is_text(given) and not wanted.meaning:
+        return True  # The array doesn't say which times its numbers are.
+    dims = list(dict.fromkeys([*wanted.dims, *given.dims]))
+    first, second = (lined_up(one.values, one.dims, dims) for one in (given, wanted))
+    if any(1 != one != other != 1 for one, other in zip(first.shape, second.shape)):
+        return False
+    first, second = np.broadcast_arrays(first, second)
+    return are_same(given._replace(values=first), wanted._replace(values=second), ROUNDING)
 
 
-def check_coordinate(dim: str, given: Coordinate, wanted: Coordinate) -> None:
-    """Raises ValueError unless the two stand for the same places or times."""
-    if not are_same(given, wanted):
-        raise ValueError(
-            f"the values or the mask have another coordinate {dim!r} than the array's elements. "
-            f"Select or reorder them to match. {BY_POSITION}"
-        )
+def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> None:
+    """An axis of another name may have any labels, except the array's own in another order."""
+    for dim, place in placed.items():
+        given = source.coordinate(dim)
+        if given is None or given.dims != (dim,):
+            continue
+        own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
+        for name, wanted in own.items():
+            if is_reordered(given, wanted):
+                _refuse(name)
+
+
+def _is_text(coordinate: Coordinate) -> bool:
+    values = coordinate.values
+    return values.dtype.kind == "U" or (values.size > 0 and isinstance(values.flat[0], str))
+
+
+def _refuse(name: Hashable) -> NoReturn:
+    raise ValueError(
+        f"the values or the mask have another coordinate {name!r} than the array's elements. "
+        f"Select or reorder them to match. {BY_POSITION}"
+    )

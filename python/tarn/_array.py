@@ -1,11 +1,10 @@
 """Arrays, as Python sees them."""
 
+import functools
 import math
 import operator
-import threading
 import uuid
-import weakref
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from types import MappingProxyType
 from typing import Any, Literal, NoReturn, TypeAlias
 
@@ -13,23 +12,16 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from tarn import _native
-from tarn._alignment import Coordinate, are_same, check_coordinate, lined_up, names_of
+from tarn._alignment import Target, aligned, is_labelled, is_strict
+from tarn._appending import additions
+from tarn._attributes import attributes_of, numbers_of
+from tarn._coordinates import Coordinate
 from tarn._errors import Error
 from tarn._selection import Selection
+from tarn._sources import Source, are_default, unmasked
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
 Index: TypeAlias = int | tuple[int, ...]
-
-
-def numbers_of(values: "_native.Values") -> NDArray[Any]:
-    return np.frombuffer(values[1], values[0]).copy()
-
-
-def attributes_of(attributes: "_native.Attributes") -> dict[str, Any]:
-    return {
-        name: numbers_of((value[0], value[1])).squeeze()[()] if isinstance(value, tuple) else value
-        for name, value in attributes.items()
-    }
 
 
 def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
@@ -38,16 +30,6 @@ def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
         if isinstance(value, np.ndarray):
             value.flags.writeable = False
     return MappingProxyType(values)
-
-
-def unmasked(value: Any) -> NDArray[Any]:
-    """NaN for what is masked, where np.asarray() would give the number that lies under the mask."""
-    if isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
-        value = [unmasked(item) for item in value]
-    given = np.asanyarray(value)
-    if np.ma.is_masked(given):
-        return np.where(np.ma.getmaskarray(given), np.nan, np.ma.getdata(given))
-    return np.asarray(given)
 
 
 class Shaped:
@@ -64,31 +46,15 @@ class Shaped:
         return math.prod(self.shape)
 
 
-class _Longest:
-    """The newest handle on an array. To open the array again could end that, if it has grown."""
-
-    def __init__(self, handle: _native.Handle) -> None:
-        self.handle = handle
-
-
-_OPEN: "weakref.WeakValueDictionary[int, _Longest]" = weakref.WeakValueDictionary()
-_UNPICKLING = threading.Lock()
-
-
-def _unpickled(name: str, identity: int, length: int, stamp: int) -> "Array":
+def _unpickled(name: str, identity: int, length: int) -> "Array":
     """The same array under whatever name it has now, and never another that has taken its name."""
-    with _UNPICKLING:
-        known = _OPEN.get(identity)
-        # One that is as long, and has other attributes, may be the older.
-        if known is not None and (known.handle.shape[0] > length or known.handle.stamp == stamp):
-            return Array(known.handle)
-        while (now := _native.name_of(identity)) is not None:
-            try:
-                if (handle := _native.open(now)).id == identity:
-                    return Array(handle)
-            except Error:
-                if _native.name_of(identity) == now:
-                    raise
+    while (now := _native.name_of(identity)) is not None:
+        try:
+            if (handle := _native.reopen(now, length)).id == identity:
+                return Array(handle)
+        except Error:
+            if _native.name_of(identity) == now:
+                raise
     raise Error(
         f"the array that was pickled as {name!r} has been removed, or is not shared with you"
     )
@@ -108,11 +74,7 @@ class Array(Shaped):
     _handle: _native.Handle
 
     def __init__(self, handle: _native.Handle) -> None:
-        longest = _OPEN.setdefault(handle.id, _Longest(handle))
-        if handle.shape[0] >= longest.handle.shape[0]:
-            longest.handle = handle
         vars(self).update(
-            _longest=longest,
             name=handle.name,
             dtype=np.dtype(handle.type),
             shape=tuple(handle.shape),
@@ -147,7 +109,7 @@ class Array(Shaped):
         return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickled, (self.name, self._handle.id, len(self), self._handle.stamp)
+        return _unpickled, (self.name, self._handle.id, len(self))
 
     def __iadd__(self, other: object) -> NoReturn:
         """Python would otherwise bind the name to a NumPy array, and write nothing."""
@@ -186,8 +148,9 @@ class Array(Shaped):
     def __setitem__(self, key: object, value: ArrayLike) -> None:
         selection = self._selection(key)
         given = self._converted(value)
-        if names_of(self) and names_of(value):
-            given = self._aligned(given, value, selection)
+        if not are_default(self.dims) and is_labelled(value):
+            if selection.has_names or is_strict(value):
+                given = aligned(value, given, self._target(selection))
         shape = selection.result_shape()
         while given.ndim > len(shape) and given.shape[0] == 1:
             given = given[0, ...]
@@ -212,41 +175,8 @@ class Array(Shaped):
 
         `coords` has the new values of each coordinate along that axis, in its own units.
         """
-        given = self._converted(values)
-        if names_of(self) and names_of(values):
-            given = self._aligned(
-                given, values, Selection(..., self.shape, self.dims), self.dims[0]
-            )
-        if given.ndim != self.ndim or given.shape[1:] != self.shape[1:]:
-            raise ValueError(f"values of shape {given.shape} can't be appended to {self.shape}")
-        more = {name: self._new_values(name, one) for name, one in (coords or {}).items()}
-        for name, elements in more.items():
-            if elements.dtype.kind not in "iufU":
-                raise TypeError(
-                    f"{name!r} takes numbers in its units or text, not {elements.dtype}"
-                )
-        lists = {name: elements.tolist() for name, elements in more.items()}
-        return Array(self._handle.append(given.shape, np.ascontiguousarray(given), lists))
-
-    def _new_values(self, name: str, source: Any) -> NDArray[Any]:
-        """In row-major order of the coordinate's axes. Any units that they name must be its own."""
-        named = dict(getattr(source, "attrs", {}))  # netCDF4 has them as members instead.
-        found = {key: named.get(key, getattr(source, key, None)) for key in ("units", "calendar")}
-        attributes = {key: str(value) for key, value in found.items() if value is not None}
-        label = self._handle.field()[1].get(name) if attributes or names_of(source) else None
-        if label is None:
-            return np.ravel(source)
-        values = np.asarray(source)
-        if sorted(names_of(source)) == sorted(label[0]):
-            values = lined_up(values, names_of(source), label[0])
-        own = Coordinate((), values.ravel(), attributes_of(label[3]))
-        given = own._replace(attributes={**own.attributes, **attributes})
-        if own.meaning and not (given.meaning and are_same(given, own)):
-            raise ValueError(
-                f"the new values of {name!r} have {attributes}, but the array's have "
-                f"{own.meaning}. Convert them, or append their file with `tarn import --append`"
-            )
-        return given.values
+        given, more, meanings = additions(self, values, self._converted(values), coords or {})
+        return Array(self._handle.append(given.shape, np.ascontiguousarray(given), more, meanings))
 
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""
@@ -314,41 +244,38 @@ class Array(Shaped):
         return selection.first
 
     def _selection(self, key: object) -> Selection:
-        selection = Selection(key, self.shape, names_of(self))
-        for mask in selection.named_masks:
-            self._check_coordinates(mask, Selection(..., self.shape, self.dims), self.dims)
-        return selection
+        def line_up(given: Any, mask: NDArray[Any], first: int) -> Any:
+            if are_default(self.dims) or not is_labelled(given):
+                return mask
+            dims = self.dims[first:][: mask.ndim]
+            return aligned(given, mask, self._target(Selection(..., self.shape, self.dims), dims))
 
-    def _aligned(
-        self, values: NDArray[Any], source: Any, selection: Selection, new: str = ""
-    ) -> NDArray[Any]:
-        """Orders the axes of `source` by their names. Its coordinates must be this array's, except
-        along the axis `new`.
-        """
-        dims = selection.result_dims()
-        values = lined_up(values, names_of(source), dims)
-        self._check_coordinates(source, selection, [dim for dim in dims if dim != new])
-        return values
+        return Selection(key, self.shape, self.dims, line_up)
 
-    def _check_coordinates(
-        self, source: Any, selection: Selection, dims: Sequence[str | None]
-    ) -> None:
-        names = getattr(source, "coords", {})
-        own = _coordinates_of(self, names) if len(names) else {}
-        given = _coordinates_of(source, own)
-        shared = {name: own[name].dims for name in sorted(given.keys() & own.keys())}
-        indexed = {name for name, axes in shared.items() if axes == (name,)}
-        for name, axes in shared.items():
-            # Another coordinate counts where it is all that tells an axis's places apart.
-            names_places = name in indexed or indexed.isdisjoint(axes)
-            if names_places and set(axes) <= set(dims) and set(axes) == set(given[name].dims):
-                wanted = own[name].values[np.ix_(*map(selection.along, axes))]
-                found = lined_up(given[name].values, given[name].dims, axes)
-                check_coordinate(
-                    name,
-                    given[name]._replace(values=found.ravel()),
-                    own[name]._replace(values=wanted.ravel()),
-                )
+    def _target(self, selection: Selection, dims: Sequence[Hashable] = ()) -> Target:
+        """The selected elements, along all the selection's axes or along `dims`."""
+        extents = dict(zip(selection.result_dims(), selection.result_shape()))
+        dims = dims or selection.result_dims()
+
+        @functools.cache
+        def coordinates() -> dict[Hashable, Coordinate]:
+            return {
+                name: one._replace(values=one.values[np.ix_(*map(selection.along, one.dims))])
+                for name, one in self._coordinates().items()
+                if one.dims and set(one.dims) <= set(dims)
+            }
+
+        return Target(dims, [extents[dim] for dim in dims], self.dims, coordinates)
+
+    def _coordinates(self) -> dict[Hashable, Coordinate]:
+        return {
+            name: Coordinate(tuple(dims), numbers_of(values).reshape(shape), attributes_of(attrs))
+            for name, (dims, shape, values, attrs) in self._handle.field()[1].items()
+        }
+
+    def _as_source(self) -> Source:
+        coordinates = functools.cache(self._coordinates)
+        return Source(self.dims, self.attrs, lambda name: coordinates().get(name), is_strict=True)
 
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
@@ -384,21 +311,6 @@ def _may_be_rounded(value: object, given: NDArray[Any]) -> bool:
     if hasattr(value, "dtype") or given.dtype.kind != "f":
         return False
     return bool(np.isfinite(given).all() and (abs(given) >= 2**53).any())
-
-
-def _coordinates_of(source: Any, wanted: Container[str]) -> dict[str, Coordinate]:
-    """Those of these names that lie along one or more of its axes."""
-    if isinstance(source, Array):
-        return {
-            name: Coordinate(tuple(dims), numbers_of(values).reshape(shape), attributes_of(attrs))
-            for name, (dims, shape, values, attrs) in source._handle.field()[1].items()
-            if dims and set(dims) <= set(source.dims) and name in wanted
-        }
-    return {
-        name: Coordinate(dims, np.asarray(one), getattr(one, "attrs", {}))
-        for name, one in getattr(source, "coords", {}).items()
-        if (dims := tuple(getattr(one, "dims", [name]))) and name in wanted
-    }
 
 
 def create(

@@ -1,6 +1,5 @@
 """xarray's objects over values that stay on the cluster."""
 
-import json
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeVar
 
@@ -9,12 +8,16 @@ import xarray as xr
 
 import tarn
 from tarn import _native
-from tarn._lazy import LazyArray, lazy, read_together
+from tarn._attributes import native_attributes, native_numbers
+from tarn._lazy import LazyArray, lazy
+from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
 # The attributes that name other variables.
 NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
+
+wrap_xarray()
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:
@@ -48,14 +51,7 @@ def open_dataarray(name: str, **options: Any) -> xr.DataArray:
 
 def load(data: Labelled) -> Labelled:
     """Computes a DataArray or Dataset, and returns a copy whose values are NumPy's arrays."""
-    copy = data.copy(deep=False)
-    variables = list(copy.coords.variables.values())
-    variables += (
-        [copy.variable] if isinstance(copy, xr.DataArray) else copy.data_vars.variables.values()
-    )
-    computed = [variable for variable in variables if isinstance(variable.data, LazyArray)]
-    for variable, values in zip(computed, read_together([one.data for one in computed])):
-        variable.data = values
+    copy: Labelled = loaded([data])[0].load()
     return copy
 
 
@@ -146,7 +142,14 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     given.update(_as_numbers(known))
     labels = {str(label): _label_of(str(label), variable) for label, variable in given.items()}
     dims = [str(dim) for dim in main.dims]
-    return name, values.expression, dims, _typed(attributes), labels, _typed(dataset.attrs)
+    return (
+        name,
+        values.expression,
+        dims,
+        native_attributes(attributes),
+        labels,
+        native_attributes(dataset.attrs),
+    )
 
 
 def _attributes_of(variable: xr.Variable) -> dict[Any, Any]:
@@ -178,7 +181,7 @@ def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
     if isinstance(variable.data, LazyArray):
         stored = variable.data.expression
     elif variable.dtype.kind in "iuf":
-        stored = _numbers(variable.values)
+        stored = native_numbers(variable.values)
     else:
         stored = variable.values.ravel().tolist()
         if not all(isinstance(item, str) for item in stored):
@@ -189,21 +192,9 @@ def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
     attributes = _attributes_of(variable)
     if np.isnan(attributes.get("_FillValue", 0)):
         del attributes["_FillValue"]  # xarray gives one to every variable of floats.
-    return list(map(str, variable.dims)), list(variable.shape), stored, _typed(attributes)
-
-
-def _numbers(values: Any) -> "_native.Values":
-    return values.dtype.name, values.astype(values.dtype.name).tobytes()
-
-
-def _typed(attributes: Mapping[Any, Any]) -> "_native.Attributes":
-    typed: dict[str, Any] = {}
-    for name, value in attributes.items():
-        array = np.asarray(None if isinstance(value, Mapping) else value)
-        if array.dtype.kind == "U" and array.ndim <= 1:
-            typed[str(name)] = array.tolist()
-        elif array.dtype.kind in "iuf" and array.ndim <= 1:
-            typed[str(name)] = _numbers(array)
-        else:
-            typed[str(name)] = json.dumps(value, default=lambda item: item.tolist()).encode()
-    return typed
+    return (
+        list(map(str, variable.dims)),
+        list(variable.shape),
+        stored,
+        native_attributes(attributes),
+    )

@@ -2,12 +2,13 @@
 
 import math
 import operator
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tarn._alignment import BY_POSITION, lined_up, names_of
+from tarn._alignment import BY_POSITION
 
 BY_ARRAYS = -1  # Stands for an axis of the shape to which an index's arrays broadcast.
 
@@ -46,13 +47,18 @@ class Selection:
     of a result are NumPy's own.
     """
 
-    def __init__(self, key: object, shape: tuple[int, ...], dims: tuple[str, ...] = ()) -> None:
-        """With `dims`, a mask that names its axes is lined up with them."""
+    def __init__(
+        self,
+        key: object,
+        shape: tuple[int, ...],
+        dims: tuple[str, ...] = (),
+        line_up: Callable[[Any, NDArray[Any], int], Any] = lambda given, mask, axis: mask,
+    ) -> None:
+        """`line_up` may reorder a mask. It is told how that was given, and its first axis."""
         self._array_shape = shape
         self._dims = dims
         self.axes: list[range | NDArray[np.int64]] = []
         self._local: list[Any] = []
-        self.named_masks: list[Any] = []  # As they were given.
         parts = _parts_of(key)
         self._spare = len(shape) - sum(map(_axes_taken, parts))
         if self._spare < 0:
@@ -60,11 +66,7 @@ class Selection:
         if sum(part is ... for part in parts) > 1:
             raise IndexError("an index can have only one ellipsis")
         for given, part in zip(key if isinstance(key, tuple) else (key,), parts, strict=True):
-            if dims and _is_mask(part) and names_of(given):
-                self._add(lined_up(part, names_of(given), dims[len(self.axes) :][: part.ndim]))
-                self.named_masks.append(given)
-            else:
-                self._add(part)
+            self._add(line_up(given, part, len(self.axes)) if _is_mask(part) else part)
         self.axes += [range(extent) for extent in shape[len(self.axes) :]]
         self.local = tuple(self._local)
         self._arrays = [part for part in self.local if isinstance(part, np.ndarray)]
@@ -146,15 +148,20 @@ class Selection:
             places = places * extent + np.broadcast_to(along, self.extents)[self.local]
         return np.array(places, order="C")
 
-    def result_dims(self) -> list[str | None]:
-        """The array's name for each axis of the result, or None for a new one."""
-        if len(self._arrays) > 1 or any(array.ndim > 1 for array in self._arrays):
+    @property
+    def has_names(self) -> bool:
+        """Whether no axis of the result is made from several of the array's, or the reverse."""
+        return len(self._arrays) <= 1 and all(array.ndim <= 1 for array in self._arrays)
+
+    def result_dims(self) -> list[Hashable]:
+        """The array's name for each axis of the result, or for a new one its place, as `(0,)`."""
+        if not self.has_names:
             raise ValueError(f"this index makes axes that have no names. {BY_POSITION}")
         names: dict[int | None, str] = dict(enumerate(self._dims))
         for name, axis in zip(self._dims, self.axes):
             if isinstance(axis, np.ndarray):
                 names[BY_ARRAYS] = name
-        return [names.get(axis) for axis in self.result_axes()]
+        return [names.get(axis, (place,)) for place, axis in enumerate(self.result_axes())]
 
     def local_by_axis(self) -> list[Any]:
         """The part of `local` that applies to each of `axes`."""
@@ -163,7 +170,7 @@ class Selection:
             parts += [slice(None)] * self._spare if part is ... else [part] * (part is not None)
         return parts + [slice(None)] * (len(self.axes) - len(parts))
 
-    def along(self, dim: str) -> NDArray[np.int64]:
+    def along(self, dim: Hashable) -> NDArray[np.int64]:
         """The indices along one of `result_dims()`, in the result's order."""
         axis = self._dims.index(dim)
         return np.asarray(self.indices()[axis][self.local_by_axis()[axis]])

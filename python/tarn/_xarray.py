@@ -13,7 +13,7 @@ from xarray.core import indexing
 
 import tarn
 from tarn import _native
-from tarn._array import attributes_of, numbers_of
+from tarn._attributes import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.

@@ -2,13 +2,21 @@
 # which brings dozens of libraries with it.
 find_package(CLI11 REQUIRED)
 pkg_check_modules(formats REQUIRED IMPORTED_TARGET netcdf hdf5 blosc libzstd liblz4 zlib
-                  liblzma libzip udunits)
+                  liblzma libzip)
+pkg_check_modules(udunits REQUIRED IMPORTED_TARGET udunits)
 find_package(BZip2 REQUIRED)
 
+# What attributes mean. Python's appends go by these rules too, and need no file format.
+set(conventions additions.cpp agreement.cpp calendar.cpp meaning.cpp time_axis.cpp units.cpp)
+list(TRANSFORM conventions PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+add_library(tarn_conventions STATIC ${conventions})
+target_link_libraries(tarn_conventions PUBLIC tarn_labels PRIVATE PkgConfig::udunits)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp netcdf/*.cpp zarr/*.cpp)
+list(REMOVE_ITEM sources ${conventions})
 add_library(tarn_files SHARED ${sources})
 target_link_libraries(tarn_files PUBLIC tarn_dynamic
-                      PRIVATE tarn_labels absl::hash PkgConfig::formats BZip2::BZip2
+                      PRIVATE tarn_conventions absl::hash PkgConfig::formats BZip2::BZip2
                               nlohmann_json::nlohmann_json)
 target_link_options(tarn_files PRIVATE LINKER:--no-undefined)
 set_source_files_properties(decoder.cpp PROPERTIES COMPILE_OPTIONS -O3)

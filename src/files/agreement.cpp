@@ -82,6 +82,14 @@ std::set<std::string> topics_of(const Described& file) {
 
 }  // namespace
 
+bool says_where(const Field& field, const std::string& name) {
+  const Variable& label = field.labels.at(name).variable;
+  const bool is_of_one_file =
+      has_origin(units_and_calendar(field, label).first) || describes_one_file(name);
+  return !is_ancillary(field, name) && !is_mapping(field, name) &&
+         !(label.extents.empty() && is_of_one_file);
+}
+
 void Agreement::add(const std::string& name, const Described& file) {
   for (const auto& witness : witnesses_) {
     in_context(fmt::format("{} and {} do not match", witness.first, name),

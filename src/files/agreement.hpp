@@ -7,6 +7,10 @@
 
 namespace tarn::files {
 
+// Whether values can't be appended if they have other elements for this label. A single time, for
+// one, is true of a single file.
+bool says_where(const Field& field, const std::string& name);
+
 class Agreement {
  public:
   // `time` is the dimension along which the files may differ.

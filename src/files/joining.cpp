@@ -27,8 +27,8 @@ void adopt_meaning(Variable& whole, const Variable& next) {
     if (!known.contains(key)) whole.attributes[key] = value;
   const std::string units = text_of(whole.attributes, "units");
   const std::string other = text_of(next.attributes, "units");
-  if (units != other && !has_origin(units) && !names_its_fraction(units) &&
-      names_its_fraction(other))
+  if (units != other && are_same_units(units, other) && !has_origin(units) &&
+      !names_its_fraction(units) && names_its_fraction(other))
     whole.attributes["units"] = other;
 }
 
@@ -74,16 +74,6 @@ void make_mappings_single(Field& field, const std::string& time) {
     } else {
       label.values.bytes.resize(size_of(label.values.type));
     }
-  }
-}
-
-void require_increasing(const std::vector<Number>& times, const Variable& coordinate) {
-  if (std::ranges::any_of(times, [](Number time) { return std::isnan(time); }))
-    fail("the times do not increase: one is missing");
-  const auto clash = std::ranges::adjacent_find(times, std::greater_equal());
-  if (clash != times.end()) {
-    fail("the times do not increase: {} would follow {} ({}). An array's times must increase",
-         clash[1], clash[0], text_of(coordinate.attributes, "units"));
   }
 }
 

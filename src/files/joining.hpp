@@ -14,9 +14,6 @@ ElementType common_type(ElementType a, ElementType b);
 // one value.
 void make_mappings_single(Field& field, const std::string& time);
 
-// Throws unless each time comes after the one before.
-void require_increasing(const std::vector<Number>& times, const Variable& coordinate);
-
 // Leaves `whole` with the attributes that are true of `next` too, and with what only `next` says of
 // the numbers' meaning. An array may have attributes from its owner, so with `is_array` the
 // variable keeps those that `next` lacks, and there is a warning for each that it loses.

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <cmath>
+
 #include "files/calendar.hpp"
 #include "files/encoding.hpp"
 #include "files/labels/references.hpp"
@@ -51,6 +53,16 @@ Values in_units_of(const Field& model, const Field& field, const std::string& na
                              !is_float(model.labels.at(name).values.type) &&
                              std::ranges::all_of(times, can_hold<std::int64_t>);
   return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
+}
+
+void require_increasing(const std::vector<Number>& times, const Variable& coordinate) {
+  if (std::ranges::any_of(times, [](Number time) { return std::isnan(time); }))
+    fail("the times do not increase: one is missing");
+  const auto clash = std::ranges::adjacent_find(times, std::greater_equal());
+  if (clash != times.end()) {
+    fail("the times do not increase: {} would follow {} ({}). An array's times must increase",
+         clash[1], clash[0], labels::text_of(coordinate.attributes, "units"));
+  }
 }
 
 void rename_dimension(Field& field, const std::string& from, const std::string& to) {

@@ -61,3 +61,18 @@ def test_rows_that_outgrow_numpys_buffer(text: str, skipna: bool) -> None:
 def test_the_climatology_of_a_point(fields: tuple[Any, Any]) -> None:
     found, expected = (a[:, 0, 2, 3].groupby("t").mean() for a in fields)
     np.testing.assert_array_equal(found, expected)
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["a.clip(min=0)", "a.clip(0.1, 0.3)", "abs(a)", "-(-a)", "np.fmax(a, a[::-1].data)", "+a"],
+)
+def test_float32_that_is_passed_on_compares_as_before(text: str) -> None:
+    plain = xr.DataArray(np.array([-0.2, 0.05, 0.1, 0.2, 0.3, 0.7], "f4"), dims="x")
+    found, expected = (
+        eval(text, {"a": a, "np": np}) for a in (tarn.save(plain, new_name()), plain)
+    )
+    np.testing.assert_array_equal(found, expected)
+    for limit in 0.1, 0.2, 0.3:
+        np.testing.assert_array_equal(found > limit, expected > limit)
+        np.testing.assert_array_equal(found == limit, expected == limit)

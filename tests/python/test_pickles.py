@@ -2,12 +2,13 @@
 
 import pickle
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
 import tarn
 import xarray as xr
-from conftest import new_name, run
+from conftest import TARN, new_name, run
 
 
 def elsewhere(value: object, expression: str) -> str:
@@ -35,3 +36,26 @@ def test_a_dataset_keeps_its_length() -> None:
     shown = elsewhere(opened, f"[one.values.tolist() for one in ({picks})]")
     assert shown == "[[1, 2, 3], [3, 2, 1], [3], [3, 1], []]"
     np.testing.assert_array_equal(pickle.loads(pickle.dumps(array))[:, 0], [1, 2, 3])
+
+
+@pytest.mark.parametrize("places", [3, 9000])  # The larger has its coordinates in another array.
+def test_it_ends_no_handle_and_has_the_latest_edits(tmp_path: Path, places: int) -> None:
+    x = np.random.default_rng(1).random(places)
+    time = ("time", [0], {"units": "days since 2000-01-01"})
+    day = xr.DataArray(np.ones((1, places)), {"time": time, "x": x}, ["time", "x"], name="v")
+    day.assign_coords(name=("time", ["first"])).to_netcdf(tmp_path / "a.nc")
+    name = new_name()
+    run(TARN, "import", "--append", tmp_path / "a.nc", "--var", "v", "--as", name)
+    pickled = pickle.dumps(tarn.open(name))
+    computed = tarn.open_dataarray(name)  # It alone has the handle.
+    run(TARN, "set", name, "--coordinate", "x", "units=m")
+    day_two = "a[...], {'time': [1], 'name': ['second']}"
+    elsewhere(pickle.loads(pickled), f"a.append({day_two})")
+    array = pickle.loads(pickled)
+    assert float(computed.sum()) == array.sum() == places
+    assert [list(array.coords[key]) for key in ("time", "name")] == [[0], ["first"]]
+    copy = tarn.create(new_name(), array.shape, like=array)
+    found = tarn.open_dataarray(copy.name, decode_times=False)
+    assert (list(found.time), list(found.x.values), found.x.units) == ([0], list(x), "m")
+    with pytest.raises(tarn.Conflict):
+        array.append(array[...], {"time": [2], "name": ["third"]})

@@ -9,15 +9,20 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
-from tarn._array import Array, Shaped, unmasked
+from tarn._array import Array, Shaped
 from tarn._lazy import views
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
+from tarn._sources import unmasked
 
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
 NUMPY = np.lib.NumpyVersion(np.__version__)
 HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of them"
+# Their results are float32 if their operands are, so they compare with a number as those do.
+NEVER_ROUNDING = (
+    "maximum minimum fmax fmin absolute fabs negative positive copysign sign floor ceil trunc rint"
+).split()
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _FUNCTIONS: dict[Any, Callable[..., Any]] = {}
@@ -109,12 +114,16 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
             raise ValueError("an array on a cluster can't be read without copying it")
+        self.check_size()
+        return np.asarray(self.read(), dtype)
+
+    def check_size(self) -> None:
+        """Raises if it is too large to be read without being asked for."""
         if self.nbytes > MOST_IMPLICIT_BYTES:
             raise ValueError(
                 f"this would bring {self.nbytes >> 20} MiB from the cluster into Python. Keep the "
                 f"values there with tarn.save(), or if you do want them all, call tarn.load() first"
             )
-        return np.asarray(self.read(), dtype)
 
     def __bool__(self) -> bool:
         return bool(self.item())
@@ -152,13 +161,16 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             )
         with np.errstate(all="ignore"):
             samples = samples_of(lambda *given: ufunc(*given).dtype, *inputs)
-            dtype = widened(ufunc(*samples).dtype)
-        inputs = tuple(still_fitting(dtype, one) for one in inputs)
+            dtype = ufunc(*samples).dtype
         name = ufunc.__name__
         common = np.result_type(*samples)
+        keeps_values = name in NEVER_ROUNDING and common == np.float32
+        dtype = dtype if keeps_values else widened(dtype)
+        inputs = tuple(still_fitting(dtype, one) for one in inputs)
         if common.kind == "f":
             # As in NumPy, a float32 that was made from 0.1 is equal to 0.1.
-            given = common if dtype.kind == "b" and common == np.float32 else np.dtype(float)
+            is_rounded = keeps_values or (dtype.kind == "b" and common == np.float32)
+            given = common if is_rounded else np.dtype(float)
             inputs = tuple(_number_as(given, one) for one in inputs)
         if dtype.kind == "b":
             name = {"add": "logical_or", "invert": "logical_not"}.get(name, name)

@@ -54,6 +54,15 @@ void append_numbers(Label& label, const std::vector<Number>& numbers, bool is_th
     fail("the new values of \"{}\" are out of order, or repeat some that it has", name);
 }
 
+void append_text(Label& label, const Strings& lines, bool is_the_axis) {
+  Strings& all = label.text.value();
+  const auto are_distinct = [&] { return std::set(all.begin(), all.end()).size() == all.size(); };
+  const bool must_differ = is_the_axis && !all.empty() && are_distinct();
+  all.insert(all.end(), lines.begin(), lines.end());
+  if (must_differ && !are_distinct())
+    fail("the new values of \"{}\" repeat some that it has", label.variable.name);
+}
+
 void add_length(Variable& variable, Index count) {
   variable.extents.front() += count;
   variable.attributes.erase("actual_range");  // It was true of the earlier values.
@@ -75,7 +84,7 @@ void append(Label& label, const std::string& axis, Index count, const NewElement
   if (size > 0 && (text != nullptr) != label.text.has_value())
     fail("its coordinate \"{}\" holds {}", variable.name, label.text ? "text" : "numbers");
   if (size > 0 && text != nullptr) {
-    label.text->insert(label.text->end(), text->begin(), text->end());
+    append_text(label, *text, variable.name == axis);
   } else if (size > 0) {
     append_numbers(label, std::get<0>(given->second), variable.name == axis);
   }

@@ -1,10 +1,4 @@
-"""Python's append takes values of another height, and a time twice if that is not the axis's own coordinate.
-
-Expected: a refusal, as from `tarn import --append`.
-Cause: python/tarn/_array.py compares no coordinate that has no axes, and labels/growing.cpp orders only the axis's own.
-"""
-
-# Open bug: expected to fail.
+"""Python's append refuses values of another height, and a time twice though it is not the axis's own coordinate."""
 
 from _files import Lab, nc
 from rig import verdict

@@ -17,6 +17,13 @@ int main() {
   } catch (const tarn::Error&) {
     std::puts("refused");
   }
+  try {
+    tarn::extend<double, 1>("v", 2, {{"time", {.values = {3, 5}}}, {"edges", {.dimensions = {"n", "time"}, .values = {3, 5, 4, 6}}}},
+                            [](const auto&, tarn::Index) {});
+    std::puts("extended");
+  } catch (const tarn::Error&) {
+    std::puts("refused");
+  }
 }""",
     "-O0",
 )
@@ -31,6 +38,6 @@ tarn.open("v").append([0, 0], coords={"time": [3, 5], "edges": edges})"""
 )
 edges = np.ravel(lab.exported("v")["edges"][:]).tolist()
 verdict(
-    said == ["refused", "refused", "extended"] and edges == [0, 1, 2, 3, 3, 4, 5, 6],
+    said == ["refused", "refused", "extended", "refused"] and edges == [0, 1, 2, 3, 3, 4, 5, 6],
     f"{said}, {edges}",
 )

@@ -1,10 +1,4 @@
-"""Loading a pickle from before an edit ends the process's handles on the array, if another program has since extended it.
-
-Cause: python/tarn/_array.py, _unpickled, can't tell which of two handles of one length is the newer, so it opens the array anew.
-To take the process's handle regardless gave stale coordinates (files/unpickled_array_is_stale).
-"""
-
-# Open bug: expected to fail.
+"""Loading a pickle from before an edit ends no handle on the array, though another program has since extended it."""
 
 import numpy as np
 from _files import Lab, days, nc

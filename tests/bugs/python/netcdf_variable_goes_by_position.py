@@ -1,11 +1,4 @@
-"""A netCDF4 variable whose axes are in another order than a square array's is stored transposed.
-
-Promise: docs/program/python.md lines up values that name their axes, as a DataArray does.
-Cause: python/tarn/_alignment.py, names_of, reads `dims` and not netCDF4's `dimensions`. A fix must not refuse a variable whose
-dimensions merely have other names, which goes by position today.
-"""
-
-# Open bug: expected to fail.
+"""A netCDF4 variable whose axes are in another order than a square array's is lined up by their names."""
 
 from _script import check
 

@@ -1,0 +1,10 @@
+# Python wrote other libraries' named values by position
+
+- **Showed:** `python/netcdf_variable_goes_by_position` stored a square map transposed. So did zarr's variables, pandas' tables and lists of `DataArray`s, and a descending latitude was stored upside down.
+- **Found by:** a tester (model) of the fix for appends' units.
+- **Cause:** only `dims` and `coords` were looked at.
+- **Fix:** `_sources.py` describes each library's values in one form, and assignments, masks and appends all go through `aligned`. Axes of other names are matched by their
+  units if they are dates, latitudes or longitudes, and otherwise go by position as before.
+- **Tests:** the case, and `tests/python/test_sources.py`.
+- **Cost:** such a write reads the coordinates of both sides. One whose coordinates differ is now refused.
+- **Tried:** to refuse other names, as for a `DataArray`, would break programs that write `latitude` to `lat`. To compare units and heights in an assignment would refuse `u10[...] = u2 * 1.3`, which xarray allows.

@@ -1,0 +1,93 @@
+"""Makes what `Array.append` is given into what C++ takes, and checks it against the array."""
+
+import functools
+import math
+from collections.abc import Hashable, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tarn import _native
+from tarn._alignment import Dims, Target, aligned, is_labelled
+from tarn._attributes import native_attributes
+from tarn._coordinates import Coordinate
+from tarn._sources import source_of, unmasked
+
+if TYPE_CHECKING:
+    from tarn._array import Array
+
+
+def additions(
+    array: "Array", value: Any, values: NDArray[Any], coords: Mapping[str, Any]
+) -> tuple[NDArray[Any], dict[str, Any], "list[tuple[str, _native.Attributes]]"]:
+    """The `values` of `value` in the array's order, the new elements of its coordinates, and the
+    attributes that came with any of them.
+    """
+    own = functools.cache(array._coordinates)
+    meanings: list[tuple[str, Mapping[str, Any]]] = []
+    more = {}
+    said: dict[Hashable, Mapping[str, Any]] = {}
+    for name, given in coords.items():
+        elements = unmasked(given)
+        if is_labelled(given) and name in own():
+            elements, attributes = _in_order(given, elements, own()[name].dims)
+            meanings += [(name, one) for one in attributes]
+            said[name] = attributes[0]
+        if elements.dtype.kind == "O" and all(isinstance(one, str) for one in elements.flat):
+            elements = elements.astype(str)
+        if elements.dtype.kind not in "iufU":
+            raise TypeError(f"{name!r} takes numbers in its units or text, not {elements.dtype}")
+        more[name] = elements.ravel()
+
+    @functools.cache
+    def coordinates() -> dict[Hashable, Coordinate]:
+        parts = {name: one for name, one in own().items() if array.dims[0] not in one.dims}
+        for name in own().keys() & more.keys() - parts.keys():
+            if (part := _new_part(own()[name], more[str(name)])) is not None:
+                parts[name] = part._replace(attributes={**part.attributes, **said.get(name, {})})
+        return parts
+
+    if is_labelled(value):
+        shape = (*(values.shape[:1] or [1]), *array.shape[1:])
+        placing = array._handle.placing_labels()
+        target = Target(array.dims, shape, array.dims, coordinates, placing, meanings)
+        values = aligned(value, values, target)
+    if values.ndim != array.ndim or values.shape[1:] != array.shape[1:]:
+        raise ValueError(f"values of shape {values.shape} can't be appended to {array.shape}")
+    lists = {name: elements.tolist() for name, elements in more.items()}
+    return values, lists, [(name, _plain(attributes)) for name, attributes in meanings]
+
+
+def _in_order(
+    given: Any, elements: NDArray[Any], dims: Dims
+) -> tuple[NDArray[Any], list[Mapping[str, Any]]]:
+    """Elements of a coordinate that has these axes, and the attributes that came with them."""
+    if isinstance(given, list | tuple):
+        items = [_in_order(item, elements[k, ...], dims[1:]) for k, item in enumerate(given)]
+        return np.stack([item for item, _ in items]), [one for _, all in items for one in all]
+    source = source_of(given)
+    if len(source.dims) == len(dims) == elements.ndim:
+        elements = aligned(given, elements, Target(dims, elements.shape, dims, dict), loosely=True)
+    return elements, [source.attributes]
+
+
+def _new_part(own: Coordinate, elements: NDArray[Any]) -> Coordinate | None:
+    """None if there are none or too few, which C++ will report."""
+    shape = own.values.shape[1:]
+    if not elements.size or elements.size % max(math.prod(shape), 1):
+        return None
+    if elements.dtype.kind == own.values.dtype.kind == "f":
+        elements = elements.astype(own.values.dtype)
+    return own._replace(values=elements.reshape(-1, *shape))
+
+
+def _plain(attributes: Mapping[str, Any]) -> "_native.Attributes":
+    """Only text and numbers can bear on what values mean."""
+
+    def is_plain(value: Any) -> bool:
+        items = np.ravel(value) if isinstance(value, np.ndarray) else value
+        every = items if isinstance(items, list | tuple | np.ndarray) else [items]
+        return all(isinstance(item, str | int | float | np.integer | np.floating) for item in every)
+
+    return native_attributes({key: value for key, value in attributes.items() if is_plain(value)})

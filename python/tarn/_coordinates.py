@@ -1,0 +1,98 @@
+"""Whether two coordinates stand for the same places or times."""
+
+import re
+from collections.abc import Hashable, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
+DIRECTIONS = re.compile(r"^degrees?_?(n|e)(orth|ast)?$", re.IGNORECASE)
+EXACTLY = np.timedelta64(0, "s")
+
+
+class Coordinate(NamedTuple):
+    dims: tuple[Hashable, ...]
+    values: NDArray[Any]
+    attributes: Mapping[str, Any]
+
+    @property
+    def meaning(self) -> dict[str, str]:
+        """What says which times its numbers are, if they are times."""
+        units = str(self.attributes.get("units", ""))
+        if self.values.dtype.kind not in "iuf" or not TIME_UNITS.search(units):
+            return {}
+        return {
+            key: self.attributes[key] for key in ("units", "calendar") if key in self.attributes
+        }
+
+    @property
+    def quantity(self) -> str:
+        """By the CF conventions, whether it holds dates, latitudes or longitudes."""
+        units = str(self.attributes.get("units", ""))
+        if self.values.dtype.kind == "M" or " since " in units:
+            return "date"
+        return match[1].lower() if (match := DIRECTIONS.match(units)) else ""
+
+    def decoded(self) -> NDArray[Any]:
+        if not self.meaning:
+            return self.values.ravel()
+        import xarray as xr
+
+        numbers = xr.Dataset({"times": ("times", self.values.ravel(), self.meaning)})
+        return xr.decode_cf(numbers, decode_timedelta=True)["times"].values
+
+
+def _comparable(values: NDArray[Any]) -> tuple[set[str], NDArray[Any]]:
+    """Dates become NumPy's, whichever class they are of. Calendars other than the real one are
+    named, and count from their own year 2000.
+    """
+    calendars = set()
+
+    def converted(item: Any) -> Any:
+        if not hasattr(item, "isoformat"):
+            return item
+        calendar = getattr(item, "calendar", "proleptic_gregorian")
+        if calendar in ("standard", "gregorian", "julian"):
+            item = item.change_calendar("proleptic_gregorian")
+        elif calendar != "proleptic_gregorian":
+            calendars.add(calendar)
+            start = item.replace(year=2000, month=1, day=1, hour=0, minute=0, second=0)
+            return np.datetime64("2000") + np.timedelta64(item - start.replace(microsecond=0))
+        return np.datetime64(item.isoformat())
+
+    plain = np.array([converted(item) for item in values]) if values.dtype == object else values
+    return calendars, plain
+
+
+def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXACTLY) -> bool:
+    """Times that have to be decoded may differ by `within`."""
+    first, second = given.values.ravel(), wanted.values.ravel()
+    if first.size != second.size:
+        return False
+    # Plain numbers that have no units of their own are taken to be in the other's.
+    has_other_units = given.meaning and wanted.meaning and given.meaning != wanted.meaning
+    if has_other_units or first.dtype.kind in "mMO":
+        calendars, first = _comparable(given.decoded())
+        others, second = _comparable(wanted.decoded())
+        if calendars != others:
+            return False
+    kinds = {first.dtype.kind, second.dtype.kind}
+    if kinds.isdisjoint("mM") and kinds != {"f"}:
+        return bool(first.tolist() == second.tolist())
+    if len(kinds) > 1:
+        return first.size == 0
+    if kinds == {"f"}:
+        narrower = min(first.dtype, second.dtype)
+        return np.array_equal(first.astype(narrower), second.astype(narrower), equal_nan=True)
+    return bool(np.all((abs(first - second) <= within) | np.isnat(first) & np.isnat(second)))
+
+
+def is_reordered(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether it has the same elements in another order."""
+    try:
+        first, second = (one._replace(values=np.sort(one.values)) for one in (given, wanted))
+    except TypeError:  # Objects that have no order.
+        return False
+    return are_same(first, second) and not are_same(given, wanted)

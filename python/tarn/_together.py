@@ -1,0 +1,63 @@
+"""Brings all the variables of one of xarray's objects into Python from one snapshot."""
+
+import functools
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+import xarray as xr
+
+from tarn._lazy import LazyArray, read_together
+
+# With these, xarray reads the variables one after another. It has no hook to read them together.
+METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
+
+
+def _computed_in(data: Any) -> list[xr.Variable]:
+    if isinstance(data, xr.DataArray):
+        variables = [data.variable, *data.coords.variables.values()]
+    else:
+        parts = [data] if isinstance(data, xr.Dataset) else getattr(data, "subtree", [])
+        variables = [one for part in parts for one in part.variables.values()]
+    # To ask for `data` would read a variable of a file.
+    return [one for one in variables if isinstance(one._data, LazyArray)]
+
+
+def loaded(objects: Sequence[Any]) -> list[Any]:
+    """Copies, whose values are NumPy's arrays wherever they were to be computed."""
+    copies = [data.copy(deep=False) for data in objects]
+    computed = [variable for copy in copies for variable in _computed_in(copy)]
+    for variable, values in zip(computed, read_together([one.data for one in computed])):
+        variable.data = values
+    return copies
+
+
+def _settled(objects: Sequence[Any]) -> Sequence[Any]:
+    computed = [variable for data in objects for variable in _computed_in(data)]
+    for variable in computed:
+        variable.data.check_size()
+    return loaded(objects) if len(computed) > 1 else objects
+
+
+def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
+        is_outline = method.__name__ == "to_dict" and False in (*arguments[:1], options.get("data"))
+        return method(self if is_outline else _settled([self])[0], *arguments, **options)
+
+    return wrapper
+
+
+def wrap_xarray() -> None:
+    """Objects that have no values on the cluster behave as before."""
+    for kind in xr.Dataset, xr.DataArray, getattr(xr, "DataTree", None):
+        for name in METHODS:
+            reads_coordinates = kind is not xr.DataArray or name != "to_pandas"
+            if hasattr(kind, name) and reads_coordinates:
+                setattr(kind, name, _method_on_one_snapshot(getattr(kind, name)))
+    save = xr.save_mfdataset
+
+    @functools.wraps(save)
+    def save_mfdataset(datasets: Iterable[Any], *arguments: Any, **options: Any) -> Any:
+        return save(_settled(list(datasets)), *arguments, **options)
+
+    xr.save_mfdataset = save_mfdataset
