@@ -6,11 +6,12 @@
 
 **Cause.** Beyond the limits, all blocks to which no word plainly points were left in the worker.
 
-**Fix.** They come back by size, the rarest first, so a leak no longer takes a table with it.
+**Fix.** They come back by size, the rarest first, so a leak no longer takes a table with it. A table of over 16,384 disguised
+pointers was still lost (`bodies/many_hidden_blocks`). Those must be stored somewhere, so the limit now grows with the words that come back.
 
-**Tests.** The case.
+**Tests.** The cases.
 
-**Cost.** None.
+**Cost.** A body that fills a large table and also leaks has more of its leak sent with later launches.
 
-**Tried.** Very many disguised blocks of one size can't be told from a leak (`bodies/many_hidden_blocks`). To refuse both would fail
+**Still open.** Over 16 MiB of such blocks, or a long chain with no table, can't be told from a leak (`bodies/long_hidden_chain`). To refuse both would fail
 `library.DisguisedPointers.AreNotSuspectedOfABodyThatLeaksMuch`, and to bring all back would send a leak with every later launch.

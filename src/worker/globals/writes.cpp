@@ -46,8 +46,9 @@ class Follower {
 
   // A block that nothing points to has been leaked, or else its pointer is offset or disguised. It
   // would travel with every later launch, so there are limits. A leak makes many blocks of one
-  // size, so the rarest sizes come first.
+  // size, so the rarest sizes come first. Each word that comes back anyway could hide two pointers.
   Status take_strays(const std::set<Address>& held) {
+    const std::size_t most = kMostStrays + bytes_in(writes_) / sizeof(std::uint32_t);
     std::size_t count = 0;
     std::size_t bytes = 0;
     std::map<std::size_t, std::vector<Range>> by_size;
@@ -65,7 +66,7 @@ class Follower {
     std::ranges::stable_sort(groups, {}, &std::vector<Range>::size);
     for (const std::vector<Range>& group : groups) {
       const std::size_t more = group.size() * group.front().size();
-      if ((group.size() > kFewStrays && count + group.size() > kMostStrays) ||
+      if ((group.size() > kFewStrays && count + group.size() > most) ||
           bytes + more > kMaxCopiedTableBytes)
         continue;
       count += group.size();

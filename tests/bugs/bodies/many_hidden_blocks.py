@@ -1,11 +1,4 @@
-"""Blocks that a body allocates, and whose addresses it keeps in disguise, are lost if there are very many of one size.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: beyond 16,384 blocks of one size to which no word plainly points, they are taken for leaks, and stay in the worker.
-"""
-
-# Open bug: expected to fail.
+"""A table of disguised pointers to very many blocks that a body has allocated is whole in main."""
 
 from _serial import check
 
