@@ -41,8 +41,8 @@ TEST(Libraries, KeepMainsGlobalsAndEachIterationsThreadLocals) {
   EXPECT_EQ(output_of(LocalCluster(3), "library_state", "TARN_POLICY", "ship"), "0 wrong\n");
 }
 
-Outcome run_with_libraries(const std::string& scenario, const char* threads = "2") {
-  const LocalCluster cluster(3, {"--threads", threads});
+Outcome run_with_libraries(const std::string& scenario) {
+  const LocalCluster cluster(3);
   Outcome outcome = run(cluster.command({PROGRAMS "system_libraries", scenario}));
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
   return outcome;
@@ -78,16 +78,8 @@ TEST(SystemLibraries, ForArithmeticStayParallelWhileMainHasAFileOpen) {
 }
 
 TEST(SystemLibraries, CannotShareOpenFilesWithMain) {
-#ifdef __SANITIZE_THREAD__
-  // A loop's first try calls NetCDF on all threads, and is thrown away. The sanitizer can hang
-  // while it reports that race.
-  const char* const threads = "1";
-#else
-  const char* const threads = "2";
-#endif
-  EXPECT_THAT(run_with_libraries("mains_file", threads).out,
-              HasSubstr("main has a NetCDF file open"));
-  EXPECT_THAT(run_with_libraries("own_file", threads).out,
+  EXPECT_THAT(run_with_libraries("mains_file").out, HasSubstr("main has a NetCDF file open"));
+  EXPECT_THAT(run_with_libraries("own_file").out,
               AllOf(StartsWith("0 wrong\n"), HasSubstr("left a NetCDF file open")));
 }
 

@@ -131,7 +131,9 @@ struct Fibers::Switch {
   static void on_signal(int signal, siginfo_t* info, void* context) {
     if (signal == SIGSEGV && absorb_guard_fault(info->si_addr, context)) return;
     if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
-    if (signal == SIGSEGV && globals::resume_after_fault(info->si_addr, is_on_fiber())) return;
+    if (signal == SIGSEGV &&
+        globals::resume_after_fault(info->si_addr, is_on_fiber(), ambient::starter().has_value()))
+      return;
     const bool is_passed_on = signal == SIGABRT && info->si_code == SI_QUEUE;
     if (is_on_fiber() && is_passed_on) {
       current->crash_ = *static_cast<const Crash*>(info->si_value.sival_ptr);

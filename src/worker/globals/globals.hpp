@@ -56,8 +56,8 @@ bool is_applied(const Buffer& captured, Access access);
 Status apply(const Buffer& captured, Access access);
 
 // For the handler of SIGSEGV: whether to return from it. A body that writes a variable may not go
-// on.
-bool resume_after_fault(const void* address, bool in_body);
+// on. Nor may one that reaches a closed library, or a thread that it has started.
+bool resume_after_fault(const void* address, bool in_body, bool on_bodys_thread);
 // Why a body faulted there, if it used something that only the caller has.
 std::optional<std::string> explain_fault(const void* address);
 

@@ -40,10 +40,8 @@ class Guard {
     if (is_closed) protect_all(true);
   }
 
-  void note_use() {
-    was_used_ = true;
-    protect_all(false);
-  }
+  void note_use() { was_used_ = true; }
+  void open_for_now() const { protect_all(false); }
 
  private:
   void protect_all(bool is_closed) const {
@@ -157,14 +155,16 @@ Status admit_libraries(const Changes& changes, Access access) {
   return {};
 }
 
-bool absorb_library_fault(Address address) {
+bool absorb_library_fault(Address address, bool in_body) {
   State* all = state;
   if (all == nullptr) return false;
   const auto guard = std::ranges::find_if(
       all->guards, [=](const Guard& one) { return one.is_closed() && one.holds(address); });
   if (guard == all->guards.end()) return false;
-  all->has_uses = true;
   guard->note_use();
+  all->has_uses = true;
+  if (in_body) return false;
+  guard->open_for_now();
   // The same fault again has another cause, such as a write to code.
   [[gnu::tls_model("initial-exec")]] static constinit thread_local std::pair<Address, std::uint64_t>
       last;

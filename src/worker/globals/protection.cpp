@@ -124,9 +124,9 @@ void disable(const Object& library, std::string_view why) {
   }
 }
 
-bool resume_after_fault(const void* place, bool in_body) {
+bool resume_after_fault(const void* place, bool in_body, bool on_bodys_thread) {
   const Address address = address_of(place);
-  if (absorb_library_fault(address)) return true;
+  if (absorb_library_fault(address, in_body || on_bodys_thread)) return true;
   std::unique_lock lock(state.lock);
   if (!in_body && find_byte(state.disabled, address) != nullptr) {
     lock.unlock();

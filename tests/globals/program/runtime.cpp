@@ -20,7 +20,7 @@ std::string next_file() { return folder + "/" + std::to_string(launches++); }
 
 void report_fault(int /*signal*/, siginfo_t* fault, void* /*context*/) {
   namespace globals = tarn::globals;
-  if (globals::resume_after_fault(fault->si_addr, gettid() == getpid())) return;
+  if (globals::resume_after_fault(fault->si_addr, gettid() == getpid(), false)) return;
   if (const void* written = globals::first_write()) {
     std::cout << "wrote " << globals::describe(written) << std::endl;
   } else {

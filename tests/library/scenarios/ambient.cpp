@@ -352,9 +352,6 @@ TEST_F(Ambient, RandomNumbersWithHiddenStateAreRefused) {
 }
 
 TEST_F(Ambient, ARefusalOnABodysThreadFailsItsLoop) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "the sanitizer can't follow a jump out of its pthread_join";
-#endif
   EXPECT_THAT(refusal_of([] { return std::async(std::launch::async, random).get(); }),
               HasSubstr("tarn::Random"));
 }
