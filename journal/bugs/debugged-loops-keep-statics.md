@@ -1,10 +1,23 @@
-# Under TARN_DEBUG, a failed loop leaves its statics changed
+# Under TARN_DEBUG, a failed loop left its statics changed
 
 **Showed** in `bodies/debugged_failure_keeps_statics`. **Found by** a tester (model) of the fix for statics.
 
 **Cause.** The bodies run on `main`'s own variables, as a plain loop does. A plain loop that throws leaves them changed too, but a loop
 that is run again after a conflict changes them twice.
 
-**Still open.** No fix has been built. To restore a copy of the static storage is unsafe there: it would undo what other threads have done
-meanwhile, and bring back pointers to blocks that the body has freed, as the heap is not tracked in that mode and can't be under a
-sanitizer. What is left to try is to track the heap, put off its frees, and restore only in a program that has started no thread.
+**Fix.** The heap is now tracked in that mode too. `globals::Undo` copies the variables and their blocks before each try, puts off the
+freeing of those blocks, and writes the copy back unless the try is saved.
+
+**Tests.** The case, and `bodies/debugged_failure_keeps_the_heap`.
+
+**Cost.** Each debugged loop copies the program's statics, their blocks of up to 64 MiB, and the system libraries' variables. Blocks
+come from the arena, where a checker of `malloc` that is not a sanitizer doesn't see them.
+
+**Still open** (`bodies/debugged_failure_beside_a_thread`). Nothing is taken back in these cases, since a wrong restore would corrupt a
+program that works:
+
+| case | why |
+|---|---|
+| the program has started a thread | a comparison can't tell who wrote a word, and would undo that thread's work and locks. Protecting pages could tell, but stops gdb at every fault |
+| a sanitizer | it owns the heap, so blocks can't be listed or kept. To restore the variables alone would leave a container half restored |
+| a changed word points to untracked memory, or a system library's variables have changed | a file's buffer or the library's lists would no longer agree with what was restored |

@@ -13,5 +13,4 @@ iteration 0.
 
 **Cost.** Two loads for each iteration that is not dense, and a call for each that sets it.
 
-**Tried.** A stencil is still judged by tiles (`bodies/errno_after_a_stencil`). Its loops could not be vectorised with such a test, and
-they compute some elements twice. To run it serially would cost its cores to programs that never look at `errno`.
+**Tried.** A stencil's loops could not be vectorised with such a test. See [errno-after-a-stencil.md](errno-after-a-stencil.md).

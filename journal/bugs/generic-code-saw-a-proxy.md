@@ -17,3 +17,10 @@ last, and `std::map::emplace` of an element no longer compiled.
 an element can't be passed by value. But then `[=](Index k) { return a(k); }` doesn't compile either, since both copy the element in the
 same way, and a helper that takes `const T&` still sees the proxy. A plain loop over the same array in `main` sees it too, so the answer
 does not depend on the layout.
+
+We then gave `Element` a destructor that does not compile if the element was never used. That stopped the case, whose helper looks only at
+its argument's type. But a helper that also reads its argument still compiled and saw the proxy, and so did `sizeof(a(k))`, which makes no
+element at all. It would have passed the case and left the bug, so it was dropped.
+
+No library can do more. `a(i) = x` and an exact `a(i) += x` need `a(i)` to be of a class. `sizeof` of a complete class always compiles, and
+instantiates nothing that could object. To give the class the size of its number would leave a specialisation for `float` just as wrong.

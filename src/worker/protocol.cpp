@@ -48,6 +48,11 @@ void Traffic::add(const Traffic& other) {
   ran_ns += other.ran_ns;
 }
 
+void Outcome::append(Outcome later) {
+  if (later.math_error.number != 0) math_error = {};
+  add(std::move(later));
+}
+
 void Outcome::add(Outcome other) {
   if (status.ok() && !other.statics.empty()) statics = std::move(other.statics);
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());

@@ -14,6 +14,7 @@
 #include "worker/code_address.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/exchange/router.hpp"
+#include "worker/math_error.hpp"
 #include "worker/stencil/plan.hpp"
 #include "worker/workspace/workspace.hpp"
 
@@ -144,17 +145,6 @@ struct Segment {
   TARN_FIELDS(first, entry, exit)
 };
 
-// What a mathematical function has left in errno, in a parallel launch.
-struct MathError {
-  Index iteration = 0;  // By the end of this one.
-  int number = 0;
-  TARN_FIELDS(iteration, number)
-
-  static bool is_one(int error_number) { return error_number == EDOM || error_number == ERANGE; }
-
-  auto operator<=>(const MathError&) const = default;
-};
-
 struct Outcome {
   // Not ok if the launch was given up, and is to be run again in another workspace.
   Status status;
@@ -184,6 +174,8 @@ struct Outcome {
               math_error, raised_flags, segments, output, census)
 
   void add(Outcome other);
+  // For a launch that comes after those so far, as a stencil's next pass does.
+  void append(Outcome later);
 };
 
 // A worker that is home to a silent one's groups from now on, and runs its pieces. See peers.hpp.

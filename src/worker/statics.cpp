@@ -12,6 +12,10 @@
 namespace tarn::worker {
 namespace {
 
+// That of all launches which are not over. Their threads adopt it. Only the loop's thread uses
+// this.
+std::optional<ambient::ProcessState> process_in_use;
+
 globals::Access access_for(const StartLaunch& message) {
   return message.serial ? globals::Access::kWrite : globals::Access::kRead;
 }
@@ -89,7 +93,7 @@ void statics::hook_own_modules() {
 
 bool statics::are_set_up(const StartLaunch& message) {
   return !ambient::has_stranded_threads() && !ambient::has_read_input() &&
-         !ambient::have_formats_changed() &&
+         !ambient::have_formats_changed() && process_in_use == message.job.ambient.process &&
          globals::is_applied(message.job.globals, access_for(message));
 }
 
@@ -98,6 +102,7 @@ Status statics::set_up(const StartLaunch& message) {
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   ambient::forget_input_reads();
   ambient::restore_formats();
+  process_in_use = message.job.ambient.process;
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   return globals::apply(message.job.globals, access_for(message));
 }
@@ -106,7 +111,7 @@ void statics::check_for_writes(Launch& launch) {
   check_libraries(launch);
   if (ambient::has_read_input()) [[unlikely]]
     launch.give_up({Code::kBodyFailed, ambient::kReadInput});
-  if (ambient::capture_formats() != launch.message().job.ambient.process.formats &&
+  if (!ambient::have_lasting_formats(launch.message().job.ambient.process.formats) &&
       !launch.is_serial() && ambient::have_formats_changed()) [[unlikely]]
     launch.ask_for_serial(
         "its body changes the format of std::cout, std::cerr or std::clog, which the next "
@@ -125,8 +130,15 @@ void statics::check_for_writes(Launch& launch) {
 
 void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
-  if (!outcome.status.ok() || outcome.failure || access_for(message) == globals::Access::kRead)
+  if (!outcome.status.ok() || outcome.failure) return;
+  if (access_for(message) == globals::Access::kRead) {
+    if (ambient::have_formats_changed()) [[unlikely]]
+      outcome.status = {
+          Code::kNeedsSerial,
+          "its body prints with a std::setw that main has left pending, or leaves one "
+          "itself. Put each next to what it is for"};
     return;
+  }
   const std::optional<ambient::Left> left = ambient::take_left();
   if (!left) return;
   Result<Buffer> written = globals::written(left->places);

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <ctime>
 
+#include "caller/library/local_loop.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/globals/start.hpp"
@@ -38,6 +39,9 @@ bool is_for_tarn(const void* code) {
 
 int start_thread(const void* code, ThreadMain main, void* argument,
                  absl::FunctionRef<int(ThreadMain, void*)> create) {
+  if (globals::has_started() && library::runs_bodies_itself() && !is_tarns(code) &&
+      !is_for_tarn(code))
+    library::note_programs_thread();
   // The runtime passes on the call that starts an OpenMP team.
   const bool is_for_team = Ambient::current() != nullptr && Ambient::is_in_team();
   if (is_tarns(code) || !(detail::context.in_body || starter()) ||

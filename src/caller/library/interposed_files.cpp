@@ -111,6 +111,28 @@ int made_unique(const void* code, const char* path, int descriptor) {
   return checked_unless_private(code, path, descriptor);
 }
 
+// The C library would look in /tmp, where a worker may not write.
+std::FILE* nameless_file() {
+  std::string path;
+  {
+    const Kept kept;
+    path = temporary_folder() + "/XXXXXX";
+  }
+  const int descriptor = mkstemp(path.data());
+  if (descriptor < 0) return nullptr;
+  unlink(path.c_str());
+  return fdopen(descriptor, "w+");
+}
+
+// A worker may not, as that would reach files that it may only read.
+int changed_mode(const void* code, int result) {
+  if (result < 0 && errno == EPERM && is_bodys(code))
+    refuse(
+        "the body set a file's permissions, as std::filesystem::copy_file does, and a worker may "
+        "not. Copy the contents through streams, or read the file where it is");
+  return result;
+}
+
 // A folder's entries are as if each had been looked for, as main's $TMPDIR may have others.
 void check_listing(const void* code, const char* folder) {
   if (folder == nullptr || ambient_of(code) == nullptr) return;
@@ -195,8 +217,9 @@ TARN_USES(mkfifo)
 TARN_USES(mknod)
 TARN_USES(truncate)
 TARN_USES(truncate64)
-TARN_USES(chmod)
-TARN_USES(lchmod)
+TARN_WORDS(chmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
+TARN_WORDS(lchmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
+TARN_WORDS(fchmod, changed_mode(caller, result))
 TARN_USES(chown)
 TARN_USES(lchown)
 TARN_USES(utime)
@@ -215,7 +238,7 @@ TARN_USES_AT(unlinkat)
 TARN_USES_AT(mkdirat)
 TARN_USES_AT(mkfifoat)
 TARN_USES_AT(mknodat)
-TARN_USES_AT(fchmodat)
+TARN_WORDS(fchmodat, checked_path(caller, path_of(a, b), changed_mode(caller, result)))
 TARN_USES_AT(fchownat)
 TARN_USES_AT(utimensat)
 TARN_USES_AT(futimesat)
@@ -250,6 +273,8 @@ TARN_WORDS(renameat, checked_paths(caller, {path_of(a, b), path_of(c, d)}, resul
 TARN_WORDS(renameat2, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
 TARN_PATH(std::FILE*, freopen64, (const char* path, const char* mode, std::FILE* file),
           (path, mode, file))
+TARN_INTERPOSE(std::FILE*, tmpfile, (), return is_bodys(caller) ? nameless_file() : real())
+TARN_INTERPOSE(std::FILE*, tmpfile64, (), return is_bodys(caller) ? nameless_file() : real())
 TARN_PATH(char*, mkdtemp, (char* path), (path))
 TARN_PATH(char*, canonicalize_file_name, (const char* path), (path))
 TARN_PATH(char*, __realpath_chk, (const char* path, char* out, std::size_t room), (path, out, room))

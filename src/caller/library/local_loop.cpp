@@ -5,6 +5,7 @@
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/execute/body_fibers.hpp"
 #include "worker/execute/value_space.hpp"
+#include "worker/globals/undo.hpp"
 #include "worker/partials.hpp"
 
 // Each is null unless its sanitizer has been loaded.
@@ -27,6 +28,8 @@ bool is_sanitized_alone() { return false; }
 bool is_sanitized_alone() { return __asan_init != nullptr || __tsan_init != nullptr; }
 #endif
 
+constinit std::atomic<bool> has_threads = false;
+
 }  // namespace
 
 // TARN_DEBUG runs bodies in this process, where breakpoints and sanitizers reach them. It is off
@@ -36,6 +39,18 @@ bool runs_bodies_itself() {
   static const bool kDoes = loops::is_set("TARN_DEBUG") || is_sanitized_alone();
   return kDoes;
 }
+
+void prepare_local_loops() {
+  if (__asan_init != nullptr || __tsan_init != nullptr)
+    return globals::heap::enter(globals::heap::Phase::kOff);
+  globals::Undo::watch_exit_calls();
+}
+
+bool can_undo_bodies() {
+  return globals::heap::phase() == globals::heap::Phase::kInMain && !has_threads;
+}
+
+void note_programs_thread() { has_threads = true; }
 
 LocalLoop::LocalLoop(const loops::Program& program, loops::OpenStep& step,
                      const detail::Kernel& kernel)

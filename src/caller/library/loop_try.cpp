@@ -50,6 +50,10 @@ Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& op
 
 }  // namespace
 
+LoopTry::~LoopTry() {
+  if (undo_ && can_undo_bodies()) undo_->take_back();
+}
+
 Status LoopTry::run(Task task) {
   Operation& operation = task.operation;
   while (true) {
@@ -96,7 +100,10 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
         job.packed.size(), worker::kMaxPackedBytes >> 20);
   }
   operation.what = what_;
-  if (runs_bodies_itself()) return LocalLoop::run(program_, step_, operation);
+  if (runs_bodies_itself()) {
+    if (!undo_ && can_undo_bodies()) undo_.emplace(ambient::thread_local_places());
+    return LocalLoop::run(program_, step_, operation);
+  }
   if (program_.serial_kernels.has(job.kernel)) take_turn();
   captured_at_ = loops_that_changed_statics;
   for (Buffer captured = capture_globals();;) {
@@ -139,7 +146,7 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
   has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
   callers_error_ = operation.job.ambient.thread.error_number;
-  total_.add(std::move(outcome));
+  total_.append(std::move(outcome));
   return {};
 }
 
@@ -162,6 +169,7 @@ Status LoopTry::prepare() {
 }
 
 Outcome LoopTry::finish() {
+  undo_.reset();
   statics_.make();
   if (has_changed_statics_) ++loops_that_changed_statics;
   turn_ = {};

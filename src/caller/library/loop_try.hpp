@@ -9,6 +9,7 @@
 
 #include "caller/loops/open_step.hpp"
 #include "worker/globals/pending.hpp"
+#include "worker/globals/undo.hpp"
 
 namespace tarn::library {
 
@@ -27,6 +28,8 @@ class LoopTry {
  public:
   LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step)
       : what_(what), program_(program), step_(step) {}
+  LoopTry(const LoopTry&) = delete;
+  ~LoopTry();
 
   // After a fault it has written nothing. That is kInitialises if it needed a serial form.
   Status run(Task task);
@@ -58,7 +61,8 @@ class LoopTry {
   loops::OpenStep& step_;
   std::unique_lock<std::mutex> turn_;
   globals::PendingWrites statics_;
-  std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
+  std::optional<globals::Undo> undo_;  // If bodies run in this process.
+  std::uint64_t captured_at_ = 0;      // How many loops had changed statics by the latest capture.
   bool is_outdated_ = false;
   bool has_changed_statics_ = false;
   bool has_run_in_parallel_ = false;

@@ -158,7 +158,7 @@ void before_main(const char* built_with) {
   globals::mark_start();
   if (!variable(node::kWorkerVariable).empty()) start_netcdf_if_linked();
   worker::serve_if_worker();
-  if (runs_bodies_itself()) globals::heap::enter(globals::heap::Phase::kOff);
+  if (runs_bodies_itself()) prepare_local_loops();
   has_own_executable = !runs_bodies_itself();
   is_in_main = true;
 }

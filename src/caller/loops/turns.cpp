@@ -2,17 +2,19 @@
 
 namespace tarn::loops {
 
-Turns::Turn Turns::wait(const Buffer& globals, bool alone) {
+Turns::Turn Turns::wait(const worker::Job& job, bool alone) {
   const std::thread::id nobody;
   std::unique_lock lock(mutex_);
   if (lone_user_ != std::this_thread::get_id()) {
     changed_.wait(lock, [&, ticket = asked_++] {
       return ticket == given_ &&
-             (users_ == 0 || (!alone && lone_user_ == nobody && globals_ == globals));
+             (users_ == 0 || (!alone && lone_user_ == nobody && globals_ == job.globals &&
+                              process_ == job.ambient.process));
     });
     ++given_;
     if (alone) lone_user_ = std::this_thread::get_id();
-    globals_ = globals;
+    globals_ = job.globals;
+    process_ = job.ambient.process;
     changed_.notify_all();
   }
   ++users_;

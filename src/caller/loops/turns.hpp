@@ -1,4 +1,5 @@
-// A worker has one set of globals, so a program's launches that need different ones take turns.
+// A worker has one set of globals, one locale, one time zone and so on. So a program's launches
+// that need different ones take turns.
 #pragma once
 
 #include <condition_variable>
@@ -6,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/buffer.hpp"
+#include "worker/protocol.hpp"
 
 namespace tarn::loops {
 
@@ -16,9 +17,9 @@ class Turns {
   // It lasts until this is dropped.
   using Turn = std::shared_ptr<void>;
 
-  // Shared with those that need the same globals, unless it is wanted `alone`. A thread that has a
+  // Shared with those that need the same state, unless it is wanted `alone`. A thread that has a
   // turn alone needs no other.
-  Turn wait(const Buffer& globals, bool alone);
+  Turn wait(const worker::Job& job, bool alone);
 
  private:
   std::mutex mutex_;
@@ -26,6 +27,7 @@ class Turns {
   std::uint64_t asked_ = 0;
   std::uint64_t given_ = 0;
   Buffer globals_;
+  ambient::ProcessState process_;
   std::size_t users_ = 0;
   std::thread::id lone_user_;
 };

@@ -175,7 +175,7 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
     return {.failure = worker::Failure{},
             .read = std::move(outcome.read),
             .statics = std::move(outcome.statics)};
-  // Bodies have gone on with a library in the wrong state, and may have done anything.
+  // Bodies have been stopped in mid-course, and other threads may have used that library.
   if (outcome.status.code == Code::kNeedsLibraries) program_.workers.stop();
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
   program_.serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
@@ -217,7 +217,7 @@ Outcome WorkerGroup::run_in_segments(const Operation& operation, std::uint32_t s
 
 Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, bool serial,
                              bool in_segments) {
-  const Turns::Turn turn = program_.turns.wait(operation.job.globals, serial);
+  const Turns::Turn turn = program_.turns.wait(operation.job, serial);
   Outcome outcome = run_in_turn(operation, step, serial, in_segments);
   if (!serial) outcome.add({.failure = operation.job.known_failure});
   // They can't be trusted any more, and must be gone before the next launch has its turn.
@@ -251,7 +251,7 @@ Outcome WorkerGroup::run_in_turn(const Operation& operation, std::uint32_t step,
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
        left -= loop.stencil->depth) {
     loop.stencil->depth = std::min(loop.stencil->depth, left);
-    outcome.add(launch(loop, runners, operation.job, step));
+    outcome.append(launch(loop, runners, operation.job, step));
   }
   return outcome;
 }

@@ -45,11 +45,6 @@ void adopt_rand48(std::uint64_t factor, std::uint64_t term) {
   lcong48(words.data());
 }
 
-std::string temporary_folder() {
-  const char* folder = std::getenv("TMPDIR");
-  return folder != nullptr ? folder : "/tmp";
-}
-
 std::uint32_t hash_of(std::string_view text) {
   return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size()));
 }
@@ -182,6 +177,11 @@ bool has_read_input() { return feof_unlocked(stdin) != 0; }
 void forget_input_reads() {
   std::clearerr(stdin);
   std::cin.clear();
+}
+
+std::string temporary_folder() {
+  const char* folder = std::getenv("TMPDIR");
+  return folder != nullptr ? folder : "/tmp";
 }
 
 bool is_in_workers_folder(std::string_view path) { return path.starts_with(temporary_folder()); }

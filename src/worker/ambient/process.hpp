@@ -48,6 +48,7 @@ void forget_input_reads();
 inline constexpr const char* kReadInput =
     "the body read the standard input, which stays with main. Read it there, and pass the values";
 // A body may keep files of its own in its worker's $TMPDIR.
+std::string temporary_folder();
 bool is_in_workers_folder(std::string_view path);
 std::string_view within_workers_folder(std::string_view path);
 // In the caller: a plain loop must have missed these files too. They may be patterns, as for glob.

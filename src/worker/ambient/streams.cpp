@@ -22,6 +22,10 @@ std::array<std::ostream*, 3> streams() { return {&std::cout, &std::cerr, &std::c
 [[maybe_unused]] const bool kHaveFills =
     std::ranges::all_of(streams(), [](const std::ostream* stream) { return stream->fill() != 0; });
 
+StreamFormat format_of(const std::ostream& stream, std::int64_t width) {
+  return {static_cast<int>(stream.flags()), stream.precision(), stream.fill(), width};
+}
+
 // sync_with_stdio(false) replaces the one kind of buffer with the other.
 std::FILE* file_of(std::streambuf* buffer) {
   if (auto* synced = dynamic_cast<__gnu_cxx::stdio_sync_filebuf<char>*>(buffer))
@@ -59,9 +63,16 @@ class RefusingBuffer : public std::streambuf {
 StreamFormats capture_formats() {
   StreamFormats formats;
   std::ranges::transform(streams(), formats.begin(), [](const std::ostream* stream) {
-    return StreamFormat{static_cast<int>(stream->flags()), stream->precision(), stream->fill()};
+    return format_of(*stream, stream->width());
   });
   return formats;
+}
+
+bool have_lasting_formats(const StreamFormats& formats) {
+  return std::ranges::equal(streams(), formats,
+                            [](const std::ostream* stream, const StreamFormat& format) {
+                              return format_of(*stream, format.width) == format;
+                            });
 }
 
 void set_formats(const StreamFormats& formats) {
@@ -69,6 +80,7 @@ void set_formats(const StreamFormats& formats) {
     streams()[k]->flags(static_cast<std::ios::fmtflags>(formats[k].flags));
     streams()[k]->precision(formats[k].precision);
     streams()[k]->fill(static_cast<char>(formats[k].fill));
+    streams()[k]->width(formats[k].width);
   }
 }
 

@@ -14,13 +14,16 @@ struct StreamFormat {
   int flags = 0;
   std::int64_t precision = 0;
   int fill = ' ';
-  TARN_FIELDS(flags, precision, fill)
+  std::int64_t width = 0;  // For the next item only.
+  TARN_FIELDS(flags, precision, fill, width)
 
   bool operator==(const StreamFormat&) const = default;
 };
 using StreamFormats = std::array<StreamFormat, 3>;
 
 StreamFormats capture_formats();
+// While bodies run: whether the streams have those formats, but for any width that one is using.
+bool have_lasting_formats(const StreamFormats& formats);
 void set_formats(const StreamFormats& formats);
 
 struct StreamState {

@@ -16,8 +16,12 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
       model_({launch_->message().policy, launch_->host().self.node, launch_->message().nodes,
               launch_->threads()},
              executor.links(), executor.random()) {
-  if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
-    launch_->give_up(std::move(status));
+  // If it is over, another may be running with a state of its own.
+  if (!launch_->is_over()) {
+    if (Status status = adopt(launch_->message().job.ambient.process); !status.ok())
+      launch_->give_up(std::move(status));
+  }
+  uselocale(LC_GLOBAL_LOCALE);  // setlocale gives isalpha new tables only on its own thread.
   // Such a kernel keeps blocks in its own state.
   ambient_.note_blocks(launch_->kernel().try_row == nullptr);
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);

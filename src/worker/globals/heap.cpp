@@ -143,7 +143,7 @@ void release(void* block) {
   }
   const Lock lock;
   tracker.held->erase(address_of(block));
-  if (!lock.arena().release(address_of(block)) && phase() == Phase::kInBodies)
+  if (!lock.arena().release(address_of(block)) && phase() >= Phase::kInMain)
     tracker.freed->push_back(address_of(block));
 }
 

@@ -34,7 +34,8 @@ class Lock {
   Lock& operator=(const Lock&) = delete;
 
   Arena& arena() const;
-  // The caller's blocks that have been freed since kInBodies was entered.
+  // The blocks that have been freed since kInMain or kInBodies was entered, but had to stay: the
+  // pinned ones, and in a worker the caller's.
   const std::vector<Address>& freed() const;
   // The blocks that bodies' own code has allocated since then, and not freed.
   std::set<Address>& held() const;

@@ -172,7 +172,7 @@ void Sweeps::ask_ahead(std::size_t tile) const {
   });
 }
 
-Sweeps::Result Sweeps::sweep(const Tile& tile) {
+Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   const Halos halos = std::move(halos_[&tile - tiles_.data()]);
   std::vector<HeldBlocks> held;
   for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.view(slot)->array);
@@ -200,11 +200,12 @@ Sweeps::Result Sweeps::sweep(const Tile& tile) {
   // In huge pages, the rings spread evenly over the cache's sets.
   std::optional<workspace::BlockMemory> rings;
   const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
-  return sweep_tile(tile, pass_, launch_.kernel(), launch_.state(),
-                    std::span(blocks).first(pass_.arrays.size()),
-                    std::span(blocks).last(pass_.swept), allocate)
-             ? Result::kSwept
-             : Result::kBeyondRadius;
+  const std::optional<MathError> error = sweep_tile(tile, pass_, launch_.kernel(), launch_.state(),
+                                                    std::span(blocks).first(pass_.arrays.size()),
+                                                    std::span(blocks).last(pass_.swept), allocate);
+  if (!error) return Result::kBeyondRadius;
+  latest = std::max(latest, *error);
+  return Result::kSwept;
 }
 
 }  // namespace tarn::worker

@@ -1,6 +1,7 @@
 #include "worker/stencil/wave.hpp"
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 
 #ifdef __x86_64__
@@ -87,7 +88,7 @@ class Wave {
         indices_[a].push_back(wrapped(index, extents_[a]));
   }
 
-  bool run(const detail::Kernel& kernel, const void* state) {
+  std::optional<worker::MathError> run(const detail::Kernel& kernel, const void* state) {
     sweep_box_ = kernel.sweep[detail::vector_level()];
     state_ = state;
     const Index lag = pass_.radius[axis_];
@@ -99,12 +100,12 @@ class Wave {
       load(planes_from(loaded_, front));
       for (Index sweep = 1; sweep <= pass_.depth; ++sweep) {
         const Region needed = grown(tile_.region, extents_, pass_, pass_.depth - sweep);
-        if (!compute(sweep, planes_from(needed, front - sweep * lag))) return false;
+        if (!compute(sweep, planes_from(needed, front - sweep * lag))) return std::nullopt;
       }
       store(planes_from(tile_.region, front - pass_.depth * lag));
     }
     fence();
-    return true;
+    return last_error_;
   }
 
  private:
@@ -278,21 +279,58 @@ class Wave {
       if (pass_.edges[a] == Edge::fixed)
         moving = slice(moving, a, pass_.radius[a], extents_[a] - pass_.radius[a]);
     }
-    detail::SweepBox job;
     if (!is_empty(moving)) {
-      const std::size_t inputs = inputs_.size();
-      for (std::size_t k = 0; k < rows_.size(); ++k)
-        rows_[k] = rows_of(k < inputs ? ring_after(sweep - 1, k) : ring_after(sweep, k - inputs),
-                           moving.first);
-      job = {state_, rows_.data(), &rows_[inputs], moving.first[kLastAxis] - row_origin_,
-             moving.extents};
-      for (int a = 0; a < kMaxRank; ++a)
-        job.indices[a] = &indices_[a][moving.first[a] - loaded_.first[a]];
-      sweep_box_(job);
+      if (!std::ranges::equal(sweep_box(sweep, moving), pass_.radius, std::less_equal{}))
+        return false;
+      if (worker::MathError::is_one(errno)) [[unlikely]]
+        find_last_error(sweep, moving);
     }
     for (std::size_t k = 0; sweep < pass_.depth && k < outputs_.size(); ++k)
       fill_row_ends(ring_after(sweep, k), box);
-    return std::ranges::equal(job.reach, pass_.radius, std::less_equal{});
+    return true;
+  }
+
+  // Returns how far the body reached.
+  Point4 sweep_box(Index sweep, const Region& box) {
+    const std::size_t inputs = inputs_.size();
+    for (std::size_t k = 0; k < rows_.size(); ++k)
+      rows_[k] =
+          rows_of(k < inputs ? ring_after(sweep - 1, k) : ring_after(sweep, k - inputs), box.first);
+    detail::SweepBox job{state_, rows_.data(), &rows_[inputs], box.first[kLastAxis] - row_origin_,
+                         box.extents};
+    for (int a = 0; a < kMaxRank; ++a)
+      job.indices[a] = &indices_[a][box.first[a] - loaded_.first[a]];
+    sweep_box_(job);
+    return job.reach;
+  }
+
+  // Some element of the box has set errno. To sweep a part of it again changes nothing, so the last
+  // is found by halving. Those of the halo are left to the tiles that own them.
+  void find_last_error(Index sweep, Region box) {
+    errno = 0;
+    for (int a = 0; a < kMaxRank; ++a)
+      box = slice(box, a, tile_.region.first[a], end_of(tile_.region, a));
+    if (is_empty(box)) return;
+    const auto last_of = [&](const Region& part) {
+      Point4 index{};
+      for (int a = 0; a < kMaxRank; ++a) index[a] = end_of(part, a) - 1;
+      const layout::Layout& layout = *outputs_.front().layout;
+      return (sweep - 1) * layout.size() + layout.position_of(index);
+    };
+    const auto error_in = [&](const Region& part) {
+      sweep_box(sweep, part);
+      const int number = std::exchange(errno, 0);
+      return worker::MathError::is_one(number) ? number : 0;
+    };
+    for (int a = 0; a < kMaxRank; ++a) {
+      while (box.extents[a] > 1 && last_of(box) >= last_error_.iteration) {
+        const Index middle = box.first[a] + box.extents[a] / 2;
+        const Region later = slice(box, a, middle, end_of(box, a));
+        box = error_in(later) != 0 ? later : slice(box, a, box.first[a], middle);
+      }
+    }
+    if (last_of(box) < last_error_.iteration) return;
+    if (const int number = error_in(box); number != 0) last_error_ = {last_of(box), number};
   }
 
   const Tile& tile_;
@@ -309,13 +347,16 @@ class Wave {
   std::vector<detail::SweptRows> rows_;               // The inputs', and then the outputs'.
   const void* state_ = nullptr;
   void (*sweep_box_)(detail::SweepBox&) = nullptr;
+  worker::MathError last_error_;
 };
 
 }  // namespace
 
-bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, std::span<const Blocks> outputs,
-                const Allocate& allocate) {
+std::optional<worker::MathError> sweep_tile(const Tile& tile, const Pass& pass,
+                                            const detail::Kernel& kernel, const void* state,
+                                            std::span<const Blocks> inputs,
+                                            std::span<const Blocks> outputs,
+                                            const Allocate& allocate) {
   return Wave(tile, pass, inputs, outputs, allocate).run(kernel, state);
 }
 

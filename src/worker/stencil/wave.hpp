@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
+#include "worker/math_error.hpp"
 #include "worker/stencil/plan.hpp"
 
 namespace tarn::stencil_form {
@@ -25,10 +27,13 @@ struct Blocks {
 // Gives space for the rings, aligned to a cache line, which lasts until the tile is swept.
 using Allocate = std::function<std::byte*(std::size_t bytes)>;
 
-// Returns false if the body reached beyond the radius. It keeps detail::context.index near the
-// element being computed. `inputs` and `outputs` are in the order of the pass's arrays.
-bool sweep_tile(const Tile& tile, const Pass& pass, const detail::Kernel& kernel, const void* state,
-                std::span<const Blocks> inputs, std::span<const Blocks> outputs,
-                const Allocate& allocate);
+// Returns the tile's last error, or nothing if the body reached beyond the radius. It keeps
+// detail::context.index near the element being computed. `inputs` and `outputs` are in the order
+// of the pass's arrays.
+std::optional<worker::MathError> sweep_tile(const Tile& tile, const Pass& pass,
+                                            const detail::Kernel& kernel, const void* state,
+                                            std::span<const Blocks> inputs,
+                                            std::span<const Blocks> outputs,
+                                            const Allocate& allocate);
 
 }  // namespace tarn::stencil_form

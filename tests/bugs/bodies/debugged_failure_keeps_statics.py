@@ -1,10 +1,4 @@
-"""Under TARN_DEBUG, a loop that fails leaves the statics that it changed.
-
-Promise: docs/program/loops.md, "`main` sees the changes if the loop succeeds".
-Cause: the bodies run in the caller, on main's own variables.
-"""
-
-# Open bug: expected to fail.
+"""Under TARN_DEBUG, a loop that fails leaves statics as they were."""
 
 from _serial import check
 

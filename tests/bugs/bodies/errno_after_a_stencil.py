@@ -1,11 +1,4 @@
-"""After a stencil that raises both EDOM and ERANGE, errno may hold the earlier one.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: which came later is judged by tiles. A test after each element would keep a sweep from being vectorised.
-"""
-
-# Open bug: expected to fail.
+"""After a stencil that raises both EDOM and ERANGE, errno holds the later one."""
 
 from _serial import check
 

@@ -9,8 +9,8 @@ block shape, so two runs' files differ.
 Expected: the same bits in every element.
 How often: always, with g++ 12 at the default -O3.
 Cause: the dense, general and record versions of a body (detail/dense.hpp, kernel.hpp, records.hpp) are compiled apart,
-and the compiler orders the operands of fmin, fmax, + and * as it likes in each. detail/unfolded_math.hpp leaves out
-fmin and fmax. Nothing makes a stored NaN canonical.
+and the compiler orders the operands of + and * as it likes in each. The half about fmin has been fixed. See
+journal/bugs/zeros-of-either-sign.md.
 """
 
 # Open bug: expected to fail.
