@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "worker/ambient/fortran_units.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/globals.hpp"
 #include "worker/globals/linking.hpp"
@@ -23,6 +24,21 @@ globals::Access access_for(const StartLaunch& message) {
 void check_libraries(Launch& launch) {
   if (Status status = globals::check_libraries(); !status.ok()) [[unlikely]]
     launch.give_up(std::move(status));
+}
+
+Status add_files(const ambient::Left& left, ambient::ThreadState& state) {
+  if (const std::set<int> units = ambient::open_fortran_units(); !units.empty())
+    return fault(Code::kBodyFailed,
+                 "the body left the Fortran unit {} open, and neither main nor another loop could "
+                 "use it. Close it before the loop ends",
+                 *units.begin());
+  if (left.has_open_file)
+    return fault(Code::kBodyFailed,
+                 "the body left a file open, and its descriptor would mean another in main or in a "
+                 "later loop. Close it before the loop ends");
+  Result<ambient::OwnFiles> files = ambient::read_own_files();
+  if (files.ok()) state.own_files = std::move(*files);
+  return files.status();
 }
 
 // The launch whose fiber is running on this thread, if `guard` is the program's.
@@ -92,14 +108,22 @@ void statics::hook_own_modules() {
 }
 
 bool statics::are_set_up(const StartLaunch& message) {
-  return !ambient::has_stranded_threads() && !ambient::has_read_input() &&
-         !ambient::have_formats_changed() && process_in_use == message.job.ambient.process &&
+  return !ambient::have_bodies_opened_units() && !ambient::has_stranded_threads() &&
+         !ambient::has_read_input() && !ambient::have_formats_changed() &&
+         process_in_use == message.job.ambient.process &&
          globals::is_applied(message.job.globals, access_for(message));
 }
 
 Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
+  ambient::close_bodies_units();
+  if (message.serial) {
+    if (!ambient::remove_own_files()) std::_Exit(EXIT_FAILURE);
+    if (Status status = ambient::write_own_files(message.job.ambient.thread.own_files);
+        !status.ok())
+      return status;
+  }
   ambient::forget_input_reads();
   ambient::restore_formats();
   process_in_use = message.job.ambient.process;
@@ -117,6 +141,8 @@ void statics::check_for_writes(Launch& launch) {
         "its body changes the format of std::cout, std::cerr or std::clog, which the next "
         "iteration "
         "would print in. Set it in main, or print with std::printf");
+  if (ambient::have_bodies_opened_units() && !launch.is_serial()) [[unlikely]]
+    launch.ask_for_serial(ambient::kOpensUnit);
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
     launch.give_up(needs_serial(written));
@@ -146,6 +172,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   outcome.status = written.status();
   if (!written.ok()) return;
   outcome.statics = std::move(*written);
+  outcome.status = add_files(*left, *outcome.thread);
   if (segments::divide(message)) segments::conclude(launch, *left, outcome);
 }
 

@@ -14,6 +14,7 @@
 
 #include "caller/library/local_loop.hpp"
 #include "worker/ambient/exception_flags.hpp"
+#include "worker/ambient/fortran_units.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/globals/start.hpp"
 
@@ -34,7 +35,7 @@ bool is_for_tarn(const void* code) {
     return is_tarns(frame) ||
            find_range(globals::start().own_modules, globals::address_of(frame)) != nullptr;
   });
-  return nearest != last && is_tarns(*nearest);
+  return nearest != last && is_tarns(*nearest) && !passes_on_a_statement(*nearest);
 }
 
 int start_thread(const void* code, ThreadMain main, void* argument,

@@ -112,6 +112,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     // Which libraries' thread_local variables travel is settled with the globals.
     if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
     if (total_.thread) thread.go_on_from(*total_.thread);
+    thread.own_files = total_.thread ? total_.thread->own_files : ambient::kept_own_files();
     if (thread.formats) job.ambient.process.formats = *thread.formats;
 
     Result<Outcome> result = run_to_lowest_failure(step_, operation);
@@ -137,10 +138,13 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
     if (Status status = ambient::check_missed_files(outcome.thread->missed_files); !status.ok())
       return status;
   }
-  if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
+  const Buffer written = std::exchange(outcome.statics, {});
+  if (!written.empty() ||
+      (outcome.thread && outcome.thread->own_files != operation.job.ambient.thread.own_files)) {
     is_outdated_ = !has_latest_statics();
     if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");
-    if (Status status = statics_.add(written); !status.ok()) return status;
+    if (Status status = written.empty() ? Status{} : statics_.add(written); !status.ok())
+      return status;
     has_changed_statics_ = true;
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
@@ -171,6 +175,7 @@ Status LoopTry::prepare() {
 Outcome LoopTry::finish() {
   undo_.reset();
   statics_.make();
+  if (has_changed_statics_ && total_.thread) ambient::keep_own_files(total_.thread->own_files);
   if (has_changed_statics_) ++loops_that_changed_statics;
   turn_ = {};
   return std::move(total_);

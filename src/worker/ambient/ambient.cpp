@@ -86,7 +86,11 @@ Left Ambient::left_so_far() const {
   state.missed_files = missed_files_;
   state.formats = have_formats_changed() ? capture_formats() : callers_.formats;
   std::fesetenv(FE_DFL_ENV);
-  return {std::move(state), {thread_local_places(), stack_}, has_unseen_state_, has_own_files_};
+  return {std::move(state),
+          {thread_local_places(), stack_},
+          has_unseen_state_,
+          has_own_files_,
+          Descriptors::of_this_thread().has_open_file()};
 }
 
 // A launch is reported in a later turn than its last iteration's.

@@ -72,6 +72,7 @@ struct Left {
   globals::Context places;        // The thread's variables still hold those values.
   bool has_unseen_state = false;  // Bodies have used files or threads.
   bool has_own_files = false;     // In $TMPDIR.
+  bool has_open_file = false;
 };
 
 // One thread's, for one launch. It must be made on that thread.
@@ -92,6 +93,7 @@ class Ambient {
 
   // The one whose turn it is on this thread, or null.
   static Ambient* current();
+  bool is_serial() const { return is_serial_; }
 
   // On a fiber, around any run of the user's code: a row, a shipped call or a tile. After an
   // iteration has been abandoned, begin() alone is enough.

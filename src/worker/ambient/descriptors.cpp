@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -118,6 +119,12 @@ const std::vector<Watched>& watched() {
   return kAll;
 }
 
+Descriptors::Identity identity_of(int descriptor) {
+  struct stat file {};
+  if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) return std::nullopt;
+  return std::pair(file.st_dev, file.st_ino);
+}
+
 bool may_use(int descriptor) {
   Descriptors* descriptors = Descriptors::current();
   return descriptors == nullptr || descriptors->check(descriptor);
@@ -151,7 +158,7 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
     case Effect::kOpens:
       return descriptors.note_opened(number);
     case Effect::kOpensStream:
-      if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)));
+      if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)), true);
       break;
     case Effect::kOpensFolder:
       if (result != 0) descriptors.note_opened(dirfd(reinterpret_cast<DIR*>(result)));
@@ -322,10 +329,18 @@ void Descriptors::use(std::shared_ptr<Opened> opened) {
   opened_ = std::move(opened);
 }
 
-void Descriptors::note_opened(int descriptor) {
+void Descriptors::note_opened(int descriptor, bool is_streams) {
   const Kept kept;
+  const Identity identity = is_streams ? std::nullopt : identity_of(descriptor);
   const std::lock_guard lock(mutex_);
-  opened_->insert(descriptor);
+  opened_->insert_or_assign(descriptor, identity);
+}
+
+bool Descriptors::has_open_file() {
+  const std::lock_guard lock(mutex_);
+  return opened_ && std::ranges::any_of(*opened_, [](const auto& one) {
+           return one.second && one.second == identity_of(one.first);
+         });
 }
 
 void Descriptors::note_closed(int descriptor) {

@@ -3,10 +3,12 @@
 // launch.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
 
 #include <memory>
 #include <mutex>
+#include <optional>
 
 namespace tarn::ambient {
 
@@ -14,17 +16,22 @@ namespace tarn::ambient {
 // serve many launches.
 class Descriptors {
  public:
-  using Opened = absl::flat_hash_set<int>;
+  // Not every closing is seen, so each has its file's identity. It is empty for a stream's, and
+  // for what is no plain file.
+  using Identity = std::optional<std::pair<dev_t, ino_t>>;
+  using Opened = absl::flat_hash_map<int, Identity>;
 
   static Descriptors& of_this_thread();
   // Null unless this thread runs a body, or a body has started it.
   static Descriptors* current();
 
   void use(std::shared_ptr<Opened> opened);  // Of the launch whose turn it is.
-  void note_opened(int descriptor);
+  void note_opened(int descriptor, bool is_streams = false);
   void note_closed(int descriptor);
   // If not, it fails the body and sets errno.
   bool check(int descriptor);
+  // Whether a body has a file open by its number, which a static could carry out of the worker.
+  bool has_open_file();
 
  private:
   std::mutex mutex_;

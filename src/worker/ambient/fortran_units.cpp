@@ -1,14 +1,19 @@
 #include "worker/ambient/fortran_units.hpp"
 
+#include <absl/strings/match.h>
 #include <dlfcn.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <mutex>
 
 #include "worker/ambient/ambient.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/globals/linking.hpp"
+
+// The linker gives the bounds of that section.
+extern "C" [[gnu::visibility("hidden")]] const char __start_tarn_fortran, __stop_tarn_fortran;
 
 namespace tarn::ambient {
 namespace {
@@ -61,7 +66,9 @@ std::set<int>& units() {
   return open;
 }
 
-void note_in_main(Verb verb, const Statement& done) {
+std::atomic<bool> has_body_opened = false;
+
+void note(Verb verb, const Statement& done) {
   const bool is_terminal = done.unit == 0 || done.unit == 5 || done.unit == 6;
   const bool opens = verb == Verb::kOpen ? !is_terminal || (done.flags & kOpensFile) != 0
                                          : (verb == Verb::kRead || verb == Verb::kWrite) &&
@@ -69,6 +76,25 @@ void note_in_main(Verb verb, const Statement& done) {
   if ((done.flags & kFailed) != 0 || !(opens || verb == Verb::kClose)) return;
   const std::lock_guard lock(mutex);
   opens ? void(units().insert(done.unit)) : void(units().erase(done.unit));
+}
+
+// No other iteration can come upon it.
+bool is_private(const Opening& opening) {
+  return (opening.flags & kOpensNewUnit) != 0 && (opening.flags & kOpensKind) != 0 &&
+         absl::StartsWithIgnoreCase({opening.kind, opening.kind_length}, "scratch");
+}
+
+void note_shared_unit() {
+  has_body_opened = true;
+  Ambient* ambient = Ambient::current();
+  if (ambient == nullptr) return;
+  if (!ambient->is_serial()) diagnostics::stop(kOpensUnit);
+  ambient->note_file_use(nullptr, false);
+}
+
+[[gnu::section("tarn_fortran"), gnu::noinline]] void pass_on(Function real, Statement* statement) {
+  real(statement);
+  asm volatile("");  // Its frame must stay.
 }
 
 void run_in_body(Verb verb, Statement* statement, Function real) {
@@ -86,8 +112,20 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
         fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
                     "main, and pass the values",
                     statement->unit));
-  if (verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
-  real(statement);
+  if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) note_shared_unit();
+  const bool changes_units = verb == Verb::kOpen || verb == Verb::kClose;
+  if (changes_units || verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
+  pass_on(real, statement);
+  if (!changes_units) return;
+  --held.locks;
+  const Kept kept;
+  note(verb, *statement);
+}
+
+void close(int unit) {
+  std::int32_t status = 0;
+  Opening closing{{.flags = kHasStatus, .unit = unit, .status = &status}};
+  reals[static_cast<std::size_t>(Verb::kClose)](&closing);
 }
 
 // A unit is locked from the start of a read or write until one of these.
@@ -105,7 +143,7 @@ void run(Statement* statement) {
   constexpr auto kVerb = static_cast<Verb>(kWhich);
   if (Descriptors::current() != nullptr) return run_in_body(kVerb, statement, reals[kWhich]);
   reals[kWhich](statement);
-  note_in_main(kVerb, *statement);
+  note(kVerb, *statement);
 }
 
 template <std::size_t... kWhich>
@@ -139,8 +177,7 @@ void reserve_fortran_units(const std::set<int>& callers) {
   }
   std::erase_if(reserved, [&](int unit) {
     if (callers.contains(unit)) return false;
-    Opening closing{{.flags = kHasStatus, .unit = unit, .status = &status}};
-    reals[static_cast<std::size_t>(Verb::kClose)](&closing);
+    close(unit);
     return true;
   });
 }
@@ -148,6 +185,18 @@ void reserve_fortran_units(const std::set<int>& callers) {
 std::set<int> open_fortran_units() {
   const std::lock_guard lock(mutex);
   return units();
+}
+
+bool passes_on_a_statement(const void* code) {
+  return code >= &__start_tarn_fortran && code < &__stop_tarn_fortran;
+}
+
+bool have_bodies_opened_units() { return has_body_opened; }
+
+void close_bodies_units() {
+  const std::lock_guard lock(mutex);
+  for (const int unit : std::exchange(units(), {})) close(unit);
+  has_body_opened = false;
 }
 
 }  // namespace tarn::ambient

@@ -19,6 +19,7 @@
 #include <sstream>
 
 #include "worker/ambient/fortran_units.hpp"
+#include "worker/ambient/own_files.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -77,7 +78,7 @@ Status adopt_zone(const std::string& zone) {
   if (zone.starts_with(kZoneFileMagic) && zone == kOwnZone) {
     name = "/etc/localtime";
   } else if (zone.starts_with(kZoneFileMagic)) {
-    name = fmt::format("{}/zone-{:x}", temporary_folder(), hash_of(zone));
+    name = fmt::format("{}/{}{:x}", temporary_folder(), kZoneFilePrefix, hash_of(zone));
     if (!(std::ofstream(name, std::ios::binary) << zone << std::flush))
       return fault(Code::kCannotSpill, "a worker could not write its time zone to {}", name);
   }

@@ -47,6 +47,7 @@ bool has_read_input();
 void forget_input_reads();
 inline constexpr const char* kReadInput =
     "the body read the standard input, which stays with main. Read it there, and pass the values";
+std::string temporary_folder();
 // A body may keep files of its own in its worker's $TMPDIR.
 std::string temporary_folder();
 bool is_in_workers_folder(std::string_view path);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "worker/ambient/modes.hpp"
+#include "worker/ambient/own_files.hpp"
 #include "worker/ambient/process.hpp"
 #include "worker/ambient/thread_locals.hpp"
 
@@ -19,10 +20,11 @@ struct ThreadState {
   int traps = 0;
   int cleared_flags = 0;
   int unknown_flags = 0;
+  OwnFiles own_files;                    // capture() leaves it empty.
   std::set<std::string> missed_files;    // That a serial launch did not find in its $TMPDIR.
   std::optional<StreamFormats> formats;  // If a serial launch has changed them.
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, missed_files, formats)
+              unknown_flags, own_files, missed_files, formats)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }

@@ -1,0 +1,33 @@
+"""A descriptor that a body opens on its first call never reaches main in a static. One that it closes again is fine."""
+
+import rig
+
+(rig.SCRATCH / "table").write_text("0123456789")
+program = rig.program(
+    """
+#include <fcntl.h>
+#include <unistd.h>
+#include <cstdio>
+#include <cstring>
+#include <tarn/tarn.hpp>
+int file = -1;
+int digit(int k, bool closes) {
+  if (file < 0) file = open(TABLE, O_RDONLY);
+  char read = '0';
+  if (pread(file, &read, 1, k) != 1) return -1000;
+  if (closes && k == 9) close(std::exchange(file, -1));
+  return read - '0';
+}
+int main() {
+  for (const bool closes : {true, false, true}) try {
+    std::printf("%ld ", long(tarn::reduce(tarn::Domain(10), tarn::sum, [=](tarn::Index k) { return digit(k, closes); })));
+  } catch (const tarn::Error& error) {
+    std::printf("%s ", std::strstr(error.what(), "left a file open") ? "refused" : error.what());
+  }
+  std::printf("%d", file);
+}
+""",
+    f'-DTABLE="{rig.SCRATCH}/table"',
+)
+done = rig.Cluster(3).run(program)
+rig.verdict(done.stdout == "45 refused 45 -1", f"the sums and the descriptor: {done.stdout}")
