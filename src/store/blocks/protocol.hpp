@@ -266,7 +266,7 @@ inline constexpr GroupId kBriefLock = kCatalogGroup;
 // Says that a writer is on its way to this array's gate, so the leader grants no brief lock on the
 // array for a moment. Gives whether one is held now.
 struct ExpectWriter {
-  static constexpr net::Method kMethod = 330;
+  static constexpr net::Method kMethod = 318;
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = bool;
   GroupId group{};
