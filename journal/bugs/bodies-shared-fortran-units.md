@@ -13,5 +13,5 @@ closes what a failed one left.
 **Cost.** Loops that open a unit in each iteration are serial. A serial loop that forgets to close a descriptor now fails.
 
 **Tried.** The first version lost the refusal of relative paths. A call counts as the runtime's own if the runtime has the nearest frame, and only a tail call had
-kept the redirected statement off the stack. That frame is now marked. A refusal within `open` also left its unit locked, so that a serial loop hung; it now
-spoils the worker, as one within `read` does.
+kept the redirected statement off the stack. That frame is now marked. A refusal within `open` also left its unit locked, so that a serial loop hung when it warmed up again. It now
+spoils the worker, as one within `read` does, and a failure in a warm-up ends the launch.

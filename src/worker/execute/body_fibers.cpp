@@ -328,6 +328,8 @@ void BodyFibers::end_fiber() {
 
 void BodyFibers::fail(std::string cause, bool crashed) {
   if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
+  // The next fiber would warm up again, and wait for any lock that this one held.
+  if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kCall)
