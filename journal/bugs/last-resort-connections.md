@@ -5,8 +5,9 @@
 - **Found by:** CI.
 - **Cause:** a call went direct if its relays were silent, as they are while a cluster starts or is overloaded. And all the neighbours of a silent node sought it through third nodes
   drawn from anywhere, each of which then dialled it. Such a connection stays for 5 to 10 s.
-- **Fix:** the call goes to another neighbour, which has other relays. It goes direct only if none is left, or after six relays. Seven searches in eight go through
+- **Fix:** its first node sends the call to another neighbour, which has other relays. It goes direct only if that one has none either, or beside a cut. Seven searches in eight go through
   the silent node's own neighbours.
 - **Tests:** `net.Routing.ANodeWhoseRelaysAreAllLostIsNotCalledDirectly` and `ASilentNodeIsSought...`.
 - **Cost:** one more step for those calls.
-- **Tried:** only reasoned about: closing such a connection after each call, which costs a handshake each time and bounds nothing.
+- **Tried:** letting every relay step aside. Beside a cut between two machines, calls then went in circles on one of them and failed, for as long as it lasted.
+  Only reasoned about: closing such a connection after each call, which costs a handshake each time and bounds nothing.

@@ -230,6 +230,9 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     const auto steps = grid_.steps(*from, *to);
     for (const std::size_t step : steps)
       if (step == *to || may_relay(step)) return peers_.nodes()[step].id;
+    // Beside a cut, other neighbours have lost their steps too, and the request would go in
+    // circles.
+    if (envelope.detours > 0 || reachability_.has_detours()) return destination;
     const auto is_another = [&](std::size_t step) {
       return step != *from && std::ranges::count(steps, step) == 0;
     };
