@@ -1,6 +1,8 @@
 #include "net/config/cluster.hpp"
 
 #include <fcntl.h>
+#include <netdb.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,8 +11,10 @@
 #include <charconv>
 #include <limits>
 #include <map>
+#include <memory>
 #include <set>
 
+#include "base/os/file.hpp"
 #include "net/config/keys.hpp"
 #include "net/config/toml_file.hpp"
 
@@ -178,17 +182,26 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
   return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 
+bool is_this_machine(const std::string& host) {
+  if (host.starts_with("127.") || host == "localhost") return true;
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), "0", nullptr, &found) != 0) return false;
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> address(found, ::freeaddrinfo);
+  const os::Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return ::bind(socket.get(), address->ai_addr, address->ai_addrlen) == 0;
+}
+
+// On another machine, a shared folder has other numbers.
 std::uint64_t home_of(const fs::path& folder, const Cluster& cluster) {
   std::error_code ignored;
-  const auto is_loopback = [](const Node& node) {
-    return node.host.starts_with("127.") || node.host == "localhost";
-  };
+  std::set<std::string> hosts;
+  for (const Node& node : cluster.nodes) hosts.insert(node.host);
   const auto is_here = [&](const Node& node) {
     return fs::is_directory(folder / local_folder_of(node.id), ignored);
   };
   struct statx facts {};
-  if (!std::ranges::all_of(cluster.nodes, is_loopback) ||
-      !fs::exists(folder / kLocalLock, ignored) || std::ranges::none_of(cluster.nodes, is_here) ||
+  if (!fs::exists(folder / kLocalLock, ignored) || std::ranges::none_of(cluster.nodes, is_here) ||
+      !std::ranges::all_of(hosts, is_this_machine) ||
       ::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
     return 0;
   }
