@@ -138,6 +138,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void succeed(Connection connection) {
+    if (connection.program != ProgramId{}) tune_as_shortcut(*stream_);
     connection.stream = std::move(stream_);
     done_(std::move(connection));
   }

@@ -20,17 +20,24 @@ constexpr Duration kConnectTime = std::chrono::milliseconds(2500);
 // A connection whose other machine has vanished breaks after about this long, even if it is quiet.
 constexpr int kDeadPeerSeconds = 10;
 
+// A shortcut's calls have another way, which is watched for cuts, so it is given up much sooner.
+constexpr int kDeadShortcutSeconds = 2;
+
 void set_option(Stream& stream, int level, int name, int value) {
   setsockopt(stream.socket(), level, name, &value, sizeof value);
 }
 
-void tune(Stream& stream) {
-  set_option(stream, IPPROTO_TCP, TCP_NODELAY, 1);
+void break_after(Stream& stream, int silent_seconds) {
   if (peer_is_loopback(stream)) return;
   set_option(stream, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(stream, IPPROTO_TCP, TCP_KEEPIDLE, kDeadPeerSeconds / 2);
+  set_option(stream, IPPROTO_TCP, TCP_KEEPIDLE, silent_seconds / 2);
   set_option(stream, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(stream, IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerSeconds * 1000);
+  set_option(stream, IPPROTO_TCP, TCP_USER_TIMEOUT, silent_seconds * 1000);
+}
+
+void tune(Stream& stream) {
+  set_option(stream, IPPROTO_TCP, TCP_NODELAY, 1);
+  break_after(stream, kDeadPeerSeconds);
 }
 
 Result<std::unique_ptr<Stream>> open_socket(EventLoop& loop, const Tcp::endpoint& address) {
@@ -168,6 +175,8 @@ Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener) {
   tune(*stream);
   return stream;
 }
+
+void tune_as_shortcut(Stream& stream) { break_after(stream, kDeadShortcutSeconds); }
 
 std::uint16_t local_port(Stream& stream) {
   Tcp::endpoint address;

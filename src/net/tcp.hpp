@@ -23,6 +23,8 @@ Result<std::unique_ptr<Stream>> listen_on(EventLoop& loop, const config::Node& n
 // Null if nobody is waiting.
 Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener);
 
+void tune_as_shortcut(Stream& stream);
+
 std::uint16_t local_port(Stream& stream);
 bool peer_is_loopback(Stream& stream);
 
