@@ -304,6 +304,13 @@ def errors_after_loops(case: Case) -> None:
     loops.attempt(case, f"clear_errors();\n{loop}\nrecord_errors();")
 
 
+@kind()
+def errors_after_stencils(case: Case) -> None:
+    style = replace(having(DENSE, surroundings.math_errors_by_value), length=(0, 0))
+    stencil = loops.stencil_text(case, style, MEDIUM, F64)
+    loops.attempt(case, f"clear_errors();\n{stencil}\nrecord_errors();")
+
+
 @kind(2)
 def workers_process(case: Case) -> None:
     """Descriptors, the environment, shared buffers, and writes to what was handed in."""
@@ -327,6 +334,11 @@ def zeros_and_powers(case: Case) -> None:
         loops.loop(case, style, MEDIUM)
     else:
         loops.loop(case, having(READS, numerics.zeros_of_both_signs, numerics.power), MEDIUM)
+
+
+@kind()
+def powers_at_run_time(case: Case) -> None:
+    loops.loop(case, having(READS, numerics.power_at_run_time), MEDIUM)
 
 
 @kind()

@@ -89,7 +89,7 @@ def loop(case: Case, style: Style, sizes: Sizes) -> None:
     loop_over(case, style, domain(case, sizes))
 
 
-def stencil(case: Case, style: Style, sizes: Sizes, type: Type | None = None) -> None:
+def stencil_text(case: Case, style: Style, sizes: Sizes, type: Type | None) -> str:
     dice, layout = case.dice, domain(case, sizes, cyclic=False)
     rank, radius = len(layout.shape), dice.choice([1, 1, 2, 3])
     swept = case.output(layout, type or dice.choice([F32, F64, F64, dice.type()]), zeros=0)
@@ -114,7 +114,11 @@ def stencil(case: Case, style: Style, sizes: Sizes, type: Type | None = None) ->
         [f"[=]({listed([f'auto {a.name}' for a in around])}) {{", *body.lines, "}"]
     )
     arguments = listed([swept.name, shape, function, *(array.name for array in inputs)])
-    attempt(case, f"tarn::stencil({arguments});")
+    return f"tarn::stencil({arguments});"
+
+
+def stencil(case: Case, style: Style, sizes: Sizes, type: Type | None = None) -> None:
+    attempt(case, stencil_text(case, style, sizes, type))
 
 
 def step(case: Case, styles: list[Style], sizes: Sizes, inner_steps: bool = False) -> None:

@@ -2,7 +2,7 @@
 
 from . import access
 from .body import Body
-from .numbers import F64, FLOATS, I32, U64, number
+from .numbers import F64, FLOATS, I32, U64, cast, number
 from .state import MODES, declared, use
 
 WORD = "reinterpret_cast<std::uintptr_t>"
@@ -76,6 +76,12 @@ def math_errors(body: Body) -> None:
             f"tarn::on({array.at(access.named_index(body, array))}, [=] {{ return {raising}; }})"
         )
     body.keep(number(raising, F64))
+
+
+def math_errors_by_value(body: Body) -> None:
+    """Likewise for a stencil, whose neighbours decide."""
+    word = f"mix(bits({cast(body.read(), F64)}), {body.dice.salt()})"
+    body.keep(number(f"logarithm(f64({word} % {body.domain.size // 5}) - 1)", F64))
 
 
 def team(body: Body) -> None:
