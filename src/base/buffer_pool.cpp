@@ -1,12 +1,15 @@
 #include "base/buffer_pool.hpp"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <new>
+#include <span>
 
 #include "base/extent_set.hpp"
 
@@ -134,8 +137,33 @@ Pool& pool() {
 
 }  // namespace
 
+#ifdef __SANITIZE_ADDRESS__
+// The sanitizer knows nothing of the pool. So a page after each buffer is poisoned, and so is a
+// buffer that has been given back, which is not reused at once.
+std::byte* take_pages(std::size_t size) {
+  std::byte* start = pool().take(size + kPageBytes);
+  ASAN_UNPOISON_MEMORY_REGION(start, size);
+  ASAN_POISON_MEMORY_REGION(start + size, kPageBytes);
+  return start;
+}
+
+void give_back_pages(std::byte* start, std::size_t size) {
+  constexpr std::size_t kQuarantineBytes = std::size_t{2} << 20;
+  static auto* const mutex = new std::mutex;
+  static auto* const held = new std::deque<std::span<std::byte>>;
+  static std::size_t held_bytes = 0;
+  ASAN_POISON_MEMORY_REGION(start, size);
+  const std::lock_guard lock(*mutex);
+  held_bytes += held->emplace_back(start, size + kPageBytes).size();
+  for (; held_bytes > kQuarantineBytes; held->pop_front()) {
+    held_bytes -= held->front().size();
+    pool().give_back(held->front().data(), held->front().size());
+  }
+}
+#else
 std::byte* take_pages(std::size_t size) { return pool().take(size); }
 void give_back_pages(std::byte* start, std::size_t size) { pool().give_back(start, size); }
+#endif
 
 std::shared_ptr<std::byte> take_buffer(std::size_t size, std::size_t page_start) {
   if (size < kLeastPooled || size > kMostPooled) {

@@ -1,6 +1,7 @@
 #include "base/buffer_pool.hpp"
 
 #include <gtest/gtest.h>
+#include <sanitizer/asan_interface.h>
 
 #include <random>
 
@@ -9,6 +10,19 @@
 namespace tarn {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+TEST(BufferPool, ShowsTheSanitizerWhatIsBeyondABufferOrReleased) {
+  constexpr std::size_t kSize = std::size_t{256} << 10;
+  auto first = take_buffer(kSize);
+  const auto second = take_buffer(kSize);
+  std::byte* address = first.get();
+  EXPECT_EQ(__asan_region_is_poisoned(address, kSize), nullptr);
+  EXPECT_TRUE(__asan_address_is_poisoned(address + kSize));
+  first.reset();
+  const auto third = take_buffer(kSize);
+  EXPECT_TRUE(__asan_address_is_poisoned(address));
+}
+#else
 TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
   auto first = take_buffer(500'000);
   const std::byte* address = first.get();
@@ -16,6 +30,18 @@ TEST(BufferPool, ReusesALargeBufferOnlyOnceItIsReleased) {
   first.reset();
   EXPECT_EQ(take_buffer(500'001).get(), address);
 }
+
+TEST(BufferPool, MemoryOfOneSizeServesAnother) {
+  release_spare_buffers(0);
+  std::vector<std::shared_ptr<std::byte>> buffers(16);
+  for (auto& buffer : buffers) buffer = take_buffer(std::size_t{256} << 10);
+  buffers.clear();
+  EXPECT_EQ(spare_buffer_bytes(), std::size_t{4} << 20);
+  std::byte* pages = take_pages(std::size_t{1} << 20);
+  EXPECT_EQ(spare_buffer_bytes(), std::size_t{3} << 20);
+  give_back_pages(pages, std::size_t{1} << 20);
+}
+#endif
 
 TEST(BufferPool, BuffersKeepTheirBytesWhileOthersComeAndGo) {
   struct Held {
@@ -36,17 +62,6 @@ TEST(BufferPool, BuffersKeepTheirBytesWhileOthersComeAndGo) {
   }
 }
 
-TEST(BufferPool, MemoryOfOneSizeServesAnother) {
-  release_spare_buffers(0);
-  std::vector<std::shared_ptr<std::byte>> buffers(16);
-  for (auto& buffer : buffers) buffer = take_buffer(std::size_t{256} << 10);
-  buffers.clear();
-  EXPECT_EQ(spare_buffer_bytes(), std::size_t{4} << 20);
-  std::byte* pages = take_pages(std::size_t{1} << 20);
-  EXPECT_EQ(spare_buffer_bytes(), std::size_t{3} << 20);
-  give_back_pages(pages, std::size_t{1} << 20);
-}
-
 TEST(BufferPool, KeepsLittleOfABurst) {
   std::vector<std::shared_ptr<std::byte>> buffers(200);
   for (auto& buffer : buffers) buffer = take_buffer(700'000);
@@ -55,7 +70,7 @@ TEST(BufferPool, KeepsLittleOfABurst) {
 }
 
 TEST(BufferPool, AFewKeptBuffersHoldLittleMemory) {
-#ifdef __SANITIZE_THREAD__
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
   GTEST_SKIP() << "the sanitizer keeps its shadow of released pages";
 #endif
   const std::uint64_t before = os::private_memory(getpid());
