@@ -17,4 +17,4 @@ run as it does in `main`. Workers' teams wait passively.
 
 **Tried.** Running the members in turn on one thread would keep the bits, but needs its own barriers, schedules and `threadprivate`. Teams
 for all programs would cost every one its speed and bits. By reasoning alone, teams beside `threadprivate` state would give wrong sums, as the other threads' values
-neither travel nor come back. Those programs keep one thread, so `bodies/openmp_team_beside_threadprivate` is open.
+neither travel nor come back. They [travel now](team-beside-threadprivate.md).

@@ -1,6 +1,7 @@
 #include "worker/openmp.hpp"
 
 #include <absl/container/flat_hash_set.h>
+#include <cxxabi.h>
 #include <dlfcn.h>
 
 #include "worker/execute/thread_scheduler.hpp"
@@ -14,6 +15,9 @@ extern "C" {
 [[gnu::weak]] int omp_get_num_threads();
 [[gnu::weak]] int omp_get_thread_num();
 [[gnu::weak]] int omp_get_level();
+[[gnu::weak]] int omp_get_active_level();
+[[gnu::weak]] int omp_get_max_active_levels();
+[[gnu::weak]] int omp_get_ancestor_thread_num(int level);
 [[gnu::weak]] void omp_set_max_active_levels(int levels);
 [[gnu::weak]] void omp_set_num_threads(int threads);
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
@@ -85,9 +89,16 @@ int get_thread_num() {
   return omp_get_thread_num();
 }
 
-bool has_state_of_member() {
-  static const bool kMay = ambient::has_own_thread_locals();
-  return kMay && omp_get_thread_num() != 0 && ambient::has_changed_own_thread_locals();
+// Asked once the modules are loaded.
+bool has_thread_locals() {
+  static const bool kHas = ambient::has_own_thread_locals();
+  return kHas;
+}
+
+// A member's variables outlast its thread, and the caller gets what they own.
+int call_at_thread_exit(void (*destroy)(void*), void* object, void* module) {
+  if (Team::member() != nullptr && omp_get_ancestor_thread_num(1) != 0) return 0;
+  return abi::__cxa_thread_atexit(destroy, object, module);
 }
 
 // Each of these takes a region, its data, a number of threads, and up to five more whole numbers.
@@ -110,18 +121,24 @@ struct Share {
   Team::Work work;
 };
 
-void run_with_team(Start start, Region region, void* data, void* reductions) {
-  const auto fork = [&](Team::Work work) {
-    Share share{reductions, work};
-    start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
-  };
+void run_with_team(absl::FunctionRef<void(Team::Work)> fork, Team::Work region) {
+  ThreadScheduler& thread = ThreadScheduler::current();
+  Launch& launch = thread.launch();
+  ambient::KeptTeam& kept = thread.ambient().team();
+  if (kept.values().is_withheld)
+    ambient::refuse_from_body(fmt::format(
+        "the body starts an OpenMP team, and main's has set more than {} MiB of thread_local or "
+        "threadprivate variables, which is too much to send. Set OMP_NUM_THREADS=1",
+        ambient::TeamValues::kMostBytes >> 20));
   omp_set_max_active_levels(1);
-  Launch& launch = ThreadScheduler::current().launch();
   Team::run(fork, [&, modes = ambient::current_modes()] {
     ambient::set_modes(modes);  // A thread of the pool may have been made for another loop.
-    region(data);
-    GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
-    if (has_state_of_member())
+    const auto share = [&] {
+      region();
+      GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
+    };
+    if (!has_thread_locals() || omp_get_thread_num() == 0) return share();
+    if (kept.run_as_member(share) && !launch.is_serial())
       launch.ask_for_serial(
           "its body's OpenMP threads write thread_local or threadprivate variables");
   });
@@ -129,13 +146,22 @@ void run_with_team(Start start, Region region, void* data, void* reductions) {
 }
 
 void run_region(Start start, Region region, void* data, unsigned threads, void* reductions) {
+  const auto fork = [&](Team::Work work) {
+    Share share{reductions, work};
+    start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
+  };
   const Ambient* ambient = Ambient::current();
   if (ambient == nullptr && !main_has_run_region) main_has_run_region = true;
+  if (ambient == nullptr && omp_get_level() == 0 && has_thread_locals())
+    return fork([&] {
+      ambient::note_callers_member();
+      region(data);
+    });
   if (!Fibers::is_on_fiber() || omp_get_level() > 0 || threads == 1 ||
       (threads == 0 && omp_get_max_threads() == 1))
     return start(region, data);
   if (threads > 1 || counting_regions.has(region)) allow_teams();
-  if (ambient->has_teams()) return run_with_team(start, region, data, reductions);
+  if (ambient->has_teams()) return run_with_team(fork, [&] { region(data); });
   asked = {};
   start(region, data);
   if (!asked.thread_number || asked.team_size) return;
@@ -200,21 +226,15 @@ void hook_own_modules() {
   for (const char* name : {"omp_set_num_threads_", "omp_set_num_threads_8_"})
     globals::redirect(name, set_num_threads_in_fortran);
   hook_starters(std::make_index_sequence<kStarters.size()>{});
+  globals::redirect("__cxa_thread_atexit", call_at_thread_exit);
   globals::redirect("GOMP_critical_start", start_critical);
   globals::redirect("GOMP_critical_end", end_critical);
 }
 
-// What main's team has left in thread_local variables doesn't travel, but for the calling thread's.
+// Within one of main's regions, another has one thread unless teams may nest.
 bool counts_on_teams() {
-  if (!main_has_run_region) return asks_for_size;
-  if (!ambient::has_own_thread_locals()) return true;
-  if (omp_get_level() > 0) return false;
-  std::atomic<bool> has_state = false;
-  const auto look = [](void* found) {
-    if (has_state_of_member()) *static_cast<std::atomic<bool>*>(found) = true;
-  };
-  GOMP_parallel(look, &has_state, 0, 0);
-  return !has_state;
+  return (main_has_run_region || asks_for_size) &&
+         omp_get_active_level() < omp_get_max_active_levels();
 }
 
 Status check_runtime() {

@@ -10,8 +10,7 @@ namespace tarn::worker::openmp {
 
 // Once, before main or any body runs.
 void hook_own_modules();
-// In the caller: whether the program may have learnt the size of a team, and a worker's can stand
-// in.
+// In the caller: whether the program may have learnt the size of a team.
 bool counts_on_teams();
 // Whether bodies can run beside the OpenMP library that the program has, if any.
 Status check_runtime();

@@ -106,7 +106,11 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
   }
   if (program_.serial_kernels.has(job.kernel)) take_turn();
   captured_at_ = loops_that_changed_statics;
-  for (Buffer captured = capture_globals();;) {
+  const ambient::TeamValues team =
+      job.ambient.has_teams ? ambient::TeamValues::capture() : ambient::TeamValues();
+  const std::vector<globals::Range> roots = team.places();
+  job.ambient.thread.team = team;
+  for (Buffer captured = capture_globals(roots);;) {
     job.globals = statics_.over(captured);
     ambient::ThreadState& thread = job.ambient.thread;
     // Which libraries' thread_local variables travel is settled with the globals.
@@ -118,13 +122,13 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     Result<Outcome> result = run_to_lowest_failure(step_, operation);
     std::optional<Buffer> more;
     if (result.code() == Code::kOtherTables) {
-      more = globals::capture_more_than(captured);
+      more = globals::capture_more_than(captured, roots);
     } else if (result.code() == Code::kNeedsLibraries) {
-      Result<Buffer> with = globals::capture_with(result.status().message, captured);
+      Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
       if (!with.ok()) return with.status();
       more = std::move(*with);
     } else if (result.ok() && result->failure) {
-      more = globals::capture_more_after(result->failure->cause, captured);
+      more = globals::capture_more_after(result->failure->cause, captured, roots);
     }
     if (!more) return result;
     captured = std::move(*more);

@@ -193,7 +193,9 @@ loops::Program& program(std::string_view what) {
 
 bool is_forked_child() { return is_forked; }
 
-Buffer capture_globals() { return has_own_executable ? globals::capture() : Buffer(); }
+Buffer capture_globals(std::span<const globals::Range> roots) {
+  return has_own_executable ? globals::capture(roots) : Buffer();
+}
 
 ambient::Settings capture_settings() {
   if (!has_own_executable) return {};

@@ -21,7 +21,7 @@ loops::Program& program(std::string_view what);
 bool is_forked_child();
 
 // The program's globals, for its workers.
-Buffer capture_globals();
+Buffer capture_globals(std::span<const globals::Range> roots);
 ambient::Settings capture_settings();
 
 // What kRuledOut is thrown as. To users it is a plain Error.

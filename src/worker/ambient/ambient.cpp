@@ -39,8 +39,7 @@ Ambient::Ambient(const Settings& settings, bool is_serial)
       is_serial_(is_serial),
       openmp_threads_(settings.openmp_threads),
       openmp_schedule_(settings.openmp_schedule),
-      // Only its own thread's variables go back to the caller.
-      has_teams_(settings.has_teams && !(is_serial && has_own_thread_locals())),
+      has_teams_(settings.has_teams),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr) {
   note_runs_bodies();
@@ -86,10 +85,10 @@ Left Ambient::left_so_far() const {
   state.missed_files = missed_files_;
   state.formats = have_formats_changed() ? capture_formats() : callers_.formats;
   std::fesetenv(FE_DFL_ENV);
-  return {std::move(state),
-          {thread_local_places(), stack_},
-          has_unseen_state_,
-          has_own_files_,
+  state.team = team_.values();
+  globals::Context places{state.team.places(), stack_, team_.used_places()};
+  std::ranges::copy(thread_local_places(), std::back_inserter(places.thread_locals));
+  return {std::move(state), std::move(places), has_unseen_state_, has_own_files_,
           Descriptors::of_this_thread().has_open_file()};
 }
 

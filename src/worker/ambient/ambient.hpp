@@ -69,7 +69,7 @@ struct Objection {
 // What the latest iteration of a serial launch has left.
 struct Left {
   ThreadState state;
-  globals::Context places;        // The thread's variables still hold those values.
+  globals::Context places;        // The thread's variables, and the team's in `state`.
   bool has_unseen_state = false;  // Bodies have used files or threads.
   bool has_own_files = false;     // In $TMPDIR.
   bool has_open_file = false;
@@ -170,6 +170,7 @@ class Ambient {
   // From now on an OpenMP region has the team that it would have in main, and not one thread.
   void allow_teams() { has_teams_ = true; }
   bool has_teams() const { return has_teams_; }
+  KeptTeam& team() { return team_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
 
@@ -201,6 +202,7 @@ class Ambient {
   const int openmp_threads_;
   const std::pair<int, int> openmp_schedule_;
   bool has_teams_;
+  KeptTeam team_{callers_.team};
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();
   const bool reports_flags_ = !is_serial_ && program_reads_flags_inline();

@@ -27,10 +27,12 @@ void ThreadState::go_on_from(const ThreadState& left) {
   error_number = left.error_number;
   thread_locals = left.thread_locals;
   formats = left.formats;
+  team = left.team;
 }
 
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
+  team.install();
   if (formats) set_formats(*formats);
   const int traps = fegetexcept();
   set_modes(modes);

@@ -7,6 +7,7 @@
 #include "worker/ambient/modes.hpp"
 #include "worker/ambient/own_files.hpp"
 #include "worker/ambient/process.hpp"
+#include "worker/ambient/team_values.hpp"
 #include "worker/ambient/thread_locals.hpp"
 
 namespace tarn::ambient {
@@ -23,8 +24,9 @@ struct ThreadState {
   OwnFiles own_files;                    // capture() leaves it empty.
   std::set<std::string> missed_files;    // That a serial launch did not find in its $TMPDIR.
   std::optional<StreamFormats> formats;  // If a serial launch has changed them.
+  TeamValues team;                       // capture() leaves it empty.
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, own_files, missed_files, formats)
+              unknown_flags, own_files, missed_files, formats, team)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }

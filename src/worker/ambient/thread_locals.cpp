@@ -90,25 +90,8 @@ void note_own_addresses(ThreadValues& values, const Modules& travelling) {
   }
 }
 
-}  // namespace
-
-bool has_own_thread_locals() {
-  constexpr std::size_t kTarnsBytes = 4096;  // See wrap_main.cpp.
-  return std::ranges::any_of(modules(), [](const Module& module) {
-    return module.library == nullptr &&
-           (!module.object.path().empty() || module.size > kTarnsBytes);
-  });
-}
-
-bool has_changed_own_thread_locals() {
-  return std::ranges::any_of(modules(), [](const Module& module) {
-    return module.library == nullptr && !is_initial(module, 0, module.size);
-  });
-}
-
-std::vector<ThreadValues> capture_thread_locals() {
+std::vector<ThreadValues> capture_from(const Modules& travelling) {
   constexpr std::size_t kStretch = 512;
-  const Modules travelling = modules();
   std::vector<ThreadValues> all;
   for (const Module& module : travelling) {
     for (std::size_t begin = 0; begin < module.size; begin += kStretch) {
@@ -120,6 +103,24 @@ std::vector<ThreadValues> capture_thread_locals() {
     }
   }
   return all;
+}
+
+}  // namespace
+
+bool has_own_thread_locals() {
+  constexpr std::size_t kTarnsBytes = 4096;  // See wrap_main.cpp.
+  return std::ranges::any_of(modules(), [](const Module& module) {
+    return module.library == nullptr &&
+           (!module.object.path().empty() || module.size > kTarnsBytes);
+  });
+}
+
+std::vector<ThreadValues> capture_thread_locals() { return capture_from(modules()); }
+
+std::vector<ThreadValues> capture_own_thread_locals() {
+  Modules own = modules();
+  std::erase_if(own, [](const Module& module) { return module.library != nullptr; });
+  return capture_from(own);
 }
 
 void assign_thread_locals(std::span<const ThreadValues> values) {

@@ -27,12 +27,12 @@ struct ThreadValues {
   bool operator==(const ThreadValues&) const = default;
 };
 
-// Whether the program's own modules have any, and whether the calling thread has changed one.
+// Whether the program's own modules have any.
 bool has_own_thread_locals();
-bool has_changed_own_thread_locals();
 
 // The calling thread's.
 std::vector<ThreadValues> capture_thread_locals();
+std::vector<ThreadValues> capture_own_thread_locals();  // Without system libraries'.
 void assign_thread_locals(std::span<const ThreadValues> values);
 std::vector<globals::Range> thread_local_places();
 // Names the variable there, and says how to do without writing it. Slow.

@@ -44,7 +44,7 @@ std::vector<Range> mappings_holding(const heap::Lock& /*lock*/, const std::vecto
 
 class Capture {
  public:
-  Buffer run() {
+  Buffer run(std::span<const Range> roots) {
     std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
     for (const SystemLibrary& library : system_libraries()) {
       if (!library.travels) continue;
@@ -58,6 +58,8 @@ class Capture {
     scan();
     changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
     add_unseen_blocks();
+    std::ranges::copy(roots, std::back_inserter(unscanned_));
+    scan();
     std::ranges::sort(changes_.blocks);
     changes_.pages = ranges_in(pages_);
     for (const Range& pages : changes_.pages) changes_.runs.add(pages.area());
@@ -170,27 +172,29 @@ class Capture {
 
 }  // namespace
 
-Buffer capture() { return Capture().run(); }
+Buffer capture(std::span<const Range> roots) { return Capture().run(roots); }
 
-std::optional<Buffer> capture_more_than(const Buffer& refused) {
+std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots) {
   const std::optional<Changes> changes = wire::decode<Changes>(refused);
   if (!changes || changes->tables == Tables::kNone) return std::nullopt;
   // Another thread may have been refused first.
   Tables tried = changes->tables;
   shared_tables.compare_exchange_strong(tried,
                                         tried == Tables::kLarge ? Tables::kHuge : Tables::kNone);
-  return capture();
+  return capture(roots);
 }
 
-std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent) {
+std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
+                                         std::span<const Range> roots) {
   if (!cause.starts_with(kUsedCallersMemory)) return std::nullopt;
   has_large_room = true;
-  Buffer more = capture();
+  Buffer more = capture(roots);
   if (more.size() <= sent.size()) return std::nullopt;
   return more;
 }
 
-Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent) {
+Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent,
+                            std::span<const Range> roots) {
   const std::optional<Changes> changes = wire::decode<Changes>(sent);
   bool is_more = false;
   const std::vector<std::string> names = absl::StrSplit(libraries, '/');
@@ -201,7 +205,7 @@ Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent) {
     is_more |= changes && std::ranges::count(changes->libraries, name) == 0;
   }
   if (!is_more) return other_build_of(libraries);
-  return capture();
+  return capture(roots);
 }
 
 }  // namespace tarn::globals

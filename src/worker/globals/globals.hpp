@@ -26,20 +26,23 @@ std::string describe_addresses();
 
 // At each launch: what main changed, and what the static initialisers wrote, but for large tables.
 // It is at most about 100 MiB unless the changes are scattered.
-Buffer capture();
+// `roots` may point to heap blocks too, which travel if there is room left.
+Buffer capture(std::span<const Range> roots = {});
 
 // After a worker has answered `refused` with kOtherTables: makes this capture and all later ones
 // carry more of the tables. Empty if `refused` carried them all.
-std::optional<Buffer> capture_more_than(const Buffer& refused);
+std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots = {});
 
 // After a body has failed for this cause with `sent`: makes this capture and all later ones carry
 // main's large blocks too. Empty unless that might help.
-std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent);
+std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
+                                         std::span<const Range> roots);
 
 // After a worker has answered `sent` with kNeedsLibraries and this message: makes this capture and
 // all later ones carry those libraries' state. Their thread_local variables must then be captured
 // again.
-Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent);
+Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent,
+                            std::span<const Range> roots);
 
 // In a worker.
 
@@ -73,7 +76,8 @@ const void* first_write();
 // Of the thread that has run the bodies.
 struct Context {
   std::vector<Range> thread_locals;
-  Address stack = 0;  // Any address in the bodies' stack.
+  Address stack = 0;                       // Any address in the bodies' stack.
+  std::vector<Range> teams_thread_locals;  // Their threads may have ended.
 };
 
 // With Access::kWrite: what has changed since apply(), for PendingWrites. Empty if nothing has.

@@ -80,6 +80,8 @@ void enter(Phase phase) {
 
 Phase phase() { return tracker.phase.load(std::memory_order_acquire); }
 
+void track_like_main() { this_thread.is_main |= phase() == Phase::kInMain; }
+
 Lock::Lock() {
   if (this_thread.locks++ == 0) tracker.mutex.lock();
 }

@@ -20,6 +20,8 @@ enum class Phase : std::uint8_t { kOff, kBeforeMain, kInMain, kInBodies };
 void begin_tracking(std::span<const Range> own_modules, std::span<const Range> system_modules);
 void enter(Phase phase);
 Phase phase();
+// While main runs: from now on the calling thread's blocks are treated as the main thread's.
+void track_like_main();
 
 // Whether this thread is in a body's own code, in a launch whose changes go back to the caller.
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local bool is_in_bodys_code;

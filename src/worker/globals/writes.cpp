@@ -95,8 +95,9 @@ class Follower {
   }
 
   bool is_thread_local(Address address) const {
-    return std::ranges::any_of(context_.thread_locals,
-                               [=](const Range& in) { return in.holds(address); });
+    const auto holds_it = [=](const Range& in) { return in.holds(address); };
+    return std::ranges::any_of(context_.thread_locals, holds_it) ||
+           std::ranges::any_of(context_.teams_thread_locals, holds_it);
   }
 
   Status check(Address place, Word word) {

@@ -1,12 +1,4 @@
-"""An OpenMP region has one thread though it counts on main's number, if main's team keeps threadprivate state.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: only the calling thread's variables travel, so a worker's team would compute with the wrong ones. worker/openmp.cpp
-then keeps regions to one thread, which is right for all that share out their own work. Refusing would catch those too.
-"""
-
-# Open bug: expected to fail.
+"""An OpenMP region has the team that main was told of, though that team keeps threadprivate state."""
 
 from _serial import check
 
@@ -38,5 +30,6 @@ void test() {
 }
 """,
     "-fopenmp",
+    may_refuse=False,
     env={"OMP_NUM_THREADS": "4", "OMP_WAIT_POLICY": "passive"},
 )
