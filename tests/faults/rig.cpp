@@ -96,6 +96,8 @@ std::filesystem::path Rig::node_folder(int node) const {
 }
 
 // A node listens where its own file says, and everybody looks for it where the map says.
+// It has a session of its own, as under `tarn up`. Linux shares the cores among sessions, and its
+// workers would otherwise give way to every other test's processes, and not only to their node.
 void Rig::start_node(int node) {
   config::Cluster own = cluster_;
   std::ranges::find(own.nodes, static_cast<NodeId>(node), &config::Node::id)->port =
@@ -103,8 +105,8 @@ void Rig::start_node(int node) {
   const std::filesystem::path file = options_.folder / fmt::format("setup/node-{}.toml", node);
   require(config::write_cluster(file, own));
   nodes_[node] = std::make_unique<Process>(testing::Command{
-      {built("tarn-node"), "--one-user", "--cluster", file, "--id", std::to_string(node), "--dir",
-       node_folder(node), "--log", node_folder(node) += ".log"}});
+      {"setsid", built("tarn-node"), "--one-user", "--cluster", file, "--id", std::to_string(node),
+       "--dir", node_folder(node), "--log", node_folder(node) += ".log"}});
 }
 
 void Rig::kill_node(int node) {

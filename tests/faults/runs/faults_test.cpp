@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <iostream>
+#include <thread>
 
 #include "faults/nemesis.hpp"
 #include "support/scratch.hpp"
@@ -11,6 +12,8 @@ namespace tarn::faults {
 namespace {
 
 using history::Outcome;
+
+constexpr int kRestPerRead = 8;
 
 void print(const std::string& line) { std::cout << line << std::endl; }
 
@@ -26,7 +29,15 @@ class Faults : public ::testing::Test {
 
   bool succeeds_again(const std::string& label, int times) const {
     const std::ptrdiff_t wanted = count(label, Outcome::kDone) + times;
-    return testing::eventually([&] { return count(label, Outcome::kDone) >= wanted; });
+    return testing::eventually([&] {
+      const auto began = std::chrono::steady_clock::now();
+      if (count(label, Outcome::kDone) >= wanted) return true;
+      // Reading the whole record without a pause would take a core from the cluster.
+      std::this_thread::sleep_for(
+          std::min<Duration>(kRestPerRead * (std::chrono::steady_clock::now() - began),
+                             std::chrono::milliseconds(250)));
+      return false;
+    });
   }
 
   void expect_no_violation() {
