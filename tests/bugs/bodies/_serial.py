@@ -42,9 +42,9 @@ inline void compare(const char* what, double got, double want) {
   compare(what, std::vector{got}, [=](Index) { return want; });
 }
 
-// Prints whether the work fails with these words.
-void fails(const char* what, const char* words, auto work) {
-  std::fputs("<failing>\n", stderr);
+// Prints whether the work fails with these words. It may first run serially only for the reason given, if any.
+void fails(const char* what, const char* words, auto work, const char* serial_for = "") {
+  std::fprintf(stderr, "<failing %s>\n", serial_for);
   try {
     work();
     std::printf("WRONG %s: it did not fail\n", what);
@@ -125,7 +125,7 @@ def check(
 
 
 def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoReturn:
-    """For a program that makes its own comparisons. Only a loop that is to fail may run serially."""
+    """For a program that makes its own comparisons. No loop may run serially, unless `fails` names the reason."""
     cluster = Cluster(3, "--threads", 2, "--memory", "256M")
     built = build("subject", source, *flags)
     if built.returncode:
@@ -133,9 +133,12 @@ def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoR
     done = cluster.run("./subject", env=env)
     print(done.stdout + done.stderr)
     faults = starting(done.stdout, "WRONG") + starting(done.stdout, "REFUSED")
-    # A refusal may come while the body's thread runs, and then its loop is tried serially first.
-    notes = re.sub("<failing>.*?</failing>", "", done.stderr, flags=re.S)
-    faults += [line for line in notes.splitlines() if "serially" in line]
+    allowed = ""
+    for line in done.stderr.splitlines():
+        if marker := re.fullmatch("</?failing ?(.*)>", line):
+            allowed = marker[1]
+        elif "serially" in line and not (allowed and allowed in line):
+            faults.append(line)
     if done.returncode:
         faults.append(f"it ended with status {done.returncode}")
     same = len(starting(done.stdout, "same"))

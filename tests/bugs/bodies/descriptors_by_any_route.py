@@ -17,6 +17,10 @@ holds(
 void refused(const char* what, auto body, const char* words = "descriptor that it had not opened") {
   fails(what, words, [&] { tarn::forall(Domain(4), [=](Index) { body(); }); });
 }
+// One of its threads may still be running when the iteration is ended.
+void refused_in_threads(const char* what, auto body) {
+  fails(what, "descriptor that it had not opened", [&] { tarn::forall(Domain(4), [=](Index) { body(); }); }, "a thread that it started still runs");
+}
 void works(const char* what, auto body) { compare(what, tarn::reduce(Domain(8), tarn::sum, body), 28); }
 void in_thread(auto work) { std::thread(work).join(); }
 
@@ -29,7 +33,7 @@ void test() {
   refused("syscall", [=] { syscall(SYS_write, file, "x", 1); });
   refused("an unusual syscall", [=] { syscall(SYS_fallocate, file, 0, 0, 8); }, "syscall(");
   refused("a relative path by syscall", [] { syscall(SYS_openat, AT_FDCWD, "series", O_WRONLY); }, "path");
-  refused("a thread's thread", [=] { in_thread([=] { in_thread([=] { ftruncate(file, 8); }); }); });
+  refused_in_threads("a thread's thread", [=] { in_thread([=] { in_thread([=] { ftruncate(file, 8); }); }); });
   refused("async", [=] { std::async(std::launch::async, [=] { return fdopen(file, "w"); }).get(); });
   refused("aio", [=] { aiocb request{.aio_fildes = file}; aio_write(&request); });
   refused("poll", [=] { pollfd entry{file, POLLIN}; poll(&entry, 1, 0); });

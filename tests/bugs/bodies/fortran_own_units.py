@@ -51,7 +51,7 @@ void test() {
   compare("its own", total(0), 28);
   fails("main's, while its own is open", "Fortran unit -10", [&] { total(1); });
   fails("one that main opened by use", "Fortran unit 21", [&] { total(2); });
-  fails("within another statement", "Fortran unit -10", [&] { total(3); });
+  fails("within another statement", "Fortran unit -10", [&] { total(3); }, "failed while it held a lock");
   compare("its own again", total(0), 28);
 }
 """,
