@@ -12,5 +12,5 @@
 
 **Cost.** Up to 64 round trips on one thread of each loop.
 
-**Tried.** A watchdog can't tell this from long iterations, and would run those serially or twice. So a later iteration can still be
-starved: `bodies/later_iteration_sets_up` is open.
+**Tried.** A watchdog can't tell this from long iterations, and would run those serially or twice. A later iteration has a
+[fix of its own](later-iteration-starved.md).

@@ -7,7 +7,8 @@
 | the fault checker | any error in a call that touched an outage | it excuses only a lost majority or an unknown outcome, in the outage or within 3 s of it. An outage that fills every disk also excuses an error that says so |
 | `Gauge` | a node that is blamed for slow or dead peers | `node.LinkMeterTest` runs the meter over simulated links |
 | `Homes` | both neighbours of a slow node failing | it is restored, and failed: the slow node got three groups where two would do. Groups with least choice are now placed first |
-| `SmallMemory` | sparse writes that hold whole blocks | the same loop must be refused for lack of room, or else be saved whole. It can't be required to fail, as spilled blocks are now encoded and may fit |
+| `SmallMemory` | sparse writes that hold whole blocks | the same loop must be saved, as blocks are now [always encoded](early-writes-refused.md) when room is short. One that is too large even so must be refused |
+| `holds` in `tests/bugs` | a loop that ran serially before it failed | only two may, each for the one reason that it names |
 
 `Judged.ALinkThatFlapsStaysAside` has its [spell of 9 s](flapping-link-taken-back.md) again.
 

@@ -64,6 +64,8 @@ constexpr std::string_view kAllowedCalls =
 
 class Filter {
  public:
+  explicit Filter(std::uint32_t otherwise) : context_(seccomp_init(otherwise), seccomp_release) {}
+
   void allow(const std::string& call, std::initializer_list<scmp_arg_cmp> conditions = {}) {
     add(SCMP_ACT_ALLOW, call, conditions);
   }
@@ -82,8 +84,7 @@ class Filter {
   }
 
  private:
-  std::unique_ptr<void, void (*)(void*)> context_{seccomp_init(SCMP_ACT_ERRNO(EPERM)),
-                                                  seccomp_release};
+  std::unique_ptr<void, void (*)(void*)> context_;
   int error_ = 0;
 };
 
@@ -96,18 +97,21 @@ scmp_arg_cmp equals(unsigned argument, std::uint32_t value) {
   return has_bits(argument, 0xffffffff, value);
 }
 
-// The worker has the node's user ID, so each call that names a process is held to its own.
-void allow_calls_on_itself(Filter& filter) {
+void on_own_signal(Filter& filter, int signal, std::uint32_t action) {
   for (const auto& [call, position] : {std::pair{"kill", 1U},
                                        {"tgkill", 2U},
                                        {"rt_sigqueueinfo", 1U},
                                        {"rt_tgsigqueueinfo", 2U}}) {
-    for (int signal = 0; signal < NSIG; ++signal) {
-      // It ends by SIGSYS instead, so that its node can tell who is to blame.
-      const bool is_outsiders = std::ranges::count(kOutsidersSignals, signal) > 0;
-      filter.add(is_outsiders ? SCMP_ACT_KILL_PROCESS : SCMP_ACT_ALLOW, call,
-                 {equals(0, ::getpid()), equals(position, signal)});
-    }
+    filter.add(action, call, {equals(0, ::getpid()), equals(position, signal)});
+  }
+}
+
+// The worker has the node's user ID, so each call that names a process is held to its own.
+void allow_calls_on_itself(Filter& filter) {
+  for (int signal = 0; signal < NSIG; ++signal) {
+    // It ends by SIGSYS instead, so that its node can tell who is to blame.
+    const bool is_outsiders = std::ranges::count(kOutsidersSignals, signal) > 0;
+    on_own_signal(filter, signal, is_outsiders ? SCMP_ACT_KILL_PROCESS : SCMP_ACT_ALLOW);
   }
   for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler"}) {
     filter.allow(call, {equals(0, 0)});
@@ -198,7 +202,7 @@ Status check_confinement() {
 
 Status restrict_system_calls() {
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
-  Filter filter;
+  Filter filter(SCMP_ACT_ERRNO(EPERM));
   for (const auto call : absl::StrSplit(std::string(kAllowedCalls), ' ')) {
     filter.allow(std::string(call));
   }
@@ -206,6 +210,12 @@ Status restrict_system_calls() {
   allow_threads(filter);
   allow_sending(filter);
   allow_file_control(filter);
+  return filter.load();
+}
+
+Status mark_own_signals() {
+  Filter filter(SCMP_ACT_ALLOW);
+  for (const int signal : kOutsidersSignals) on_own_signal(filter, signal, SCMP_ACT_KILL_PROCESS);
   return filter.load();
 }
 

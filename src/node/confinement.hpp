@@ -22,11 +22,14 @@ bool is_above(const os::Path& folder, const os::Path& path);
 // Ok if this kernel can confine workers. Otherwise the message says what it lacks.
 Status check_confinement();
 
-// Both bind the calling process, which must have one thread, and every program that it becomes.
+// These bind the calling process, which must have one thread, and every program that it becomes.
 // They can't be undone.
 
 // Drops all privileges, and allows only the system calls that computing needs.
 Status restrict_system_calls();
+
+// In place of that: it ends by SIGSYS if it sends itself one of kOutsidersSignals.
+Status mark_own_signals();
 
 // Call before restrict_system_calls(). Paths that don't exist are skipped.
 Status restrict_files(const FileRules& rules);

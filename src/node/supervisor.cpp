@@ -157,7 +157,7 @@ Status Supervisor::check_place_for(const std::string& user) const {
                number(self_), own, kMaxWorkers - workers_.size());
 }
 
-Result<bool> Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
+Result<KeepWorker::Reply> Supervisor::keep(const net::Caller& caller, const KeepWorker& message) {
   if (caller.role == net::Caller::Role::kWorker)
     return fault(Code::kDenied, "only a program can keep its workers");
   const auto worker = find(caller, message.program);
@@ -165,7 +165,9 @@ Result<bool> Supervisor::keep(const net::Caller& caller, const KeepWorker& messa
   (*worker)->silent_ticks = 0;
   (*worker)->activity = message.activity;
   (*worker)->activity.text = printable(message.activity.text, kMaxActivityBytes);
-  return !(*worker)->is_stalled() && !transport_.is_cut_off();
+  const bool is_stalled = (*worker)->is_stalled();
+  return KeepWorker::Reply{!is_stalled && !transport_.is_cut_off(),
+                           is_stalled && os::is_paused((*worker)->pid)};
 }
 
 Status Supervisor::stop(const net::Caller& caller, ProgramId program) {

@@ -66,7 +66,7 @@ class Supervisor {
 
   void start(const net::Caller& caller, StartWorker message, Done<> done);
   Status check_place_for(const std::string& user) const;
-  Result<bool> keep(const net::Caller& caller, const KeepWorker& message);
+  Result<KeepWorker::Reply> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
   Status cancel(const net::Caller& caller, ProgramId program);
 

@@ -11,7 +11,8 @@
 namespace tarn::node {
 
 // With which people and systems end or pause a process. A worker can't send itself these.
-inline constexpr std::array kOutsidersSignals{SIGKILL, SIGTERM, SIGINT, SIGHUP, SIGSTOP};
+inline constexpr std::array kOutsidersSignals{SIGKILL, SIGTERM, SIGINT,  SIGHUP,
+                                              SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
 // How many processes this machine's kernel has killed for lack of memory.
 std::uint64_t oom_kills();

@@ -62,15 +62,18 @@ struct Activity {
 };
 
 // Sent twice a second. A node ends a worker that goes three seconds without one. Fails with
-// kNoWorker, saying how it ended, if there is no worker. The reply is whether the worker is of use:
-// it is not while it is stalled, or its node is cut off from the others.
+// kNoWorker, saying how it ended, if there is no worker.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
   static constexpr net::Lane kLane = net::Lane::kControl;
   ProgramId program{};
   Activity activity;
   TARN_FIELDS(program, activity)
-  using Reply = bool;
+  struct Reply {
+    bool is_of_use = true;   // Not while it is stalled, or its node is cut off from the others.
+    bool is_paused = false;  // Somebody else has stalled it.
+    TARN_FIELDS(is_of_use, is_paused)
+  };
 };
 
 // From a node to its worker: the share of the node's memory that the process is to keep within.

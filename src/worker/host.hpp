@@ -9,9 +9,12 @@
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
 #include "worker/launch/prefetch.hpp"
+#include "worker/protocol.hpp"
 #include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {
+
+class Launch;
 
 struct Host {
   net::Address self;
@@ -22,6 +25,7 @@ struct Host {
   workspace::BlockCache& cache;
   IdlePoll idle_poll{threads};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
+  std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;
 

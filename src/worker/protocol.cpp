@@ -58,6 +58,7 @@ void Outcome::add(Outcome other) {
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());
   needs_new_workers |= other.needs_new_workers;
   output.add(other.output);
+  files.merge(other.files);
   math_error = std::max(math_error, other.math_error);
   raised_flags |= other.raised_flags;
   if (other.thread) thread = std::move(other.thread);
@@ -72,6 +73,8 @@ void Outcome::add(Outcome other) {
       failure = std::move(other.failure);
     failure->crashed = crashed;
   }
+  if (other.overrun && (!overrun || other.overrun->iteration < overrun->iteration))
+    overrun = other.overrun;
   std::move(other.partials.begin(), other.partials.end(), std::back_inserter(partials));
   add_to(read, other.read);
   add_to(overwritten, other.overwritten);

@@ -11,6 +11,7 @@
 #include "net/transport.hpp"
 #include "placement/planner.hpp"
 #include "worker/ambient/settings.hpp"
+#include "worker/ambient/used_files.hpp"
 #include "worker/code_address.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/exchange/router.hpp"
@@ -59,8 +60,17 @@ enum class Rehearse : std::uint8_t { kNot, kToInitialiser, kToEnd };
 struct Failure {
   Index iteration = 0;  // Its row-major position.
   std::string cause;
-  bool crashed = false;  // The worker can't be trusted any more.
-  TARN_FIELDS(iteration, cause, crashed)
+  bool crashed = false;     // The worker can't be trusted any more.
+  bool is_overrun = false;  // It has not failed, but lower ones are to run without it.
+  TARN_FIELDS(iteration, cause, crashed, is_overrun)
+};
+
+// An iteration that has kept its thread for long. It may be waiting for a lower one to set a
+// global, and that for the thread.
+struct Overrun {
+  Index iteration = 0;
+  std::int64_t ns = 0;
+  TARN_FIELDS(iteration, ns)
 };
 
 // What to run: all that the caller needs to keep in order to run it again.
@@ -73,7 +83,10 @@ struct Job {
   Rehearse rehearsal = Rehearse::kNot;
   // Of a try that was cut short. A parallel launch then runs only the iterations before it.
   std::optional<Failure> known_failure;
-  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal, known_failure)
+  // If set, a parallel loop is cut short for an Overrun of a higher iteration than this.
+  std::optional<Index> watched_after;
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal, known_failure,
+              watched_after)
 };
 
 // A reduction's partial results. Those of an ordered one are nodes of a binary tree over its
@@ -154,6 +167,7 @@ struct Outcome {
 
   std::optional<Failure> failure;  // The lowest iteration's.
   bool is_cut_short = false;       // Unless so: lower iterations may not have ended.
+  std::optional<Overrun> overrun;  // The lowest.
   std::vector<Partial> partials;   // For a single call, its result.
   blocks::BlockSets read;
   blocks::BlockSets overwritten;  // In full.
@@ -167,11 +181,12 @@ struct Outcome {
   int raised_flags = 0;  // By a parallel launch, if the program may read them without a call.
   std::vector<Segment> segments;
   diagnostics::Output output;
+  ambient::UsedFiles files;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
-  TARN_FIELDS(status, suspect, needed, needs_new_workers, failure, is_cut_short, partials, read,
-              overwritten, groups_written, arrays_written, sites, traffic, statics, thread,
-              math_error, raised_flags, segments, output, census)
+  TARN_FIELDS(status, suspect, needed, needs_new_workers, failure, is_cut_short, overrun, partials,
+              read, overwritten, groups_written, arrays_written, sites, traffic, statics, thread,
+              math_error, raised_flags, segments, output, files, census)
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.
@@ -333,7 +348,8 @@ struct RunCalls {
   struct LogMark {
     NodeId node{};
     std::uint64_t length = 0;
-    TARN_FIELDS(node, length)
+    std::uint64_t files = 0;
+    TARN_FIELDS(node, length, files)
   };
   LaunchRef launch;
   NodeId caller{};
@@ -349,10 +365,11 @@ struct RunCalls {
     std::vector<std::uint32_t> offsets;  // Of each call's record.
     Buffer records;
     std::vector<workspace::BlockKey> read;  // The rest of the log.
+    std::vector<ambient::UsedFile> files;
     LogMark known;
     diagnostics::Output output;       // Its worker may have answered the caller already.
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, known, output, given_up)
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, given_up)
   };
 };
 

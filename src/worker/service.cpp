@@ -33,6 +33,11 @@ std::function<void(Reply)> from_any_thread(Scheduler& loop, Done<Reply> done) {
 Service::Service(Host& host) : host_(host) {
   for (std::uint32_t k = 0; k < host.threads; ++k)
     executors_.push_back(std::make_unique<Executor>(host.idle_poll));
+  host.find_overrun = [this](const Launch& launch) {
+    Outcome all;
+    for (const auto& executor : executors_) all.add({.overrun = executor->find_overrun(launch)});
+    return all.overrun;
+  };
   host.wake_threads = [this] {
     for (const auto& executor : executors_) executor->wake();
   };

@@ -131,6 +131,13 @@ Status statics::set_up(const StartLaunch& message) {
   return globals::apply(message.job.globals, access_for(message));
 }
 
+void statics::heed_write(Launch& launch) {
+  check_libraries(launch);
+  const void* written = globals::first_write();
+  if (written != nullptr && !launch.is_over()) [[unlikely]]
+    launch.give_up(needs_serial(written));
+}
+
 void statics::check_for_writes(Launch& launch) {
   check_libraries(launch);
   if (ambient::has_read_input()) [[unlikely]]
@@ -143,9 +150,7 @@ void statics::check_for_writes(Launch& launch) {
         "would print in. Set it in main, or print with std::printf");
   if (ambient::have_bodies_opened_units() && !launch.is_serial()) [[unlikely]]
     launch.ask_for_serial(ambient::kOpensUnit);
-  const void* written = globals::first_write();
-  if (written != nullptr && !launch.is_over()) [[unlikely]]
-    launch.give_up(needs_serial(written));
+  heed_write(launch);
   if (errno != EFAULT) [[likely]]
     return;
   errno = 0;

@@ -18,6 +18,8 @@ Status set_up(const StartLaunch& message);
 
 // After each run of a fiber.
 void check_for_writes(Launch& launch);
+// The part of that which any thread may do while bodies run.
+void heed_write(Launch& launch);
 
 // Adds what the launch has written to its last outcome.
 void conclude(const Launch& launch, Outcome& outcome);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "node/program.hpp"
+#include "node/worker_ends.hpp"
 
 namespace tarn::node {
 namespace {
@@ -103,6 +104,9 @@ TEST(WithoutLandlockTest, OnlyTheOneUsersProgramsRun) {
   Program own(cluster);
   ASSERT_EQ(own.start().message, "");
   EXPECT_EQ(own.probe("thread"), "ok");
+  own.probe("kill", std::to_string(own.worker_pid()));
+  EXPECT_TRUE(testing::eventually([&] { return is_own_failure(own.keep()); }))
+      << own.keep().message;
 }
 
 }  // namespace

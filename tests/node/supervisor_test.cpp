@@ -36,6 +36,17 @@ TEST_F(SupervisorTest, RunsOneWorkerForAProgram) {
             std::min(::getpriority(PRIO_PROCESS, cluster_.pid(0)) + 10, 19));
 }
 
+TEST_F(SupervisorTest, SaysThatSomebodyHasPausedAWorker) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  const auto kept = [&] { return *program_.call(KeepWorker{program_.id()}); };
+  EXPECT_FALSE(kept().is_paused);
+  ::kill(worker, SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return kept().is_paused; }));
+  ::kill(worker, SIGCONT);
+  EXPECT_TRUE(eventually([&] { return kept().is_of_use; }));
+}
+
 TEST_F(SupervisorTest, CachesAnExecutableForItsOwnUserAlone) {
   EXPECT_EQ(program_.start_cached().code, Code::kNotFound);
   ASSERT_EQ(program_.start().message, "");

@@ -149,16 +149,30 @@ double processor_seconds(pid_t process) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
 }
 
+namespace {
+
+// The letter that proc(5) gives, or a space if the thread is gone.
+char state_of(const Path& thread) {
+  std::string facts;
+  std::getline(std::ifstream(thread / "stat"), facts, '\0');
+  const std::size_t name_end = facts.rfind(") ");
+  return name_end != std::string::npos ? facts[name_end + 2] : ' ';
+}
+
+}  // namespace
+
 bool is_runnable(pid_t process) {
   std::error_code error;
   std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
   for (; thread != end(thread); thread.increment(error)) {
-    std::string facts;
-    std::getline(std::ifstream(thread->path() / "stat"), facts, '\0');
-    const std::size_t name_end = facts.rfind(')');
-    if (name_end != std::string::npos && facts.compare(name_end, 3, ") R") == 0) return true;
+    if (state_of(thread->path()) == 'R') return true;
   }
   return false;
+}
+
+bool is_paused(pid_t process) {
+  const char state = state_of(fmt::format("/proc/{}", process));
+  return state == 'T' || state == 't';
 }
 
 Status check_spare_descriptors() {

@@ -40,9 +40,11 @@ bool is_for_tarn(const void* code) {
 
 int start_thread(const void* code, ThreadMain main, void* argument,
                  absl::FunctionRef<int(ThreadMain, void*)> create) {
-  if (globals::has_started() && library::runs_bodies_itself() && !is_tarns(code) &&
-      !is_for_tarn(code))
-    library::note_programs_thread();
+  const bool is_caller =
+      globals::has_started() &&
+      (library::runs_bodies_itself() || globals::heap::phase() == globals::heap::Phase::kInMain);
+  if (is_caller && !has_callers_threads() && !is_tarns(code) && !is_for_tarn(code))
+    note_callers_thread();
   // The runtime passes on the call that starts an OpenMP team.
   const bool is_for_team = Ambient::current() != nullptr && Ambient::is_in_team();
   if (is_tarns(code) || !(detail::context.in_body || starter()) ||

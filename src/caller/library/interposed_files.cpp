@@ -1,12 +1,14 @@
 // The interposed functions that take a path, or read a file.
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -53,6 +55,8 @@ void check_process_path(const void* code, std::string_view path) {
 void check_path(const void* code, const char* path, bool has_failed) {
   if (Ambient* ambient = ambient_of(code))
     ambient->note_file_use(path, has_failed && errno == ENOENT);
+  if (Descriptors* descriptors = descriptors_of(code); descriptors != nullptr && path != nullptr)
+    descriptors->note_path(path);
   if (path != nullptr) check_process_path(code, path);
   if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
   static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
@@ -77,9 +81,25 @@ Result checked_path(const void* code, const char* path, Result result) {
   return result;
 }
 
+// A folder is opened to be listed. A file may be named from one, and then `path` is null.
+void note_opened_input(Descriptors& descriptors, const char* path, int descriptor) {
+  const Kept kept;
+  struct stat facts {};
+  if (::fstat(descriptor, &facts) != 0 || (path != nullptr && !S_ISDIR(facts.st_mode))) return;
+  std::string found(PATH_MAX, '\0');
+  const std::string link = fmt::format("/proc/self/fd/{}", descriptor);
+  found.resize(
+      std::max(0L, syscall(SYS_readlinkat, AT_FDCWD, link.c_str(), found.data(), PATH_MAX)));
+  if (!found.empty())
+    descriptors.note_path((S_ISDIR(facts.st_mode) ? found + "/*" : found).c_str());
+}
+
 int opened(const void* code, const char* path, int descriptor) {
   checked_path(code, path, descriptor);
-  if (Descriptors* descriptors = descriptors_of(code)) descriptors->note_opened(descriptor);
+  if (Descriptors* descriptors = descriptors_of(code)) {
+    descriptors->note_opened(descriptor);
+    note_opened_input(*descriptors, path, descriptor);
+  }
   return descriptor;
 }
 
@@ -135,9 +155,11 @@ int changed_mode(const void* code, int result) {
 
 // A folder's entries are as if each had been looked for, as main's $TMPDIR may have others.
 void check_listing(const void* code, const char* folder) {
-  if (folder == nullptr || ambient_of(code) == nullptr) return;
+  if (folder == nullptr || descriptors_of(code) == nullptr) return;
   const Kept kept;
-  ambient_of(code)->note_file_use((std::string(folder) + "/*").c_str(), true);
+  const std::string entries = std::string(folder) + "/*";
+  descriptors_of(code)->note_path(entries.c_str());
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(entries.c_str(), true);
 }
 
 int listed(const void* code, const char* folder, int result) {

@@ -28,8 +28,6 @@ bool is_sanitized_alone() { return false; }
 bool is_sanitized_alone() { return __asan_init != nullptr || __tsan_init != nullptr; }
 #endif
 
-constinit std::atomic<bool> has_threads = false;
-
 }  // namespace
 
 // TARN_DEBUG runs bodies in this process, where breakpoints and sanitizers reach them. It is off
@@ -47,10 +45,8 @@ void prepare_local_loops() {
 }
 
 bool can_undo_bodies() {
-  return globals::heap::phase() == globals::heap::Phase::kInMain && !has_threads;
+  return globals::heap::phase() == globals::heap::Phase::kInMain && !ambient::has_callers_threads();
 }
-
-void note_programs_thread() { has_threads = true; }
 
 LocalLoop::LocalLoop(const loops::Program& program, loops::OpenStep& step,
                      const detail::Kernel& kernel)

@@ -15,7 +15,6 @@ void prepare_local_loops();  // Before main, if so.
 // What bodies do to variables can be taken back, unless a sanitizer has the heap, or the program
 // has started a thread, whose changes would go too.
 bool can_undo_bodies();
-void note_programs_thread();
 
 class LocalLoop {
  public:

@@ -48,6 +48,20 @@ Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& op
   return result;
 }
 
+// If the iterations before an overrun write a static, the loop becomes serial. If they end without
+// that, the overrun is just a long iteration.
+Result<Outcome> run_watched(loops::Program& program, loops::OpenStep& step, Operation& operation) {
+  constexpr int kGrowth = 4;
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  if (loop != nullptr && !loop->stencil) operation.job.watched_after = 0;
+  while (true) {
+    Result<Outcome> result = run_to_lowest_failure(step, operation);
+    if (!result.ok() || !result->failure || !result->failure->is_overrun) return result;
+    operation.job.watched_after = result->failure->iteration;
+    program.longest_iteration = kGrowth * program.longest_iteration.load();
+  }
+}
+
 }  // namespace
 
 LoopTry::~LoopTry() {
@@ -119,7 +133,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     thread.own_files = total_.thread ? total_.thread->own_files : ambient::kept_own_files();
     if (thread.formats) job.ambient.process.formats = *thread.formats;
 
-    Result<Outcome> result = run_to_lowest_failure(step_, operation);
+    Result<Outcome> result = run_watched(program_, step_, operation);
     std::optional<Buffer> more;
     if (result.code() == Code::kOtherTables) {
       more = globals::capture_more_than(captured, roots);

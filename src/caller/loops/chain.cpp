@@ -57,6 +57,14 @@ Status lost_snapshot() {
                "Run the step again");
 }
 
+Status changed_file(const Operation& operation, const ambient::UsedFile& file) {
+  return fault(Code::kConflict,
+               "the step's {} had to run again, as after a fault, but \"{}\" has changed since it "
+               "read that. Nothing was written. Leave a file as it is until the step is saved, or "
+               "read it in main and pass its contents as an argument",
+               operation.what, file.path);
+}
+
 KeptGlobals latest_globals(const Step& step) {
   const auto found = std::find_if(step.operations.rbegin(), step.operations.rend(),
                                   [](const Operation& kept) { return !kept.kept_globals.empty(); });
@@ -145,6 +153,8 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   record(step, *outcome);
   if (!outcome->groups_written.empty()) {
     operation.job.globals = {};
+    operation.job.watched_after.reset();
+    operation.files = outcome->files;
     step.operations.push_back(std::move(operation));
     step.kept_bytes += bytes;
     step.spent += spent;
@@ -423,6 +433,10 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
     for (Operation operation : step->operations) {
       operation.job.globals = operation.kept_globals.whole();
       Outcome outcome = worker_group->run(operation, step->number);
+      if (const ambient::UsedFile* file = find_changed(operation.files, outcome.files)) {
+        doom_from(*step, changed_file(operation, *file));
+        return {};
+      }
       if (outcome.failure)
         outcome.status =
             fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",

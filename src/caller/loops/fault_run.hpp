@@ -1,5 +1,6 @@
 // Ends a loop whose tries keep failing for no cause that the caller can find. It may be the body
-// that overloads or stalls whatever runs it. Kills, restarts and lost connections never count.
+// that overloads or stalls whatever runs it. Kills, pauses, restarts and lost connections never
+// count.
 #pragma once
 
 #include <optional>

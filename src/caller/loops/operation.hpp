@@ -43,6 +43,7 @@ struct Operation {
   std::optional<worker::CodeAddress> serial_substitute;
   std::string what;          // Such as "forall at main.cpp:12".
   KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
+  ambient::UsedFiles files;  // That its first run used, likewise.
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);

@@ -44,6 +44,8 @@ struct Program {
   Footprints footprints;
   Closings closings{*connection};
   std::atomic<Time> garbage_gone_at{};
+  // How long an iteration may keep its thread unquestioned. It grows with each false alarm.
+  std::atomic<Duration> longest_iteration{std::chrono::seconds(4)};
 };
 
 std::size_t machine_memory_bytes();

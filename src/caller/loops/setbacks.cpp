@@ -80,6 +80,7 @@ bool Setbacks::came_from_outside(const worker::Outcome& outcome) {
     return true;
   }
   if (code != Code::kUnreachable) return node::is_ended_from_outside(outcome.status);
+  if (outcome.suspect && program_.workers.take_pause(*outcome.suspect)) return true;
   // Asking takes a moment, and a first fault has nothing to be forgiven. To a program that can open
   // no socket, every node seems to be down.
   return faults_ > 0 && outcome.suspect && os::check_spare_descriptors().ok() &&

@@ -372,6 +372,12 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
       outcome.is_cut_short = outcome.needs_new_workers = now > *cut_short_at;
       if (outcome.is_cut_short) return outcome;
     }
+    if (plan && !outcome.failure && is_suspicious(outcome.overrun, message.job, began)) {
+      outcome.failure =
+          worker::Failure{.iteration = outcome.overrun->iteration, .is_overrun = true};
+      outcome.is_cut_short = outcome.needs_new_workers = true;
+      return outcome;
+    }
     if (plan) continue;
     outcome.traffic.decisions = planner.decisions();
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
@@ -380,6 +386,15 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
     find_stand_in(*outcome.suspect, message);
     planner.lose(*outcome.suspect);
   }
+}
+
+// It has lasted longer than all that would have to be done again.
+bool WorkerGroup::is_suspicious(const std::optional<worker::Overrun>& overrun,
+                                const worker::Job& job, Time began) const {
+  if (!overrun || !job.watched_after || overrun->iteration <= *job.watched_after) return false;
+  const Duration lasted(overrun->ns);
+  const Duration before = program_.connection->loop().now() - began - lasted + stake_.load();
+  return lasted > std::max(before, program_.longest_iteration.load());
 }
 
 worker::AskAbout::Reply WorkerGroup::ask_about(NodeId node, Duration lately,

@@ -63,6 +63,8 @@ class WorkerGroup {
                          const worker::Job& job, std::uint32_t step, bool serial = false);
   worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
   worker::Outcome see_through(worker::StartLaunch message);
+  bool is_suspicious(const std::optional<worker::Overrun>& overrun, const worker::Job& job,
+                     Time began) const;
   worker::AskAbout::Reply ask_about(NodeId node, Duration lately,
                                     const worker::StartLaunch& message);
   void find_stand_in(NodeId silent, worker::StartLaunch& message);

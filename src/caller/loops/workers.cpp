@@ -195,6 +195,11 @@ bool Workers::is_suspect(NodeId node) const {
          (bad != passed_over_.end() && connection_.loop().now() < bad->second);
 }
 
+bool Workers::take_pause(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  return paused_.erase(node) > 0;
+}
+
 void Workers::stop() {
   const std::lock_guard starting(starting_);
   const std::lock_guard lock(mutex_);
@@ -243,8 +248,10 @@ void Workers::keep_alive() {
         note_if_cancelled(reply.status());
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
-        if (const auto is_of_use = net::parse<node::KeepWorker::Reply>(reply); is_of_use.ok())
-          set_useless(nodes[position], !*is_of_use);
+        const auto kept = net::parse<node::KeepWorker::Reply>(reply);
+        if (!kept.ok()) return;
+        if (kept->is_paused) paused_.insert(nodes[position]);
+        set_useless(nodes[position], !kept->is_of_use);
       });
 }
 

@@ -44,6 +44,8 @@ class Workers {
   // Call it before choosing homes.
   void recheck_suspects();
   bool is_suspect(NodeId node) const;
+  // Whether somebody has paused that node's worker since this was last asked.
+  bool take_pause(NodeId node);
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
 
@@ -74,6 +76,7 @@ class Workers {
   std::uint64_t starts_ = 0;
   std::map<NodeId, Time> suspected_;    // With when to begin asking whether it is back.
   std::set<NodeId> useless_;            // By their own word: see node::KeepWorker.
+  std::set<NodeId> paused_;             // Likewise.
   std::map<NodeId, Time> passed_over_;  // With when to try them again.
   node::Activity activity_;
   Status cancellation_;  // It is for good.

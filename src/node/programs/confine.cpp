@@ -62,6 +62,7 @@ int run(int argc, char** argv) {
 
   if (!os::die_with(parent)) return 1;
   yield_to_node();
+  if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   Status status = unconfined ? Status{} : confine(std::move(rules));
   if (status.ok()) status = os::become({executable});
   fmt::print(stderr, "{}\n", status.message);

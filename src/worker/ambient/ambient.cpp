@@ -34,14 +34,15 @@ std::optional<Left> left;
 
 }  // namespace
 
-Ambient::Ambient(const Settings& settings, bool is_serial)
+Ambient::Ambient(const Settings& settings, bool is_serial, std::shared_ptr<FileLog> files)
     : callers_(settings.thread),
       is_serial_(is_serial),
       openmp_threads_(settings.openmp_threads),
       openmp_schedule_(settings.openmp_schedule),
       has_teams_(settings.has_teams),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
-                   omp_get_level != nullptr) {
+                   omp_get_level != nullptr),
+      files_(std::move(files)) {
   note_runs_bodies();
   if (!is_serial) return;
   take_left();
@@ -56,7 +57,7 @@ Ambient* Ambient::current() { return turn_taker; }
 
 Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
-    Descriptors::of_this_thread().use(ambient.opened_);
+    Descriptors::of_this_thread().use(ambient.opened_, ambient.files_);
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
     if (ambient.openmp_threads_ > 0) {
       omp_set_max_active_levels(0);  // But see worker/openmp.hpp.

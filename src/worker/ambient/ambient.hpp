@@ -87,7 +87,7 @@ class Ambient {
   };
 
   // In a serial launch nothing is watched, and each iteration gets what the one before it left.
-  Ambient(const Settings& settings, bool is_serial);
+  Ambient(const Settings& settings, bool is_serial, std::shared_ptr<FileLog> files);
   Ambient(const Ambient&) = delete;
   ~Ambient();
 
@@ -218,6 +218,7 @@ class Ambient {
   bool has_unseen_state_ = false;
   bool has_own_files_ = false;
   std::set<std::string> missed_files_;
+  const std::shared_ptr<FileLog> files_;
   const std::shared_ptr<Descriptors::Opened> opened_ = std::make_shared<Descriptors::Opened>();
 };
 

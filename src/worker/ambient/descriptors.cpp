@@ -324,9 +324,18 @@ Descriptors* Descriptors::current() {
   return Ambient::current() != nullptr ? &of_this_thread() : inherited_descriptors();
 }
 
-void Descriptors::use(std::shared_ptr<Opened> opened) {
+void Descriptors::use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files) {
   const std::lock_guard lock(mutex_);
   opened_ = std::move(opened);
+  files_ = std::move(files);
+}
+
+void Descriptors::note_path(const char* path) {
+  const Kept kept;
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<FileLog> files = files_;
+  lock.unlock();
+  if (files) files->note(path);
 }
 
 void Descriptors::note_opened(int descriptor, bool is_streams) {

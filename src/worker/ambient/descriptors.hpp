@@ -10,6 +10,8 @@
 #include <mutex>
 #include <optional>
 
+#include "worker/ambient/used_files.hpp"
+
 namespace tarn::ambient {
 
 // Those that a thread that runs bodies may use now. So may the threads that they start, which may
@@ -25,7 +27,9 @@ class Descriptors {
   // Null unless this thread runs a body, or a body has started it.
   static Descriptors* current();
 
-  void use(std::shared_ptr<Opened> opened);  // Of the launch whose turn it is.
+  // Of the launch whose turn it is.
+  void use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files);
+  void note_path(const char* path);
   void note_opened(int descriptor, bool is_streams = false);
   void note_closed(int descriptor);
   // If not, it fails the body and sets errno.
@@ -36,6 +40,7 @@ class Descriptors {
  private:
   std::mutex mutex_;
   std::shared_ptr<Opened> opened_;
+  std::shared_ptr<FileLog> files_;
 };
 
 // In a worker, before any body runs: watches the calls that the executable and its own libraries

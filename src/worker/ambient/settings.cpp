@@ -4,6 +4,7 @@
 #include <cfenv>
 
 #include "worker/ambient/exception_flags.hpp"
+#include "worker/ambient/threads.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_max_threads();
 extern "C" [[gnu::weak]] void omp_get_schedule(int* kind, int* chunk);
@@ -44,6 +45,7 @@ void ThreadState::install() const {
 
 Settings Settings::capture() {
   Settings settings{ThreadState::capture(), capture_process_state()};
+  settings.has_threads = has_callers_threads();
   if (omp_get_max_threads == nullptr) return settings;
   settings.openmp_threads = omp_get_max_threads();
   omp_get_schedule(&settings.openmp_schedule.first, &settings.openmp_schedule.second);

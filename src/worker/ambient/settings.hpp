@@ -45,7 +45,8 @@ struct Settings {
   int openmp_threads = 0;               // 0 unless the program uses OpenMP.
   bool has_teams = false;               // As openmp::counts_on_teams() says.
   std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
-  TARN_FIELDS(thread, process, openmp_threads, has_teams, openmp_schedule)
+  bool has_threads = false;             // Main has started some, which bodies may wait for.
+  TARN_FIELDS(thread, process, openmp_threads, has_teams, openmp_schedule, has_threads)
 
   static Settings capture();
 

@@ -29,6 +29,7 @@ struct Start {
 constinit Refusal anyones_refusal = nullptr;  // From a thread whose starter is not known.
 constinit std::atomic<int> all_running = 0;
 constinit std::atomic<bool> any_stranded = false;
+constinit std::atomic<bool> caller_has_threads = false;
 constinit std::atomic<bool> is_spoilt = false;
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool runs_bodies = false;
@@ -108,6 +109,10 @@ void refuse_from_bodys_thread(std::string cause) {
 void note_thread_crash() { count_running(*own_start->starter, -1); }
 
 bool has_bodys_threads() { return all_running > 0; }
+
+void note_callers_thread() { caller_has_threads = true; }
+
+bool has_callers_threads() { return caller_has_threads; }
 
 void spoil_worker() { is_spoilt = true; }
 

@@ -46,6 +46,10 @@ void note_thread_crash();
 // Whether any that a body started is still running.
 bool has_bodys_threads();
 
+// In the caller: whether the program has started a thread for itself.
+void note_callers_thread();
+bool has_callers_threads();
+
 // A fiber has stopped within an OpenMP region or with a library's lock. No body can run here again.
 void spoil_worker();
 bool is_worker_spoilt();

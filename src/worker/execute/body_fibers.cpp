@@ -90,6 +90,7 @@ void BodyFibers::set_context() {
   context.error_number = launch_.is_serial() ? &detail::kNoError : &errno;
   globals::SealedHeap::in_use = &launch_.state_heap();
   thread_.writes().open_log();
+  thread_.executor().whereabouts().enter(launch_, state_.kind <= Kind::kIteration);
 }
 
 void BodyFibers::start(FiberState state) {
@@ -272,6 +273,7 @@ const void* BodyFibers::suspend(Parked& into, std::size_t more) {
 
 void BodyFibers::stopped(Fibers::Ending ending) {
   tally = {};
+  thread_.executor().whereabouts().leave();
   Team::disband();
   globals::SealedHeap::in_use = nullptr;
   // An iteration's is noted as it ends, and a shipped call's goes back with its result.

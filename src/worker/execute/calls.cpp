@@ -268,6 +268,7 @@ void Calls::send(Batch& batch) {
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(mean_result_bytes(reply)));
         for (const workspace::BlockKey& key : reply.read) thread_.reads().note(key, is_nested);
+        thread_.launch().read_log().files()->add(std::move(reply.files));
         known_[{batch.node, is_nested}] = reply.known;
         return Answers{.values = std::move(reply.records),
                        .offsets = std::move(reply.offsets),

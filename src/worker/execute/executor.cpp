@@ -32,6 +32,11 @@ void Executor::wake() {
   enqueue([] {});
 }
 
+std::optional<Overrun> Executor::find_overrun(const Launch& launch) {
+  if (!is_working_) return std::nullopt;  // It may not even have begun.
+  return whereabouts_->find_overrun(launch, launch.host().loop.now());
+}
+
 void Executor::enqueue(Task task) {
   {
     const std::lock_guard lock(mutex_);
@@ -46,7 +51,7 @@ void Executor::work() {
   PinnedBlocks::take_seat();
   Fibers fibers;
   fibers_ = &fibers;
-  sleep_watch_.emplace();
+  sleep_watch_.emplace(whereabouts_.emplace());
   bool busy = false;
   while (true) {
     if (!busy && !launches_.empty()) idle_poll_.begin();

@@ -35,7 +35,11 @@ class Executor {
   // If not, it will run no body of a launch that is over now.
   bool is_working() const { return is_working_; }
 
+  // On the loop's thread.
+  std::optional<Overrun> find_overrun(const Launch& launch);
+
   // For its own thread.
+  Whereabouts& whereabouts() { return *whereabouts_; }
   Fibers& fibers() const { return *fibers_; }
   placement::Links& links() { return links_; }
   std::uint64_t random() { return random_(); }
@@ -56,6 +60,7 @@ class Executor {
   std::atomic<bool> is_working_ = false;
 
   Fibers* fibers_ = nullptr;
+  std::optional<Whereabouts> whereabouts_;
   std::optional<SleepWatch> sleep_watch_;
   placement::Links links_;
   std::mt19937_64 random_{std::random_device{}()};

@@ -151,6 +151,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   if (sweeper_.advance()) return true;
 
   report_reads(outcome_);
+  launch_->read_log().files()->look_again();
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
   calls_.report(outcome_);
   if (!std::exchange(rested_at_, epoch))

@@ -96,7 +96,8 @@ class ThreadScheduler {
   std::uint64_t seen_epoch_ = 0;
   std::optional<std::uint64_t> rested_at_;
 
-  ambient::Ambient ambient_{launch_->message().job.ambient, launch_->is_serial()};
+  ambient::Ambient ambient_{launch_->message().job.ambient, launch_->is_serial(),
+                            launch_->read_log().files()};
   placement::Model model_;
   Partials partials_{launch_->kernel(), launch_->state()};
   Cursor cursor_{*launch_};

@@ -15,6 +15,8 @@ constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one lau
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 constexpr Index kMostBlocksAhead = 4;
 
+std::uint64_t mark_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
+
 }  // namespace
 
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
@@ -82,15 +84,22 @@ void Launch::begin() {
 }
 
 void Launch::forecast_writes() {
-  if (progress()) {
-    double bytes = 0;
-    for (Slot slot = 0; slot < message_.slots; ++slot) {
-      if (const workspace::OpenArray* open = workspace_->array(slot))
-        bytes += static_cast<double>(open->layout.block_count()) *
-                 static_cast<double>(open->shape.bytes());
-    }
-    forecast_ = std::make_shared<workspace::SpillForecast>([this] { return pieces_->progress(); },
-                                                           message_.nodes.size(), bytes);
+  if (progress() && pieces_->can_sample()) {
+    const auto array_bytes = [this] {
+      double bytes = 0;
+      for (const workspace::ArraySpec& spec : workspace_->spec().arrays) {
+        const workspace::OpenArray& open = array(spec.slot);
+        if ((written_slots_ & mark_of(spec.slot)) != 0)
+          bytes += static_cast<double>(open.layout.block_count()) *
+                   static_cast<double>(open.shape.bytes());
+      }
+      return bytes;
+    };
+    forecast_ = std::make_shared<workspace::SpillForecast>(
+        workspace::SpillForecast::Loop{[this] { return pieces_->progress(); }, array_bytes,
+                                       [this] { pieces_->begin_sample(); },
+                                       [this] { return pieces_->is_sampling(); }},
+        message_.nodes.size());
   }
   pager_.heed(forecast_);
 }
@@ -205,6 +214,7 @@ void Launch::ask_ahead(const BlockKey& key) {
 }
 
 Result<std::shared_ptr<workspace::Draft>> Launch::draft(const BlockKey& key) {
+  written_slots_ |= mark_of(key.first);
   {
     const std::lock_guard lock(mutex_);
     assigned_.insert(key);
@@ -278,6 +288,7 @@ void Launch::accept(const StandIn& stand_in) {
 }
 
 Status Launch::keep(workspace::BlockWrites writes) {
+  written_slots_ |= mark_of(writes.slot);
   if (!writes.assignments.offsets.empty()) {
     const std::lock_guard lock(mutex_);
     assigned_.emplace(writes.slot, writes.block);
@@ -353,6 +364,8 @@ Outcome Launch::outcome() {
     if (workspace_->is_covered(key, message_.turn.launch))
       outcome_.overwritten[open.spec.id].add(key.second);
   }
+  for (ambient::UsedFile& file : read_log_.files()->after(0))
+    outcome_.files.insert(std::move(file));
   if (sweeps_) add_to(outcome_.read, sweeps_->read());
   if (kernel_ == nullptr || over_ || std::exchange(concluded_at_, epoch_) == epoch_)
     return outcome_;

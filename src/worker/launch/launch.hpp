@@ -202,6 +202,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Sweeps> sweeps_;
   workspace::Pager& pager_ = host_.cache.pager();
   const std::uint32_t threads_ = choose_threads();
+  std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.
   ReadLog read_log_{host_.self.node};
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<PinnedBlocks> pinned_;  // By seat.

@@ -111,12 +111,23 @@ std::optional<Piece> Pieces::next_chunk() {
   return chunk(next_chunk_++);
 }
 
+// A sample takes the middle of each stretch in turn, and then of each half.
+BlockNumber Pieces::next_block() {
+  const detail::Stretch group = blocks_.back();
+  blocks_.pop_back();
+  const bool samples = is_sampling();
+  const Index before = samples ? group.count / 2 : 0;
+  const detail::Stretch after{group.lattice, group.begin + before + 1, group.count - before - 1};
+  if (before > 0) blocks_.push_front({group.lattice, group.begin, before});
+  if (after.count > 0) samples ? blocks_.push_front(after) : blocks_.push_back(after);
+  if (samples) --samples_left_;
+  return layout_.block_at(group.lattice.at(group.begin + before));
+}
+
 std::optional<Piece> Pieces::next_in_blocks(Index scale) {
   while (rest_.iterations.count == 0) {
     if (blocks_.empty()) return std::nullopt;
-    detail::Stretch& group = blocks_.back();
-    rest_.block = layout_.block_at(group.lattice.at(group.begin++));
-    if (--group.count == 0) blocks_.pop_back();
+    rest_.block = next_block();
     const detail::Lattice indices = layout_.indices_of(*rest_.block);
     rest_.iterations = {indices, 0, indices.size()};
   }

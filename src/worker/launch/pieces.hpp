@@ -44,6 +44,12 @@ class Pieces {
   // False if the loop has no such pieces.
   bool borrow(std::span<const PieceRef> pieces);
 
+  // Has the next few thousand blocks spread evenly over those that are left. Chunks keep their
+  // order.
+  void begin_sample() { samples_left_ = kSampledBlocks; }
+  bool is_sampling() const { return samples_left_ > 0; }
+  bool can_sample() const { return !ordered_; }
+
   // These count the padding of blocks that are still to come.
   Index started() const { return handed_out_ - lent_; }
   Index left() const { return total_ - handed_out_; }
@@ -52,6 +58,9 @@ class Pieces {
   }
 
  private:
+  static constexpr int kSampledBlocks = 16384;
+
+  BlockNumber next_block();
   std::optional<Piece> find(const PieceRef& ref) const;
   std::optional<Piece> next_chunk();
   std::optional<Piece> next_in_blocks(Index scale);
@@ -63,14 +72,15 @@ class Pieces {
   bool has_first_ = false;  // Of the loop's blocks.
   std::atomic<Index> handed_out_ = 0;
   std::atomic<Index> lent_ = 0;
+  std::atomic<int> samples_left_ = 0;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<Pieces>> adopted_;
   std::deque<Piece> borrowed_;
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;
-  std::vector<detail::Stretch> blocks_;  // Those still to come, last first.
-  Piece rest_;                           // Of the current block.
+  std::deque<detail::Stretch> blocks_;  // Those still to come, last first.
+  Piece rest_;                          // Of the current block.
 };
 
 }  // namespace tarn::worker

@@ -1,4 +1,4 @@
-// The blocks that calls shipped to this worker may have read in one launch.
+// The blocks and files that calls shipped to this worker may have read in one launch.
 //
 // The worker's own report may have gone already, or may be lost with it, so the replies to calls
 // tell of these. Any reply may be lost too, so each tells all that its asker doesn't know yet.
@@ -23,16 +23,21 @@ class ReadLog {
     if (logged_.insert(key).second) keys_.push_back(key);
   }
 
+  const std::shared_ptr<ambient::FileLog>& files() const { return files_; }
+
   // `known` is of another worker's log if this one stands in for it.
   void tell(RunCalls::LogMark known, RunCalls::Reply& reply) {
     const std::lock_guard lock(mutex_);
     const std::size_t first = known.node == self_ ? std::min(known.length, keys_.size()) : 0;
     reply.read.assign(keys_.begin() + static_cast<std::ptrdiff_t>(first), keys_.end());
-    reply.known = {self_, keys_.size()};
+    const std::size_t known_files = known.node == self_ ? known.files : 0;
+    reply.files = files_->after(known_files);
+    reply.known = {self_, keys_.size(), known_files + reply.files.size()};
   }
 
  private:
   const NodeId self_;
+  const std::shared_ptr<ambient::FileLog> files_ = std::make_shared<ambient::FileLog>();
   std::mutex mutex_;
   std::vector<workspace::BlockKey> keys_;
   absl::flat_hash_set<workspace::BlockKey> logged_;

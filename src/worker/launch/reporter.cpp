@@ -1,6 +1,7 @@
 #include "worker/launch/reporter.hpp"
 
 #include "worker/launch/launch.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -38,11 +39,15 @@ void Reporter::review() {
 void Reporter::answer() {
   ++answers_;
   const bool is_idle = launch_.is_idle();
+  // A body may be waiting for a thread of its own that has written one.
+  if (!is_idle && launch_.pieces() != nullptr) statics::heed_write(launch_);
   Outcome outcome = is_idle ? launch_.outcome() : launch_.failure_so_far();
   if (launch_.is_over()) {
     outcome = launch_.why_over();
   } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {
     outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
+    if (!is_idle && launch_.message().job.watched_after && !launch_.is_serial())
+      outcome.overrun = launch_.host().find_overrun(launch_);
   }
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
 }

@@ -16,7 +16,7 @@ constexpr unsigned kMostLosses = 5;  // One block in 32 is then tried.
 Buffer SpillEncoder::encode(const codec::BlockShape& shape, Bytes values, double disk_ns_per_byte) {
   if (values.size() <= kPageBytes) return {};
   if (std::exchange(last_shape_, shape) != shape) to_pass_ = losses_ = 0;
-  if (to_pass_ > 0) {
+  if (to_pass_ > 0 && disk_ns_per_byte != 0) {
     --to_pass_;
     return {};
   }

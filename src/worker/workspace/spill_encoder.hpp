@@ -11,7 +11,7 @@ class SpillEncoder {
   // `cores` are the worker's, which share the encoding and the decoding.
   explicit SpillEncoder(unsigned cores) : cores_(cores) {}
 
-  // Empty if the block should go as it is. `disk_ns_per_byte` is 0 if it is not known.
+  // Empty if the block should go as it is. `disk_ns_per_byte` is 0 to encode whatever it costs.
   Buffer encode(const codec::BlockShape& shape, Bytes values, double disk_ns_per_byte);
 
  private:

@@ -78,7 +78,7 @@ void SpillFile::note_transfer(int more_running, std::uint64_t bytes) {
 
 double SpillFile::ns_per_byte() {
   const std::lock_guard lock(mutex_);
-  return bytes_moved_ == 0 ? 0 : busy_ns_ / bytes_moved_;
+  return bytes_moved_ == 0 || is_half_full_ ? 0 : busy_ns_ / bytes_moved_;
 }
 
 Result<SpillFile::Entry> SpillFile::write(Bytes bytes) {
@@ -126,6 +126,7 @@ void SpillFile::shrink() {
     if (entries_ > 0) return;
   }
   if (file_bytes_ > 0 && ::ftruncate(file_.get(), 0) == 0) file_bytes_ = 0;
+  is_half_full_ = false;
 }
 
 Result<Extent> SpillFile::take(std::uint64_t size) {
@@ -175,6 +176,7 @@ Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
     if (errno != EINTR) return disk_fault(errno, "extend a node's file of unsaved writes");
   }
   file_bytes_ = size;
+  is_half_full_ = size > room / 2;
   return {};
 }
 

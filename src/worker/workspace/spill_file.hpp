@@ -1,6 +1,7 @@
 // Where a worker puts the unsaved writes that its memory has no room for.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/buffer.hpp"
@@ -34,7 +35,8 @@ class SpillFile {
   void heed(std::shared_ptr<SpillForecast> forecast);
   // Gives its space back to the file system, if it holds nothing.
   void shrink();
-  // For how long the disk has lately been busy for each byte, or 0 before it has moved any.
+  // For how long the disk has lately been busy for each byte, or 0 if that must not decide:
+  // before it has moved any, and once the file has half of its room.
   double ns_per_byte();
 
  private:
@@ -52,6 +54,7 @@ class SpillFile {
   std::mutex growing_;  // Guards the next two, and is held during system calls.
   os::Descriptor file_;
   std::uint64_t file_bytes_ = 0;
+  std::atomic<bool> is_half_full_ = false;
   std::mutex mutex_;
   storage::FreeSpace space_;
   std::shared_ptr<SpillForecast> forecast_;

@@ -4,11 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace tarn::workspace {
 namespace {
 
-constexpr double kEvidenceBytes = 256 << 20;  // Or half the room, if that is less.
+constexpr double kEvidenceBytes = 32 << 20;  // Or a quarter of the room, if that is less.
 // A loop need not write evenly, so one that is nearer to fitting than this is left to try.
 constexpr double kFarTooLarge = 4;
 
@@ -23,25 +24,31 @@ std::string size_text(double bytes) {
 
 std::optional<std::string> SpillForecast::objection(std::uint64_t size, std::uint64_t room) {
   const std::lock_guard lock(mutex_);
-  if (!progress_) return std::nullopt;
-  const Sample now{progress_(), static_cast<double>(size)};
+  if (!loop_ || (has_sampled_ && !loop_->is_sampling())) return std::nullopt;
+  const Sample now{loop_->progress(), static_cast<double>(size)};
   if (!first_) first_ = now;
   const auto free = static_cast<double>(room);
   const double grown = now.bytes - first_->bytes;
-  if (grown < std::min(kEvidenceBytes, free / 2) || now.progress <= first_->progress)
+  if (grown < std::min(kEvidenceBytes, free / 4) || now.progress <= first_->progress)
     return std::nullopt;
   const double to_come = grown / (now.progress - first_->progress) * (1 - now.progress);
-  const double needed = std::min(now.bytes + to_come, array_bytes_ / workers_);
+  const double array_bytes = loop_->array_bytes();
+  const double needed = std::min(now.bytes + to_come, array_bytes / workers_);
   if (needed < kFarTooLarge * free) return std::nullopt;
+  if (!std::exchange(has_sampled_, true)) {
+    loop_->begin_sample();
+    first_ = now;
+    return std::nullopt;
+  }
   return fmt::format(
       "Its arrays hold {}, and at the rate at which it writes them it needs about {} of disk on "
       "each of {} nodes, where one has {} free for it",
-      size_text(array_bytes_), size_text(needed), workers_, size_text(free));
+      size_text(array_bytes), size_text(needed), workers_, size_text(free));
 }
 
 void SpillForecast::end() {
   const std::lock_guard lock(mutex_);
-  progress_ = nullptr;
+  loop_.reset();
 }
 
 }  // namespace tarn::workspace

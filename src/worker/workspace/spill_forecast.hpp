@@ -1,4 +1,6 @@
 // Tells early that a loop's writes will be far too large for the disk, from how fast they grow.
+// Its first iterations may write more than the others, so the rate is checked on a sample of them
+// all.
 #pragma once
 
 #include <cstdint>
@@ -12,18 +14,23 @@ namespace tarn::workspace {
 // It is for one loop. Any thread may call it.
 class SpillForecast {
  public:
-  // `progress` gives the share of its iterations that this worker, one of `workers`, has begun.
-  // The loop's arrays take `array_bytes` in all, so it can't write more.
-  SpillForecast(std::function<double()> progress, std::size_t workers, double array_bytes)
-      : progress_(std::move(progress)),
-        workers_(static_cast<double>(workers)),
-        array_bytes_(array_bytes) {}
+  struct Loop {
+    std::function<double()> progress;  // The share of its iterations that this worker has begun.
+    // Of the arrays that it has been seen to write, so it can't write more.
+    std::function<double()> array_bytes;
+    // For a while, the iterations that start are to be a fair sample of those that are left.
+    std::function<void()> begin_sample;
+    std::function<bool()> is_sampling;
+  };
+
+  SpillForecast(Loop loop, std::size_t workers)
+      : loop_(std::move(loop)), workers_(static_cast<double>(workers)) {}
 
   // Is told each time that the spill file must grow to `size`, of the `room` that it may ever take.
   // If it should not, this gives the sizes that say why.
   std::optional<std::string> objection(std::uint64_t size, std::uint64_t room);
 
-  // From now on it allows everything, and does not call `progress`.
+  // From now on it allows everything, and does not call on the loop.
   void end();
 
  private:
@@ -33,9 +40,9 @@ class SpillForecast {
   };
 
   std::mutex mutex_;
-  std::function<double()> progress_;
+  std::optional<Loop> loop_;
   double workers_;
-  double array_bytes_;
+  bool has_sampled_ = false;
   std::optional<Sample> first_;
 };
 

@@ -1,11 +1,4 @@
-"""A loop hangs if an iteration after the first sets a global from a remote element, and the next need it in order to end.
-
-Promise: docs/program/loops.md, "A body that writes a static makes its loop run serially".
-Cause: that iteration is suspended at its read, and the next never gives the thread back. Only the first is spared
-(BodyFibers::may_suspend). A watchdog can't tell such a loop from one with long iterations, which it would make serial.
-"""
-
-# Open bug: expected to fail.
+"""An iteration after the first may set a global from a remote element, though the next need it in order to end."""
 
 from _serial import check
 
@@ -30,5 +23,6 @@ void test() {
   compare("steps", steps.get(), [](Index k) { return k > 0 ? 4.0 : 0.0; });
 }
 """,
-    limit=15,
+    may_refuse=False,
+    limit=90,
 )

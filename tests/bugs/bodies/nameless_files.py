@@ -25,7 +25,7 @@ void test() {
       std::error_code ignored;
       std::filesystem::copy_file(folder / "first of a body", folder / "second of a body", ignored);
     });
-  });
+  }, "uses a file in $TMPDIR");
 }
 """,
 )

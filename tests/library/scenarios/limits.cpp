@@ -38,20 +38,21 @@ TEST(SmallMemory, RefusesALoopThatWritesTooMuch) {
   EXPECT_THAT(a.get({{0}, {100}}), Each(0));
 }
 
-// Each block that these change is held whole: 1 GiB in all, which fits on the disks only if it is
-// spilled encoded. That depends on their speed.
-TEST(SmallMemory, KeepsAllOrNoneOfALoopThatWritesSparsely) {
+// Each block that these change is held whole: 1 GiB in all, which fits only on the disks, and there
+// only if it is encoded.
+TEST(SmallMemory, SavesALoopThatWritesSparsely) {
   const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
   const Domain written{4 * kMebi};
-  try {
-    forall(written, [=](Index i) { a(i * 32) = 1; });
-  } catch (const Error& error) {
-    EXPECT_THAT(error.what(), kNoRoom);
-    EXPECT_THAT(a.get({{0}, {100}}), Each(0));
-    return;
-  }
+  forall(written, [=](Index i) { a(i * 32) = 1; });
   const auto is_wrong = [=](Index i) { return Index{a(i * 32) != 1 || a(i * 32 + 1) != 0}; };
   EXPECT_EQ(reduce(written, sum, is_wrong), 0);
+}
+
+TEST(SmallMemory, RefusesALoopThatWritesSparselyButTooMuch) {
+  const Line a = fresh<std::uint64_t>("a", Domain{Index{1} << 36});
+  const auto body = [=](Index i) { a(i * 32) = mix(i, 1); };
+  EXPECT_THAT(error_from([&] { forall(Domain{2048 * kMebi}, body); }), kNoRoom);
+  EXPECT_THAT(a.get({{0}, {100}}), Each(0));
 }
 
 TEST(SmallMemory, RefusesALoopThatWritesTooManyBlocks) {

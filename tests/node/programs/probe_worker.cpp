@@ -88,6 +88,7 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"truncate", [](Text path) { return verdict(::truncate(path.c_str(), 0) == 0); }},
       {"chmod", [](Text path) { return verdict(::chmod(path.c_str(), 0) == 0); }},
       {"remove", [](Text path) { return verdict(::unlink(path.c_str()) == 0); }},
+      {"kill", [](Text pid) { return verdict(::kill(std::stoi(pid), SIGKILL) == 0); }},
       {"signal", [](Text pid) { return verdict(::kill(std::stoi(pid), 0) == 0); }},
       {"socket", [](Text) { return verdict(::socket(AF_INET, SOCK_STREAM, 0) >= 0); }},
       {"redial", [](Text) { return verdict(::send(kControlSocket, "", 0, MSG_FASTOPEN) == 0); }},
