@@ -5,6 +5,7 @@
 namespace tarn::library {
 
 void keep_results_of_snapshot() {
+  open_step()->use_no_later_arrays();
   open_step()->before_commit([](store::Commit& commit) {
     commit.reads = {};
     return Status{};

@@ -135,7 +135,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   const std::size_t bytes = operation.bytes();
   if (Status status = check_room(step, bytes); !status.ok()) return status;
   Lock lock(mutex_);
-  cover_new_arrays();
+  cover_new_arrays(step);
   Duration spent{};
   Result<Outcome> outcome = persist(lock, step, running_, [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
@@ -190,14 +190,15 @@ bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNu
 
 Result<Outcome> Chain::fetch(Lock& lock, Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
                              const WorkerGroup::TakeBox& take) {
-  cover_new_arrays();
+  cover_new_arrays(step);
   return persist(lock, step, running_,
                  [&](WorkerGroup& worker_group) { return worker_group.read(slot, boxes, take); });
 }
 
 // An operation may use any array that was open when it began. Those that other threads open later
 // don't matter, and must not make it start again.
-void Chain::cover_new_arrays() {
+void Chain::cover_new_arrays(const Step& step) {
+  if (step.has_all_arrays && !step.follows) return;
   if (reach_.array || !reach_.fixed.empty() || program_.arrays.slots() == basis_->arrays.slots)
     return;
   basis_is_stale_ = true;

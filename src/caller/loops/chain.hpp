@@ -23,6 +23,7 @@ struct Step {
   store::Naming naming;     // Set before a named one is saved.
   // Comes just before each attempt to commit, which is not made if it fails.
   std::function<Status(store::Commit&)> before_commit;
+  bool has_all_arrays = false;  // It uses none that is opened after it began.
 
   // The chain keeps the rest.
   std::uint32_t number = 0;
@@ -86,7 +87,7 @@ class Chain {
   void welcome_back(Lock& lock);
   std::vector<NodeId> leaders() const;
   Duration stake() const;
-  void cover_new_arrays();
+  void cover_new_arrays(const Step& step);
   Status recover(const worker::Outcome& outcome, Step& step, Setbacks& setbacks);
   void close_full_workspaces();
   // Takes `turn` if the setbacks call for one.

@@ -32,6 +32,8 @@ class OpenStep {
   void before_commit(std::function<Status(store::Commit&)> hook) {
     step_.before_commit = std::move(hook);
   }
+  // Arrays that are opened from now on can't be used, and don't move it to a new snapshot.
+  void use_no_later_arrays() { step_.has_all_arrays = true; }
 
   // For a step within it.
   struct Mark {
