@@ -8,4 +8,4 @@
   integer whose value decides a type is computed at once. The result still computes it again from its own snapshot, and fails if it no longer fits.
 - **Tests:** `tests/python/test_bits.py` and `test_integers.py`, with NumPy 1.24 and 2.4.
 - **Cost:** such sums change in their last digits. Under NumPy 1, such a single value is computed twice, and the result wraps where NumPy's does.
-- **Tried:** to use the value that was computed first would mix two snapshots. `dot` and `weighted` are summed as `sum` is: NumPy's `einsum` has an order that depends on the processor.
+- **Tried:** to use the value that was computed first would mix two snapshots. `dot` and `weighted` came [later](weighted-sums-in-another-order.md).

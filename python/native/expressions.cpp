@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "caller/dynamic/expressions/compute.hpp"
+#include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
 #include "files/labels/new_array.hpp"
 #include "native/handle.hpp"
@@ -131,6 +132,11 @@ void define_enums(py::module_& module) {
       .value("higher", kHigher)
       .value("midpoint", kMidpoint)
       .value("nearest", kNearest);
+  py::enum_<dynamic::Adding>(module, "Adding")
+      .value("as_sum", dynamic::Adding::kAsSum)
+      .value("in_turn", dynamic::Adding::kInTurn)
+      .value("paired_terms", dynamic::Adding::kPairedTerms)
+      .value("paired_products", dynamic::Adding::kPairedProducts);
 }
 
 }  // namespace
@@ -138,6 +144,7 @@ void define_enums(py::module_& module) {
 void define_expressions(py::module_& module) {
   define_enums(module);
   module.attr("operations") = dynamic::operation_names();
+  module.attr("most_ordered_terms") = dynamic::kMostTerms;
   py::class_<Formula>(module, "Expression")
       .def_property_readonly("shape", [](const Formula& self) { return self.expression->extents; })
       .def_property_readonly("strides",
@@ -172,13 +179,13 @@ void define_expressions(py::module_& module) {
                maps.push_back({offset, strides, table ? copy_of<Index>(*table) : Shape{}});
              return Formula{dynamic::view(self.expression, extents, std::move(maps))};
            })
-      .def("reduce",
-           [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold, bool skips_nan,
-              double parameter, dynamic::Between between, const std::string& type, bool is_old) {
-             return Formula{dynamic::reduction(self.expression, axes,
-                                               {fold, skips_nan, parameter, between, is_old},
-                                               type_named(type))};
-           });
+      .def("reduce", [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold,
+                        bool skips_nan, double parameter, dynamic::Between between,
+                        const std::string& type, bool is_old, dynamic::Adding adding) {
+        return Formula{dynamic::reduction(self.expression, axes,
+                                          {fold, skips_nan, parameter, between, is_old, adding},
+                                          type_named(type))};
+      });
   module.def("read", read);
   py::class_<Unpublished>(module, "Unpublished")
       .def_readonly("handles", &Unpublished::handles)

@@ -61,6 +61,7 @@ class Handle:
     def reduce(self, reduction: Reduction, axes: _Shape, out: _Buffer, /) -> None: ...
 
 operations: list[str]
+most_ordered_terms: int  # A longer sum is not added in NumPy's order.
 
 class Fold(Enum):
     sum = 0
@@ -79,6 +80,12 @@ class Between(Enum):
     higher = 2
     midpoint = 3
     nearest = 4
+
+class Adding(Enum):
+    as_sum = 0
+    in_turn = 1
+    paired_terms = 2
+    paired_products = 3
 
 # An offset, a stride for each axis of a view, and perhaps a table that their sum is looked up in.
 AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | None]
@@ -106,6 +113,7 @@ class Expression:
         between: Between,
         type: str,
         is_before_numpy_2_3: bool,
+        adding: Adding,
         /,
     ) -> Expression: ...
 

@@ -1,6 +1,8 @@
 """Sums have NumPy's very bits, along any axes of any slice."""
 
+import inspect
 import itertools
+import platform
 from typing import Any
 
 import numpy as np
@@ -8,6 +10,8 @@ import pytest
 import tarn
 import xarray as xr
 from conftest import new_name
+
+SUMMED = "dim" if "dim" in inspect.signature(xr.dot).parameters else "dims"
 
 
 @pytest.fixture(scope="module")
@@ -76,3 +80,34 @@ def test_float32_that_is_passed_on_compares_as_before(text: str) -> None:
     for limit in 0.1, 0.2, 0.3:
         np.testing.assert_array_equal(found > limit, expected > limit)
         np.testing.assert_array_equal(found == limit, expected == limit)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="NumPy has another order there")
+@pytest.mark.parametrize("text", ["a[:13]", "a[:, :, 1:, 2:]", "a[:9].T * 2", "a[:, 1, 4, ::-2]"])
+def test_weighted_sums_and_dot_products(fields: tuple[Any, Any], text: str) -> None:
+    stored, plain = (eval(text, {"a": a}) for a in fields)
+    random = np.random.default_rng(3)
+    for axes in plain.dims[:1], plain.dims[-2:-1], plain.dims[-2:]:
+        weights = xr.DataArray(random.random([plain.sizes[dim] for dim in axes]), dims=axes)
+        for dims in plain.dims[:1], plain.dims[-1:], plain.dims[-2:], plain.dims[1:]:
+            found, expected = (
+                xr.Dataset(
+                    {
+                        "mean": a.weighted(weights).mean(dims),
+                        "counted": a.weighted((weights * 9).astype(int)).std(dims),
+                        "three": xr.dot(a.fillna(1), weights, a > 0, **{SUMMED: dims}),
+                    }
+                )
+                for a in (stored, plain)
+            )
+            xr.testing.assert_equal(tarn.load(found), expected)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="NumPy has another order there")
+def test_weighted_rows_that_outgrow_numpys_buffer() -> None:
+    random = np.random.default_rng(4)
+    plain = xr.DataArray(random.normal(size=(2, 90, 180)), dims=["t", "y", "x"])
+    stored = tarn.save(plain, new_name())
+    for weights in abs(plain[0]), abs(plain[0, :, 0]), plain[:, 0, 0] < 9:
+        found, expected = (a.weighted(weights).mean(("y", "x")) for a in (stored, plain))
+        np.testing.assert_array_equal(found, expected)

@@ -2,7 +2,6 @@
 
 import functools
 import math
-import string
 from typing import Any
 
 import numpy as np
@@ -17,8 +16,8 @@ from tarn._lazy.array import (
     stored_type,
     widened,
 )
-from tarn._lazy.shapes import axes_of, expand_dims, stack, transpose
-from tarn._native import Between, Fold
+from tarn._lazy.shapes import axes_of, expand_dims, stack
+from tarn._native import Adding, Between, Fold
 
 
 def reduce(
@@ -49,7 +48,9 @@ def reduce(
     if np.dtype(dtype).kind == "b" and fold == Fold.sum:
         fold = Fold.max
     stored = stored_type(np.dtype(dtype))
-    reduced = array.expression.reduce(axes, fold, skips_nan, ddof, between, stored, NUMPY < "2.3.0")
+    reduced = array.expression.reduce(
+        axes, fold, skips_nan, ddof, between, stored, NUMPY < "2.3.0", Adding.as_sum
+    )
     result = LazyArray(reduced, dtype)
     if may_lose_digits and fold == Fold.sum and result.dtype.kind != "f":
         # Digits may be lost on the way to a small sum. The sum of the sizes then fails.
@@ -101,27 +102,3 @@ def count_nonzero(array: Any, axis: Any = None, **options: Any) -> Any:
 
 implements(np.any)(lambda array, axis=None, **options: count_nonzero(array, axis, **options) > 0)
 implements(np.all)(lambda array, axis=None, **more: count_nonzero(array == 0, axis, **more) == 0)
-
-
-@implements(np.einsum)
-def einsum(subscripts: str, *operands: Any, optimize: object = False) -> LazyArray:
-    """The form that xarray's `dot` and `weighted` use, in which no operand repeats a letter."""
-    given, result = subscripts.replace(" ", "").split("->")
-    arrays = [lazy(operand) for operand in operands]
-    terms = given.split(",")
-    # Capitals take the place of the dots.
-    spare = [array.ndim - len(term.replace("...", "")) for term, array in zip(terms, arrays)]
-    capitals = string.ascii_uppercase[: max(spare)]
-    terms = [term.replace("...", capitals[len(capitals) - n :]) for term, n in zip(terms, spare)]
-    result = result.replace("...", capitals)
-    letters = list(dict.fromkeys(result + "".join(terms)))
-    factors = [
-        transpose(array, [term.index(letter) for letter in letters if letter in term])[
-            tuple(slice(None) if letter in term else None for letter in letters)
-        ]
-        for term, array in zip(terms, arrays, strict=True)
-    ]
-    product = lazy(math.prod(factors[1:], start=factors[0]))
-    return reduce(
-        Fold.sum, False, product, range(len(result), len(letters)), widened(product.dtype)
-    )

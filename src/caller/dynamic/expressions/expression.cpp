@@ -89,10 +89,10 @@ bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
 
 template <class AnyNode>
 auto plain_fields(AnyNode& node) {
-  auto& [fold, skips_nan, parameter, between, is_old] = node.folding;
+  auto& [fold, skips_nan, parameter, between, is_old, adding] = node.folding;
   return std::tie(node.kind, node.type, node.extents, node.values, node.operation, node.axis,
                   node.ends, node.rows.terms, node.rows.piece, node.dense_rows.terms,
-                  node.dense_rows.piece, fold, skips_nan, parameter, between, is_old);
+                  node.dense_rows.piece, fold, skips_nan, parameter, between, is_old, adding);
 }
 
 using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
@@ -206,7 +206,9 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
   require(folding.fold != Fold::kQuantile || (folding.parameter >= 0 && folding.parameter <= 1),
           "a quantile must be from 0 to 1");
   const Summing summing = summing_of(*input, axes, folding);
-  if (folding.fold == Fold::kSum || folding.fold == Fold::kMean || folding.fold == Fold::kVariance)
+  const bool adds =
+      folding.fold == Fold::kSum || folding.fold == Fold::kMean || folding.fold == Fold::kVariance;
+  if (adds && folding.adding == Adding::kAsSum)
     std::ranges::copy(summing.axes, order.begin() + kept);
   Shape extents;
   std::vector<int> places(order.size());

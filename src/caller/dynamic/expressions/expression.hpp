@@ -38,12 +38,17 @@ enum class Fold : std::uint8_t {
 // How a quantile is chosen when it lies between two values. The names are NumPy's.
 enum class Between : std::uint8_t { kLinear, kLower, kHigher, kMidpoint, kNearest };
 
+// The order of a sum. All but the first are those of NumPy's einsum, which takes the terms in
+// row-major order: one after another, or as the two halves of a vector, four vectors at a time.
+enum class Adding : std::uint8_t { kAsSum, kInTurn, kPairedTerms, kPairedProducts };
+
 struct Folding {
   Fold fold = Fold::kSum;
   bool skips_nan = false;
   double parameter = 0;  // A quantile, or what a variance takes off the count.
   Between between = Between::kLinear;
   bool is_before_numpy_2_3 = false;  // Whose order of adding to follow.
+  Adding adding = Adding::kAsSum;
 };
 
 // Terms that NumPy would find side by side. It adds each piece of a row pairwise, and the pieces

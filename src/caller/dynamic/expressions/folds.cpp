@@ -171,6 +171,37 @@ template <class Term>
   });
 }
 
+[[gnu::noinline]] void add_as_einsum(const Node& node, const Lanes& lanes, double* out) {
+  const Adding adding = node.folding.adding;
+  if (adding == Adding::kInTurn) {
+    std::fill_n(out, lanes.size(), 0);
+    return for_each_term(node, lanes,
+                         [=](int lane, Index /*term*/, double value) { out[lane] += value; });
+  }
+  constexpr Index kSpace = kPartialSums + 2;
+  const Index whole = node.terms() / kPartialSums * kPartialSums;
+  with_space<kSpace>(lanes.size(), [&](double* space) {
+    std::fill_n(space, lanes.size() * kSpace, 0);
+    for_each_term(node, lanes, [=](int lane, Index term, double value) {
+      double* held = space + lane * kSpace;
+      double* sums = held + kPartialSums;
+      if (term >= whole) {
+        sums[term % 2] += value;
+        return;
+      }
+      held[term % kPartialSums] = value;
+      if ((term + 1) % kPartialSums != 0) return;
+      for (int half = 0; half < 2; ++half) {
+        const double* p = held + half;
+        sums[half] = adding == Adding::kPairedTerms ? ((p[0] + p[2]) + (p[4] + p[6])) + sums[half]
+                                                    : p[0] + (p[2] + (p[4] + (p[6] + sums[half])));
+      }
+    });
+    for (int lane = 0; lane < lanes.size(); ++lane)
+      out[lane] = space[lane * kSpace + kPartialSums] + space[lane * kSpace + kPartialSums + 1];
+  });
+}
+
 [[gnu::noinline]] void product(const Node& node, const Lanes& lanes, double* out) {
   std::fill_n(out, lanes.size(), 1);
   for_each_term(node, lanes, [&](int lane, Index /*term*/, double value) {
@@ -230,6 +261,7 @@ double quantile_of(std::span<double> line, const Folding& folding) {
 }  // namespace
 
 void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
+  if (node.folding.adding != Adding::kAsSum) return add_as_einsum(node, lanes, out);
   switch (node.folding.fold) {
     case Fold::kSum:
     case Fold::kMean:

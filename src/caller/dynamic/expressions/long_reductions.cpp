@@ -7,7 +7,6 @@
 namespace tarn::dynamic {
 namespace {
 
-constexpr Index kMostTerms = Index{1} << 14;
 constexpr Index kMostQuantileTerms = Index{1} << 22;
 constexpr Index kSegment = 1024;
 constexpr ElementType kDouble = ElementType::float64;

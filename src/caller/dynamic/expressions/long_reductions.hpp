@@ -7,6 +7,8 @@
 
 namespace tarn::dynamic {
 
+inline constexpr Index kMostTerms = Index{1} << 14;
+
 // It depends on extents alone, so results do not depend on the cluster or the layout.
 bool is_long(const Node& reduction);
 
