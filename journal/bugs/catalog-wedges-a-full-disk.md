@@ -16,4 +16,4 @@ states, and a cramped log renews its checkpoints early whenever they fit.
 **Cost.** A node sets aside three times its saved states more. With under 256 MiB free, a catalog of over 256 KiB takes no new array or attribute.
 
 **Tried.** No reserve can last on a node that alone is full while the others' states grow. To refuse their writes would let one disk stop the
-cluster, so that node counts as down instead.
+cluster, so that node counts as down instead. `store.BadDisks.ANodeWhoseLogHasNoRoom...` shows that it stops nothing, and returns by itself with room.

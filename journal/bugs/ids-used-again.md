@@ -16,5 +16,4 @@ group, and does nothing for keys.
 **Cost.** One more log entry before a new leader of the catalog serves. Nodes now parse the operator's requests twice, as
 they did users'. The guarantee is by chance, and [weakest for users' numbers](../../docs/internals/catalog.md#going-back).
 
-**Left open.** A forgotten array's blocks are never collected. If the catalog forgets that a node was added, every node that
-knew has restarted, and a group lies only on such nodes, then its data is kept but out of reach.
+**Later.** [Forgotten blocks](catalog-forgot-blocks.md) are freed, and [forgotten nodes](accept-loss-left-groups-waiting.md) found again.

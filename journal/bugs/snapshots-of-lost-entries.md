@@ -21,6 +21,6 @@ resolve it, and gives `OutcomeUnknown` if one has lost its part.
 
 **Tried.** At first only an earlier epoch's snapshot was refused. A group that begins again may draw a lower epoch, and a restore
 raises none (`store/step_open_during_a_second_loss`, `store/step_open_during_a_restore`). A claim beyond the group's last entry now fails
-too. After a restore that holds only until the group's log is as long again.
+too. [Eras](restores-left-no-sign.md) have since taken the place of epochs in indices.
 
 **Cost.** Group entries and state 4 gain a field each. A group can have 2^44 entries, and about 500 accepted losses.

@@ -13,8 +13,8 @@ skips the IDs of folders that are there.
 
 **Tests.** Those cases, and `store.StoreTest.ALongerLogOfAHistory...`.
 
-**Cost.** Queries and reports are up to 430 bytes longer. If all have restarted, and the stray log is so far ahead in the same
-term that it no longer overlaps, nothing shows.
+**Cost.** Queries and reports are up to 430 bytes longer. Logs that no longer overlap are told apart by
+[eras](restores-left-no-sign.md).
 
 **Tried.** Random terms lost: they keep the logs apart, but the stray one can still win. A lasting sign of each restore needs a
 stored list of all terms.

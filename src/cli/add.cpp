@@ -15,7 +15,15 @@ struct AddOptions {
 
 Status add_remote(Membership& membership, AddOptions options) {
   if (Status host = check_host(options.member.host); !host.ok()) return host;
-  if (options.member.machine.empty()) options.member.machine = options.member.host;
+  catalog::Member& member = options.member;
+  // A machine keeps its name when its address changes.
+  const std::vector<config::Node>& listed = membership.listed();
+  const auto neighbour = std::ranges::find(listed, member.host, &config::Node::host);
+  if (member.machine.empty() && neighbour != listed.end()) {
+    member.machine = neighbour->machine;
+    if (member.rack.empty()) member.rack = neighbour->rack;
+  }
+  if (member.machine.empty()) member.machine = member.host;
   const auto id = membership.add(options.member, options.replaced);
   if (!id.ok()) return id.status();
   fmt::print(
@@ -64,7 +72,8 @@ Action define_add(CLI::App& command) {
   catalog::Member& member = options->member;
   auto* host = command.add_option("--host", member.host, "Leave it out for a local cluster");
   command.add_option("--port", member.port)->capture_default_str()->needs(host);
-  command.add_option("--machine", member.machine, "If not the host")->needs(host);
+  command.add_option("--machine", member.machine, "If not the host, or that of a node on it")
+      ->needs(host);
   command.add_option("--rack", member.rack)->needs(host);
   command.add_option("--replace", options->replaced, "A node to drain, which may be dead")
       ->type_name("K");

@@ -4,8 +4,10 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/local_cluster.hpp"
+#include "cli/survey.hpp"
 #include "node/members.hpp"
 
 namespace tarn::cli {
@@ -17,6 +19,43 @@ std::size_t replicas_leaving(const catalog::ClusterMap& map) {
   for (const auto& replicas : map.groups) count += std::ranges::count_if(replicas, is_leaving);
   return count;
 }
+
+// Notices that moves have come to rest on nodes with no room.
+class RoomWatch {
+ public:
+  Status check(Connection& connection, const catalog::ClusterMap& map) {
+    const Time now = connection.transport().scheduler().now();
+    if (now < next_look_) return {};
+    next_look_ = now + kBetweenLooks;
+    std::set<NodeId> targets;
+    for (const auto& [group, replicas] : map.moves)
+      targets.insert(replicas.begin(), replicas.end());
+    std::vector<NodeId> full;
+    std::uint64_t copied = 0;
+    for (const auto& [node, status] :
+         connection.ask_each({targets.begin(), targets.end()}, node::GetStatus{})) {
+      if (!status.ok()) continue;
+      copied += status->store.blobs.blobs_copied_in;
+      if (status->store.is_full && status->store.blobs.total_missing() > 0) full.push_back(node);
+    }
+    const std::pair progress(map.version, copied);
+    if (std::exchange(progress_, progress) != progress || full.empty()) still_looks_ = 0;
+    if (++still_looks_ <= kMostStillLooks) return {};
+    return fault(Code::kNoSpace,
+                 "there is no room on {} for the replicas that are left to move. They stay where "
+                 "they are, so keep their node running. The move goes on by itself once you remove "
+                 "arrays, or add disk or a node",
+                 name_of(full));
+  }
+
+ private:
+  static constexpr Duration kBetweenLooks = std::chrono::seconds(3);
+  static constexpr int kMostStillLooks = 5;
+
+  Time next_look_{};
+  std::pair<std::uint64_t, std::uint64_t> progress_;
+  int still_looks_ = 0;
+};
 
 }  // namespace
 
@@ -55,12 +94,14 @@ Status Membership::drain(NodeId node) { return change(std::nullopt, node); }
 
 Status Membership::await_departures() {
   std::size_t reported = 0;
+  RoomWatch room;
   while (!map().leaving.empty()) {
     if (const std::size_t left = replicas_leaving(map()); std::exchange(reported, left) != left) {
       fmt::print(stderr, "Replicas left to move: {}\n", left);
     }
     store_->connection().sleep(std::chrono::milliseconds(250));
     if (Status refreshed = refresh(); !refreshed.ok()) return refreshed;
+    if (Status fits = room.check(connection(), map()); !fits.ok()) return fits;
   }
   return stop_former_members();
 }

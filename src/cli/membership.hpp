@@ -18,13 +18,14 @@ class Membership {
 
   Connection& connection() { return store_->connection(); }
   const catalog::ClusterMap& map() const { return store_->map(); }
+  const std::vector<config::Node>& listed() const { return file_.nodes; }
 
   // Each returns once the catalog has recorded the change. add() chooses an ID above the member's.
   Result<NodeId> add(catalog::Member member, std::optional<NodeId> replaced);
   Status drain(NodeId node);
 
-  // Returns once no node is leaving, however long that takes. A local
-  // cluster's nodes that have left are then stopped.
+  // Returns once no node is leaving, however long that takes, unless the nodes that stay have no
+  // room. A local cluster's nodes that have left are then stopped.
   Status await_departures();
 
  private:

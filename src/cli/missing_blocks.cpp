@@ -20,16 +20,17 @@ constexpr Duration kBetweenReports = 1s;
 
 struct Backlog {
   std::vector<NodeId> nodes;   // Those that are not complete.
-  std::vector<NodeId> silent;  // Those among them that have stopped answering.
+  std::vector<NodeId> silent;  // Those among them that don't answer.
   std::uint64_t missing = 0;
   std::uint64_t copied = 0;
   std::uint64_t unchecked = 0;
 };
 
-Backlog backlog_of(const Survey& survey, const Backlog& last) {
+// A node that doesn't answer may have been emptied just before.
+Backlog backlog_of(const Survey& survey) {
   Backlog backlog;
   for (const auto& [id, status] : survey.nodes) {
-    if (!status.ok() && std::ranges::count(last.nodes, id) > 0) {
+    if (!status.ok()) {
       backlog.nodes.push_back(id);
       backlog.silent.push_back(id);
     }
@@ -45,7 +46,7 @@ Backlog backlog_of(const Survey& survey, const Backlog& last) {
 Status explain_standstill(const Backlog& backlog) {
   if (!backlog.silent.empty()) {
     return fault(Code::kUnreachable,
-                 "{} stopped answering while blocks were still to be copied there. Take no disk "
+                 "{} stopped answering, and blocks may still have to be copied there. Take no disk "
                  "away, and run `tarn up` again",
                  name_of(backlog.silent));
   }
@@ -93,7 +94,7 @@ Status await_blocks(const os::Path& cluster_file) {
   while (true) {
     const auto state = survey(**connection);
     if (!state.ok()) return state.status();
-    const Backlog backlog = backlog_of(*state, last);
+    const Backlog backlog = backlog_of(*state);
     if (backlog.nodes.empty()) return {};
     if (backlog.copied != last.copied || backlog.unchecked != last.unchecked ||
         backlog.nodes != last.nodes)

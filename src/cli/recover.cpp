@@ -23,11 +23,13 @@ struct RecoverOptions {
 
 // The nodes whose word would let a group resume. One that lacks no node resumes by itself, unless
 // most of its replicas are damaged or empty.
-std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
+std::vector<NodeId> nodes_to_trust(const Survey& survey, const server::ForceRecovery& request) {
   std::set<NodeId> nodes;
+  for (const auto& [group, voters] : request.stranded_groups)
+    nodes.insert(voters.begin(), voters.end());
   for (const GroupSurvey& group : survey.groups) {
     const std::vector<NodeId>& voters = group.members.voters;
-    if (accept_loss && !group.leader && group.all_take_part) {
+    if (request.accept_loss && !group.leader && group.all_take_part) {
       nodes.insert(voters.begin(), voters.end());
     } else if (group.can_be_vouched_for()) {
       for (const NodeId node : group.recovering()) nodes.insert(node);
@@ -36,19 +38,77 @@ std::vector<NodeId> nodes_to_trust(const Survey& survey, bool accept_loss) {
   return {nodes.begin(), nodes.end()};
 }
 
-// Those of which no log is left, not even on a node that is silent.
-std::map<GroupId, std::vector<NodeId>> lost_groups(const Survey& survey) {
-  const auto takes_part = [&](NodeId node) { return survey.takes_part(node); };
-  const bool map_is_current = survey.groups.front().leader.has_value();
-  if (!map_is_current && !std::ranges::all_of(survey.map.members, takes_part, &catalog::Member::id))
-    return {};
-  std::map<GroupId, std::vector<NodeId>> groups;
-  for (const GroupSurvey& group : survey.groups) {
-    if (!group.has_log &&
-        std::ranges::all_of(catalog::holders_of(survey.map, group.id), takes_part))
-      groups[group.id] = group.members.voters;
+// A replica that was on its way out may have the best log that is left, with voters that have since
+// left the cluster or dropped the group. One that was on its way in can't be elected.
+bool is_stranded(const Survey& survey, const GroupSurvey& group, NodeId best_log) {
+  const std::vector<NodeId> holders = catalog::holders_of(survey.map, group.id);
+  const auto has_left = [&](NodeId node) {
+    return node < survey.map.members.back().id && catalog::find_member(survey.map, node) == nullptr;
+  };
+  bool lacks_voter = !group.replicas.contains(best_log);
+  for (const NodeId node : group.silent()) {
+    if (!has_left(node) && !survey.takes_part(node)) return false;
+    lacks_voter = lacks_voter || std::ranges::count(holders, node) == 0;
   }
-  return groups;
+  return lacks_voter;
+}
+
+// Whether no silent node can have moved on from the map. Every node remembers the last that it had.
+bool is_map_current(const Survey& survey) {
+  const std::vector<catalog::Member>& members = survey.map.members;
+  const auto takes_part = [&](const catalog::Member& node) { return survey.takes_part(node.id); };
+  const auto remembers = [&](const catalog::Member& node) {
+    return takes_part(node) &&
+           std::ranges::any_of(survey.nodes.at(node.id)->store.replicas,
+                               [](const auto& log) { return log.last_index > 0; });
+  };
+  return survey.groups.front().leader || std::ranges::all_of(members, takes_part) ||
+         2 * std::ranges::count_if(members, remembers) > std::ssize(members);
+}
+
+// The best log that answers may be one that its group left behind, on a node that was away.
+Status check_no_better_log(const Survey& survey) {
+  std::vector<NodeId> suspects;
+  const bool trusts_map = is_map_current(survey);
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader || !group.all_take_part) continue;
+    std::ranges::copy(catalog::holders_of(survey.map, group.id), std::back_inserter(suspects));
+    if (trusts_map) continue;
+    std::ranges::transform(survey.map.members, std::back_inserter(suspects), &catalog::Member::id);
+  }
+  std::erase_if(suspects, [&](NodeId node) { return survey.takes_part(node); });
+  if (suspects.empty()) return {};
+  return fault(Code::kNoMajority,
+               "nothing changed, as {} may hold saved writes that no running node has. Start "
+               "every node first, on an empty folder if its disk is lost",
+               name_of(suspects));
+}
+
+// Adds the groups that can't resume by themselves, and of which no silent node can have a log.
+void add_lost_groups(const Survey& survey, server::ForceRecovery& request) {
+  const auto takes_part = [&](NodeId node) { return survey.takes_part(node); };
+  if (!is_map_current(survey)) return;
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader || !std::ranges::all_of(catalog::holders_of(survey.map, group.id), takes_part))
+      continue;
+    if (!group.best_log) {
+      request.lost_groups[group.id] = group.members.voters;
+    } else if (is_stranded(survey, group, *group.best_log)) {
+      std::vector<NodeId>& voters = request.stranded_groups[group.id] = {*group.best_log};
+      std::ranges::remove_copy(catalog::replicas_of(survey.map, group.id),
+                               std::back_inserter(voters), *group.best_log);
+    }
+  }
+}
+
+// Nodes that have restarted know no map but the first, until the catalog sends one.
+Result<Survey> survey_with_last_map(Connection& connection) {
+  auto state = survey(connection);
+  if (!state.ok() || state->groups.front().leader) return state;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, status] : state->nodes) nodes.push_back(node);
+  connection.ask_each(nodes, server::ForceRecovery{.only_recall_map = true});
+  return survey(connection);
 }
 
 Status confirm(const std::vector<NodeId>& nodes) {
@@ -65,7 +125,7 @@ Status confirm(const std::vector<NodeId>& nodes) {
 
 // The word is repeated, as a node on an empty folder may have had no replica to give it to.
 Status force_until_serving(Connection& connection, const std::vector<NodeId>& nodes,
-                           const server::ForceRecovery& request) {
+                           server::ForceRecovery request) {
   const Scheduler& clock = connection.transport().scheduler();
   const Time deadline = clock.now() + 15s;
   while (true) {
@@ -73,6 +133,7 @@ Status force_until_serving(Connection& connection, const std::vector<NodeId>& no
       if (!reply.ok())
         return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
     }
+    request.stranded_groups.clear();  // They may have moved on by the next time.
     connection.sleep(200ms);
     const auto state = survey(connection);
     if (!state.ok()) return state.status();
@@ -85,27 +146,35 @@ Status force_until_serving(Connection& connection, const std::vector<NodeId>& no
 Status recover(const RecoverOptions& options) {
   const auto connection = Connection::open(options.cluster_file);
   if (!connection.ok()) return connection.status();
-  const auto state = survey(**connection);
+  const auto state =
+      options.accept_loss ? survey_with_last_map(**connection) : survey(**connection);
   if (!state.ok()) return state.status();
   const std::string outage = describe_outage(*state);
   if (outage.empty()) {
     fmt::print("Every group serves: there is nothing to recover from the logs.\n");
     return {};
   }
-  const std::vector<NodeId> nodes = nodes_to_trust(*state, options.accept_loss);
+  server::ForceRecovery request{options.accept_loss};
+  if (options.accept_loss) {
+    if (Status safe = check_no_better_log(*state); !safe.ok()) return safe;
+    add_lost_groups(*state, request);
+  }
+  const std::vector<NodeId> nodes = nodes_to_trust(*state, request);
   if (nodes.empty()) {
     return fault(Code::kNoMajority, "nothing can be recovered on two replicas: {}", outage);
   }
   if (Status agreed = options.confirmed ? Status{} : confirm(nodes); !agreed.ok()) return agreed;
 
-  server::ForceRecovery request{options.accept_loss};
-  if (options.accept_loss) request.lost_groups = lost_groups(*state);
   Status serving = force_until_serving(**connection, nodes, request);
   for (const auto& [group, voters] : request.lost_groups) {
     fmt::print(
         "No replica of {} was left, so it begins again with nothing in it: {}.\n",
         tarn::name_of(group),
         group == kCatalogGroup ? "every array is gone" : "its blocks of every array are zeros");
+  }
+  for (const auto& [group, voters] : request.stranded_groups) {
+    fmt::print("{} resumes from a replica that was being moved, on {}. It may lack later writes.\n",
+               tarn::name_of(group), name_of({voters.front()}));
   }
   if (serving.ok()) fmt::print("Every group serves again.\n");
   return serving;

@@ -7,6 +7,7 @@
 #include "base/range_set.hpp"
 #include "node/members.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/catalog/topology.hpp"
 #include "store/replication/membership.hpp"
 
 namespace tarn::cli {
@@ -53,6 +54,15 @@ std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, Gr
   return reports;
 }
 
+// A node that was drained while it was down keeps replicas that their groups have left behind.
+bool is_still_a_voter(const Survey& survey, NodeId node) {
+  return survey.answers(node) &&
+         std::ranges::any_of(survey.nodes.at(node)->store.replicas, [&](const auto& replica) {
+           return catalog::has_group(survey.map, replica.group) &&
+                  replication::contains(survey_group(survey, replica.group).members.voters, node);
+         });
+}
+
 // The map may be an emptied node's first one, or that of a catalog that has gone back.
 void keep_later_nodes(const Connection& connection, Survey& survey) {
   const auto catalogs = reports_on(survey, kCatalogGroup);
@@ -66,9 +76,7 @@ void keep_later_nodes(const Connection& connection, Survey& survey) {
                   [&](const catalog::Member& member) { return !survey.nodes.contains(member.id); });
   }
   for (const config::Node& node : listed) {
-    const bool has_replicas =
-        survey.answers(node.id) && !survey.nodes.at(node.id)->store.replicas.empty();
-    if (node.id > last && (!is_confirmed || has_replicas))
+    if (node.id > last && (!is_confirmed || is_still_a_voter(survey, node.id)))
       members.push_back({node.id, node.host, node.port, node.machine, node.rack});
   }
 }
@@ -125,13 +133,15 @@ GroupSurvey survey_group(const Survey& survey, GroupId id) {
   const std::vector<NodeId>& mapped = catalog::replicas_of(survey.map, id);
   const auto reports = reports_on(survey, id);
   GroupSurvey group{.id = id, .preferred_leader = mapped.front(), .members = {mapped}};
-  std::pair<std::uint64_t, LogIndex> best;
+  std::tuple<std::uint64_t, LogIndex, bool> best;
   std::uint64_t leader_term = 0;
   for (const auto& [node, report] : reports) {
-    if (const std::pair last(report.last_term, report.last_index); last > best) {
+    const std::tuple last(report.last_term, report.last_index,
+                          replication::contains(report.members.voters, node));
+    if (report.last_index > 0 && last > best) {
       best = last;
       group.members = report.members;
-      group.has_log = true;
+      group.best_log = node;
     }
     if (report.role == Role::kLeader && report.term >= leader_term) {
       group.leader = node;

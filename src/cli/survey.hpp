@@ -19,8 +19,8 @@ struct GroupSurvey {
   std::optional<NodeId> leader;  // Set if the group serves.
   NodeId preferred_leader{};
   replication::Membership members;  // By its most up-to-date log, or by the map if none has one.
-  bool has_log = false;
-  bool all_take_part = false;  // All its voters do, though some may hold no replica yet.
+  std::optional<NodeId> best_log;   // The node that has it.
+  bool all_take_part = false;       // All its voters do, though some may hold no replica yet.
 
   std::vector<NodeId> silent() const;
   std::vector<NodeId> recovering() const;

@@ -109,7 +109,8 @@ Status start(const LocalCluster& local, const UpOptions& options) {
   // An interrupted `tarn add` may have left a member out of the file.
   if ((*connection)->node_ids().back() > all.back()) {
     const auto membership = Membership::open(local.config_file());
-    if (!membership.ok()) return membership.status();
+    // On a full disk the file stays as it is, and the others serve all the same.
+    if (!membership.ok() && membership.code() != Code::kNoSpace) return membership.status();
     const auto listed = config::read_cluster(local.config_file());
     if (listed.ok() && listed->nodes.back().id > all.back()) return start(local, options);
   }

@@ -120,8 +120,16 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
            {CommitAlone{kHome, part(call(2), patching(0, 1)), "b"}, true},
            {Settle{kHome, {}, "c"}, false}}) {
     const Buffer bytes = encode_versioned(entry);
-    for (const Buffer& old : {in_format(2, bytes, has_added ? kEmptyList + attempt : 0),
-                              in_format(3, bytes, has_added ? attempt : 0)}) {
+    Buffer older = bytes;
+    if (const auto* alone = std::get_if<CommitAlone>(&entry)) {
+      // Its part ends with the extension, which those formats lack too.
+      const std::size_t rest =
+          wire::encode_flat(std::tie(alone->name, alone->wrote)).size() + attempt;
+      older = flatten({bytes.slice(0, bytes.size() - rest - sizeof(ArrayId)),
+                       bytes.slice(bytes.size() - rest, rest)});
+    }
+    for (const Buffer& old : {in_format(2, older, has_added ? kEmptyList + attempt : 0),
+                              in_format(3, older, has_added ? attempt : 0)}) {
       const auto read = decode_versioned<Entry>(old);
       ASSERT_TRUE(read.ok());
       EXPECT_EQ(encode_versioned(*read), bytes);
@@ -132,8 +140,8 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
 TEST_F(Calls, AStateOfFormatThreeIsRead) {
   succeed(Decide{kHome, call(1), 0, true, "a", {}, {{ArrayId{50}, "u"}}});
   const Buffer saved = state.save();
-  const std::size_t epochs = wire::encode_flat(Epochs{}).size();
-  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList + epochs)).ok());
+  const std::size_t eras = wire::encode_flat(Eras{}).size();
+  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList + eras)).ok());
   EXPECT_EQ(state.save(), saved);
 }
 

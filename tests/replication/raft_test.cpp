@@ -26,6 +26,11 @@ class FiveCores : public testing::Test {
     cores_[name] = std::make_unique<Raft>(NodeId{name}, options_, ++starts_ << 32U, stored);
   }
 
+  // Puts another process at the node's address, and gives the one that was there.
+  std::unique_ptr<Raft> swap(Name name, std::unique_ptr<Raft> other = nullptr) {
+    return std::exchange(cores_[name], std::move(other));
+  }
+
   Raft& core(Name name) { return *cores_[name]; }
 
   void flush(Name name) {
@@ -96,6 +101,28 @@ TEST_F(FiveCores, AForgottenAcknowledgementDoesNotCompleteAMajority) {
   EXPECT_LT(core(kA).commit(), *index);
   talk({kA, kB, kC});
   EXPECT_EQ(core(kA).commit(), *index);
+}
+
+TEST_F(FiveCores, AProcessThatWakesAfterItsSuccessorStartedCompletesNoMajority) {
+  std::unique_ptr<Raft> hung = swap(kR);
+  start_empty(kR);
+  talk(kAll);
+  ASSERT_TRUE(core(kR).caught_up());
+
+  swap(kR, std::move(hung));
+  const auto index = core(kA).propose(Buffer::copy_of("x"));
+  ASSERT_TRUE(index.ok());
+  for (int tick = 0; tick < 3; ++tick) {
+    core(kA).tick();
+    talk({kA, kB, kR});
+  }
+  EXPECT_LT(core(kA).commit(), *index);
+  EXPECT_FALSE(core(kR).caught_up());
+  // With enough peers in reach, it takes its place back as any restarted replica would.
+  core(kR).tick();
+  core(kA).tick();
+  talk(kAll);
+  EXPECT_TRUE(core(kR).caught_up());
 }
 
 TEST_F(FiveCores, ASuccessorIsElectedByVotersThatHaveNotHeardOfTheHandover) {

@@ -31,8 +31,9 @@ class BadDisks : public StoreTest {
   // The node's reads of blobs never end, while its other work goes on.
   void hang(NodeId node) {
     world.run_for(1s);
+    const auto snapshot = run(*admin, &Client::snapshot, Scope{{array, {kGroup}}}, std::nullopt);
     world.node(node)->slow_down(1000h);
-    const blocks::Read read{kGroup, servers.at(node)->host().applied_index(kGroup), array, {{0}}};
+    const blocks::Read read{kGroup, snapshot->index.at(kGroup), array, {{0}}};
     for (int slot = 0; slot < 3; ++slot)
       net::call(admin->process, {node}, read, {}, [](const Result<blocks::Read::Reply>&) {});
     world.run_for(20ms);
@@ -73,6 +74,20 @@ TEST_F(BadDisks, PatchesThatCannotBeFoldedAreRefusedOnceTwoAreFull) {
   disk(replicas[2]).unlimit_capacity();
   world.run_for(1s);
   EXPECT_THAT(scatter(3), IsOk());
+}
+
+TEST_F(BadDisks, ANodeWhoseLogHasNoRoomStopsNothingAndReturnsWithRoom) {
+  begin({0, 1, 2});
+  const NodeId full = replicas[0];
+  leave_room(full, 0);
+  for (BlockNumber block = 1; block <= 40; ++block) ASSERT_THAT(scatter(block), IsOk());
+  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_EQ(servers.at(full)->status().log_health.code, Code::kNoSpace);
+  disk(full).unlimit_capacity();
+  world.run_for(10s);
+  EXPECT_THAT(servers.at(full)->status().log_health, IsOk());
+  crash(replicas[1]);
+  EXPECT_THAT(add(*user, array, kGroup, 1), Gives(7));
 }
 
 TEST_F(BadDisks, AProgramThatKeepsTryingToWriteCannotUseUpTheLastRoom) {

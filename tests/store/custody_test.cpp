@@ -132,25 +132,39 @@ TEST_F(Custody, ACommitCopiesAnUploadThatHasLostAHolder) {
     world.run_for(3s);
   }
   for (const NodeId node : replicas) disk(node).unlimit_capacity();
-  ASSERT_EQ(servers.at(replicas[1])->status().blobs.blobs_held, 0);
+  const auto others = [&](std::uint64_t blobs::NodeStatus::*count) {
+    return servers.at(replicas[1])->status().blobs.*count +
+           servers.at(replicas[2])->status().blobs.*count;
+  };
+  ASSERT_EQ(others(&blobs::NodeStatus::blobs_held), 0);
   ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
+  // It was the commit that made the copy, and no repair.
+  ASSERT_EQ(others(&blobs::NodeStatus::blobs_copied_in), 0);
+  EXPECT_GE(others(&blobs::NodeStatus::blobs_held), 1);
   replace_disk(replicas[0]);
   EXPECT_THAT(get(*user, array, kGroup), Gives(7));
 }
 
 TEST_F(Custody, ACommitWhoseUploadIsGoneWritesNothing) {
   begin({0, 1, 2});
-  ASSERT_THAT(add(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  world.run_for(1s);
+  std::map<NodeId, sim::Disk::Image> before;
+  for (const NodeId node : replicas) before[node] = disk(node).image();
   Commit commit = upload(7);
   world.run_for(1s);
+  // They keep their logs, and the block's earlier blob.
   for (const NodeId node : replicas) {
     crash(node);
-    ASSERT_THAT(disk(node).remove("blobs.index"), IsOk());
+    sim::Disk::Image image = disk(node).image();
+    image.at("blobs.index") = before.at(node).at("blobs.index");
+    disk(node).restore(image);
   }
   for (const NodeId node : replicas) start_node(node);
   for (const NodeId node : replicas) await_up(node);
   EXPECT_EQ(run(*user, &Client::commit, std::move(commit)).code(), Code::kConflict);
   EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+  for (const NodeId node : replicas) EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
 }
 
 TEST_F(Custody, AnEmptiedVoterThatARedirectedMoveLeftBehindAwaitsItsBlocks) {

@@ -133,6 +133,124 @@ TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
   EXPECT_THAT(get(caller, array, kGroup), Gives(2));
 }
 
+TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 1), IsOk());
+  ASSERT_THAT(add(caller, array, kGroup, 0), IsOk());
+  world.run_for(1s);
+  crash(NodeId{2});
+  for (int write = 0; write < 20; ++write) ASSERT_THAT(add(caller, array, kGroup, 100), IsOk());
+  Images folders = restart_on(empty({NodeId{0}, NodeId{1}}));
+  start_node(NodeId{2});
+  world.run_for(1s);
+  sim::Process& process = world.start_client("");
+  for (const NodeId node : three)
+    net::call(process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+  // It has not handed over yet, which would save its commit anyway.
+  const auto serves = [&] {
+    return servers.at(NodeId{2})->host().tenure(kGroup).value_or(replication::Tenure{}).leads;
+  };
+  ASSERT_TRUE(world.run_until(serves, 10s));
+  world.run_for(200ms);
+  folders[NodeId{2}] = disk(NodeId{2}).image();
+  restart_on(folders);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(1));
+}
+
+TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
+  found({0, 1, 2, 3, 4, 5});
+  const GroupId group{6};
+  const std::vector<NodeId> voters = catalog::replicas_of(first, group);
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  for (int round = 0; round < 4; ++round) {
+    for (int loss = 0; loss < 2; ++loss) {
+      restart_on(empty({voters[0], voters[1]}));
+      accept_loss();
+    }
+    ASSERT_THAT(add(caller, array, group, 100), IsOk());
+    Images folders = restart_on(empty(voters));
+    server::ForceRecovery request{true};
+    for (const GroupId lost : catalog::all_groups(first)) {
+      if (std::ranges::is_permutation(catalog::replicas_of(first, lost), voters))
+        request.lost_groups[lost] = voters;
+    }
+    accept_loss(request);
+    ASSERT_THAT(add(caller, array, group, 1), Gives(0));
+    world.run_for(1s);
+    // The other two run on, or restart too.
+    for (const NodeId node : {voters[0], voters[1]}) {
+      folders[node] = disk(node).image();
+      if (round % 2 == 0) folders.erase(node);
+    }
+    restart_on(folders);
+    world.run_for(3s);
+    EXPECT_THAT(get(caller, array, group), Gives(1));
+  }
+}
+
+TEST_F(Founding, NodesThatWereAddedAfterABackupStayOutOnceItIsRestored) {
+  found({0, 1, 2});
+  const ArrayId array = create(connect(""), "a");
+  world.run_for(1s);
+  Images backup;
+  for (const NodeId node : three) backup[node] = disk(node).image();
+  const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
+  for (const int machine : {3, 4}) {
+    const catalog::Member member = start_new_node(machine);
+    ASSERT_THAT(run(connect(""), &Client::change_members, member, std::nullopt), IsOk());
+  }
+  world.run_for(30s);
+  const auto add_everywhere = [&](blocks::Bits amount, blocks::Bits expected) {
+    const Caller caller = connect("");
+    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+      EXPECT_THAT(add(caller, array, GroupId{group}, amount), Gives(expected)) << group;
+  };
+  for (blocks::Bits sum = 0; sum < 1000; sum += 100) add_everywhere(100, sum);
+
+  for (const bool all_restart : {false, true}) {
+    Images folders = backup;
+    for (const NodeId node : all_restart ? added : std::vector<NodeId>{})
+      folders[node] = disk(node).image();
+    const Images real = restart_on(folders);
+    for (const NodeId node : three) {
+      add_everywhere(1, number(node));
+      crash(node);
+      world.run_for(3s);
+      start_node(node);
+      world.run_for(3s);
+    }
+    for (const NodeId node : added)
+      EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
+    // They return by themselves if the restore is undone.
+    restart_on({real.begin(), real.find(added.front())});
+    world.run_for(10s);
+    add_everywhere(0, 1000);
+    for (const NodeId node : added) EXPECT_THAT(servers.at(node)->status().refusal, IsOk());
+  }
+}
+
+TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  world.run_for(1s);
+  const Images backup{{NodeId{0}, disk(NodeId{0}).image()}};
+  for (const int old : {1, 2}) {
+    const auto replaced = static_cast<NodeId>(old);
+    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(2 + old), replaced), IsOk());
+    world.run_for(20s);
+    crash(replaced);
+  }
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  restart_on(backup);
+  world.run_for(10s);
+  crash(NodeId{3});
+  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
+}
+
 TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {
   found({0, 1, 2});
   for (const NodeId node : three) crash(node);

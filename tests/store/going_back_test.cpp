@@ -56,6 +56,22 @@ TEST_F(GoingBack, NoIdOfAnArrayUserOrKeyIsUsedAgain) {
   EXPECT_FALSE(servers.at(NodeId{5})->check_key("ann", ann.generation).ok());
 }
 
+TEST_F(GoingBack, AForgottenRemovalIsMadeAgain) {
+  start_node(NodeId{2});
+  const Caller caller = connect("");
+  for (const char* name : {"kept", "removed"})
+    ASSERT_THAT(add(caller, create(caller, name), kElsewhere, 7), IsOk());
+  world.run_for(2s);
+  crash(NodeId{2});
+  ASSERT_THAT(run(caller, &Client::remove, "removed"), Gives(true));
+  lose_the_others(true);
+
+  const auto arrays = run(connect(""), &Client::list, "");
+  ASSERT_THAT(arrays, IsOk());
+  ASSERT_EQ(arrays->size(), 1);
+  EXPECT_THAT(get(caller, arrays->front().id, kElsewhere), Gives(7));
+}
+
 TEST_F(GoingBack, TheMapThatRunningNodesRememberIsKeptAndLaterOnesReachThem) {
   const catalog::User ann = change(ChangeUser::Kind::kIssueKey, "ann");
   for (int key = 0; key < 10; ++key) change(ChangeUser::Kind::kIssueKey, "bob");
@@ -160,13 +176,14 @@ TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
   }
 }
 
-TEST_F(StoreTest, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
-  found({0, 1, 2});
-  const GroupId group{0};
-  const ArrayId array = create(connect(""), "a");
-  using Images = std::map<NodeId, sim::Disk::Image>;
+using Images = std::map<NodeId, sim::Disk::Image>;
+
+class Restores : public StoreTest {
+ protected:
+  Restores() { found({0, 1, 2}); }
+
   // Restarts the nodes, on those of the folders that are given, and gives the ones that they had.
-  const auto restart_on = [&](const Images& folders) {
+  Images restart_on(const Images& folders) {
     Images before;
     world.run_for(1s);
     for (const catalog::Member& member : first.members) crash(member.id);
@@ -174,7 +191,104 @@ TEST_F(StoreTest, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
     for (const auto& [node, folder] : folders) disk(node).restore(folder);
     for (const catalog::Member& member : first.members) start_node(member.id);
     return before;
+  }
+
+  static constexpr GroupId kGroup{0};
+};
+
+TEST_F(Restores, ALogThatIsTooFarAheadToOverlapIsReplacedToo) {
+  const ArrayId array = create(connect(""), "a");
+  const Images monday = restart_on({});
+  const Caller caller = connect("");
+  for (int write = 0; write < 200; ++write) ASSERT_THAT(add(caller, array, kGroup, 1), IsOk());
+  // After this the log begins with a checkpoint.
+  for (int write = 0; write < 100; ++write) {
+    Commit commit = patching(caller.client.begin(kGroup), array, {kGroup}, 2);
+    blocks::Patch& patch = commit.staged[kGroup].writes[0].patched[0].second;
+    patch.offsets.resize(20'000);
+    patch.values.resize(20'000, 2);
+    ASSERT_THAT(run(caller, &Client::commit, std::move(commit)), IsOk());
+  }
+  const Images tuesday = restart_on(monday);
+  ASSERT_THAT(fill(connect(""), array, kGroup, 3), IsOk());
+  restart_on({*tuesday.begin()});
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
+}
+
+TEST_F(Restores, ASnapshotOutlastsARestartButNoRestoreHoweverLongTheLogGrows) {
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  const Images monday = restart_on({});
+  for (int write = 0; write < 5; ++write) ASSERT_THAT(add(caller, array, kGroup, 1), IsOk());
+  const auto snapshot =
+      run(caller, &Client::snapshot, Scope{{array, {kGroup}}}, std::optional<CallId>());
+  Unchanged claim{snapshot->index};
+  claim.blocks[array].add(0);
+  restart_on({});
+  EXPECT_THAT(run(caller, &Client::validate, claim), IsOk());
+  EXPECT_THAT(read_at(caller, *snapshot, array, kGroup), Gives(5));
+
+  restart_on(monday);
+  const Caller later = connect("");
+  ASSERT_THAT(add(later, array, kGroup, 1000), IsOk());
+  const ArrayId other = create(later, "b");
+  for (int write = 0; write < 12; ++write) {
+    ASSERT_THAT(add(later, other, kGroup, 1), IsOk());
+    EXPECT_EQ(run(caller, &Client::validate, claim).code(), Code::kConflict);
+    EXPECT_EQ(read_at(caller, *snapshot, array, kGroup).code(), Code::kSnapshotLost);
+  }
+}
+
+TEST_F(Restores, SettleRulesOutATryThatBeganInTheLostHistory) {
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  const Images monday = restart_on({});
+  for (int round = 0; round < 4; ++round) {
+    const std::string name = "day " + std::to_string(round);
+    for (int write = 0; write < 30; ++write) {
+      for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+        ASSERT_THAT(add(caller, array, GroupId{group}, 1), IsOk());
+    }
+    const LogIndex begun = run(caller, &Client::use_of_name, name)->as_of;
+    restart_on(monday);
+    ASSERT_THAT(run(caller, &Client::settle, name), Gives(false));
+    Commit commit = patching(caller.client.begin({}, name), array, {kGroup}, 7);
+    commit.naming.attempt.begun = begun;
+    EXPECT_EQ(run(caller, &Client::commit, std::move(commit)).code(), Code::kRuledOut);
+  }
+}
+
+TEST_F(Restores, NothingIsWrittenBeyondAnArrayThatHasBecomeShorter) {
+  const Caller caller = connect("");
+  const catalog::LayoutSpec line{.deal = {.cell = {0, 0, 0, 1}, .run = 1}};
+  const ArrayId array =
+      run(caller, &Client::create, catalog::ArrayInfo{.name = "a", .layout = line})->id;
+  const GroupId added{1};
+  const auto extend = [&](const std::string& step) {
+    Commit commit = patching(caller.client.begin({}, step), array, {added}, 7);
+    commit.extends = array;
+    const catalog::Amend amend{array, 1, 2, {}, {}, catalog::Decider{step, commit.transaction.id}};
+    ASSERT_THAT(run(caller, &Client::amend, amend), IsOk());
+    ASSERT_THAT(run(caller, &Client::commit, std::move(commit)), IsOk());
+    EXPECT_THAT(add(caller, array, added, 1), Gives(7));
   };
+  const Images monday = restart_on({});
+  extend("tuesday");
+  restart_on(monday);
+
+  EXPECT_EQ(add(caller, array, added, 1).code(), Code::kDenied);
+  for (const GroupId home : {kGroup, added}) {
+    const Commit commit = patching(caller.client.begin(home), array, {added}, 9);
+    EXPECT_EQ(run(caller, &Client::commit, commit).code(), Code::kDenied);
+  }
+  EXPECT_THAT(get(caller, array, added), Gives(0));
+  EXPECT_THAT(add(caller, array, kGroup, 1), Gives(0));
+  extend("wednesday");
+}
+
+TEST_F(Restores, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
+  const GroupId group = kGroup;
+  const ArrayId array = create(connect(""), "a");
   const Images monday = restart_on({});
   const Caller caller = connect("");
   for (int write = 0; write < 40; ++write) ASSERT_THAT(fill(caller, array, group, 2), IsOk());

@@ -100,6 +100,31 @@ TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
   expect_everything();
 }
 
+TEST_F(Release, AStoreWhoseOtherVotersAreNoMembersIsLeftOutUnmarked) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  for (const int old : {1, 2}) {
+    const auto replaced = static_cast<NodeId>(old);
+    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(2 + old), replaced), IsOk());
+    world.run_for(20s);
+    crash(replaced);
+  }
+  ASSERT_THAT(run(caller, &Client::refresh_map), IsOk());
+  const NodeId node{0};
+  crash(node);
+  disk(node).wipe();
+  load(".", node, disk(node));
+  sim::Process& process = world.start_node(node);
+  const server::ServerOptions options{.nodes = {node, NodeId{3}, NodeId{4}}};
+  auto& server = process.make<server::Server>(node, process, disk(node), first, options);
+  ASSERT_THAT(world.await([&](Done<> done) { server.start(std::move(done)); }), IsOk());
+  world.run_for(5s);
+  EXPECT_THAT(server.status().refusal.message, testing::HasSubstr("another history"));
+  EXPECT_THAT(*disk(node).list("founding."), testing::IsEmpty());
+  EXPECT_THAT(add(caller, array, GroupId{0}, 1), Gives(0));
+}
+
 // The release, and the numbers that name a folder of release/mover.cpp.
 class InMidMove : public StoreTest,
                   public testing::WithParamInterface<std::tuple<std::string, int, int>> {

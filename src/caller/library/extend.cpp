@@ -65,6 +65,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
   std::exception_ptr refusal;
   const auto claim = [&](store::Commit& commit) -> Status {
     commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.
+    commit.extends = record.id;
     amend.decider = {name, commit.transaction.id};
     try {
       preparing([&] { check(what, claim_array(program, change)); });

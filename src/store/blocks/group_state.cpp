@@ -41,8 +41,8 @@ Outcome busy() { return {{Code::kBusy, "a lock or another commit is in the way"}
 }  // namespace
 
 Outcome GroupState::apply(LogIndex place, Entry entry) {
-  TARN_CHECK(epochs_.index_at(place) > applied_);
-  applied_ = epochs_.index_at(place);
+  TARN_CHECK(eras_.index_at(place) > applied_);
+  applied_ = eras_.index_at(place);
   return std::visit([this](auto& alternative) { return on(std::move(alternative)); }, entry);
 }
 
@@ -130,6 +130,8 @@ Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, 
 }
 
 Fate GroupState::fate_under(const std::string& name, Try attempt) const {
+  // Nothing tells how early a try began in a history that is lost.
+  if (attempt.begun > 0 && is_lost(attempt.begun - 1)) attempt.begun = 1;
   const NameUse use = use_of(name);
   if (use != NameUse::kFree && use != NameUse::kLapsed &&
       !history_.was_idle_before(name, attempt.begun) &&
@@ -277,9 +279,7 @@ bool GroupState::must_give_way(const Access& access) const {
 }
 
 bool GroupState::holds(const Claim& claim) const {
-  // A snapshot that the group has not reached is of a history that it has lost.
-  const bool is_lost = claim.since > applied_ || epochs_.is_lost(claim.since);
-  return (claim.blocks.empty() || !is_lost) && versions_.holds(claim);
+  return (claim.blocks.empty() || !is_lost(claim.since)) && versions_.holds(claim);
 }
 
 bool GroupState::any_dropped(const BlockSets& blocks) const {
@@ -305,24 +305,24 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
-                                   dropped_, superseded, written_under_, history_, epochs_));
+                                   dropped_, superseded, written_under_, history_, eras_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
   auto parts =
       decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
                                   decltype(unresolved_), RangeSet, std::vector<Versions::Old>,
-                                  decltype(written_under_), NameHistory, Epochs>>(saved);
+                                  decltype(written_under_), NameHistory, Eras>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, epochs_) = std::move(*parts);
+           written_under_, history_, eras_) = std::move(*parts);
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, applied_, blobs);
   transactions_.restore(std::move(transactions), blobs);
-  applied_ = epochs_.index_at(place);
+  applied_ = eras_.index_at(place);
   return blobs;
 }
 

@@ -7,7 +7,7 @@
 #include "store/blocks/access.hpp"
 #include "store/blocks/call_records.hpp"
 #include "store/blocks/entries.hpp"
-#include "store/blocks/epochs.hpp"
+#include "store/blocks/eras.hpp"
 #include "store/blocks/locks.hpp"
 #include "store/blocks/name_history.hpp"
 #include "store/blocks/transactions.hpp"
@@ -21,9 +21,9 @@ class GroupState {
   GroupState(BlobReferences& references, std::size_t fold_after)
       : versions_(references, fold_after), transactions_(references) {}
 
-  // These and restore() take places in the log. All other indices are those of Epochs.
+  // These and restore() take places in the log. All other indices are those of Eras.
   Outcome apply(LogIndex place, Entry entry);
-  void note_epoch(LogIndex place, std::uint64_t epoch) { epochs_.note(place, epoch); }
+  void begin_era(LogIndex place, std::uint64_t token) { eras_.begin(place, token); }
 
   // With the superseded versions that are `wanted`.
   Buffer save(const Versions::Wanted& wanted = nullptr) const;
@@ -55,9 +55,10 @@ class GroupState {
   std::vector<BlobId> blobs_in_use() const;
 
   LogIndex applied() const { return applied_; }
-  const Epochs& epochs() const { return epochs_; }
+  const Eras& eras() const { return eras_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
+  const RangeSet& dropped() const { return dropped_; }
   const Locks& locks() const { return locks_; }
   const CallRecords& calls() const { return calls_; }
   // The commits recorded here that other groups may not have resolved, and those groups.
@@ -87,6 +88,8 @@ class GroupState {
   Fate fate_under(const std::string& name, Try attempt) const;
   // Resolves this group's part, and closes the call.
   void finish(const CallId& id, Fate fate);
+  // Whether an index that the group once gave is of a history that it has since lost.
+  bool is_lost(LogIndex index) const { return index > applied_ || eras_.has_skipped(index); }
   bool holds(const Claim& claim) const;
   bool any_dropped(const BlockSets& blocks) const;
   bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }
@@ -100,7 +103,7 @@ class GroupState {
   RangeSet dropped_;
   std::map<std::string, Written> written_under_;  // By name, for applied calls.
   NameHistory history_;
-  Epochs epochs_;
+  Eras eras_;
 };
 
 }  // namespace tarn::blocks

@@ -8,7 +8,7 @@
 //   kBusy         Too many requests are waiting. Send it again after a pause.
 //   kNoSpace      The disks of most voters are full. Another copy of it may have reached the log.
 //   kInvalid      It is malformed.
-//   kDenied       Its user may not send it (server/gate.hpp).
+//   kDenied       Its user may not send it (server/gate.hpp), or it writes beyond an array's end.
 //   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.
 // and any that carries `oldest` with:
 //   kExpired      The call is below its session's `oldest`, or the group does not know the session
@@ -164,7 +164,13 @@ struct Part {
   std::vector<ArrayWrites> writes;
   std::uint32_t logged_batches = 0;  // Batches 0 to this, less one, must have been staged.
   std::optional<CallId> locks;       // The caller's own, which don't stand in its way.
-  TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks)
+  // The array that it has claimed from the catalog, and may write beyond its length.
+  struct Extension {
+    static constexpr std::uint32_t kSinceFormat = 4;
+    ArrayId array{};
+    TARN_FIELDS(array)
+  } extension;
+  TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension)
 };
 
 // On success the group holds the blocks until the transaction is resolved.

@@ -197,7 +197,7 @@ void Replica::take_stock(const replication::ReplicaStatus& status) {
   // An accepted loss may have cut the log short.
   if (std::exchange(stock_term_, status.term) != status.term) stock_due_at_.reset();
   if (!stock_due_at_) return find_stock();
-  if (status.applied_index >= *stock_due_at_) owe_stock();
+  if (state_.applied() >= *stock_due_at_) owe_stock();
 }
 
 // In this order, so that no upload is missed that enters the log meanwhile.

@@ -40,7 +40,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // As in replication::StateMachine.
   Buffer apply(LogIndex index, const Buffer& bytes);
   Buffer save() const { return state_.save(leased()); }
-  void note_epoch(LogIndex index, std::uint64_t epoch) { state_.note_epoch(index, epoch); }
+  void begin_era(LogIndex index, std::uint64_t token) { state_.begin_era(index, token); }
   Status restore(LogIndex index, const Buffer& saved);
   void on_leadership(bool leading);
   // The host has let go of it. This touches nothing else, as the node may be shutting down.

@@ -132,11 +132,11 @@ void answer(Replica& replica, ListLastWhole request, Done<ListLastWhole::Reply> 
 void answer(Replica& replica, ListHoldings /*request*/, Done<Holdings> done) {
   replica.read({}, [&replica, done = std::move(done)](const Status& leads) {
     if (!leads.ok()) return done(leads);
-    Holdings holdings = replica.state().versions().ends();
+    Holdings holdings{replica.state().versions().ends(), replica.state().dropped()};
     for (const auto& [id, prepared] : replica.state().transactions().prepared()) {
       for (const auto& [array, blocks] : prepared.footprint.writes) {
         if (!blocks.empty())
-          holdings[array] = std::max(holdings[array], blocks.runs().rbegin()->second);
+          holdings.ends[array] = std::max(holdings.ends[array], blocks.runs().rbegin()->second);
       }
     }
     done(std::move(holdings));

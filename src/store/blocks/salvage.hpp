@@ -43,8 +43,12 @@ struct ListLastWhole {
   TARN_FIELDS(group, applied)
 };
 
-// For each array, the number after that of its last block which has been or may yet be written.
-using Holdings = std::map<ArrayId, BlockNumber>;
+struct Holdings {
+  // For each array, the number after that of its last block which has been or may yet be written.
+  std::map<ArrayId, BlockNumber> ends;
+  RangeSet dropped;  // The IDs of arrays.
+  TARN_FIELDS(ends, dropped)
+};
 
 // From a node to a group's leader. Linearizable.
 struct ListHoldings {

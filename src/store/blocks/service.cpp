@@ -28,8 +28,8 @@ class ReplicaMachine final : public replication::StateMachine {
   Buffer apply(LogIndex index, const Buffer& entry) override {
     return replica_->apply(index, entry);
   }
-  void note_epoch(LogIndex index, std::uint64_t epoch) override {
-    replica_->note_epoch(index, epoch);
+  void begin_era(LogIndex index, std::uint64_t token) override {
+    replica_->begin_era(index, token);
   }
   Payload save() const override { return {replica_->save()}; }
   Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
@@ -52,10 +52,34 @@ void make_private(std::string& name, const std::string& user) {
   if (!name.empty()) name = fmt::format("{}:{}:{}", user.size(), user, name);
 }
 
+using Ends = std::map<ArrayId, BlockNumber>;
+
+// Each gives how far the request would write. One that is repeated is only told its outcome.
+Ends ends_written(const GroupState& state, const Element& request) {
+  if (request.op.kind == ElementOp::Kind::kRead || state.is_closed(request.call)) return {};
+  return {{request.op.array, request.op.block + 1}};
+}
+
+template <class Message>
+Ends ends_written(const GroupState& state, const Message& request) {
+  Ends ends;
+  if constexpr (requires { request.part; }) {
+    const Part& part = request.part;
+    if (state.is_closed(part.transaction) || state.transactions().is_prepared(part.transaction))
+      return {};
+    for (const auto& [array, blocks] : state.transactions().footprint_of(part).writes) {
+      if (array != part.extension.array && !blocks.empty())
+        ends[array] = blocks.runs().rbegin()->second;
+    }
+  }
+  return ends;
+}
+
 }  // namespace
 
 struct Service::Parts {
   Surroundings node;
+  CheckLengths check_lengths;
   std::map<GroupId, Member> members{};
   HotBlocks hot{node.scheduler.now()};
   std::uint64_t refused_for_space = 0;  // At the last tick.
@@ -89,7 +113,14 @@ struct Service::Parts {
     if constexpr (std::is_same_v<Message, Read>) {
       for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);
     }
-    answer(*member->second.replica, std::move(request), std::move(done));
+    const std::shared_ptr<Replica>& replica = member->second.replica;
+    Ends ends = replica->leading() ? ends_written(replica->state(), request) : Ends{};
+    if (ends.empty() || !check_lengths)
+      return answer(*replica, std::move(request), std::move(done));
+    check_lengths(std::move(ends), [replica, request = std::move(request),
+                                    done = std::move(done)](const Status& fits) mutable {
+      fits.ok() ? answer(*replica, std::move(request), std::move(done)) : done(fits);
+    });
   }
 
   void dispatch(const net::Caller& /*caller*/, const Poll& request, Done<Poll::Reply> done) {
@@ -156,14 +187,16 @@ struct Service::Parts {
 };
 
 Service::Service(NodeId self, net::Transport& transport, replication::Host& host,
-                 blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options)
+                 blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options,
+                 CheckLengths check_lengths)
     : parts_(new Parts{{options,
                         transport,
                         transport.scheduler(),
                         host,
                         blobs,
                         Router(transport, std::move(replicas_of), kDeadline),
-                        {self, transport, host, blobs}}}) {
+                        {self, transport, host, blobs}},
+                       std::move(check_lengths)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
                 Salvage, ListLastWhole, ListHoldings, ExpectWriter>(transport);

@@ -1,6 +1,8 @@
 // A node's replicas of data groups.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -21,6 +23,10 @@ namespace tarn::blocks {
 
 class RoomGuard;
 
+// As catalog::Lengths::check.
+using CheckLengths =
+    std::function<void(std::map<ArrayId, BlockNumber>, std::function<void(const Status&)>)>;
+
 // Serves the methods of blocks/protocol.hpp, and collects old versions and unused blobs. It is used
 // on the transport's loop, and must outlive the loop's last task. It and the host may be destroyed
 // in either order.
@@ -29,7 +35,8 @@ class Service {
   // It answers kNotLeader until `host` starts, which must be after `blobs` has. `replicas_of` reads
   // the newest cluster map.
   Service(NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
-          ReplicasOf replicas_of, ServiceOptions options = {});
+          ReplicasOf replicas_of, ServiceOptions options = {},
+          CheckLengths check_lengths = nullptr);
   ~Service();
 
   // What the host's StateMachineFactory gives for a data group.

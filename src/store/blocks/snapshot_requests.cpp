@@ -36,13 +36,15 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   // A blob's size isn't known here, so the decoded size stands in for it.
   Status choose_versions() {
     if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
-    const Epochs& epochs = replica_->state().epochs();
-    if (!epochs.has_reached_epoch_of(request_.at)) return replica_->not_leader();
-    if (epochs.is_lost(request_.at)) {
+    const GroupState& state = replica_->state();
+    if (state.eras().has_skipped(request_.at) ||
+        Eras::is_far_beyond(request_.at, state.applied())) {
       return fault(Code::kSnapshotLost,
-                   "group {} has gone back to before this snapshot, as a loss was accepted",
+                   "group {} has gone back to before this snapshot, as it was restored from "
+                   "backups or a loss was accepted",
                    number(replica_->group()));
     }
+    if (request_.at > state.applied()) return replica_->not_leader();
     for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
       const auto version = replica_->state().versions().at(key_at(i), request_.at);
       if (!version) return snapshot_lost(i);
@@ -174,11 +176,13 @@ void answer(Replica& replica, Read request, Done<Read::Reply> done) {
   const auto reader = std::make_shared<BlockReader>(replica, std::move(request), done);
   replication::Host& host = replica.node().host;
   const GroupState& state = replica.state();
-  if (host.caught_up(replica.group()) && (state.applied() >= at || state.epochs().is_lost(at)))
+  if (host.caught_up(replica.group()) && (state.applied() >= at || state.eras().has_skipped(at)))
     return reader->start();
-  host.await_applied(replica.group(), Epochs::place_of(at), kPatienceWithLag,
-                     [self = replica.shared_from_this(), reader, done](const Result<Nothing>& got) {
-                       got.ok() && !self->retired() ? reader->start() : done(self->not_leader());
+  host.await_applied(replica.group(), state.eras().place_of(at), kPatienceWithLag,
+                     [self = replica.shared_from_this(), reader, done](const Result<Nothing>&) {
+                       const bool serves =
+                           !self->retired() && self->node().host.caught_up(self->group());
+                       serves ? reader->start() : done(self->not_leader());
                      });
 }
 

@@ -22,6 +22,15 @@ std::optional<Index> length_to_hold(const ArrayInfo& array, BlockNumber blocks) 
   return length;
 }
 
+BlockNumber blocks_in(const LayoutSpec& layout) {
+  BlockNumber blocks = 1;
+  for (int axis = 0; axis < kMaxRank; ++axis) {
+    const Index extent = layout.extents[axis];
+    blocks *= extent == 0 ? 0 : static_cast<BlockNumber>((extent - 1) / layout.block[axis] + 1);
+  }
+  return blocks;
+}
+
 }  // namespace
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend) {
@@ -40,6 +49,18 @@ const ArrayInfo* Directory::find(ArrayId array) const {
   const auto found = std::ranges::find_if(
       entries_, [&](const auto& item) { return item.second.array.id == array; });
   return found == entries_.end() ? nullptr : &found->second.array;
+}
+
+std::map<ArrayId, ReadEnds::End> Directory::ends_of(const std::set<ArrayId>& arrays) const {
+  std::map<ArrayId, ReadEnds::End> ends;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.array.layout.deal.exists() || !arrays.contains(entry.array.id)) continue;
+    LayoutSpec claimed = entry.array.layout;
+    if (const Claim* claim = claim_on(entry.array.id))
+      claimed.set_length(std::max(claimed.length(), claim->amend.new_length));
+    ends[entry.array.id] = {blocks_in(entry.array.layout), blocks_in(claimed)};
+  }
+  return ends;
 }
 
 Status Directory::check(const Amend& amend, const Origin& origin) const {
@@ -74,6 +95,14 @@ void Directory::take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNum
     if (length > std::max(array.layout.length(), array.reservation.end))
       array.reservation = {"lost", *length};
   }
+}
+
+void Directory::finish_removals(const RangeSet& dropped) {
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) {
+    if (dropped.contains(number(entry.array.id))) names.push_back(name);
+  }
+  for (const std::string& name : names) remove(name, {});
 }
 
 void Directory::amend(const Amend& amend, const Origin& origin) {

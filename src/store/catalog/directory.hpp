@@ -63,6 +63,7 @@ class Directory {
   // Each gives null if there is none.
   const Claim* claim_on(ArrayId array) const;
   const ArrayInfo* find(ArrayId array) const;
+  std::map<ArrayId, ReadEnds::End> ends_of(const std::set<ArrayId>& arrays) const;
   // The array whose claim must end before the edit can be judged.
   std::optional<ArrayId> claimed_against(const Edit& edit, const std::string& user) const;
 
@@ -94,6 +95,8 @@ class Directory {
 
   // See TakeStock.
   void take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNumber>& holdings);
+  // Removes the arrays with these IDs, if it has gone back to before their removal.
+  void finish_removals(const RangeSet& dropped);
   std::uint64_t stock_epoch() const { return later_.stock_epoch; }
 
   // The arrays that have been removed, and that some group may still hold.

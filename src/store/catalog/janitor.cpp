@@ -48,8 +48,9 @@ void Janitor::take_stock(Done<> done) {
   router_.call_each(std::move(requests), [stock, one_done](std::size_t, Result<Buffer> reply) {
     const auto held = net::parse<blocks::Holdings>(std::move(reply));
     if (!held.ok()) return one_done(held.status());
-    for (const auto& [array, end] : *held)
+    for (const auto& [array, end] : held->ends)
       stock->holdings[array] = std::max(stock->holdings[array], end);
+    stock->dropped.add(held->dropped);
     one_done({});
   });
 }

@@ -11,6 +11,7 @@ constexpr net::CallOptions kProbeOptions{.timeout = std::chrono::seconds(5)};
 
 void Monitor::probe(Probe probe, Task then) {
   const ClusterMap& map = cache_.map();
+  probe.version = map.version;
   const net::Request bare = net::request({}, probe);
   probe.map = wire::encode_flat(map);
   const net::Request with_map = net::request({}, probe);

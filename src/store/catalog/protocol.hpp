@@ -239,7 +239,8 @@ struct FinishRemoval {
 };
 
 // From the operator, after a loss. The catalog compares its arrays with the blocks that the groups
-// hold. It drops those of arrays that it doesn't know, and reserves those beyond an array's length.
+// hold. It drops those of arrays that it doesn't know, reserves those beyond an array's length, and
+// removes the arrays that some group has dropped.
 // kBusy if some group doesn't answer within a few seconds.
 struct TakeStock {
   static constexpr net::Method kMethod = 430;
@@ -270,7 +271,9 @@ struct Probe {
   Buffer map;  // An encoded ClusterMap, or empty.
   replication::FoundingId founding{};
   RangeSet next_ids;  // Those of the arrays that the leader will create next.
-  TARN_FIELDS(map, founding, next_ids)
+  std::uint64_t salt = 0;
+  std::uint64_t version = 0;  // Of the leader's map.
+  TARN_FIELDS(map, founding, next_ids, salt, version)
 };
 
 // Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.
@@ -289,6 +292,25 @@ struct ReadGrants {
   std::uint64_t known = 0;
   std::vector<ArrayId> arrays;
   TARN_FIELDS(known, arrays)
+};
+
+// Linearizable. Gives how many blocks those of the arrays have that may ever have been extended.
+struct ReadEnds {
+  static constexpr net::Method kMethod = 431;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct End {
+    BlockNumber settled = 0;
+    BlockNumber claimed = 0;  // With an extension that may have committed.
+    TARN_FIELDS(settled, claimed)
+  };
+  struct Reply {
+    std::uint64_t salt = 0;  // The leader's.
+    std::map<ArrayId, End> ends;
+    TARN_FIELDS(salt, ends)
+  };
+  static constexpr GroupId group = kCatalogGroup;
+  std::set<ArrayId> arrays;
+  TARN_FIELDS(arrays)
 };
 
 // Takes the group one step towards the replicas that the receiver's map wants for it, and gives

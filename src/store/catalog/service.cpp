@@ -2,6 +2,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/lengths.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/catalog/pauses.hpp"
 #include "store/catalog/reshaper.hpp"
@@ -59,6 +60,7 @@ struct Service::Parts {
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
         rights(transport, cache, host),
+        lengths(transport, cache),
         replica(
             host, transport, cache, options.listed, [this] { on_leadership(); }, options.on_logged),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
@@ -195,6 +197,13 @@ struct Service::Parts {
     steward ? steward->announce(then) : then(false);
   }
 
+  void remember_map() {
+    if (remembered && remembered->version == cache.map().version) return;
+    remembered = cache.map();
+    const Buffer bytes = encode_entry(entry::Found{cache.map()});
+    host.set_label(replication::Label::kMap, std::string(bytes.text()));
+  }
+
   void serve_nodes() {
     serve_to_nodes<ReadGrants>(
         [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
@@ -202,6 +211,13 @@ struct Service::Parts {
             confirmed.ok() ? done(read_grants(replica, request)) : done(confirmed.status());
           });
         });
+    serve_to_nodes<ReadEnds>([this](const ReadEnds& request, const Done<ReadEnds::Reply>& done) {
+      replica.confirm([=, this](const Result<Nothing>& confirmed) {
+        if (!confirmed.ok()) return done(confirmed.status());
+        const State& state = replica.state();
+        done(ReadEnds::Reply{state.salt(), state.directory().ends_of(request.arrays)});
+      });
+    });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (probe.founding != host.founding())
         return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));
@@ -209,7 +225,9 @@ struct Service::Parts {
         cache.learn(*map);
         rights.note_map_is_fresh();
       }
+      if (cache.map().version >= probe.version) remember_map();
       rights.note_own(probe.next_ids);
+      lengths.note_leader(probe.salt, probe.next_ids);
       reshaper.drop_departed();
       done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
                       options.disk_is_full(), reshaper.astray()});
@@ -231,12 +249,14 @@ struct Service::Parts {
   MapCache cache;
   blocks::Router router;
   Rights rights;
+  Lengths lengths;
   Replica replica;
   Arbiter arbiter;
   Pauses pauses;
   Janitor janitor;
   Reshaper reshaper;
-  std::shared_ptr<Steward> steward;  // Only while this node leads the catalog.
+  std::optional<ClusterMap> remembered;  // In the log.
+  std::shared_ptr<Steward> steward;      // Only while this node leads the catalog.
 };
 
 Service::Service(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
@@ -252,6 +272,22 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
 
 const ClusterMap& Service::map() const { return parts_->cache.map(); }
 
+void Service::read_last_map() {
+  Result<Entry> entry = decode_entry(Buffer::adopt(parts_->host.label(replication::Label::kMap)));
+  if (auto* found = entry.ok() ? std::get_if<entry::Found>(&*entry) : nullptr)
+    parts_->remembered = std::move(found->first);
+}
+
+const ClusterMap* Service::last_map() const {
+  const std::optional<ClusterMap>& remembered = parts_->remembered;
+  if (!remembered) return nullptr;
+  return remembered->version > map().version ? &*remembered : &map();
+}
+
+void Service::recall_map() {
+  if (parts_->remembered) parts_->cache.learn(*parts_->remembered);
+}
+
 bool Service::has_had_arrays() const {
   return parts_->replica.state().directory().has_had_arrays();
 }
@@ -263,5 +299,7 @@ void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
 void Service::tidy() { parts_->janitor.note_idleness(); }
 
 Rights& Service::rights() { return parts_->rights; }
+
+Lengths& Service::lengths() { return parts_->lengths; }
 
 }  // namespace tarn::catalog

@@ -15,6 +15,7 @@ class StateMachine;
 
 namespace tarn::catalog {
 
+class Lengths;
 class Rights;
 
 struct ServiceOptions {
@@ -54,7 +55,16 @@ class Service {
 
   // The newest map that this node has heard of.
   const ClusterMap& map() const;
+  // Call it once the host has read its log.
+  void read_last_map();
+  // The newer of map() and the one that the catalog last sent, perhaps before this node restarted.
+  // Null if it has never sent one to this disk.
+  const ClusterMap* last_map() const;
+  // Makes that the map(). This is for a catalog that has been lost: otherwise it could be one of a
+  // history that the cluster has left behind.
+  void recall_map();
   Rights& rights();
+  Lengths& lengths();
   // See server::Server::tidy.
   void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.

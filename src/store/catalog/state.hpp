@@ -94,7 +94,8 @@ struct Outrun {
 struct Stock {
   std::uint64_t epoch = 0;
   std::map<ArrayId, BlockNumber> holdings;
-  TARN_FIELDS(epoch, holdings)
+  RangeSet dropped;  // The arrays that any of them has dropped.
+  TARN_FIELDS(epoch, holdings, dropped)
 };
 
 // Removes those of these that are still ageing, as no program is left to use them.
@@ -117,6 +118,7 @@ Result<Entry> decode_entry(Buffer bytes);
 class State {
  public:
   const ClusterMap& map() const { return roster_.map(); }
+  std::uint64_t salt() const { return roster_.salt(); }
   std::uint64_t epoch() const { return roster_.epoch(); }
   // Whether it has gone back, and not yet heard what the groups hold. No array can grow meanwhile.
   bool must_take_stock() const { return directory_.stock_epoch() < epoch(); }

@@ -37,7 +37,8 @@ void Steward::wake() {
   woken_ = in_round_;
   if (std::exchange(in_round_, true)) return;
   ++rounds_;
-  const Probe probe{{}, replica_.founding(), replica_.state().directory().next_ids()};
+  const Probe probe{
+      {}, replica_.founding(), replica_.state().directory().next_ids(), replica_.state().salt()};
   monitor_.probe(probe, [self = shared_from_this(), announced = std::exchange(announcements_, {})] {
     for (const auto& then : announced) then(!self->retired_);
     if (self->retired_) return;

@@ -71,6 +71,7 @@ struct Commit {
   Unchanged reads;
   std::optional<CallId> locks;  // The caller's own locks, which don't stand in its way.
   Naming naming;
+  ArrayId extends{};  // The array that it has claimed, and may write beyond its length.
 };
 
 // What an upload takes besides its blob, in its sender and in each replica, until it is answered.

@@ -71,7 +71,8 @@ blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
           .reads = claim_in(commit.reads, group),
           .writes = std::move(staged.writes),
           .logged_batches = staged.logged_batches,
-          .locks = commit.locks};
+          .locks = commit.locks,
+          .extension = {commit.extends}};
 }
 
 void Committer::commit(Commit commit, Done<> done) {

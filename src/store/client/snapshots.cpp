@@ -67,7 +67,9 @@ void Snapshots::judge(const std::shared_ptr<Attempt>& attempt, const Observation
     const GroupId group = attempt->round[k].group;
     indices.emplace_hint(indices.end(), group, seen[k].changed);
     applied_[group] = seen[k].applied;
-    still = still && seen[k].changed_by_others <= attempt->applied[k];
+    // What it knew beyond the group's last entry is of a history that the group has lost.
+    const LogIndex known = attempt->applied[k] <= seen[k].applied ? attempt->applied[k] : 0;
+    still = still && seen[k].changed_by_others <= known;
   }
   if (attempt->before && attempt->before->index == indices) {
     return finish(*attempt, std::move(*attempt->before));

@@ -57,6 +57,9 @@ void Entries::append(Entry entry) {
   std::uint64_t end = end_of(previous) + kEntryOverhead;
   if (const auto* command = std::get_if<Buffer>(&entry.content)) {
     end += command->size();
+  } else if (const auto* era = std::get_if<NewEra>(&entry.content)) {
+    memberships_[previous + 1] = era->members;
+    lineage_.eras[previous + 1] = {era->token, epoch_of(entry.term)};
   } else {
     memberships_[previous + 1] = std::get<Membership>(entry.content);
   }
@@ -67,6 +70,7 @@ void Entries::truncate_after(LogIndex index) {
   TARN_CHECK(index >= base_.index && index <= last().index);
   slots_.resize(index - base_.index);
   memberships_.erase(memberships_.upper_bound(index), memberships_.end());
+  lineage_ = lineage_.through(index);
 }
 
 void Entries::drop_first() {
@@ -76,8 +80,9 @@ void Entries::drop_first() {
   if (memberships_.contains(base_.index)) memberships_.erase(memberships_.begin());
 }
 
-void Entries::reset(Position base, Membership members) {
+void Entries::reset(Position base, Membership members, Lineage lineage) {
   base_ = base;
+  lineage_ = std::move(lineage);
   slots_.clear();
   memberships_ = {{base.index, std::move(members)}};
 }

@@ -27,6 +27,9 @@ class Entries {
   const Membership& members() const { return memberships_.rbegin()->second; }
   LogIndex members_index() const { return memberships_.rbegin()->first; }
 
+  // It goes back beyond the base.
+  const Lineage& lineage() const { return lineage_; }
+
   bool holds(Position wanted) const;
   // The last position with neither a greater index nor a greater term than `limit`, if any is held.
   std::optional<Position> last_within(Position limit) const;
@@ -34,7 +37,7 @@ class Entries {
   void append(Entry entry);
   void truncate_after(LogIndex index);
   void drop_first();
-  void reset(Position base, Membership members);
+  void reset(Position base, Membership members, Lineage lineage = {});
 
  private:
   struct Slot {
@@ -49,6 +52,7 @@ class Entries {
   std::uint64_t base_end_ = 0;
   std::deque<Slot> slots_;
   std::map<LogIndex, Membership> memberships_;  // The first is the one in force at the base.
+  Lineage lineage_;
 };
 
 }  // namespace tarn::replication

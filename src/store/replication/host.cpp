@@ -54,11 +54,14 @@ class NodeHost final : public Host {
 
   FoundingId founding() const override { return founding_; }
 
-  void set_label(std::string label) override {
-    if (std::exchange(label_, label) != label) checkpoint(kLabelGroup);
+  void set_label(Label which, std::string label) override {
+    if (std::exchange(labels_[group_of(which)], label) != label) checkpoint(group_of(which));
   }
 
-  const std::string& label() const override { return label_; }
+  std::string label(Label which) const override {
+    const auto found = labels_.find(group_of(which));
+    return found != labels_.end() ? found->second : std::string();
+  }
 
   const Entries* entries(GroupId group) const override {
     const Replica* replica = find(group);
@@ -75,6 +78,10 @@ class NodeHost final : public Host {
 
   void begin_again(GroupId group, std::vector<NodeId> voters) override {
     touch_or_add(group).raft().assume_voters(std::move(voters), false);
+  }
+
+  void replace_voters(GroupId group, std::vector<NodeId> voters) override {
+    if (Replica* replica = touch(group)) replica->raft().replace_voters(std::move(voters));
   }
 
   bool has_saved(GroupId group) const override { return saved_.contains(group); }
@@ -188,8 +195,8 @@ class NodeHost final : public Host {
  private:
   Status load(const storage::Log::Histories& histories) {
     for (const auto& [group, history] : histories) {
-      if (group == kLabelGroup) {
-        label_ = label_in(history);
+      if (is_label(group)) {
+        labels_[group] = label_in(history);
         continue;
       }
       auto stored = replay(history);
@@ -301,7 +308,7 @@ class NodeHost final : public Host {
   }
 
   void checkpoint(GroupId group) {
-    if (group == kLabelGroup) return log_.append(encode_label(label_), [] {});
+    if (is_label(group)) return log_.append(encode_label(group, labels_[group]), [] {});
     if (Replica* replica = touch(group)) return replica->want_checkpoint();
     log_.append(encode_record(group, tombstone(group)), [this, group] { saved_.insert(group); });
   }
@@ -407,7 +414,7 @@ class NodeHost final : public Host {
 
   bool started_ = false;
   FoundingId founding_{};
-  std::string label_;
+  std::map<GroupId, std::string> labels_;
   std::set<GroupId> saved_;
   std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
   std::map<GroupId, Tombstone> dropped_;

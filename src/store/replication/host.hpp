@@ -24,6 +24,9 @@ enum class FoundingId : std::uint64_t {};
 
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 
+// What the log keeps for its owner.
+enum class Label : std::uint32_t { kMark = 0xfffffffe, kMap = 0xfffffffd };
+
 class Entries;
 
 // The state that a group's log builds. Its members may call any member of Host but drop().
@@ -36,9 +39,10 @@ class StateMachine {
   // the last snapshot are applied again.
   virtual Buffer apply(LogIndex index, const Buffer& entry) = 0;
 
-  // Says that the entry at `index`, which is Raft's own, is of this epoch: see epoch_of(). Each
-  // term begins with such an entry.
-  virtual void note_epoch(LogIndex /*index*/, std::uint64_t /*epoch*/) {}
+  // Says that the entry at `index`, which is Raft's own, begins an era: the group may have had
+  // other entries from there on, before it lost disks or was restored from backups. `token` is
+  // random.
+  virtual void begin_era(LogIndex /*index*/, std::uint64_t /*token*/) {}
 
   // The whole state, as of the last entry applied.
   virtual Payload save() const = 0;
@@ -158,9 +162,9 @@ class Host {
   virtual void set_founding(FoundingId founding) = 0;
   virtual FoundingId founding() const = 0;
 
-  // A few words that the log keeps for its owner. A new label is saved before any later record.
-  virtual void set_label(std::string label) = 0;
-  virtual const std::string& label() const = 0;
+  // A new label is saved before any later record. One that is lost, or was never set, is empty.
+  virtual void set_label(Label which, std::string label) = 0;
+  virtual std::string label(Label which) const = 0;
   // Null if there is no replica. It is valid until the loop's next task.
   virtual const Entries* entries(GroupId group) const = 0;
 
@@ -222,6 +226,10 @@ class Host {
   // For a group that no disk has a log of: makes an empty, damaged replica with these voters. Once
   // all of them have one, force_recovery(true) begins the group again with nothing in it.
   virtual void begin_again(GroupId group, std::vector<NodeId> voters) = 0;
+
+  // For a group whose best log, the one here, has voters that will never vote again: gives it these
+  // in their place. Once all have a replica, force_recovery(true) resumes the group from that log.
+  virtual void replace_voters(GroupId group, std::vector<NodeId> voters) = 0;
 
   // Destroys the replica and its state machine. Call it only once the removal is committed.
   // The disk remembers, so bootstrap() does not bring it back. Being added again does.

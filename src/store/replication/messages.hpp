@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -25,9 +26,37 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+// The first entry of a leader whose log has no term from after its own start. Disks are restored
+// only while nodes are stopped, so wherever a group's history forks, one of these follows.
+struct NewEra {
+  Membership members;
+  std::uint64_t token = 0;  // Random.
+  TARN_FIELDS(members, token)
+};
+
+// The eras of a log, by the index at which each began.
+struct Lineage {
+  static constexpr std::uint32_t kSinceFormat = 3;
+
+  struct Era {
+    std::uint64_t token = 0;
+    std::uint64_t epoch = 0;
+    TARN_FIELDS(token, epoch)
+  };
+  std::map<LogIndex, Era> eras;
+  TARN_FIELDS(eras)
+
+  // 0 before the first, as in the log of an earlier release.
+  std::uint64_t token_at(LogIndex index) const {
+    const auto after = eras.upper_bound(index);
+    return after == eras.begin() ? 0 : std::prev(after)->second.token;
+  }
+  Lineage through(LogIndex index) const { return {{eras.begin(), eras.upper_bound(index)}}; }
+};
+
 struct Entry {
   Term term = 0;
-  std::variant<Buffer, Membership> content;
+  std::variant<Buffer, Membership, NewEra> content;
   TARN_FIELDS(term, content)
 };
 
@@ -35,7 +64,8 @@ struct Snapshot {
   Position position;
   Membership members;
   Buffer state;
-  TARN_FIELDS(position, members, state)
+  Lineage lineage;
+  TARN_FIELDS(position, members, state, lineage)
 };
 
 // Without entries it is a heartbeat.
@@ -109,7 +139,11 @@ struct Excerpt {
   Position commit;
   Position last;
   std::vector<std::pair<Position, std::uint64_t>> checksums;  // Of its last commands.
-  TARN_FIELDS(commit, last, checksums)
+  std::uint64_t era = 0;                                      // The token at `commit`.
+  std::uint64_t last_era = 0;                                 // And at `last`.
+  // For each epoch that a loss began, up to `commit`: the last index before it, and its token.
+  std::map<std::uint64_t, std::pair<LogIndex, std::uint64_t>> losses;
+  TARN_FIELDS(commit, last, checksums, era, last_era, losses)
 };
 
 // A restarted replica asks what its peers hold.
@@ -138,12 +172,19 @@ struct Report {
   TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)
 };
 
+// The sender hears another incarnation of the receiver's replica than this one.
+struct Unheard {
+  Incarnation incarnation = 0;
+  TARN_FIELDS(incarnation)
+};
+
 struct Message {
   using Body = std::variant<Append, AppendReply, Chunk, ChunkReply, Resignation, VoteRequest,
-                            VoteReply, Query, Report>;
+                            VoteReply, Query, Report, Unheard>;
   Term term = 0;  // The sender's.
   Body body;
-  TARN_FIELDS(term, body)
+  Incarnation sender = 0;  // 0 if the node has no replica.
+  TARN_FIELDS(term, body, sender)
 };
 
 struct Outgoing {

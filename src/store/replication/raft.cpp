@@ -14,6 +14,7 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       condition_(stored.condition),
       tombstone_(stored.tombstone),
       saved_term_(stored.term),
+      written_epoch_(epoch_of_commit()),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
       recovery_(Recovery{}) {
@@ -36,7 +37,11 @@ void Raft::tick() {
 std::optional<Snapshot> Raft::receive(NodeId from, Message message) {
   Message::Body& body = message.body;
   std::optional<Snapshot> snapshot;
-  if (const auto* query = std::get_if<Query>(&body)) {
+  if (const auto* unheard = std::get_if<Unheard>(&body)) {
+    on(from, *unheard);
+  } else if (!admit(from, message)) {
+    send(from, Unheard{message.sender});
+  } else if (const auto* query = std::get_if<Query>(&body)) {
     on(from, *query);
   } else if (auto* report = std::get_if<Report>(&body)) {
     on_report(from, message.term, std::move(*report));
@@ -132,8 +137,7 @@ std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   const Position position = chunk.part.position;
   const bool passed = position.index <= local_.commit;
   if (passed && is_of_earlier_epoch()) {
-    if (epoch_of(position.term) <= epoch_of(local_.entries.position(local_.commit).term))
-      return std::nullopt;
+    if (epoch_of(position.term) <= epoch_of_commit()) return std::nullopt;
   } else if (passed || local_.entries.holds(position)) {
     following_.received = std::max(following_.received, position.index);
     following_.reply_due = true;
@@ -163,13 +167,16 @@ std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
 
 // Whether the group has had a loss since this replica's last commit, which may be among the lost.
 bool Raft::is_of_earlier_epoch() const {
-  const Term term = local_.entries.position(local_.commit).term;
-  return local_.commit > 0 && epoch_of(term) < epoch_of(local_.term);
+  return local_.commit > 0 && epoch_of_commit() < epoch_of(local_.term);
+}
+
+std::uint64_t Raft::epoch_of_commit() const {
+  return epoch_of(local_.entries.position(local_.commit).term);
 }
 
 void Raft::install(const Snapshot& snapshot) {
   forget_saved_after(is_of_earlier_epoch() ? 0 : local_.commit);
-  local_.entries.reset(snapshot.position, snapshot.members);
+  local_.entries.reset(snapshot.position, snapshot.members, snapshot.lineage);
   local_.commit = following_.received = snapshot.position.index;
   following_.reply_due = needs_checkpoint_ = true;
   settle();
@@ -290,11 +297,12 @@ Status Raft::hand_over(NodeId to) {
 
 Snapshot Raft::snapshot_of(Buffer state) const {
   return {local_.entries.position(local_.commit), local_.entries.members_at(local_.commit),
-          std::move(state)};
+          std::move(state), local_.entries.lineage().through(local_.commit)};
 }
 
 Update Raft::begin_write(LogIndex kept) {
   written_ = local_.entries.last().index;
+  written_epoch_ = epoch_of_commit();
   update_due_ = false;
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
   return {local_.term, condition_ >= Condition::kIntact, local_.commit, kept,
@@ -322,6 +330,9 @@ void Raft::hurry() {
 }
 
 std::optional<Update> Raft::take_update() {
+  // Lost disks that return take only a snapshot of the new epoch, so no restart may forget that one
+  // can be made.
+  update_due_ |= written_epoch_ < epoch_of_commit();
   if (!update_due_ && (written_ == local_.entries.last().index || holds_update()))
     return std::nullopt;
   return begin_write(written_);
@@ -335,6 +346,7 @@ Outbox Raft::take_messages() {
   } else if (following_.reply_due && following_.leader) {
     reply_to_leader(*following_.leader);
   }
+  for (Outgoing& outgoing : outbox_) outgoing.message.sender = incarnation_;
   return std::exchange(outbox_, {});
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "store/replication/incarnations.hpp"
 #include "store/replication/leader.hpp"
 #include "store/replication/stored.hpp"
 #include "store/replication/survey.hpp"
@@ -35,6 +36,8 @@ class Raft {
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
   // Gives voters to a replica that has no entries. If `whole`, it has never had any.
   void assume_voters(std::vector<NodeId> voters, bool whole);
+  // See Host::replace_voters.
+  void replace_voters(std::vector<NodeId> voters);
   // See Host::force_recovery. False if it changes nothing.
   bool force_recovery(bool accept_loss);
 
@@ -127,6 +130,7 @@ class Raft {
   std::optional<Snapshot> on(NodeId from, Chunk& chunk);
   void reply_to_leader(NodeId leader, std::optional<Rejection> rejection = {});
   bool is_of_earlier_epoch() const;
+  std::uint64_t epoch_of_commit() const;
   void truncate_after(LogIndex index);
   void forget_saved_after(LogIndex index);
   void settle();
@@ -143,6 +147,8 @@ class Raft {
   void begin_pre_vote();
   void ask_for_votes();
   void count_votes();
+  Term next_epoch();
+  Entry first_entry() const;
   bool may_have_lost_beyond(Position last) const;
   void on_pre_vote(NodeId from, Term term, const VoteRequest& request);
   void on_vote(NodeId from, Term term, const VoteRequest& request);
@@ -157,6 +163,8 @@ class Raft {
   void ask_for_reports();
   void ask_for_report(NodeId node);
   void note_incarnation(NodeId node, Incarnation incarnation);
+  bool admit(NodeId from, const Message& message);
+  void on(NodeId from, const Unheard& unheard);
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
   bool weigh_against_log(NodeId from, const Report& report);
@@ -173,17 +181,21 @@ class Raft {
   Stamp stamp_;
   Round campaigns_;
   std::map<NodeId, Incarnation> incarnations_;
+  Incarnations heard_;
+  std::set<NodeId> introduced_to_;  // Those with which this incarnation has exchanged a report.
 
   Leader::Local local_;
   Condition condition_;
   std::optional<Tombstone> tombstone_;
   Term saved_term_;
-  LogIndex written_;  // The entries after this have not been taken for the log.
+  std::uint64_t written_epoch_;  // Of the last commit that was taken for the log.
+  LogIndex written_;             // The entries after this have not been taken for the log.
   bool update_due_ = false;
   bool needs_checkpoint_;
   std::deque<Write> writes_;
 
   std::optional<Recovery> recovery_;
+  Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
   std::optional<Position> lost_after_;  // Set from an accepted loss until there is a leader.
   Following following_;
   std::optional<Campaign> campaign_;

@@ -86,9 +86,6 @@ void Raft::count_votes() {
       return;
     }
     auto supporters = std::move(campaign_->supporters);
-    const auto next_epoch = [this] {
-      return (epoch_of(local_.term) + 1 + random_() % kLongestEpochLeap) << kEpochShift;
-    };
     enter_term(campaign_->after_loss ? next_epoch() : local_.term + 1);
     following_.voted_for = local_.self;
     campaign_ = Campaign{++campaigns_, false, std::move(supporters), {{local_.self, true}}};
@@ -110,9 +107,21 @@ void Raft::count_votes() {
     silent_ticks_ = failed_campaigns_ = 0;
     last_leader_ = local_.self;
     lost_after_.reset();
-    local_.entries.append({local_.term, members});
+    local_.entries.append(first_entry());
     leader_.emplace(local_, options_);
   }
+}
+
+Term Raft::next_epoch() {
+  return (epoch_of(local_.term) + 1 + random_() % kLongestEpochLeap) << kEpochShift;
+}
+
+Entry Raft::first_entry() const {
+  const Membership& members = local_.entries.members();
+  const Term last = local_.entries.last().term;
+  if (last > term_at_start_ && epoch_of(last) == epoch_of(local_.term))
+    return {local_.term, members};
+  return {local_.term, NewEra{members, incarnation_ + local_.term}};
 }
 
 bool Raft::may_have_lost_beyond(Position last) const {

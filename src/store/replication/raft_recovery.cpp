@@ -45,6 +45,34 @@ void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   if (added || std::exchange(known->second, incarnation) != incarnation) ++stamp_;
 }
 
+bool Raft::admit(NodeId from, const Message& message) {
+  const auto* report = std::get_if<Report>(&message.body);
+  const bool introduces = report != nullptr ? report->asker == incarnation_
+                                            : std::holds_alternative<Query>(message.body);
+  if (!heard_.admit(from, message.sender, introduces)) return false;
+  if (introduces) introduced_to_.insert(from);
+  return true;
+}
+
+// Another process may have made promises in this replica's name, so it recovers as after a restart.
+// A peer that missed its first queries only needs one.
+void Raft::on(NodeId from, const Unheard& unheard) {
+  if (unheard.incarnation != incarnation_) return;
+  if (!introduced_to_.contains(from))
+    return send(from, Query{incarnation_, false, excerpt_of(local_.entries, local_.commit)});
+  incarnation_ = incarnation_ * random_() + random_();
+  stamp_ = incarnation_;
+  introduced_to_.clear();
+  outbox_.clear();
+  enter_term(local_.term);
+  condition_ = std::min(condition_, Condition::kIntact);
+  for (Write& write : writes_) write.ends_recovery = false;
+  recovery_ = Recovery{};
+  recovery_->survey.include(from);
+  review_survey();
+  ask_for_reports();
+}
+
 void Raft::on(NodeId from, const Query& query) {
   const Stamp before = stamp_;
   note_incarnation(from, query.asker);
@@ -79,9 +107,9 @@ bool Raft::weigh_against_log(NodeId from, const Report& report) {
   const bool contradicts = report.contradicts || compare(local_.entries, local_.commit,
                                                          report.log) == Likeness::kContradictory;
   // Of a majority that has caught up, one has whatever was committed.
-  const bool lacks_commit =
-      report.condition == Condition::kTrusted && report.log.last.index < local_.commit &&
-      epoch_of(report.log.last.term) == epoch_of(local_.entries.position(local_.commit).term);
+  const bool lacks_commit = report.condition == Condition::kTrusted &&
+                            std::pair(epoch_of(report.log.last.term), report.log.last.index) <
+                                std::pair(epoch_of_commit(), local_.commit);
   recovery_->against.erase(from);
   if (!recovery_->verdict && report.condition >= Condition::kIntact &&
       (contradicts || lacks_commit))
@@ -110,6 +138,7 @@ void Raft::review_survey() {
   if (recovery.verdict && verdict->floor >= recovery.verdict->floor) return check_floor();
   if (verdict->after_loss) lost_after_ = verdict->floor;
   if (std::exchange(recovery.verdict, verdict)) return check_floor();
+  term_at_start_ = verdict->term;
   enter_term(verdict->term);
   check_floor();
   if (auto held = std::exchange(recovery.held, std::nullopt)) {
@@ -146,6 +175,17 @@ void Raft::assume_voters(std::vector<NodeId> voters, bool whole) {
   local_.entries.reset({}, {.voters = std::move(voters)});
   if (whole) condition_ = std::max(condition_, Condition::kIntact);
   needs_checkpoint_ = true;
+  review_survey();
+  ask_for_reports();
+}
+
+// No leader made this entry, so it needs an epoch of its own to be taken for no other.
+void Raft::replace_voters(std::vector<NodeId> voters) {
+  if (loyal() || local_.entries.members().voters == voters) return;
+  enter_term(next_epoch());
+  local_.entries.append(
+      {local_.term, NewEra{{.voters = std::move(voters)}, incarnation_ + local_.term}});
+  if (!recovery_) return;
   review_survey();
   ask_for_reports();
 }

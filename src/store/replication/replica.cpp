@@ -102,7 +102,8 @@ void Replica::apply_committed() {
     // A copy, as the state machine may propose.
     const Entry entry = raft_.entries().at(++applied_);
     const auto* command = std::get_if<Buffer>(&entry.content);
-    if (command == nullptr) machine_->note_epoch(applied_, epoch_of(entry.term));
+    if (const auto* era = std::get_if<NewEra>(&entry.content))
+      machine_->begin_era(applied_, era->token);
     Buffer result = command != nullptr ? machine_->apply(applied_, *command) : Buffer();
     if (!proposals_.empty() && proposals_.front().term < entry.term) fail_proposals(false);
     if (!proposals_.empty() && proposals_.front().awaited == applied_ &&

@@ -3,7 +3,7 @@
 namespace tarn::replication {
 namespace {
 
-// Version 2 adds Revival. Version 3 adds Swap, and epochs in terms.
+// Version 2 adds Revival. Version 3 adds Swap, eras, and epochs in terms.
 constexpr std::uint8_t kFirstVersion = 1;
 constexpr std::uint8_t kVersion = 3;
 
@@ -22,7 +22,8 @@ bool replay_record(Record record, Stored& stored) {
   if (auto* update = std::get_if<Update>(&record)) return replay_update(std::move(*update), stored);
   if (auto* checkpoint = std::get_if<Checkpoint>(&record)) {
     Snapshot& snapshot = checkpoint->snapshot;
-    stored.entries.reset(snapshot.position, std::move(snapshot.members));
+    stored.entries.reset(snapshot.position, std::move(snapshot.members),
+                         std::move(snapshot.lineage));
     stored.commit = snapshot.position.index;
     stored.state = std::move(snapshot.state);
     stored.dropped = false;
@@ -44,8 +45,8 @@ storage::LogRecord encode_record(GroupId group, const Record& record) {
           wire::encode_flat(std::tie(kVersion, record))};
 }
 
-storage::LogRecord encode_label(const std::string& label) {
-  return {kLabelGroup, true, wire::encode_flat(std::tie(kVersion, label))};
+storage::LogRecord encode_label(GroupId group, const std::string& label) {
+  return {group, true, wire::encode_flat(std::tie(kVersion, label))};
 }
 
 std::string label_in(const storage::GroupHistory& history) {

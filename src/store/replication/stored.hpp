@@ -40,9 +40,12 @@ using Record = std::variant<Update, Checkpoint, Tombstone, Revival>;
 
 storage::LogRecord encode_record(GroupId group, const Record& record);
 
-// The log's label is the checkpoint of a group that doesn't exist, so it is renewed like any other.
-inline constexpr GroupId kLabelGroup{0xfffffffe};
-storage::LogRecord encode_label(const std::string& label);
+// Each label is the checkpoint of a group that doesn't exist, so it is renewed like any other.
+constexpr GroupId group_of(Label label) { return GroupId{number(label)}; }
+constexpr bool is_label(GroupId group) {
+  return group == group_of(Label::kMark) || group == group_of(Label::kMap);
+}
+storage::LogRecord encode_label(GroupId group, const std::string& label);
 // Empty if it is lost.
 std::string label_in(const storage::GroupHistory& history);
 

@@ -17,6 +17,9 @@ class Door final : public net::Transport {
   // then resume as it would beside an emptied disk.
   void pass_for_empty(bool passes) { passes_for_empty_ = passes; }
 
+  // From now on, an open door takes from other nodes only what `hears` allows.
+  void screen(std::function<bool(NodeId)> hears) { hears_ = std::move(hears); }
+
   void serve(net::Method method, net::Handler handler) override;
   void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
   void call_each(std::vector<net::Request> requests, net::CallOptions options,
@@ -30,6 +33,7 @@ class Door final : public net::Transport {
   void report_no_replicas(NodeId to, Buffer bundle);
 
   net::Transport& transport_;
+  std::function<bool(NodeId)> hears_ = [](NodeId) { return true; };
   bool open_ = false;
   bool passes_for_empty_ = false;
 };

@@ -63,8 +63,8 @@ Status Founding::read_mark() {
 }
 
 Status Founding::start(bool holds_blobs) {
-  const Result<Allegiance> labelled =
-      host_.label().empty() ? own_ : mark_.merge(own_, host_.label());
+  const std::string label = host_.label(replication::Label::kMark);
+  const Result<Allegiance> labelled = label.empty() ? own_ : mark_.merge(own_, label);
   if (own_.is_bound()) {
     if (!labelled.ok()) return labelled.status();
   } else if (!labelled.ok()) {
@@ -94,13 +94,18 @@ void Founding::vouch() {
   judge();
 }
 
+void Founding::shut_out(Status why) {
+  shut_out_ = std::move(why);
+  judge();
+}
+
 void Founding::tick() {
   write_mark();
   for (auto& [node, ticks] : strangers_) ++ticks;
   std::erase_if(strangers_, [this](const auto& item) {
     return item.second > kTicksToForgetStranger && heard_.erase(item.first) > 0;
   });
-  if (!own_.is_bound() && contents_ == Contents::kLog) kinship_.ask([this] { review(); });
+  if (!own_.is_bound() && contents_ == Contents::kLog) kinship_.ask(listed_, [this] { review(); });
   review();
   if (!door_.is_open() || ticks_ == 0) greet(nodes_to_greet());
   if (door_.is_open() && ticks_ % kTicksBetweenDoubts == 0) greet(missed_witnesses());
@@ -276,10 +281,14 @@ void Founding::judge() {
         "started on empty or wrong folders. It is unchanged. Start every node on its proper folder",
         mark_.folder(), number(others.front())));
   }
+  if (!shut_out_.ok()) {
+    door_.shut();
+    return refuse(shut_out_);
+  }
   refusal_ = {};
   if (door_.is_open() || !has_heard_enough()) return;
   door_.open();
-  host_.set_label(mark_.name_of({Stage::kMember, own_.founding}));
+  host_.set_label(replication::Label::kMark, mark_.name_of({Stage::kMember, own_.founding}));
   if (own_.stage == Stage::kFounder) {
     for (const GroupId group : first_groups())
       host_.bootstrap(group, catalog::replicas_of(first_, group));

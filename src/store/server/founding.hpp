@@ -43,6 +43,8 @@ class Founding {
   Status start(bool holds_blobs);
   // The operator's word for a store with no mark, whose groups' other voters don't answer.
   void vouch();
+  // Keeps a store that has joined from serving, until it is called with ok.
+  void shut_out(Status why);
 
   // Why the store doesn't serve, unless it only waits to hear from other nodes.
   const Status& refusal() const { return refusal_; }
@@ -104,6 +106,7 @@ class Founding {
   // Nodes that were added after the file was written, and the ticks since each last greeted.
   std::map<NodeId, int> strangers_;
   int ticks_ = 0;
+  Status shut_out_;
   Status refusal_;
 };
 

@@ -13,6 +13,15 @@ Excerpt excerpt_of(const replication::Host& host, const ReplicaStatus& replica) 
   return replication::excerpt_of(*host.entries(replica.group), replica.commit_index);
 }
 
+// Its voters, unless none of the others is a member: it may be of a cluster with other nodes.
+std::vector<NodeId> judges_of(const ReplicaStatus& replica, const std::set<NodeId>& members) {
+  const std::vector<NodeId>& voters = replica.members.voters;
+  const bool has_peer = voters.empty() || std::ranges::any_of(voters, [&](NodeId voter) {
+                          return members.contains(voter);
+                        });
+  return has_peer ? voters : std::vector(members.begin(), members.end());
+}
+
 }  // namespace
 
 CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity,
@@ -30,12 +39,12 @@ CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity
   return reply;
 }
 
-void Kinship::ask(const Task& heard) {
+void Kinship::ask(const std::set<NodeId>& members, const Task& heard) {
   CompareLogs request;
   std::set<NodeId> voters;
   for (const ReplicaStatus& replica : host_.status()) {
     request.logs[replica.group] = excerpt_of(host_, replica);
-    voters.insert(replica.members.voters.begin(), replica.members.voters.end());
+    for (const NodeId judge : judges_of(replica, members)) voters.insert(judge);
   }
   for (const NodeId node : voters) {
     if (node == self_ || !asking_.insert(node).second) continue;
@@ -73,7 +82,7 @@ Kinship::Verdict Kinship::verdict(const std::set<NodeId>& members) const {
 
 Kinship::Verdict Kinship::verdict_on(const ReplicaStatus& replica,
                                      const std::set<NodeId>& members) const {
-  const std::vector<NodeId>& voters = replica.members.voters;
+  const std::vector<NodeId> voters = judges_of(replica, members);
   std::map<Likeness, std::size_t> counts;
   bool waits = false;
   for (const NodeId voter : voters) {

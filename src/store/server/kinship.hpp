@@ -41,7 +41,7 @@ class Kinship {
       : self_(self), transport_(transport), host_(host) {}
 
   // Asks the voters again, and calls `heard` after each answer.
-  void ask(const Task& heard);
+  void ask(const std::set<NodeId>& members, const Task& heard);
   // The host is about to hear others, and its logs to change.
   void end() { is_over_ = true; }
   // It waits only for those that are among `members`.

@@ -23,8 +23,10 @@ struct NodeStatus {
   // saved before it started, or has found some damaged. The catalog is among them until the node
   // has heard which groups are its own. While there are any, the node is not `up`.
   std::set<GroupId> incomplete;
-  Status refusal;  // Why its store takes no part in the cluster, if it does not.
-  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal)
+  Status refusal;        // Why its store takes no part in the cluster, if it does not.
+  bool is_full = false;  // It has lately refused a block for lack of room.
+  TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
+              is_full)
 };
 
 // kBusy while the node is still reading its disk.
@@ -46,7 +48,12 @@ struct ForceRecovery {
   bool accept_loss = false;
   // With `accept_loss`: the groups of which no node has a log, and the voters to begin them with.
   std::map<GroupId, std::vector<NodeId>> lost_groups;
-  TARN_FIELDS(accept_loss, lost_groups)
+  // And the groups whose best log has voters that are gone, and new ones, of which the first has
+  // it.
+  std::map<GroupId, std::vector<NodeId>> stranded_groups;
+  // In place of all that, it only has the node recall its last map: see catalog::Service.
+  bool only_recall_map = false;
+  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map)
 };
 
 }  // namespace tarn::server

@@ -6,11 +6,13 @@
 #include "store/blocks/room.hpp"
 #include "store/blocks/service.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/lengths.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/rights.hpp"
 #include "store/server/door.hpp"
 #include "store/server/founding.hpp"
 #include "store/server/gate.hpp"
+#include "store/server/newcomers.hpp"
 #include "store/server/readiness.hpp"
 
 namespace tarn::server {
@@ -34,9 +36,14 @@ struct Server::Parts {
                 with_hooks(std::move(options.catalog), options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
-            options.blocks),
+            options.blocks,
+            [this](auto ends, auto then) {
+              catalog.lengths().check(std::move(ends), std::move(then));
+            }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
-                 {options.nodes, options.objection, [this] { return is_used(); }}) {}
+                 {options.nodes, options.objection, [this] { return is_used(); }}),
+        newcomers(self, unguarded, door, *host, catalog,
+                  [this](Status why) { founding.shut_out(std::move(why)); }) {}
 
   bool is_used() const { return catalog.has_had_arrays() || blocks.holds_blocks(); }
 
@@ -74,11 +81,20 @@ struct Server::Parts {
   }
 
   std::vector<GroupId> force_recovery(const ForceRecovery& request) {
+    if (request.only_recall_map) {
+      if (door.is_open()) catalog.recall_map();
+      return {};
+    }
     founding.vouch();
+    newcomers.trust_all();
     if (!door.is_open()) return {};
     for (const auto& [group, voters] : request.lost_groups) {
       if (request.accept_loss && std::ranges::count(voters, self) > 0)
         host->begin_again(group, voters);
+    }
+    for (const auto& [group, voters] : request.stranded_groups) {
+      if (request.accept_loss && !voters.empty() && voters.front() == self)
+        host->replace_voters(group, voters);
     }
     return host->force_recovery(request.accept_loss);
   }
@@ -104,6 +120,7 @@ struct Server::Parts {
   blocks::Service blocks;
   Readiness readiness{self, transport.scheduler(), *host, catalog, blocks};
   Founding founding;
+  Newcomers newcomers;
   bool started = false;
 };
 
@@ -133,6 +150,7 @@ void Server::start(Done<> done) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
+    parts.catalog.read_last_map();
     if (started.ok())
       started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
     parts.started = started.ok();
@@ -161,6 +179,7 @@ NodeStatus Server::status() {
                     parts_->blobs.status(),
                     parts_->blocks.hot_blocks(),
                     parts_->readiness.incomplete()};
+  status.is_full = parts_->blobs.was_full_lately();
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {

@@ -74,7 +74,12 @@ Status Tenancy::check_stamp(bool renew) {
   const std::lock_guard lock(stamp_mutex_);
   std::uint64_t found = 0;
   if (::pread(lock_.get(), &found, sizeof found, 0) < 0) return {};
-  if (found != stamp_) return lost(kLockName);
+  if (found != stamp_) {
+    return fault(Code::kNotFound,
+                 "{} has changed while the node was running: it is damaged, or the store has been "
+                 "replaced by a copy",
+                 (folder_ / kLockName).string());
+  }
   ++found;  // On a full disk the old one has to do.
   if (renew && ::pwrite(lock_.get(), &found, sizeof found, 0) == sizeof found) stamp_ = found;
   return {};

@@ -6,15 +6,12 @@ FOUNDERS=1 replaces no node.
 import os
 import time
 
-from _nodes import client, lose_disk, replicas, start, status, until
-from rig import TARN, Cluster, must, undecided, verdict
+from _nodes import client, lose_disk, replicas, start, status
+from rig import TARN, Cluster, must, verdict
 
 cluster = Cluster(4)
 for founder in range(0 if os.environ.get("FOUNDERS") else 4):
     must(TARN, "add", "--replace", founder, env=cluster.env)
-# The last replicas that have moved away are dropped a little later.
-if not until(lambda: sum(node["replicas"] for node in status(cluster)["nodes"]) == 27, 30):
-    undecided("the moves did not end")
 members = [node["id"] for node in status(cluster)["nodes"]]
 lose_disk(cluster, *replicas(cluster)["catalog"])
 start(cluster, *members)

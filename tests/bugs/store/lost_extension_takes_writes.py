@@ -1,10 +1,4 @@
-"""After `tarn recover --accept-loss` has shortened an array, a handle from before still writes beyond its length.
-
-Promise: docs/guarantees.md, an acknowledged write is saved.
-Cause: groups don't know an array's length, and nothing tells a running program that the catalog has gone back.
-"""
-
-# Open bug: expected to fail.
+"""After `tarn recover --accept-loss` has shortened an array, a handle from before can't write beyond its length."""
 
 from _nodes import kill, lose_disk, prepare, start, status, until
 from rig import Cluster, undecided, verdict

@@ -1,10 +1,4 @@
-"""A step that is open while all nodes are restored from backups overwrites a later write, once the log is as long again.
-
-Promise: docs/guarantees.md, steps are strictly serializable.
-Cause: a restore leaves no sign, so the log's indices recur. A snapshot would have to name its history, as by its last call.
-"""
-
-# Open bug: expected to fail.
+"""A step that is open while all nodes are restored from backups overwrites no later write, also once the log is as long again."""
 
 import shutil
 from _nodes import client, prepare

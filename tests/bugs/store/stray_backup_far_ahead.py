@@ -1,10 +1,4 @@
-"""One node's backup from a history that the cluster has left behind undoes saved writes, if it is far ahead and all restart.
-
-Promise: docs/guarantees.md, a node with an old disk catches up by itself.
-Cause: logs are compared where they overlap. With no overlap, the two other nodes look as if they had been rolled back.
-"""
-
-# Open bug: expected to fail.
+"""One node's backup from a history that the cluster has left behind undoes no saved write, also if it is far ahead and all restart."""
 
 import shutil
 

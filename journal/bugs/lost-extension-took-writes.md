@@ -1,0 +1,18 @@
+# A handle wrote beyond an array that had become shorter
+
+**Showed** as `store/lost_extension_takes_writes`. After an accepted loss or a restore, the write was acknowledged, and nobody could read it.
+
+**Found by** a tester (model) of the fix for forgotten blocks.
+
+**Cause.** Groups don't know an array's length.
+
+**Fix.** A group's leader checks the last block of each write against what the catalog says, and remembers that while the catalog keeps its leader.
+An extension's commit names its array, and is not checked there: its claim may just have been ended, and it must then get a conflict.
+
+**Tests.** That case, and `store.Restores.NothingIsWrittenBeyond...`. `blocks.Calls.EntriesOfFormatsTwoAndThree...` also trims the new field.
+
+**Cost.** A node's first write to an array that an earlier leader of the catalog created, or to a new part of one, asks the catalog, and waits while that has no
+majority. Users' first requests did so already. Group entries 4 gain a field.
+
+**Tried.** Checking only after an accepted loss lost, since a restore leaves the catalog no sign. The check is by block, so a write to the unused part of a
+last block that a later extension left partly filled still passes.
