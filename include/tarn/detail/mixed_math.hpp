@@ -47,33 +47,6 @@ template <class... T>
 concept InDouble = sizeof...(T) > 1 && (IsElement<T> || ...) && (FitsDouble<T> && ...) &&
                    !(std::same_as<Number<T>, float> && ...);
 
-#ifndef __clang__
-template <class X, class Y>
-concept ElementAndNumber = IsElement<X> && InDouble<X, Y> && !IsElement<Y>;
-template <class X, class Y>
-concept NumbersInDouble = FitsDouble<X> && FitsDouble<Y> && !IsElement<X> && !IsElement<Y> &&
-                          !(std::same_as<X, float> && std::same_as<Y, float>);
-
-// These two show power() the exponent as it was written. The templates that they stand in for would
-// convert it first.
-template <class X, class Y>
-requires ElementAndNumber<X, Y>
-[[TARN_AS_WRITTEN]] inline double pow(X&& x, Y y) {
-  return power(static_cast<double>(std::forward<X>(x)), y);
-}
-namespace qualified {
-template <class X, class Y>
-requires NumbersInDouble<X, Y>
-[[TARN_AS_WRITTEN]] constexpr double pow(X x, Y y) {
-  const auto exponent = static_cast<double>(y);
-  // g++ works this out if both are constants.
-  if ((exponent != 2 && exponent != -1) || std::is_constant_evaluated())
-    return __builtin_pow(static_cast<double>(x), exponent);
-  return power(static_cast<double>(x), y);
-}
-}  // namespace qualified
-#endif
-
 // Otherwise a complex number's exponent would be cut to an int.
 template <template <class> class Complex, std::floating_point Real, IsElement Exponent>
 auto pow(const Complex<Real>& base, Exponent&& exponent) {
@@ -133,12 +106,6 @@ double lerp(T&&... x) { return std::lerp(static_cast<double>(std::forward<T>(x))
 namespace std {
 using tarn::detail::mixed_math::remquo;
 using tarn::detail::mixed_math::qualified::lerp;
-#ifndef __clang__
-using tarn::detail::mixed_math::qualified::pow;
-#endif
 }  // namespace std
-#ifdef _GLIBCXX_MATH_H  // It has made the standard library's template global.
-using std::pow;
-#endif
 using tarn::detail::mixed_math::remquo;
 // NOLINTEND(cert-dcl58-cpp,misc-unused-using-decls,bugprone-macro-parentheses)

@@ -9,8 +9,6 @@
 
 #include <cmath>
 
-#include "tarn/detail/powers.hpp"
-
 #ifndef __clang__
 
 // `result` may use `call`, the library's own function.
@@ -32,6 +30,9 @@
 #define TARN_OF_ONE(T, name) TARN_UNFOLDED_REAL(T, name, (T x), call(x))
 #define TARN_OF_TWO(T, name) TARN_UNFOLDED_REAL(T, name, (T x, T y), call(x, y))
 #define TARN_OF_ORDER(T, name) TARN_UNFOLDED_REAL(T, name, (int n, T x), call(n, x))
+// g++ puts these two for pow() wherever it knows the exponent.
+#define TARN_POWER(T, name) \
+  TARN_UNFOLDED_REAL(T, name, (T x, T y), y == 2 ? x * x : y == -1 ? 1 / x : call(x, y))
 #define TARN_OF_COMPLEX(T, name) \
   TARN_UNFOLDED_BUILTIN(__complex__ T, name, (__complex__ T z), call(z))
 #define TARN_REAL_OF_COMPLEX(T, name) TARN_UNFOLDED_BUILTIN(T, name, (__complex__ T z), call(z))
@@ -61,7 +62,8 @@ TARN_EACH_TYPE(TARN_OF_ONE, j1)     TARN_EACH_TYPE(TARN_OF_ONE, y1)
 TARN_EACH_TYPE(TARN_OF_ORDER, jn)   TARN_EACH_TYPE(TARN_OF_ORDER, yn)
 TARN_EACH_TYPE(TARN_OF_TWO, atan2)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, carg)
 TARN_EACH_TYPE(TARN_OF_TWO, hypot)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, cabs)
-TARN_EACH_TYPE(TARN_COMPLEX_POWER, cpow) TARN_EACH_TYPE(TARN_OF_COMPLEX, csqrt)
+TARN_EACH_TYPE(TARN_POWER, pow)     TARN_EACH_TYPE(TARN_COMPLEX_POWER, cpow)
+TARN_EACH_TYPE(TARN_OF_COMPLEX, csqrt)
 #ifdef __x86_64__  // Of two zeros these give the second, and g++ would swap them at will.
 TARN_EACH_TYPE(TARN_OF_TWO, fmin)   TARN_EACH_TYPE(TARN_OF_TWO, fmax)
 #endif
@@ -73,6 +75,7 @@ TARN_EACH_TYPE(TARN_OF_TWO, fmin)   TARN_EACH_TYPE(TARN_OF_TWO, fmax)
 #undef TARN_OF_ONE
 #undef TARN_OF_TWO
 #undef TARN_OF_ORDER
+#undef TARN_POWER
 #undef TARN_OF_COMPLEX
 #undef TARN_REAL_OF_COMPLEX
 #undef TARN_COMPLEX_POWER

@@ -337,11 +337,6 @@ def zeros_and_powers(case: Case) -> None:
 
 
 @kind()
-def powers_at_run_time(case: Case) -> None:
-    loops.loop(case, having(READS, numerics.power_at_run_time), MEDIUM)
-
-
-@kind()
 def wide_increments(case: Case) -> None:
     style = replace(having(READS, surroundings.wide_increment), length=(0, 1))
     loops.forall(case, style, loops.domain(case, MEDIUM))

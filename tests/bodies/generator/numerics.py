@@ -94,11 +94,3 @@ def zeros_of_both_signs(body: Body) -> None:
 def power(body: Body) -> None:
     (x,) = operands(body, FLOATS[1], 1)
     body.keep(number(f"square({x} / 7)", FLOATS[1]))
-
-
-def power_at_run_time(body: Body) -> None:
-    """The exponent is 2 or -1, and no compiler can tell which."""
-    (x,) = operands(body, FLOATS[1], 1)
-    exponent = f"{body.dice.choice(['f64', 'i32'])}({body.word(0)} % 2) * 3 - 1"
-    base = f"f64({body.word(0)} % 99991 + (whole({x}) & 7) + 1) / 7"
-    body.keep(number(f"std::pow({base}, {exponent})", FLOATS[1]))

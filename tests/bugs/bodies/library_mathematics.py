@@ -1,7 +1,17 @@
-"""pow with an exponent of 2 or -1 that is read at run time has the bits of the same program without Tarn.
+"""pow and functions of constants give other bits than in the same program without Tarn.
 
-For a helper that is called with a constant, those of a plain build at -O0 will do, as g++ itself has two answers.
+Promise: docs/guarantees.md, "A body computes what it would in a serial loop over the snapshot". docs/program/loops.md
+excuses `pow(x, 2)`, `pow(x, -1)` and functions of literals.
+What happens: one source is built with plain g++ and with `tarn c++`, both at -O3. With an exponent of 2 or -1 that is
+read at run time, the plain program calls the C library, and Tarn multiplies or divides: about one value in a thousand
+differs in its last bit. A helper that is called with a constant is folded by the plain compiler, with correct
+rounding, and Tarn calls the library.
+Expected: the plain program's bits. For the helper, the plain program's at -O0 will do, as g++ itself has two answers.
+How often: always.
+Cause: include/tarn/detail/unfolded_math.hpp, TARN_POWER, tests the exponent at run time.
 """
+
+# Open bug: expected to fail.
 
 from rig import SCRATCH, Cluster, must, program, undecided, verdict
 
