@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 
 #include <future>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/os/file.hpp"
@@ -15,16 +17,35 @@ namespace {
 
 using Resolver = asio::ip::tcp::resolver;
 
+struct Known {
+  std::mutex mutex;
+  std::map<std::string, Addresses> by_host;
+};
+
+// It is never destroyed, as a look-up may outlast `main`.
+Known& known() {
+  static auto* const kKnown = new Known;
+  return *kKnown;
+}
+
 Result<Addresses> resolve(const config::Node& node) {
   asio::io_context context;
   std::error_code error;
   const auto found = Resolver(context).resolve(node.host, std::to_string(node.port),
                                                Resolver::numeric_service, error);
   if (error) return Status{Code::kUnreachable, error.message()};
-  return Addresses(found.begin(), found.end());
+  const std::lock_guard lock(known().mutex);
+  return known().by_host[node.host] = Addresses(found.begin(), found.end());
 }
 
 }  // namespace
+
+Addresses known_addresses(const config::Node& node) {
+  const std::lock_guard lock(known().mutex);
+  Addresses addresses = known().by_host[node.host];
+  for (auto& address : addresses) address.port(node.port);
+  return addresses;
+}
 
 // The thread may outlive the loop, so it wakes that through a descriptor of its own.
 Result<std::shared_ptr<void>> look_up(EventLoop& loop, const config::Node& node,

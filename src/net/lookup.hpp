@@ -20,4 +20,7 @@ using Addresses = std::deque<asio::ip::tcp::endpoint>;
 Result<std::shared_ptr<void>> look_up(EventLoop& loop, const config::Node& node,
                                       Done<Addresses> done);
 
+// What the last look-up of its host that succeeded in this process found, if there was one.
+Addresses known_addresses(const config::Node& node);
+
 }  // namespace tarn::net

@@ -64,8 +64,11 @@ class Connector : public std::enable_shared_from_this<Connector> {
   void start(const config::Node& node) {
     if (is_numeric(node.host)) {
       addresses_.emplace_back(asio::ip::make_address(node.host), node.port);
-      return loop_.post(weakly(weak_from_this(), [this] { try_next({}); }));
+    } else if (addresses_ = known_addresses(node); !addresses_.empty()) {
+      // Name servers may be slow or away. If the host has moved, the next attempt will know.
+      std::ignore = look_up(loop_, node, [](const Result<Addresses>&) {});
     }
+    if (!addresses_.empty()) return loop_.post(weakly(weak_from_this(), [this] { try_next({}); }));
     auto lookup =
         look_up(loop_, node, weakly(weak_from_this(), [this](const Result<Addresses>& found) {
                   lookup_.reset();
