@@ -63,6 +63,7 @@ void Reachability::note_silence(NodeId node) {
 void Reachability::note_answer(NodeId node) {
   Peer& peer = peers_.at(node);
   ++peer.answers;
+  peer.answered = now_;
   peer.called_since.reset();
   peer.detour.reset();
   const std::optional<Time> since = std::exchange(peer.silent_since, std::nullopt);
@@ -109,8 +110,9 @@ void Reachability::tick() {
   std::vector<NodeId> to_ping;
   std::vector<NodeId> to_search;
   for (auto& [node, peer] : peers_) {
-    if (peer.is_pinged && peer.answers == peer.answers_when_pinged && !peer.silent_since &&
-        now_ - peer.pinged >= patience_) {
+    // An answer may be to a call from before a cut, so it only starts the wait again.
+    if (peer.is_pinged && !peer.silent_since &&
+        now_ - std::max(peer.pinged, peer.answered) >= patience_) {
       peer.silent_since = now_;
     }
     if ((all_quiet || is_late(peer)) && !peer.is_pinged && now_ - peer.pinged >= kCheckEvery)
@@ -127,13 +129,11 @@ void Reachability::ping(NodeId node) {
   Peer& peer = peers_.at(node);
   peer.is_pinged = true;
   peer.pinged = now_;
-  peer.answers_when_pinged = peer.answers;
   owner_.ping_through(node, node, kDirectPing, kForgottenAfter,
-                      [this, node](const Result<Buffer>&) {
+                      [this, node, answers = peer.answers](const Result<Buffer>&) {
                         Peer& pinged = peers_.at(node);
                         pinged.is_pinged = false;
-                        if (pinged.answers != pinged.answers_when_pinged || pinged.silent_since)
-                          return;
+                        if (pinged.answers != answers || pinged.silent_since) return;
                         pinged.silent_since = now_;
                         search(node);
                       });

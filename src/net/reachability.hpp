@@ -63,9 +63,9 @@ class Reachability {
     Time searched;
     std::optional<Time> silent_since;
     Time heard;
+    Time answered;
     bool is_pinged = false;
     std::uint64_t answers = 0;
-    std::uint64_t answers_when_pinged = 0;
     std::optional<NodeId> detour;
   };
 

@@ -1,0 +1,35 @@
+#include "net/reachability.hpp"
+
+#include "net/test_cluster.hpp"
+
+namespace tarn::net {
+namespace {
+
+// No ping is ever answered.
+class Cut final : public Reachability::Owner {
+  void ping_through(NodeId /*first*/, NodeId /*to*/, Method /*method*/, Duration /*patience*/,
+                    Done<Buffer> /*done*/) override {}
+  void abandon_links(NodeId /*node*/) override {}
+  const std::vector<config::Node>& members() const override { return members_; }
+  bool has_several_machines() const override { return true; }
+  bool are_neighbours(NodeId /*one*/, NodeId /*other*/) const override { return true; }
+
+  std::vector<config::Node> members_;
+};
+
+TEST(Reachability, AnAnswerFromBeforeACutHidesItOnlyBriefly) {
+  constexpr NodeId kPeer{1};
+  TestCluster none(0);
+  Cut cut;
+  Reachability reachability(none.loop, cut, NodeId{0});
+  reachability.sent(kPeer, true);
+  none.run_until([&] { return reachability.is_silent(kPeer); });
+  reachability.heard(kPeer, true);
+  EXPECT_FALSE(reachability.is_silent(kPeer));
+  const Time end = none.loop.now() + seconds(10);
+  none.run_until([&] { return reachability.is_silent(kPeer) || none.loop.now() > end; });
+  EXPECT_TRUE(reachability.is_silent(kPeer));
+}
+
+}  // namespace
+}  // namespace tarn::net
