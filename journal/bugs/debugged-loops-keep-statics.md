@@ -8,7 +8,8 @@ that is run again after a conflict changes them twice.
 **Fix.** The heap is now tracked in that mode too. `globals::Undo` copies the variables and their blocks before each try, puts off the
 freeing of those blocks, and writes the copy back unless the try is saved.
 
-**Tests.** The case, and `bodies/debugged_failure_keeps_the_heap`.
+**Tests.** The case, `bodies/debugged_failure_keeps_the_heap` and `bodies/debugged_conflict_counts_once`. At first any word in the range of
+addresses passed for a pointer, so a histogram could prevent the restore. A tester (model) of the fix found that. The address must now be mapped.
 
 **Cost.** Each debugged loop copies the program's statics, their blocks of up to 64 MiB, and the system libraries' variables. Blocks
 come from the arena, where a checker of `malloc` that is not a sanitizer doesn't see them.
@@ -20,4 +21,5 @@ program that works:
 |---|---|
 | the program has started a thread | a comparison can't tell who wrote a word, and would undo that thread's work and locks. Protecting pages could tell, but stops gdb at every fault |
 | a sanitizer | it owns the heap, so blocks can't be listed or kept. To restore the variables alone would leave a container half restored |
+| a block of over 64 MiB, though the rest is taken back | to copy it for each loop could double the program's memory. A worker is not sent it either |
 | a changed word points to untracked memory, or a system library's variables have changed | a file's buffer or the library's lists would no longer agree with what was restored |

@@ -64,6 +64,7 @@ Undo::Undo(const std::vector<Range>& thread_locals) {
   for (const SystemLibrary& library : system_libraries())
     std::ranges::copy(library.loaded.areas(), std::back_inserter(areas));
   libraries_ = Snapshot(areas);
+  mapped_ = mappings();
 
   heap::enter(heap::Phase::kInMain);  // Forgets what was freed before.
   for (const Address block : pinned_) lock.arena().pin(block);
@@ -78,17 +79,19 @@ Undo::~Undo() {
 }
 
 bool Undo::is_self_contained() const {
-  const auto is_foreign = [](Word word) {
-    return may_be_pointer(word) && !heap::is_tracked(word) &&
+  const auto is_foreign = [](Word word, const std::vector<Range>& mapped) {
+    return find_range(mapped, word) != nullptr && !heap::is_tracked(word) &&
            find_range(start().linked_modules, word) == nullptr;
   };
+  const std::vector<Range> mapped_now = mappings();
   bool is = std::ranges::all_of(libraries_.parts(), [](const Snapshot::Part& part) {
     return next_difference(part.live, part.saved, 0) == part.live.size();
   });
   for (const Snapshot::Part& part : program_.parts()) {
     for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
       for (std::size_t at = begin; at < end; ++at)
-        is = is && !is_foreign(read_word(part.live[at])) && !is_foreign(part.saved[at]);
+        is = is && !is_foreign(read_word(part.live[at]), mapped_now) &&
+             !is_foreign(part.saved[at], mapped_);
     });
   }
   return is;

@@ -34,6 +34,7 @@ class Undo {
 
   Snapshot program_;
   Snapshot libraries_;           // The system's, which are only compared.
+  std::vector<Range> mapped_;    // As they were copied.
   std::vector<Address> pinned_;  // So that none is freed meanwhile.
   std::vector<Exit*> exits_;
 };
