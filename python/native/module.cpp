@@ -7,6 +7,7 @@
 #include "caller/dynamic/loops.hpp"
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
+#include "files/calendar.hpp"
 #include "files/labels/reopening.hpp"
 #include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
@@ -274,6 +275,15 @@ void define_names(py::module_& module) {
              [](const CallName& id) { return call(kWrites, [=] { return settle(id); }); });
 }
 
+std::vector<double> convert_times(std::vector<double> times, const std::string& units,
+                                  const std::string& wanted, const std::string& calendar) {
+  const std::string named = files::calendar_of({{"calendar", calendar}});
+  const files::TimeUnits from(units, named);
+  const files::TimeUnits to(wanted, named);
+  for (double& time : times) time = static_cast<double>(from.convert(time, to));
+  return times;
+}
+
 void translate(std::exception_ptr thrown) {
   const auto raise = [](const char* type, const auto&... arguments) {
     const py::object error = py::module_::import("tarn._errors").attr(type)(text_of(arguments)...);
@@ -305,6 +315,7 @@ PYBIND11_MODULE(_native, module) {
       .value("min", dynamic::Reduction::kMin)
       .value("max", dynamic::Reduction::kMax)
       .value("count", dynamic::Reduction::kCount);
+  module.def("convert_times", convert_times);
   define_handle(module);
   define_names(module);
   define_expressions(module);

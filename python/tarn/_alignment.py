@@ -7,7 +7,8 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from tarn._coordinates import Coordinate, are_same, is_reordered
+from tarn._coordinates import Coordinate, are_comparable, are_same, is_reordered
+from tarn._errors import Error
 from tarn._sources import Source, are_default, source_of
 
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
@@ -155,7 +156,8 @@ def _check_coordinates(
     indexed = {name for name in shared if own[name].dims == (name,)}
     for name, given in shared.items():
         wanted, dims = own[name], [axes.get(dim, dim) for dim in given.dims]
-        if not source.is_strict and _is_text(given) != _is_text(wanted):
+        is_new = target.placing is not None and target.array_dims[0] in wanted.dims
+        if (is_new or not source.is_strict) and not are_comparable(given, wanted):
             continue
         if target.placing is not None:
             if not (given.meaning or wanted.meaning):  # Times are compared as dates.
@@ -174,14 +176,15 @@ def _check_coordinates(
 
 def _can_follow(given: Coordinate, wanted: Coordinate) -> bool:
     """Whether they agree at every element. One may have axes along which the other is constant."""
-    if given.values.dtype.kind in "mMO" and not _is_text(given) and not wanted.meaning:
-        return True  # The array doesn't say which times its numbers are.
     dims = list(dict.fromkeys([*wanted.dims, *given.dims]))
     first, second = (lined_up(one.values, one.dims, dims) for one in (given, wanted))
     if any(1 != one != other != 1 for one, other in zip(first.shape, second.shape)):
         return False
     first, second = np.broadcast_arrays(first, second)
-    return are_same(given._replace(values=first), wanted._replace(values=second), ROUNDING)
+    try:
+        return are_same(given._replace(values=first), wanted._replace(values=second), ROUNDING)
+    except (Error, ImportError, OverflowError, ValueError):
+        return True  # The times can't be made dates, as half a month can't, so `coords` decides.
 
 
 def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> None:
@@ -194,11 +197,6 @@ def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> N
         for name, wanted in own.items():
             if is_reordered(given, wanted):
                 _refuse(name)
-
-
-def _is_text(coordinate: Coordinate) -> bool:
-    values = coordinate.values
-    return values.dtype.kind == "U" or (values.size > 0 and isinstance(values.flat[0], str))
 
 
 def _refuse(name: Hashable) -> NoReturn:

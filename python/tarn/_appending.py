@@ -17,6 +17,9 @@ from tarn._sources import source_of, unmasked
 if TYPE_CHECKING:
     from tarn._array import Array
 
+# How the names begin of attributes that tell how a file stores values.
+STORAGE = ("_", "scale_factor", "add_offset", "missing_value", "valid_")
+
 
 def additions(
     array: "Array", value: Any, values: NDArray[Any], coords: Mapping[str, Any]
@@ -83,11 +86,16 @@ def _new_part(own: Coordinate, elements: NDArray[Any]) -> Coordinate | None:
 
 
 def _plain(attributes: Mapping[str, Any]) -> "_native.Attributes":
-    """Only text and numbers can bear on what values mean."""
-
-    def is_plain(value: Any) -> bool:
-        items = np.ravel(value) if isinstance(value, np.ndarray) else value
-        every = items if isinstance(items, list | tuple | np.ndarray) else [items]
-        return all(isinstance(item, str | int | float | np.integer | np.floating) for item in every)
-
-    return native_attributes({key: value for key, value in attributes.items() if is_plain(value)})
+    """Only text and numbers can bear on what values mean, and not those that an import drops."""
+    plain: dict[str, Any] = {}
+    for key, value in attributes.items():
+        if not str(key).isidentifier() or str(key).startswith(STORAGE):
+            continue
+        items = value if isinstance(value, list | tuple) else [value]
+        if isinstance(value, str):
+            plain[key] = value.encode(errors="replace").decode()
+        elif isinstance(value, np.ndarray) or all(map(np.isscalar, items)):
+            numbers = np.ravel(value)
+            if numbers.dtype.kind in "iuf":
+                plain[key] = numbers.astype(float) if numbers.dtype == np.float16 else numbers
+    return native_attributes(plain)

@@ -7,6 +7,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tarn import _native
+
+MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
 DIRECTIONS = re.compile(r"^degrees?_?(n|e)(orth|ast)?$", re.IGNORECASE)
 EXACTLY = np.timedelta64(0, "s")
@@ -23,15 +26,24 @@ class Coordinate(NamedTuple):
         units = str(self.attributes.get("units", ""))
         if self.values.dtype.kind not in "iuf" or not TIME_UNITS.search(units):
             return {}
-        return {
-            key: self.attributes[key] for key in ("units", "calendar") if key in self.attributes
-        }
+        calendar = str(self.attributes.get("calendar", "standard")).lower()
+        return {"units": units, "calendar": "standard" if calendar == "gregorian" else calendar}
+
+    @property
+    def sort(self) -> str:
+        """Its elements are "text", "dates", "numbers" or "other", as durations are."""
+        first = self.values.flat[0] if self.values.size else None
+        if self.values.dtype.kind == "U" or isinstance(first, str):
+            return "text"
+        if self.values.dtype.kind == "M" or hasattr(first, "year"):
+            return "dates"
+        return "numbers" if self.values.dtype.kind in "biuf" else "other"
 
     @property
     def quantity(self) -> str:
         """By the CF conventions, whether it holds dates, latitudes or longitudes."""
         units = str(self.attributes.get("units", ""))
-        if self.values.dtype.kind == "M" or " since " in units:
+        if self.sort == "dates" or " since " in units:
             return "date"
         return match[1].lower() if (match := DIRECTIONS.match(units)) else ""
 
@@ -40,7 +52,14 @@ class Coordinate(NamedTuple):
             return self.values.ravel()
         import xarray as xr
 
-        numbers = xr.Dataset({"times": ("times", self.values.ravel(), self.meaning)})
+        values, meaning = self.values.ravel(), self.meaning
+        if MONTHS.match(meaning["units"]):  # xarray can't decode them.
+            days = {**meaning, "units": "days since 2000-01-01"}
+            units = meaning["units"], days["units"], meaning["calendar"]
+            values, meaning = np.array(_native.convert_times(values.tolist(), *units)), days
+        elif " since " not in meaning["units"]:
+            del meaning["calendar"]
+        numbers = xr.Dataset({"times": ("times", values, meaning)})
         return xr.decode_cf(numbers, decode_timedelta=True)["times"].values
 
 
@@ -60,6 +79,8 @@ def _comparable(values: NDArray[Any]) -> tuple[set[str], NDArray[Any]]:
             calendars.add(calendar)
             start = item.replace(year=2000, month=1, day=1, hour=0, minute=0, second=0)
             return np.datetime64("2000") + np.timedelta64(item - start.replace(microsecond=0))
+        elif getattr(item, "tzinfo", None):
+            item = item.replace(tzinfo=None) - item.utcoffset()
         return np.datetime64(item.isoformat())
 
     plain = np.array([converted(item) for item in values]) if values.dtype == object else values
@@ -71,6 +92,11 @@ def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXA
     first, second = given.values.ravel(), wanted.values.ravel()
     if first.size != second.size:
         return False
+    if given.sort == wanted.sort == "text":  # Files pad their names.
+        return [one.rstrip() for one in first.tolist()] == [one.rstrip() for one in second.tolist()]
+    if first.size and hasattr(first[0], "start_time") and wanted.meaning:  # Periods of pandas.
+        dates = zip(first, wanted.decoded())
+        return all(type(period)(str(date), freq=period.freq) == period for period, date in dates)
     # Plain numbers that have no units of their own are taken to be in the other's.
     has_other_units = given.meaning and wanted.meaning and given.meaning != wanted.meaning
     if has_other_units or first.dtype.kind in "mMO":
@@ -79,14 +105,30 @@ def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXA
         if calendars != others:
             return False
     kinds = {first.dtype.kind, second.dtype.kind}
-    if kinds.isdisjoint("mM") and kinds != {"f"}:
+    if kinds <= set("iuf"):
+        return _are_same_numbers(first, second, given.attributes.get("scale_factor", 0))
+    if kinds.isdisjoint("mM"):
         return bool(first.tolist() == second.tolist())
     if len(kinds) > 1:
         return first.size == 0
-    if kinds == {"f"}:
-        narrower = min(first.dtype, second.dtype)
-        return np.array_equal(first.astype(narrower), second.astype(narrower), equal_nan=True)
     return bool(np.all((abs(first - second) <= within) | np.isnat(first) & np.isnat(second)))
+
+
+def _are_same_numbers(first: NDArray[Any], second: NDArray[Any], scale_factor: Any) -> bool:
+    """Libraries differ in which cells they take for missing, and in how they round packed ones."""
+    known = ~(np.isnan(first) | np.isnan(second))
+    first, second = first[known], second[known]
+    if first.dtype.kind == second.dtype.kind == "f":
+        narrower = min(first.dtype, second.dtype)
+        first, second = first.astype(narrower), second.astype(narrower)
+        return bool(np.all(np.isclose(first, second, rtol=0, atol=np.abs(scale_factor) / 4)))
+    return bool(first.tolist() == second.tolist())
+
+
+def are_comparable(given: Coordinate, wanted: Coordinate) -> bool:
+    """Otherwise nothing says how the one's elements are written in the other's."""
+    is_time = given.sort == "dates" or given.values.dtype.kind == "m"
+    return bool(wanted.meaning) if is_time else given.sort == wanted.sort
 
 
 def is_reordered(given: Coordinate, wanted: Coordinate) -> bool:
@@ -95,4 +137,4 @@ def is_reordered(given: Coordinate, wanted: Coordinate) -> bool:
         first, second = (one._replace(values=np.sort(one.values)) for one in (given, wanted))
     except TypeError:  # Objects that have no order.
         return False
-    return are_same(first, second) and not are_same(given, wanted)
+    return are_comparable(given, wanted) and are_same(first, second) and not are_same(given, wanted)

@@ -11,9 +11,6 @@ from numpy.typing import NDArray
 
 from tarn._coordinates import Coordinate
 
-# Those that pandas gives to labels that can be compared with a coordinate.
-PLAIN_LABELS = ("string", "integer", "floating", "datetime64", "datetime", "timedelta64", "date")
-
 
 class Source(NamedTuple):
     dims: tuple[Hashable, ...]  # An axis that has no name has its number. () if none says anything.
@@ -53,19 +50,48 @@ def _of_xarray(value: Any) -> Source:
         if name not in getattr(value, "coords", ()):
             return None
         one = value.coords[name]
-        return Coordinate(one.dims, np.asarray(one), one.attrs)
+        dims = getattr(one, "dims", (name,))
+        index = getattr(value, "indexes", {}).get(name) if dims == (name,) else None
+        values = _labels_in(index) if getattr(index, "tz", None) else np.asarray(one)
+        encoding = getattr(one, "encoding", {})
+        packing = {key: encoding[key] for key in ["scale_factor"] if key in encoding}
+        attributes = {**packing, **getattr(one, "attrs", {})}
+        return _decoded(Coordinate(dims, values, attributes), value.dims, not packing)
 
     return Source(value.dims, getattr(value, "attrs", {}), coordinate, is_strict=True)
 
 
+def _labels_in(index: Any) -> NDArray[Any]:
+    return np.asarray(index.tz_convert(None) if getattr(index, "tz", None) else index)
+
+
 def _of_pandas(value: Any) -> Source:
-    dims = tuple(index.name or axis for axis, index in enumerate(value.axes))
-    labels = {
-        dim: Coordinate((dim,), np.asarray(index), {})
-        for dim, index in zip(dims, value.axes)
-        if index.inferred_type in PLAIN_LABELS and not hasattr(index, "step")  # Not row numbers.
-    }
-    return Source(dims, value.attrs, labels.get)
+    dims: list[Hashable] = []
+    labels: dict[Hashable, Coordinate] = {}
+    for axis, index in enumerate(value.axes):
+        levels = [index.get_level_values(k) for k in range(index.nlevels)]
+        varying = [level for level in levels if len(levels) == 1 or level.nunique() > 1]
+        dims.append(varying[0].name or axis if len(varying) == 1 else axis)
+        for level in varying:
+            values = _labels_in(level)
+            if level.name or (len(varying) == 1 and values.dtype.kind not in "iu"):  # Not rows.
+                labels[level.name or axis] = _decoded(Coordinate((dims[-1],), values, {}), dims)
+    return Source(tuple(dims), value.attrs, labels.get)
+
+
+def _decoded(one: Coordinate, dims: Sequence[Hashable], is_raw: bool = True) -> Coordinate:
+    """As an import would hold it, but for missing values. `dims` are those of its variable."""
+    values = one.values
+    if values.dtype == "S1" and one.dims and one.dims[-1] not in dims:  # Characters make up names.
+        values = np.ascontiguousarray(values).view(f"S{values.shape[-1]}")[..., 0]
+    if values.dtype.kind in "SUO" and all(isinstance(item, str | bytes) for item in values.flat):
+        values = np.array([_text(item) for item in values.flat], str).reshape(values.shape)
+    elif (
+        is_raw and values.dtype.kind in "iuf" and {"scale_factor", "add_offset"} & {*one.attributes}
+    ):
+        scale, offset = one.attributes.get("scale_factor", 1), one.attributes.get("add_offset", 0)
+        values = (values.astype(float) * scale + offset).reshape(values.shape)
+    return Coordinate(one.dims[: values.ndim], np.asarray(values), one.attributes)
 
 
 def _of_file(variable: Any) -> Source:
@@ -82,20 +108,25 @@ def _of_file(variable: Any) -> Source:
         own, described = _dimensions_of(one), _attributes_of(one)
         if "not a netCDF variable" in str(described.get("NAME")):
             return None
-        values = unmasked(one[...])
-        if values.dtype == "S1" and own and own[-1] not in dims:  # Characters make up names.
-            values = np.ascontiguousarray(values).view(f"S{values.shape[-1]}")[..., 0]
-        if values.dtype.kind in "SO":
-            values = np.array([_text(item) for item in values.flat]).reshape(values.shape)
-        if not hasattr(one, "set_auto_scale") and values.dtype.kind in "iuf":  # netCDF4 unpacks.
-            values = values * described.get("scale_factor", 1) + described.get("add_offset", 0)
-        return Coordinate(own[: values.ndim], np.asarray(values), described)
+        stored = np.asanyarray(one[...])
+        values = unmasked(stored) if stored.dtype.kind in "iuf" else np.ma.getdata(stored)
+        is_raw = not hasattr(one, "set_auto_scale") or not getattr(
+            one, "scale", True
+        )  # netCDF4 unpacks.
+        return _decoded(Coordinate(own, values, described), dims, is_raw)
 
     return Source(dims, attributes, coordinate)
 
 
 def _text(item: Any) -> Any:
-    return item.decode(errors="replace") if isinstance(item, bytes) else item
+    if isinstance(item, np.ndarray) and item.dtype.kind in "SO" and item.size == 1:
+        item = item.item()
+    if not isinstance(item, bytes):
+        return item
+    try:
+        return item.decode()
+    except UnicodeDecodeError:
+        return item.decode("latin-1")
 
 
 def _attributes_of(variable: Any) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from tarn._lazy import LazyArray, read_together
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
+READING_LESS = (("DataArray", "to_pandas"), ("DataTree", "to_dict"))
 
 
 def _computed_in(data: Any) -> list[xr.Variable]:
@@ -35,7 +36,7 @@ def _settled(objects: Sequence[Any]) -> Sequence[Any]:
     computed = [variable for data in objects for variable in _computed_in(data)]
     for variable in computed:
         variable.data.check_size()
-    return loaded(objects) if len(computed) > 1 else objects
+    return loaded(objects) if computed else objects
 
 
 def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -51,8 +52,7 @@ def wrap_xarray() -> None:
     """Objects that have no values on the cluster behave as before."""
     for kind in xr.Dataset, xr.DataArray, getattr(xr, "DataTree", None):
         for name in METHODS:
-            reads_coordinates = kind is not xr.DataArray or name != "to_pandas"
-            if hasattr(kind, name) and reads_coordinates:
+            if kind and hasattr(kind, name) and (kind.__name__, name) not in READING_LESS:
                 setattr(kind, name, _method_on_one_snapshot(getattr(kind, name)))
     save = xr.save_mfdataset
 
@@ -60,4 +60,5 @@ def wrap_xarray() -> None:
     def save_mfdataset(datasets: Iterable[Any], *arguments: Any, **options: Any) -> Any:
         return save(_settled(list(datasets)), *arguments, **options)
 
+    save_mfdataset.__module__ = xr.__name__  # It is pickled by that name.
     xr.save_mfdataset = save_mfdataset

@@ -33,6 +33,21 @@ bool are_places_along(const Field& field, const std::string& dimension) {
   });
 }
 
+bool ascend(const std::vector<Number>& numbers) {
+  const auto is_no_rise = [](Number a, Number b) { return !(a < b); };
+  return std::ranges::adjacent_find(numbers, is_no_rise) == numbers.end();
+}
+
+// A label's numbers, and then any new ones.
+std::vector<Number> lengthened(const Label& label, const labels::NewElements& more) {
+  std::vector<Number> numbers = label.values.numbers();
+  if (const auto found = more.find(label.variable.name); found != more.end()) {
+    if (const auto* added = std::get_if<std::vector<Number>>(&found->second))
+      numbers.insert(numbers.end(), added->begin(), added->end());
+  }
+  return numbers;
+}
+
 }  // namespace
 
 void check_meaning(const Field& array, const std::string& name, const TypedAttributes& given) {
@@ -60,15 +75,14 @@ void check_times(const Field& array, const labels::NewElements& more) {
   if (!time || time->axis != 0 || time->coordinate == time->dimension ||
       !more.contains(time->coordinate) || are_places_along(array, time->dimension))
     return;
-  const auto* added = std::get_if<std::vector<Number>>(&more.at(time->coordinate));
+  // The axis may count members or steps, which share a date.
+  const auto own = array.labels.find(time->dimension);
+  if (own != array.labels.end() && ascend(lengthened(own->second, more))) return;
   const Label& label = array.labels.at(time->coordinate);
-  std::vector<Number> times = label.values.numbers();
-  const auto is_no_rise = [](Number a, Number b) { return !(a < b); };
-  if (added == nullptr || times.empty() || std::isnan(times.front()) ||
-      std::ranges::adjacent_find(times, is_no_rise) != times.end())
-    return;
-  times.insert(times.end(), added->begin(), added->end());
-  require_increasing(times, label.variable);
+  if (text_of(label.variable.attributes, "standard_name") == "forecast_reference_time") return;
+  const std::vector<Number> held = label.values.numbers();
+  if (!held.empty() && !std::isnan(held.front()) && ascend(held))
+    require_increasing(lengthened(label, more), label.variable);
 }
 
 }  // namespace tarn::files

@@ -1,6 +1,7 @@
 """One result comes from one state of the arrays, while another thread writes them."""
 
 import itertools
+import pickle
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -60,3 +61,10 @@ def test_xarrays_own_ways_into_python(changing: xr.DataArray, tmp_path: Path) ->
         for how, result in results.items():
             assert len(np.unique(list(result.variables.values()))) == 1, how
     assert isinstance(data["v0"].data, tarn.LazyArray)
+
+
+def test_wrapped_functions_still_pickle(changing: xr.DataArray, tmp_path: Path) -> None:
+    for function in xr.save_mfdataset, xr.Dataset.to_netcdf:
+        assert pickle.loads(pickle.dumps(function)) is function
+    changing.to_dataset().to_zarr(tmp_path / "one.zarr")
+    assert len(np.unique(xr.load_dataset(tmp_path / "one.zarr", engine="zarr").v)) == 1
