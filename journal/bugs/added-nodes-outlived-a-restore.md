@@ -11,6 +11,7 @@ asks again every 2 s.
 
 **Tests.** That case, `store.Founding.NodesThatWereAdded...`, and `...ANodeThatSleptThrough...` for what must still work.
 
-**Cost.** Each new map is logged on every node. A node that missed an addition needs one peer that didn't. A backup from 0.2.0 has no such map, and protects nothing.
+**Cost.** Each new map is logged on every node. A node that missed an addition needs one peer that didn't. In a backup from 0.2.0 only the catalog's replicas have a map
+(`store.Release.ItsBackupIsRestored...`), so the manual says to stop the added nodes first.
 
 **Tried.** Refusing a leader of another lineage lost: both histories have a majority, and a restored node may hear the wrong one first.

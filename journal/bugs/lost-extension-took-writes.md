@@ -15,4 +15,5 @@ An extension's commit names its array, and is not checked there: its claim may j
 majority. Users' first requests did so already. Group entries 4 gain a field.
 
 **Tried.** Checking only after an accepted loss lost, since a restore leaves the catalog no sign. The check is by block, so a write to the unused part of a
-last block that a later extension left partly filled still passes.
+last block that a later extension left partly filled still passes (`store/old_handle_writes_in_a_part_block`): a group can't see which elements of an
+uploaded block were written.

@@ -100,6 +100,28 @@ TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
   expect_everything();
 }
 
+TEST_F(Release, ItsBackupIsRestoredBesideNodesThatWereAddedSince) {
+  start();
+  const Caller caller = connect("");
+  for (int added = 0; added < 2; ++added) {
+    catalog::Member member = start_new_node(0);
+    member.machine = "127.0.0.1";  // As in its catalog.
+    ASSERT_THAT(run(caller, &Client::change_members, member, std::nullopt), IsOk());
+  }
+  world.run_for(30s);
+  ASSERT_THAT(run(caller, &Client::remove, "field"), Gives(true));
+  for (const catalog::Member& member : first.members) {
+    crash(member.id);
+    disk(member.id).wipe();
+    load(".", member.id, disk(member.id));
+  }
+  for (const catalog::Member& member : first.members) start_node(member.id);
+  world.run_for(5s);
+  for (const NodeId node : {NodeId{3}, NodeId{4}})
+    EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
+  expect_everything();
+}
+
 TEST_F(Release, AStoreWhoseOtherVotersAreNoMembersIsLeftOutUnmarked) {
   found({0, 1, 2});
   const Caller caller = connect("");

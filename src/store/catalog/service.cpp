@@ -276,6 +276,9 @@ void Service::read_last_map() {
   Result<Entry> entry = decode_entry(Buffer::adopt(parts_->host.label(replication::Label::kMap)));
   if (auto* found = entry.ok() ? std::get_if<entry::Found>(&*entry) : nullptr)
     parts_->remembered = std::move(found->first);
+  // Earlier releases logged none, but a replica of the catalog has one all the same.
+  const ClusterMap& applied = parts_->replica.state().map();
+  if (!parts_->remembered && applied.version > 0) parts_->remembered = applied;
 }
 
 const ClusterMap* Service::last_map() const {
