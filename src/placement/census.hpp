@@ -81,12 +81,13 @@ struct Transfer {
 struct Plan {
   std::uint32_t wave = 0;
   std::uint32_t sweep = 0;       // How many sweeps of the disk a worker may have begun.
+  bool has_iterations = false;   // Some worker's queues still hold iterations.
   std::int64_t budget_ns = 0;    // A worker that is still busy answers after this long.
   bool has_routes = false;       // If so, they replace the earlier ones.
   std::vector<Transfer> routes;  // Of records to come. An amount is a fraction of the block's.
   std::vector<Transfer> moves;   // Of that many records that wait.
   std::vector<Transfer> loans;   // Of that many iterations that have not started.
-  TARN_FIELDS(wave, sweep, budget_ns, has_routes, routes, moves, loans)
+  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, has_routes, routes, moves, loans)
 };
 
 }  // namespace tarn::placement

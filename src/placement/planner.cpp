@@ -90,6 +90,7 @@ std::optional<Plan> Planner::answer(const Census& census, double taken_ns) {
   decisions_.sweeps += is_quiet ? 1 : 0;
   Plan plan{.wave = static_cast<std::uint32_t>(++decisions_.waves),
             .sweep = static_cast<std::uint32_t>(decisions_.sweeps)};
+  plan.has_iterations = std::ranges::any_of(census.workers, &WorkerLoad::records);
   const Loads loads = loads_in(census);
   if (!census.forecast.empty()) {
     // Workers that begin to scout later add to the picture.

@@ -94,10 +94,11 @@ void BlockQueues::pace(std::size_t window_blocks) {
   if (!is_paced_.exchange(true)) window_.clear();
 }
 
-bool BlockQueues::allow_sweeps(std::uint32_t count) {
+bool BlockQueues::allow_sweeps(std::uint32_t count, bool has_iterations) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(sweeps_, count) == count) return false;
   window_ = {QueueKey{}};
+  holds_writes_ = has_iterations;
   return is_paced_;
 }
 
@@ -107,7 +108,7 @@ std::optional<Slice> BlockQueues::take(std::size_t most) {
   auto queue = queues_.lower_bound(window_.front());
   if (is_paced_) {
     const bool ran_iterations = window_.back() != QueueKey{} && !window_.back().writes;
-    if (queue == queues_.end() || (queue->first.writes && ran_iterations)) {
+    if (queue == queues_.end() || (queue->first.writes && (ran_iterations || holds_writes_))) {
       window_.clear();
       return std::nullopt;
     }

@@ -64,8 +64,9 @@ class BlockQueues {
 
   void pace(std::size_t window_blocks);
   bool is_paced() const { return is_paced_; }
-  // Returns whether that lets any records be taken.
-  bool allow_sweeps(std::uint32_t count);
+  // Returns whether that lets any records be taken. While any worker has iterations, writes wait: a
+  // reduction's chunks would otherwise all stay open for those iterations' values.
+  bool allow_sweeps(std::uint32_t count, bool has_iterations = false);
 
   // Up to `most` iterations, or all of a block's writes, from the next queue of the sweep.
   std::optional<Slice> take(std::size_t most);
@@ -96,6 +97,7 @@ class BlockQueues {
   std::deque<QueueKey> window_{QueueKey{}};  // Oldest first. Empty between paced sweeps.
   std::size_t window_blocks_ = 1;
   std::uint32_t sweeps_ = 0;
+  bool holds_writes_ = false;
   std::size_t loose_runs_ = 0;
 };
 

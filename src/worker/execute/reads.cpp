@@ -17,6 +17,8 @@ constexpr double kProjectionOfLikeBlocks = 64;
 constexpr std::uint32_t kNearElements = 64;
 // A copy that has left memory once will probably do so again.
 constexpr double kCopyOverFetches = 8;
+constexpr std::size_t kMostSparseRoutes = 1 << 14;
+constexpr std::size_t kMostUnreported = 1 << 12;
 constexpr auto kLookForFaults = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -56,7 +58,7 @@ void Reads::attend_prefetches() {
   if (are_ready && prefetching_.count() > 0) thread_.replies().wake(std::move(prefetching_), {});
 }
 
-std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place, Route& known) {
+std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place) {
   ArrayReads& array = arrays_[view.array->spec.slot];
   if (!array.prefetch) [[unlikely]] {
     Launch& launch = thread_.launch();
@@ -64,7 +66,8 @@ std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place
     prefetched_slots_.push_back(view.array->spec.slot);
   }
   if (!array.prefetch->is_ready()) thread_.fibers().suspend(prefetching_);
-  const std::optional<Bits> value = array.prefetch->find(address_of(place), known.hint);
+  const std::optional<Bits> value =
+      array.prefetch->find(address_of(place), route(view, place.block).hint);
   if (value) ++array.hits;
   return value;
 }
@@ -88,14 +91,14 @@ const std::byte* Reads::read_from_part(const View& view, const Point4& index) {
 }
 
 Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shifted) {
-  Route& known = route(view, block);
-  const layout::Place place{block, static_cast<std::uint32_t>(shifted) - known.shift};
+  const Route& found = route(view, block);
+  const layout::Place place{block, static_cast<std::uint32_t>(shifted) - found.shift};
   const FiberState& fiber = thread_.fibers().state();
-  const bool may_recur = known.batch != nullptr && !known.kept && !thread_.launch().is_paging() &&
+  const bool may_recur = found.batch != nullptr && !found.kept && !thread_.launch().is_paging() &&
                          fiber.depth == 0 && fiber.kind <= FiberState::Kind::kIteration &&
                          fiber.piece != nullptr && thread_.fibers().may_suspend();
-  const std::optional<Bits> prefetched =
-      may_recur ? find_prefetched(view, place, known) : std::nullopt;
+  const std::optional<Bits> prefetched = may_recur ? find_prefetched(view, place) : std::nullopt;
+  Route& known = route(view, block);
   if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
       (known.batch != nullptr || thread_.launch().is_on_disk(view.array->spec.slot)))
     thread_.scout().note_miss(view, block, false);
@@ -145,6 +148,11 @@ Bits Reads::await(Batch& batch, layout::Place place) {
 
 void Reads::note(const workspace::BlockKey& key, bool logs) {
   unreported_.push_back(key);
+  if (unreported_.size() == kMostUnreported) [[unlikely]] {
+    Outcome outcome;
+    thread_.report_reads(outcome);
+    thread_.launch().report(std::move(outcome));
+  }
   if (logs) thread_.launch().read_log().add(key);
 }
 
@@ -231,7 +239,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   // The copy is held until all who waited have resumed.
   if (!launch.load(key).ok()) thread_.fibers().quit();
   // If it leaves memory, another must be earned.
-  known.spent_ns =
+  route(view, block).spent_ns =
       static_cast<float>(-kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()));
 }
 
@@ -240,7 +248,7 @@ std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block)
   Route& known = route(view, block);
   note(known, {slot, block}, false);
   if (known.use.is_copied || known.kept) copy(view, block);
-  return view.find(block) == nullptr ? std::optional(known.home) : std::nullopt;
+  return view.find(block) == nullptr ? std::optional(route(view, block).home) : std::nullopt;
 }
 
 Reads::Route& Reads::locate(const View& view, BlockNumber block) {
@@ -249,6 +257,10 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   const bool is_vast = view.array->layout.block_count() > workspace::kMostBlocksInSmallTable;
   if (!is_vast && array.routes.data() == nullptr)
     array.routes = workspace::BlockTable<Route>(view.array->layout.block_count());
+  if (array.sparse_routes.size() == kMostSparseRoutes && !array.sparse_routes.contains(block)) {
+    array.sparse_routes.clear();
+    last_route_ = nullptr;
+  }
   Route& known = is_vast ? array.sparse_routes[block] : array.routes[block];
   if (known.located) return known;
   const workspace::Home* home = thread_.launch().home_of({slot, block});

@@ -61,6 +61,7 @@ class Reads {
   // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is if the model
   // has chosen a copy.
   std::optional<NodeId> source_of_part(const View& view, BlockNumber block);
+  // It may be forgotten once another is asked for, as by other fibers while this one is suspended.
   Route& route(const View& view, BlockNumber block) {
     workspace::BlockTable<Route>& table = arrays_[view.array->spec.slot].routes;
     return table.data() != nullptr && table[block].located ? table[block] : locate(view, block);
@@ -108,7 +109,7 @@ class Reads {
 
   // Null if the block is at hand, or should be brought there. `is_near` the block's last miss.
   Batch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
-  std::optional<Bits> find_prefetched(const View& view, layout::Place place, Route& known);
+  std::optional<Bits> find_prefetched(const View& view, layout::Place place);
   void attend_prefetches();
   Bits read_whole(const View& view, layout::Place place);
   bool is_cheaper_alone(const View& view, BlockNumber block);

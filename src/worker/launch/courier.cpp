@@ -123,7 +123,7 @@ void Courier::follow(const placement::Plan& plan) {
   if (is_closed_ || launch_.pieces() == nullptr) return;
   Exchange& exchange = launch_.exchange();
   exchange.follow_routes(plan);
-  if (exchange.queues().allow_sweeps(plan.sweep)) launch_.add_work();
+  if (exchange.queues().allow_sweeps(plan.sweep, plan.has_iterations)) launch_.add_work();
   const NodeId self = launch_.host().self.node;
   for (const std::vector<placement::Transfer>* transfers : {&plan.routes, &plan.moves}) {
     for (const placement::Transfer& transfer : *transfers) {

@@ -161,9 +161,8 @@ void Exchange::wait_while_overdrawn() {
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  const bool must_wait =
-      launch_.is_on_disk(batch.type.slot) || (batch.type.kind == Kind::kValue && !values_fit());
-  if (must_wait && (batch.type.is_iteration() || !is_own))
+  if ((launch_.is_on_disk(batch.type.slot) && (batch.type.is_iteration() || !is_own)) ||
+      (batch.type.kind == Kind::kValue && !values_fit()))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   queues_.add(std::move(batch), is_own);
   launch_.add_work();

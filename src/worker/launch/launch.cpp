@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "store/blocks/coarse.hpp"
 #include "worker/statics.hpp"
 #include "worker/stray.hpp"
 
@@ -14,6 +15,10 @@ namespace {
 constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one launch leaves the next.
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 constexpr Index kMostBlocksAhead = 4;
+// A run of blocks that have been read takes a tenth of this, with its copies on the way to the
+// caller.
+constexpr std::size_t kMemoryPerRunRead = 1024;
+constexpr std::size_t kFewestRunsRead = 1 << 16;
 
 std::uint64_t mark_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
 
@@ -314,7 +319,14 @@ void Launch::note_failure(Index iteration) {
 void Launch::report(Outcome outcome) {
   const std::lock_guard lock(mutex_);
   if (over_) return;
-  if (outcome.status.ok()) return outcome_.add(std::move(outcome));
+  if (outcome.status.ok()) {
+    outcome_.add(std::move(outcome));
+    const std::size_t most_runs =
+        std::max(host_.cache.memory_bytes() / kMemoryPerRunRead, kFewestRunsRead);
+    if (host_.cache.memory_bytes() != 0 && blocks::runs_in(outcome_.read) > most_runs)
+      outcome_.read = blocks::coarsened(outcome_.read, most_runs / 2);
+    return;
+  }
   if (outcome.status.code == Code::kCannotSpill && !outcome.suspect)
     outcome.suspect = host_.self.node;
   end(std::move(outcome));

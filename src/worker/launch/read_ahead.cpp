@@ -3,6 +3,8 @@
 namespace tarn::worker {
 namespace {
 
+constexpr std::size_t kMostSeen = 1 << 16;
+
 // The block before this one along the slowest axis, this one, and some after it.
 std::vector<BlockNumber> column_around(const layout::Layout& layout, BlockNumber block,
                                        Index after) {
@@ -23,6 +25,7 @@ std::vector<BlockNumber> ReadAhead::after(const Key& key, const layout::Layout& 
                                               ? column_around(layout, key.second, depth)
                                               : layout.blocks_around(key.second, 1, depth);
   const std::lock_guard lock(mutex_);
+  if (seen_.size() > kMostSeen) seen_.clear();
   seen_.insert(key);
   if (around.front() == key.second || !seen_.contains({key.first, around.front()})) return {};
   std::vector<BlockNumber> wanted;

@@ -18,7 +18,7 @@ class ReadAhead {
   enum class Order : std::uint8_t { kOwn, kColumns };
 
   // Notes that a block is wanted, and gives up to `depth` that follow it, if the one before it was
-  // wanted too. None is given twice, so reads that are scattered waste little.
+  // wanted too. None is soon given twice, so reads that are scattered waste little.
   std::vector<BlockNumber> after(const Key& key, const layout::Layout& layout, Order order,
                                  Index depth);
 

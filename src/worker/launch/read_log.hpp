@@ -4,10 +4,11 @@
 // tell of these. Any reply may be lost too, so each tells all that its asker doesn't know yet.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <bitset>
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "worker/protocol.hpp"
 
@@ -20,7 +21,9 @@ class ReadLog {
 
   void add(const workspace::BlockKey& key) {
     const std::lock_guard lock(mutex_);
-    if (logged_.insert(key).second) keys_.push_back(key);
+    auto is_logged = logged_[{key.first, key.second / kBlocksInSet}][key.second % kBlocksInSet];
+    if (!is_logged) keys_.emplace_back(key.first, static_cast<std::uint32_t>(key.second));
+    is_logged = true;
   }
 
   const std::shared_ptr<ambient::FileLog>& files() const { return files_; }
@@ -36,11 +39,13 @@ class ReadLog {
   }
 
  private:
+  static constexpr std::size_t kBlocksInSet = 256;
+
   const NodeId self_;
   const std::shared_ptr<ambient::FileLog> files_ = std::make_shared<ambient::FileLog>();
   std::mutex mutex_;
-  std::vector<workspace::BlockKey> keys_;
-  absl::flat_hash_set<workspace::BlockKey> logged_;
+  std::deque<std::pair<Slot, std::uint32_t>> keys_;
+  absl::flat_hash_map<workspace::BlockKey, std::bitset<kBlocksInSet>> logged_;
 };
 
 }  // namespace tarn::worker
