@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "worker/globals/changes.hpp"
+#include "worker/globals/more_tables.hpp"
 #include "worker/stray.hpp"
 
 namespace tarn::loops {
@@ -14,6 +16,7 @@ using worker::Outcome;
 
 constexpr Duration kLongestPatience = 16s;
 constexpr int kMostBriefLosses = 3;
+constexpr int kMostTableRefusals = static_cast<int>(globals::Tables::kNone);
 constexpr int kMostWidenings = 4;  // After which a snapshot takes in every group.
 
 bool is_full(const Status& status) {
@@ -433,7 +436,13 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
     if (!step->fate.ok()) break;
     for (Operation operation : step->operations) {
       operation.job.globals = operation.kept_globals.whole();
+      for (int k = 0; k < table_refusals_; ++k)
+        operation.job.globals = globals::with_more_tables(operation.job.globals);
       Outcome outcome = worker_group->run(operation, step->number);
+      if (outcome.status.code == Code::kOtherTables && table_refusals_ < kMostTableRefusals) {
+        ++table_refusals_;
+        return {};
+      }
       if (const ambient::UsedFile* file = find_changed(operation.files, outcome.files)) {
         doom_from(*step, changed_file(operation, *file));
         return {};

@@ -117,7 +117,8 @@ class Chain {
   bool reruns_ = false;         // Its steps are rerunnable, so a lost snapshot costs only time.
   bool locks_are_stale_ = false;
   int widenings_ = 0;
-  int brief_losses_ = 0;  // Conflicts under a reader's locks, which may have run out.
+  int table_refusals_ = 0;  // By the workers of a replay.
+  int brief_losses_ = 0;    // Conflicts under a reader's locks, which may have run out.
   std::shared_ptr<WorkerGroup> worker_group_;  // Null when the workspace must be rebuilt.
   Duration least_patience_{};
   std::vector<std::shared_ptr<WorkerGroup>>

@@ -72,6 +72,7 @@ Origin origin_with(std::span<const Table> tables) {
       piece.is_block ? origin.blocks.push_back(piece) : pages.push_back(piece);
     }
   }
+  origin.table_parts = origin.parts.size();
   std::ranges::sort(origin.blocks);
   std::ranges::sort(pages, {}, &Range::begin);
   for (auto [live, saved] : state->loaded.parts()) {

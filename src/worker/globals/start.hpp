@@ -11,7 +11,8 @@ namespace tarn::globals {
 // are as the static initialisers left them.
 struct Origin {
   std::vector<Snapshot::Part> parts;
-  std::vector<Range> blocks;  // The tables' heap blocks, sorted.
+  std::size_t table_parts = 0;  // The tables' come first.
+  std::vector<Range> blocks;    // The tables' heap blocks, sorted.
   // Equal in two processes if their initialisers gave the same tables.
   std::uint64_t fingerprint = 0;
 };
