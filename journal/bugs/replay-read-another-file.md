@@ -7,7 +7,7 @@
 **Cause.** A step's loops run again after a fault, a caught inner step or a new array, against the files of that later moment.
 
 **Fix.** A launch hashes each file and listing that its bodies use, when they first do and again as it ends. Shipped calls' replies carry theirs.
-A replay that finds another hash dooms the step with a conflict. A loop outside a step then simply runs again.
+A replay that finds another hash fails the step. A loop outside a step simply runs again.
 
 **Tests.** The case.
 

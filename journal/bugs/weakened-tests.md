@@ -8,6 +8,7 @@
 | `Gauge` | a node that is blamed for slow or dead peers | `node.LinkMeterTest` runs the meter over simulated links |
 | `Homes` | both neighbours of a slow node failing | it is restored, and failed: the slow node got three groups where two would do. Groups with least choice are now placed first |
 | `SmallMemory` | sparse writes that hold whole blocks | the same loop must be saved, as blocks are now [always encoded](early-writes-refused.md) when room is short. One that is too large even so must be refused |
+| `DenseRows.AreUsed…` | nothing, but they [failed on a busy machine](tests-on-a-busy-machine.md) | `DenseVersions`, with the same bounds |
 | `holds` in `tests/bugs` | a loop that ran serially before it failed | only two may, each for the one reason that it names |
 
 `Judged.ALinkThatFlapsStaysAside` has its [spell of 9 s](flapping-link-taken-back.md) again.

@@ -59,7 +59,14 @@ std::vector<Setting> settings() {
                            {"scenarios", "Axes", 8, 2, "random"}};
 #ifdef HAS_UNCHECKED_BODIES
   all.push_back({"unchecked", "DenseRows", 4, 1});
+  const auto with_dense_versions = {"unchecked"};
+#else
+  const auto with_dense_versions = {"O2", "O3"};
 #endif
+  // The adaptive policy lends a worker's iterations out if it waits for a core, and those are not
+  // dense.
+  for (const char* program : with_dense_versions)
+    all.push_back({program, "DenseVersions", 4, 1, "fetch"});
   for (const char* level : {"O0", "O2", "O3"}) {
     all.push_back({level, "VectorStencils", 4, 2});
     all.push_back({level, "DenseRows", 4, 1});

@@ -60,8 +60,9 @@ Status lost_snapshot() {
                "Run the step again");
 }
 
-Status changed_file(const Operation& operation, const ambient::UsedFile& file) {
-  return fault(Code::kConflict,
+// A closure that rewrites the file would do so again, so only a lone loop is worth another run.
+Status changed_file(const Step& step, const Operation& operation, const ambient::UsedFile& file) {
+  return fault(step.rerunnable ? Code::kConflict : Code::kInvalid,
                "the step's {} had to run again, as after a fault, but \"{}\" has changed since it "
                "read that. Nothing was written. Leave a file as it is until the step is saved, or "
                "read it in main and pass its contents as an argument",
@@ -444,7 +445,7 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
         return {};
       }
       if (const ambient::UsedFile* file = find_changed(operation.files, outcome.files)) {
-        doom_from(*step, changed_file(operation, *file));
+        doom_from(*step, changed_file(*step, operation, *file));
         return {};
       }
       if (outcome.failure)

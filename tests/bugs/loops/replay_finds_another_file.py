@@ -31,7 +31,7 @@ void attempt(const std::string& name, bool changes, auto change, auto read) {
       tarn::create<long>(name + "-other", Domain(1))(0) = 1;
     });
     std::cout << (a.get() == std::vector(60, expected) ? "saved " : "wrong ");
-  } catch (const tarn::Conflict& error) {
+  } catch (const tarn::Error& error) {
     const bool is_named = std::string(error.what()).find(FOLDER) != std::string::npos;
     std::cout << (is_named && a.get() == std::vector(60, 0L) ? "refused " : error.what());
   }

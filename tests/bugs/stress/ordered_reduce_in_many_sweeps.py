@@ -2,7 +2,8 @@
 
 from _shared import must_fit
 
-must_fit(r"""
+must_fit(
+    r"""
 struct Counts { Word bin[16]; };
 bool is_right(bool control) {
   constexpr Index kTable = 18'000'000;
@@ -28,4 +29,7 @@ bool is_right(bool control) {
   for (Index k = 0; k < lookups; ++k) ++expected.bin[bin([](Index at) -> Word { return at % 100; }, k)];
   return std::ranges::equal(counts.bin, expected.bin);
 }
-""", "64M", limit=200)
+""",
+    "64M",
+    limit=200,
+)

@@ -2,7 +2,8 @@
 
 from _shared import must_fit
 
-must_fit(r"""
+must_fit(
+    r"""
 bool is_right(bool control) {
   constexpr Index kLevels = 32, kSide = 350'000;
   const auto field = fresh<double>("field", Domain{kLevels, kSide, kSide});
@@ -11,4 +12,7 @@ bool is_right(bool control) {
     return 1 + field(scramble(3 * k) % kLevels, scramble(3 * k + 1) % kSide, scramble(3 * k + 2) % kSide);
   });
 }
-""", "64M", limit=200)
+""",
+    "64M",
+    limit=200,
+)

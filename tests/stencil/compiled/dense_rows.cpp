@@ -50,7 +50,7 @@ constexpr auto kEverywhere = [](Index, Index) { return true; };
 // this test in the program stencil-unchecked.
 #if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 // The dense version rules itself out silently.
-TEST(DenseRows, AreUsedForAPlainBody) {
+TEST(DenseVersions, AreUsedForAPlainBody) {
   const Twin<double, 2> twin("a", grid());
   forall(grid(), [a = twin.array](Index y, Index x) {
     if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
@@ -59,7 +59,7 @@ TEST(DenseRows, AreUsedForAPlainBody) {
 }
 
 // Each row begins and ends with a read that wraps, and the first and last miss throughout.
-TEST(DenseRows, AreUsedForABodyWithNestedHelpersThatWrap) {
+TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
   constexpr Index kSide = 256;
   const Domain square = Domain{kSide, kSide}.distributed(Distribution::block, {kSide / 2, 64});
   const Twin<double, 2> in("in", square), out("out", square, 2);
