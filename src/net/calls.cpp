@@ -80,6 +80,17 @@ void Calls::lose_all(const Link& link, const Status& cause) {
   }
 }
 
+void Calls::lose_transfers(Address to, const Status& cause) {
+  std::vector<CallNumber> lost;
+  for (const auto& [number, call] : calls_) {
+    if (call.path.to == to && !call.on_lost && call.link != nullptr &&
+        call.link->peer().lane == Lane::kBulk)
+      lost.push_back(number);
+  }
+  std::ranges::sort(lost);
+  for (const CallNumber number : lost) lose(number, cause);
+}
+
 void Calls::lose_legs(const Path& path) {
   std::vector<CallNumber> lost;
   for (const auto& [number, call] : calls_) {

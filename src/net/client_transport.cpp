@@ -19,7 +19,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
       : RoutingEndpoint(loop, credentials, kNoNode),
         shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
-  void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
+  void set_avoided(std::vector<NodeId> nodes) override { set_aside(std::move(nodes)); }
   void set_nodes(std::vector<config::Node> nodes) override {
     nodes_ = std::move(nodes);
     for (const config::Node& node : nodes_) newest_ = std::max(newest_, std::optional(node.id));

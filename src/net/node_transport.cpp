@@ -71,7 +71,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     set_peers(std::move(nodes));
   }
 
-  void set_avoided(std::vector<NodeId> nodes) override { avoid(std::move(nodes)); }
+  void set_avoided(std::vector<NodeId> nodes) override { set_aside(std::move(nodes)); }
 
   std::uint16_t port() const override { return listener_.port(); }
 

@@ -27,6 +27,17 @@ class RoutingEndpoint : public EndpointAs<Interface>, protected Reachability::Ow
     peers_.set_nodes(std::move(nodes));
   }
 
+  // A transfer that is under way might take minutes. Whoever made it will choose again.
+  void set_aside(std::vector<NodeId> nodes) {
+    std::vector<NodeId> newly = nodes;
+    std::erase_if(newly, [this](NodeId node) { return this->avoids(node); });
+    this->avoid(std::move(nodes));
+    for (const NodeId node : newly) {
+      this->calls().lose_transfers(
+          {node}, fault(Code::kUnreachable, "{} has been set aside as slow", name_of({node})));
+    }
+  }
+
   void note_frame(const Link& link, const Header& header) override {
     const Caller& peer = link.peer().caller;
     if (peer.role == Caller::Role::kNode)

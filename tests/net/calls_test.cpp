@@ -230,6 +230,25 @@ TEST_P(CallsTest, TheNodeListCanChange) {
   }
 }
 
+TEST_P(CallsTest, OnlyTransfersThatAreUnderWayFailWhenTheirNodeIsSetAside) {
+  const auto transfer = [&] {
+    const std::size_t before = cluster.held.size();
+    Answer answer =
+        TestCluster::begin(*client, text_request(node_address(1), kHold, "", Lane::kBulk));
+    cluster.run_until([&] { return cluster.held.size() > before; });
+    return answer;
+  };
+  const Answer small = cluster.hold(*client, node_address(1));
+  const Answer early = transfer();
+  client->set_avoided({NodeId{1}});
+  const Answer late = transfer();
+  client->set_avoided({NodeId{1}, NodeId{2}});
+  for (const Responder& respond : cluster.held) respond(Payload{});
+  EXPECT_THAT(cluster.await(early), FailsWith(Code::kUnreachable, "set aside"));
+  EXPECT_TRUE(cluster.await(small).ok());
+  EXPECT_TRUE(cluster.await(late).ok());
+}
+
 TEST_P(CallsTest, SeedsThatAreNewerThanTheNodeListCanBeCalled) {
   client->set_nodes({cluster.config.nodes[0]});
   EXPECT_EQ(text_of(cluster.call(*client, text_request(node_address(1), kEcho))), "hello");

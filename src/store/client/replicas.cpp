@@ -103,8 +103,9 @@ void Replicas::start_pass(const std::shared_ptr<Call>& call) {
 
   const NodeId leader = cluster_.leader_of(call->group);
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return std::tuple(cluster_.router().was_silent_lately(node), node != cluster_.options().near,
-                      node != leader);
+    const bool is_far = node != cluster_.options().near;
+    return std::tuple(is_far && cluster_.transport().avoids(node),
+                      cluster_.router().was_silent_lately(node), is_far, node != leader);
   });
   call->untried.assign(nodes.begin(), nodes.end());
   ++call->passes;
