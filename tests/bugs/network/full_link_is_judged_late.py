@@ -1,9 +1,10 @@
-# Open bug: expected to fail.
 """Beside a link of 1 Mbit/s, no call waits over 4 s.
 
 A node is set aside only on its own report, which takes 3 to 5 s to cross its full link. Calls that need it wait until then, and a loop is then replayed.
 Its peers could report it sooner, as their own links are free. That has not been tried.
 """
+
+# Open bug: expected to fail.
 
 from _network import Machines, told  # isort: skip
 
