@@ -8,7 +8,7 @@
 | `add --host` put two replicas on one machine whose address had changed | it takes the machine of a node on that host | `operate/added_node_shares_a_host` |
 | `drain` waited for ever, in silence, if the others had no room | it fails after 15 s of that, and says why | `store/drain_with_no_room` |
 | a last node that was drained while down was listed again | only a voter of some group is | `store/drained_last_node_returns` |
-| `up` failed on a full disk after an `add` had | it leaves `cluster.toml` as it is | `operate/failed_add_on_a_full_disk` |
+| a program couldn't use its own cluster on a full disk, after an `add` had failed | it goes on without that node if every group serves | `operate/failed_add_on_a_full_disk` |
 
 A node whose `disk.lock` is damaged while it runs said that its store had been replaced. The two look alike, so the message now names both.
 

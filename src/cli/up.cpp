@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"
@@ -109,8 +110,7 @@ Status start(const LocalCluster& local, const UpOptions& options) {
   // An interrupted `tarn add` may have left a member out of the file.
   if ((*connection)->node_ids().back() > all.back()) {
     const auto membership = Membership::open(local.config_file());
-    // On a full disk the file stays as it is, and the others serve all the same.
-    if (!membership.ok() && membership.code() != Code::kNoSpace) return membership.status();
+    if (!membership.ok()) return membership.status();
     const auto listed = config::read_cluster(local.config_file());
     if (listed.ok() && listed->nodes.back().id > all.back()) return start(local, options);
   }
@@ -162,6 +162,13 @@ bool is_any_running(const LocalCluster& local) {
   return !std::ranges::all_of(running, is_down);
 }
 
+bool is_serving(const LocalCluster& local) {
+  const auto connection = Connection::open(local.config_file());
+  if (!connection.ok()) return false;
+  const auto state = survey(**connection);
+  return state.ok() && describe_outage(*state).empty();
+}
+
 Status up(const UpOptions& options) {
   const LocalCluster local(options.folder);
   const auto exists = [&] { return std::filesystem::exists(local.config_file()); };
@@ -180,7 +187,11 @@ Status up(const UpOptions& options) {
   if (status.ok() && !(options.while_used && is_running)) {
     status = local.set_while_used(options.while_used);
   }
-  return status.ok() ? start_on_free_ports(local, options, is_running) : status;
+  if (status.ok()) status = start_on_free_ports(local, options, is_running);
+  // A full disk may keep an added node from being listed or started, but not a program from
+  // reading.
+  const bool is_full = absl::StrContains(status.message, std::generic_category().message(ENOSPC));
+  return options.while_used && is_full && is_serving(local) ? Status{} : status;
 }
 
 }  // namespace

@@ -4,17 +4,19 @@ import atexit
 import os
 
 from _lab import said, small_disk
-from rig import BIN, TARN, must, run, verdict
+from rig import BIN, TARN, must, run, undecided, verdict
 
-disk = small_disk("size=200M")
+disk = small_disk("size=200M,nr_inodes=500")
 os.chdir(disk)
 os.environ.pop("TARN_CLUSTER", None)
 env = {"PYTHONPATH": f"{BIN}/../lib/python:{BIN}/../python"}
 atexit.register(run, TARN, "down", "--dir", disk / "tarn-data")
 must(TARN, "up", "--dir", "tarn-data", "--nodes", 3, "--threads", 1, "--memory", "256M")
 must("/usr/bin/python3", "-c", "import tarn; tarn.create('a', (9,), 'int64')[...] = 7", env=env)
-run("bash", "-c", "cat /dev/zero > filler")
-print(said(run(TARN, "add")))
+# It lacks inodes, as the nodes would give some bytes back.
+run("bash", "-c", "for k in {1..500}; do : > filler-$k; done")
+if "No space" not in (added := said(run(TARN, "add"))):
+    undecided(added)
 read = run(
     "/usr/bin/python3", "-c", "import tarn; print(tarn.open('a')[0]); tarn.remove('a')", env=env
 )
