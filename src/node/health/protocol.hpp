@@ -22,7 +22,7 @@ struct Report {
 };
 
 // From the judge to the catalog's other replicas, so that it comes before any handover that it
-// causes.
+// causes. And to nodes that are set aside, which may give up on the replies to their reports.
 struct Announce {
   static constexpr net::Method kMethod = 572;
   static constexpr net::Lane kLane = net::Lane::kControl;

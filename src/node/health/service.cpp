@@ -133,7 +133,9 @@ void Service::judge() {
       spdlog::info("node {} is no longer slow", number(node));
   if (judge_->health().version == health_.version) return;
   learn(judge_->health());
-  for (const NodeId node : server_.map().catalog)
+  std::set<NodeId> told(server_.map().catalog.begin(), server_.map().catalog.end());
+  for (const NodeId node : health_.set_aside()) told.insert(node);
+  for (const NodeId node : told)
     if (node != self_) transport_.send(net::request({node}, Announce{health_}));
 }
 

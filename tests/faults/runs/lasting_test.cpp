@@ -4,6 +4,7 @@
 
 #include "faults/bad_links.hpp"
 #include "faults/lasting_faults.hpp"
+#include "node/health/protocol.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::faults {
@@ -79,6 +80,25 @@ TEST_P(LastingBadLink, StopsNoCaller) {
 INSTANTIATE_TEST_SUITE_P(Fault, LastingBadLink,
                          ::testing::ValuesIn(bad_links().begin(), bad_links().end()),
                          ::testing::PrintToStringParamName());
+
+// Behind a full link, the replies to its reports may all come too late.
+TEST(SlowNode, GivesUpTheLeadThoughNoReplyTellsItItsVerdict) {
+  const testing::Scratch scratch;
+  Rig rig({.folder = scratch.path() / "rig", .nodes = 4, .machines = 4});
+  rig.proxy().set_edit(health::Report::kMethod, [](const Buffer& bytes) {
+    health::Report::Reply reply = wire::decode<health::Report::Reply>(bytes).value();
+    reply.health.reset();
+    return wire::encode_flat(reply);
+  });
+  rig.await_status("let node 3 lead", [](const nlohmann::json& state) {
+    return state.at("nodes").at(3).value("leads", 0) > 0;
+  });
+  rig.proxy().set_rate(Party::node(3), 8e6);
+  const auto status = rig.await_status(
+      "take the lead from a slow node",
+      [](const nlohmann::json& state) { return state.at("nodes").at(3).value("leads", 1) == 0; });
+  EXPECT_GT(status.at("nodes").at(3).at("replicas"), 0);
+}
 
 TEST(SlowNode, IsReplacedIfItStaysSlow) {
   const testing::Scratch scratch;
