@@ -118,7 +118,7 @@ void set_coordinate(const std::string& name, const std::string& coordinate_name,
 void set_coordinate_attributes(const std::string& name, const std::string& coordinate_name,
                                const AttributeChanges& changes);
 
-// The new values of coordinates, by name. Only their elements count, in the units that they have.
+// The new values of coordinates, by name. Any units or axes that they name must be the array's.
 using NewCoordinates = std::map<std::string, Coordinate>;
 
 namespace detail {

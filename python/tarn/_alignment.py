@@ -159,7 +159,11 @@ def _check_coordinates(
         is_new = target.placing is not None and target.array_dims[0] in wanted.dims
         if (is_new or not source.is_strict) and not are_comparable(given, wanted):
             continue
-        if target.placing is not None:
+        is_count = given.sort == "numbers" and not given.meaning and wanted.quantity == "date"
+        if is_count and not source.is_strict:  # Such as the years by which pandas has grouped.
+            if given.values.ndim == wanted.values.ndim == 1 and is_reordered(given, wanted):
+                _refuse(name)
+        elif target.placing is not None:
             if not (given.meaning or wanted.meaning):  # Times are compared as dates.
                 target.meanings.append((str(name), given.attributes))
             if name in target.placing and not _can_follow(given._replace(dims=tuple(dims)), wanted):

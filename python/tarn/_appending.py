@@ -89,7 +89,7 @@ def _plain(attributes: Mapping[str, Any]) -> "_native.Attributes":
     """Only text and numbers can bear on what values mean, and not those that an import drops."""
     plain: dict[str, Any] = {}
     for key, value in attributes.items():
-        if not str(key).isidentifier() or str(key).startswith(STORAGE):
+        if not str(key).isprintable() or str(key).startswith(STORAGE):
             continue
         items = value if isinstance(value, list | tuple) else [value]
         if isinstance(value, str):
