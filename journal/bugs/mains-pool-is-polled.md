@@ -9,7 +9,7 @@ looked for only when a fiber stopped.
 
 **Fix.** Each census looks for such a write. In a program that has started threads, a serial body fails once it has polled for 10 s (`execute/sleep_watch.cpp`).
 
-**Tests.** The case, with four ways to wait and a long computation.
+**Tests.** The case, with four ways to wait and a long computation. A tester (model) of this fix found that a computing thread was overlooked if it had been given a name (`bodies/named_thread_computes`).
 
 **Cost.** There, an iteration that mostly sleeps for 10 s, in several naps, is refused. One that lasts over a second gets a signal five times a second while it
 computes. A spin that counts its tries, or reads the clock, is still taken for work.

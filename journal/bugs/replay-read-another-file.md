@@ -9,7 +9,7 @@
 **Fix.** A launch hashes each file and listing that its bodies use, when they first do and again as it ends. Shipped calls' replies carry theirs.
 A replay that finds another hash fails the step. A loop outside a step simply runs again.
 
-**Tests.** The case.
+**Tests.** The case, and `loops/replay_finds_another_listing`, for the dot files, odd names and links that a tester (model) of this fix found missed.
 
 **Cost.** Each worker reads each such file of up to 4 MiB twice more in each launch. A larger one goes by its size and time, so copies on the nodes' own
 disks with different times can fail a replay. Outcomes and calls' replies have a new field.

@@ -8,7 +8,7 @@
 was serial in a program with any.
 
 **Fix.** The other threads' variables travel too, and come back from a serial launch (`ambient/team_values.hpp`). What those threads allocate
-in `main` is tracked, so that their vectors can go with them. A worker's members register no destructors, as their values outlast them.
+in `main` is tracked, so that their vectors can go with them.
 
 **Tests.** The case, and `bodies/openmp_members_keep_values`.
 
@@ -17,3 +17,7 @@ variables twice. A team's scratch space counts toward the limits on what travels
 refused by name. Launches and their outcomes have a new field.
 
 **Tried.** On paper, refusing only the regions that don't share out their work. That leaves wrong answers where members have different values, such as seeds.
+
+**Later.** A tester (model) of this fix found that looking at `main`'s team made one, which hung a forked child, and that members' destructors never ran
+(`bodies/openmp_team_is_unseen`). It is now looked at only if there is one, and the destructors go to `main`'s threads. From before, an initialiser's writes to the team's
+variables were dropped, and nested regions and those on a body's own thread had the wrong size (`bodies/openmp_in_odd_places`). Nested teams are refused by name.

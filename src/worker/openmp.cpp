@@ -4,6 +4,7 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/globals/linking.hpp"
 #include "worker/segments.hpp"
@@ -61,18 +62,28 @@ class CountingRegions {
 CountingRegions& counting_regions = *new CountingRegions;
 
 bool asks_for_size = false;
+constinit std::atomic<int> default_threads = 1;  // Of a new thread of the caller's.
 constinit std::atomic<bool> main_has_run_region = false;
 
 void allow_teams() {
   if (Ambient* ambient = Ambient::current()) ambient->allow_teams();
 }
 
+// A thread that a body has started begins with the size that one of main's would.
+void adopt_default_size() {
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local bool has_adopted = false;
+  if (ambient::starter() && omp_get_level() == 0 && !std::exchange(has_adopted, true))
+    omp_set_num_threads(default_threads);
+}
+
 int get_max_threads() {
+  adopt_default_size();
   allow_teams();
   return omp_get_max_threads();
 }
 
 void set_num_threads(int threads) {
+  adopt_default_size();
   allow_teams();
   omp_set_num_threads(threads);
 }
@@ -95,10 +106,11 @@ bool has_thread_locals() {
   return kHas;
 }
 
-// A member's variables outlast its thread, and the caller gets what they own.
 int call_at_thread_exit(void (*destroy)(void*), void* object, void* module) {
-  if (Team::member() != nullptr && omp_get_ancestor_thread_num(1) != 0) return 0;
-  return abi::__cxa_thread_atexit(destroy, object, module);
+  if (Team::member() == nullptr || omp_get_ancestor_thread_num(1) == 0)
+    return abi::__cxa_thread_atexit(destroy, object, module);
+  ThreadScheduler::current().ambient().team().leave_destructor(destroy, object, module);
+  return 0;
 }
 
 // Each of these takes a region, its data, a number of threads, and up to five more whole numbers.
@@ -150,6 +162,12 @@ void run_region(Start start, Region region, void* data, unsigned threads, void* 
     Share share{reductions, work};
     start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
+  adopt_default_size();
+  if (Team::member() != nullptr && threads != 1 &&
+      ThreadScheduler::current().launch().message().job.ambient.nests_teams)
+    diagnostics::stop(
+        "the body starts an OpenMP region within another, and main lets those have teams of their "
+        "own, which a worker can't give them. Set OMP_MAX_ACTIVE_LEVELS=1");
   const Ambient* ambient = Ambient::current();
   if (ambient == nullptr && !main_has_run_region) main_has_run_region = true;
   if (ambient == nullptr && omp_get_level() == 0 && has_thread_locals())
@@ -217,6 +235,7 @@ bool may_ask_for_size() {
 void hook_own_modules() {
   if (omp_get_level == nullptr) return;
   asks_for_size = may_ask_for_size();
+  default_threads = omp_get_max_threads();
   for (const std::string_view fortran : {"", "_"}) {
     globals::redirect(fmt::format("omp_get_max_threads{}", fortran), get_max_threads);
     globals::redirect(fmt::format("omp_get_num_threads{}", fortran), get_num_threads);
@@ -232,9 +251,16 @@ void hook_own_modules() {
 }
 
 // Within one of main's regions, another has one thread unless teams may nest.
-bool counts_on_teams() {
-  return (main_has_run_region || asks_for_size) &&
-         omp_get_active_level() < omp_get_max_active_levels();
+void describe_teams(ambient::Settings& settings) {
+  if (omp_get_level == nullptr) return;
+  const int levels = omp_get_max_active_levels() - omp_get_active_level();
+  settings.has_teams = (main_has_run_region || asks_for_size) && levels > 0;
+  settings.nests_teams = levels > 1;
+  settings.openmp_default_threads = default_threads;
+}
+
+void adopt(const ambient::Settings& settings) {
+  if (settings.openmp_default_threads > 0) default_threads = settings.openmp_default_threads;
 }
 
 Status check_runtime() {

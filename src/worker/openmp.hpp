@@ -5,13 +5,16 @@
 #pragma once
 
 #include "base/status.hpp"
+#include "worker/ambient/settings.hpp"
 
 namespace tarn::worker::openmp {
 
 // Once, before main or any body runs.
 void hook_own_modules();
-// In the caller: whether the program may have learnt the size of a team.
-bool counts_on_teams();
+// In the caller: notes whether the program may have learnt the size of a team, and the like.
+void describe_teams(ambient::Settings& settings);
+// In a worker, before a launch's bodies run.
+void adopt(const ambient::Settings& settings);
 // Whether bodies can run beside the OpenMP library that the program has, if any.
 Status check_runtime();
 

@@ -91,7 +91,7 @@ void note_opened_input(Descriptors& descriptors, const char* path, int descripto
   found.resize(
       std::max(0L, syscall(SYS_readlinkat, AT_FDCWD, link.c_str(), found.data(), PATH_MAX)));
   if (!found.empty())
-    descriptors.note_path((S_ISDIR(facts.st_mode) ? found + "/*" : found).c_str());
+    descriptors.note_path((S_ISDIR(facts.st_mode) ? found + kListing : found).c_str());
 }
 
 int opened(const void* code, const char* path, int descriptor) {
@@ -158,7 +158,7 @@ void check_listing(const void* code, const char* folder) {
   if (folder == nullptr || descriptors_of(code) == nullptr) return;
   const Kept kept;
   const std::string entries = std::string(folder) + "/*";
-  descriptors_of(code)->note_path(entries.c_str());
+  descriptors_of(code)->note_path((std::string(folder) + kListing).c_str());
   if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(entries.c_str(), true);
 }
 

@@ -200,7 +200,7 @@ Buffer capture_globals(std::span<const globals::Range> roots) {
 ambient::Settings capture_settings() {
   if (!has_own_executable) return {};
   ambient::Settings settings = ambient::Settings::capture();
-  settings.has_teams = worker::openmp::counts_on_teams();
+  worker::openmp::describe_teams(settings);
   return settings;
 }
 

@@ -42,11 +42,14 @@ struct ThreadState {
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  int openmp_threads = 0;               // 0 unless the program uses OpenMP.
-  bool has_teams = false;               // As openmp::counts_on_teams() says.
+  int openmp_threads = 0;          // 0 unless the program uses OpenMP.
+  int openmp_default_threads = 0;  // Of a new thread.
+  bool has_teams = false;          // The program may have learnt the size of one.
+  bool nests_teams = false;
   std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
   bool has_threads = false;             // Main has started some, which bodies may wait for.
-  TARN_FIELDS(thread, process, openmp_threads, has_teams, openmp_schedule, has_threads)
+  TARN_FIELDS(thread, process, openmp_threads, openmp_default_threads, has_teams, nests_teams,
+              openmp_schedule, has_threads)
 
   static Settings capture();
 

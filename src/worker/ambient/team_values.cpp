@@ -1,8 +1,11 @@
 #include "worker/ambient/team_values.hpp"
 
+#include <cxxabi.h>
+
 #include <algorithm>
 
 #include "worker/globals/heap.hpp"
+#include "worker/globals/start.hpp"
 
 // Null unless the program uses OpenMP.
 // NOLINTBEGIN(readability-identifier-naming)
@@ -10,6 +13,7 @@ extern "C" {
 [[gnu::weak]] int omp_get_num_threads();
 [[gnu::weak]] int omp_get_thread_num();
 [[gnu::weak]] int omp_get_level();
+[[gnu::weak]] int omp_get_ancestor_thread_num(int level);
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
                                  unsigned flags);
 }
@@ -21,7 +25,9 @@ namespace {
 // Of this thread's last team, or 0 for the default. A smaller team would end the other threads.
 [[gnu::tls_model("initial-exec")]] constinit thread_local unsigned team_size = 0;
 
-std::size_t member_number() { return static_cast<std::size_t>(omp_get_thread_num()) - 1; }
+std::size_t member_number() { return static_cast<std::size_t>(omp_get_ancestor_thread_num(1)) - 1; }
+
+globals::Address thread_pointer() { return globals::address_of(__builtin_thread_pointer()); }
 
 void on_other_members(unsigned threads, absl::FunctionRef<void()> work) {
   const auto region = [](void* given) {
@@ -45,6 +51,9 @@ void note_callers_member() {
 
 TeamValues TeamValues::capture() {
   TeamValues team;
+  // A child that is forked after a team has been made hangs in its first region, so none is made
+  // just to look. One of the static initialisers' has not been seen.
+  if (team_size == 0 && !globals::start().has_threads) return team;
   if (!has_own_thread_locals() || omp_get_level() > 0) return team;
   std::mutex mutex;
   std::size_t bytes = 0;
@@ -61,6 +70,12 @@ void TeamValues::install() const {
   if (members.empty() || omp_get_level() > 0) return;
   on_other_members(std::max(team_size, static_cast<unsigned>(members.size()) + 1), [this] {
     if (member_number() < members.size()) assign_thread_locals(members[member_number()]);
+    for (const auto& [member, function, distance, module] : destructors) {
+      if (member != member_number()) continue;
+      abi::__cxa_thread_atexit(reinterpret_cast<void (*)(void*)>(function),
+                               reinterpret_cast<void*>(thread_pointer() + distance),
+                               reinterpret_cast<void*>(module));
+    }
   });
 }
 
@@ -73,6 +88,14 @@ std::vector<globals::Range> TeamValues::places() const {
     }
   }
   return places;
+}
+
+void KeptTeam::leave_destructor(void (*destroy)(void*), void* object, void* module) {
+  const std::lock_guard lock(mutex_);
+  (changed_ ? *changed_ : changed_.emplace(callers_))
+      .destructors.push_back({member_number(), reinterpret_cast<globals::Address>(destroy),
+                              globals::address_of(object) - thread_pointer(),
+                              globals::address_of(module)});
 }
 
 bool KeptTeam::run_as_member(absl::FunctionRef<void()> region) {

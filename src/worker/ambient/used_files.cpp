@@ -1,11 +1,15 @@
 #include "worker/ambient/used_files.hpp"
 
+#include <dirent.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
+#include <cstring>
 #include <span>
 
 #include "base/os/file.hpp"
@@ -28,7 +32,24 @@ std::uint64_t stamp_of_matches(const char* pattern) {
   return stamp;
 }
 
+std::uint64_t stamp_of_listing(const std::string& folder) {
+  std::uint64_t stamp = 0;
+  DIR* const listing = ::opendir(folder.c_str());
+  if (listing == nullptr) return stamp;
+  while (const dirent* entry = ::readdir(listing))
+    stamp += XXH3_64bits(entry->d_name, std::strlen(entry->d_name));
+  ::closedir(listing);
+  return stamp;
+}
+
+std::uint64_t stamp_of_link(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = ::readlink(path.c_str(), target.data(), target.size());
+  return size > 0 ? XXH3_64bits(target.data(), size) : 0;
+}
+
 std::uint64_t read_stamp(const std::string& path) {
+  if (path.ends_with(kListing)) return stamp_of_listing(path);
   struct stat facts {};
   if (::stat(path.c_str(), &facts) != 0) return stamp_of_matches(path.c_str());
   if (!S_ISREG(facts.st_mode)) return 1;
@@ -43,7 +64,7 @@ std::uint64_t read_stamp(const std::string& path) {
 
 UsedFile stamped(std::string path) {
   is_stamping = true;
-  const std::uint64_t stamp = read_stamp(path);
+  const std::uint64_t stamp = read_stamp(path) + stamp_of_link(path);
   is_stamping = false;
   return {std::move(path), stamp};
 }

@@ -12,6 +12,9 @@
 
 namespace tarn::ambient {
 
+// After a folder's path, for the names of its entries.
+inline constexpr const char* kListing = "/.";
+
 struct UsedFile {
   std::string path;         // Or a pattern, as for glob.
   std::uint64_t stamp = 0;  // Of its contents or, if it is large, of its size and time.

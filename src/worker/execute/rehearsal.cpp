@@ -137,6 +137,7 @@ void Rehearsal::run(Effects& effects) {
 }
 
 bool Rehearsal::has_callers_state() const {
+  if (thread_.ambient().team().has_changed()) return false;
   const ambient::ThreadState& callers = thread_.launch().message().job.ambient.thread;
   const ambient::Left left = thread_.ambient().left_so_far();
   return !thread_.ambient().has_objection() && !left.has_own_files &&

@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -33,6 +34,12 @@ constinit Fibers::Crash asleep{
   return tally.is_counting;
 }
 
+constexpr std::array kNaps{
+#ifdef SYS_poll
+    SYS_poll,
+#endif
+    SYS_ppoll, SYS_pselect6, SYS_nanosleep, SYS_clock_nanosleep};
+
 enum class Doing : std::uint8_t { kRunning, kNapping, kSleepingForGood, kOther };
 
 // Locks, conditions, futures and semaphores all wait on a futex. Its fourth argument limits the
@@ -46,18 +53,21 @@ Doing doing(const std::filesystem::path& task) {
   for (std::uint64_t& argument : arguments) file >> argument;
   if (!file) return Doing::kOther;
   if (call == SYS_futex) return arguments.back() == 0 ? Doing::kSleepingForGood : Doing::kNapping;
-  return call == SYS_nanosleep || call == SYS_clock_nanosleep ? Doing::kNapping : Doing::kOther;
+  return std::ranges::count(kNaps, call) > 0 ? Doing::kNapping : Doing::kOther;
 }
 
 std::filesystem::path task_of(pid_t thread) { return fmt::format("/proc/self/task/{}", thread); }
 
+// A body may give its threads any name, so only the runtime's are left out.
 bool do_others_sleep(pid_t thread) {
   std::error_code error;
   std::filesystem::directory_iterator task("/proc/self/task", error);
   for (; task != end(task); task.increment(error)) {
     std::string name;
     std::ifstream(task->path() / "comm") >> name;
-    if (name != ambient::kThreadName || task->path() == task_of(thread)) continue;
+    if ((name.starts_with("tarn-") && name != ambient::kThreadName) ||
+        task->path() == task_of(thread) || task->path() == task_of(gettid()))
+      continue;
     const Doing does = doing(task->path());
     if (does == Doing::kRunning || does == Doing::kOther) return false;
   }

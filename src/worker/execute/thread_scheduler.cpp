@@ -1,5 +1,7 @@
 #include "worker/execute/thread_scheduler.hpp"
 
+#include "worker/openmp.hpp"
+
 namespace tarn::worker {
 namespace {
 
@@ -22,6 +24,7 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
       launch_->give_up(std::move(status));
   }
   uselocale(LC_GLOBAL_LOCALE);  // setlocale gives isalpha new tables only on its own thread.
+  openmp::adopt(launch_->message().job.ambient);
   // Such a kernel keeps blocks in its own state.
   ambient_.note_blocks(launch_->kernel().try_row == nullptr);
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
