@@ -8,6 +8,9 @@ conflict. There was no error. **Found by** a tester (model) of the core.
 **Fix.** It is treated as statics are. A serial launch starts by making the folder equal to the caller's copy, and returns what it leaves. The caller keeps that once the
 loop is saved. Over 16 MiB, or anything but files and folders, fails the loop.
 
+A tester (model) of the fix found that a loop which only removed such a file stayed parallel, so the file came back. So did one whose thread
+used a file, or that left one from `mkstemp`: `bodies/own_files_by_any_route`. Only a name from `mkstemp` that is removed again is now parallel.
+
 **Tests.** `bodies/own_files_outlast_workers`.
 
 **Cost.** Files that are left travel with every later loop of the program. They keep their contents, and not their times or modes.

@@ -12,5 +12,10 @@ brief lock stops it. If so it sends that request to its later gates, and repeats
 
 **Cost.** One new request. A reader's brief lock may come up to 1.5 s later than it needs to.
 
-**Tried.** These were reasoned about. Locking all gates at once could deadlock two writers. Keeping readers away whenever a writer waits would stop them for hours
+**Tried.** The first version also stopped a reader of two arrays that held the first, so it and the writer waited until its lock lapsed. A tester (model) of the fix found
+that. The readers that hold any of the writer's gates are now let through: `store.Rights.AReaderOfTwoArrays…`.
+
+The step's lock could also overtake an increment that had waited for a reader and was loading its block, which then waited 7.3 s in all. A lock now waits for such a write.
+
+These were reasoned about. Locking all gates at once could deadlock two writers. Keeping readers away whenever a writer waits would stop them for hours
 behind another writer's long step.

@@ -164,6 +164,22 @@ TEST_F(ReadersOfSeveralArrays, AreNotStoppedByAWriterThatWaitsForAnother) {
   EXPECT_GE(held->size(), 24);
 }
 
+// The reader is stopped at its second array until the writer is waiting for its first.
+TEST_F(Rights, AReaderOfTwoArraysPassesTheWriterThatWaitsForIt) {
+  const ArrayId second = create(ann, "b");
+  const Scope both{{array, {kGroup}}, {second, {kGroup}}};
+  std::optional<Result<Locks>> other = run(ann, &Client::lock_briefly, Scope{{second, {kGroup}}});
+  const auto locked = std::make_shared<int>();
+  const auto count = [locked](const Result<Locks>& locks) { *locked += locks.ok() ? 1 : 0; };
+  ann.client.lock_briefly(both, count);
+  world.run_for(100ms);
+  ann.client.lock(both, count);
+  world.run_for(1s);
+  other.reset();
+  world.run_for(1s);
+  EXPECT_EQ(*locked, 2);
+}
+
 TEST_F(QueuedReaders, GainNoTimeFromANewLeader) {
   const auto added = std::make_shared<bool>();
   ann.client.element(gate(), op(blocks::ElementOp::Kind::kFetchAdd, array, gate(), 1),

@@ -51,12 +51,19 @@ void check_process_path(const void* code, std::string_view path) {
   }
 }
 
+bool is_own_file(const void* code, const char* path) {
+  if (path == nullptr || descriptors_of(code) == nullptr) return false;
+  const Kept kept;
+  return is_in_workers_folder(path);
+}
+
 // A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
 void check_path(const void* code, const char* path, bool has_failed) {
   if (Ambient* ambient = ambient_of(code))
     ambient->note_file_use(path, has_failed && errno == ENOENT);
   if (Descriptors* descriptors = descriptors_of(code); descriptors != nullptr && path != nullptr)
     descriptors->note_path(path);
+  if (ambient_of(code) == nullptr && is_own_file(code, path)) note_shared_file();
   if (path != nullptr) check_process_path(code, path);
   if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
   static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
@@ -120,15 +127,20 @@ int checked_paths(const void* code, std::initializer_list<const char*> paths, in
   return result;
 }
 
-// No other iteration can come upon a file with a new name, or one that has been removed.
-int checked_unless_private(const void* code, const char* path, int result) {
-  const bool is_private = result >= 0 && ambient_of(code) != nullptr && is_in_workers_folder(path);
-  return is_private ? result : checked_path(code, path, result);
+int removed(const void* code, const char* path, int result) {
+  if (result >= 0 && is_own_file(code, path)) {
+    const Kept kept;
+    if (forget_unique_file(path)) return result;
+  }
+  return checked_path(code, path, result);
 }
 
 int made_unique(const void* code, const char* path, int descriptor) {
   if (Descriptors* descriptors = descriptors_of(code)) descriptors->note_opened(descriptor);
-  return checked_unless_private(code, path, descriptor);
+  if (descriptor < 0 || !is_own_file(code, path)) return checked_path(code, path, descriptor);
+  const Kept kept;
+  note_unique_file(path);
+  return descriptor;
 }
 
 // The C library would look in /tmp, where a worker may not write.
@@ -232,8 +244,8 @@ TARN_USES(statfs)
 TARN_USES(statfs64)
 TARN_USES(statvfs)
 TARN_USES(statvfs64)
-TARN_WORDS(remove, checked_unless_private(caller, path_of(a), result))
-TARN_WORDS(unlink, checked_unless_private(caller, path_of(a), result))
+TARN_WORDS(remove, removed(caller, path_of(a), result))
+TARN_WORDS(unlink, removed(caller, path_of(a), result))
 TARN_USES(rmdir)
 TARN_USES(mkfifo)
 TARN_USES(mknod)

@@ -75,9 +75,9 @@ void answer(Replica& replica, Lock request, Done<> done) {
   write(replica, std::move(access), std::nullopt, std::move(request), {}, std::move(done));
 }
 
-void answer(Replica& replica, ExpectWriter request, const Done<bool>& done) {
+void answer(Replica& replica, const ExpectWriter& request, const Done<ExpectWriter::Reply>& done) {
   if (!replica.leading()) return done(replica.not_leader());
-  done(replica.expect_writer(request.array));
+  done(replica.expect_writer(request.array, request.excepted));
 }
 
 void answer(Replica& replica, Abandon request, Done<> done) {

@@ -270,14 +270,15 @@ struct Lock {
 inline constexpr GroupId kBriefLock = kCatalogGroup;
 
 // Says that a writer is on its way to this array's gate, so the leader grants no brief lock on the
-// array for a moment. Gives whether one is held now.
+// array for a moment. Gives the brief lock that holds it now.
 struct ExpectWriter {
   static constexpr net::Method kMethod = 318;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = bool;
+  using Reply = std::optional<CallId>;
   GroupId group{};
   ArrayId array{};
-  TARN_FIELDS(group, array)
+  std::vector<CallId> excepted;  // They hold others of its arrays, so it waits for them.
+  TARN_FIELDS(group, array, excepted)
 };
 
 // Releases all that `id` holds or waits for in this group, for good.

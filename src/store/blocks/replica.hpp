@@ -47,7 +47,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   void retire();
 
   void tick() { waiters_.tick(); }
-  bool expect_writer(ArrayId array) { return waiters_.expect_writer(array); }
+  std::optional<CallId> expect_writer(ArrayId array, const std::vector<CallId>& excepted) {
+    return waiters_.expect_writer(array, excepted);
+  }
 
   GroupId group() const { return group_; }
   Surroundings& node() const { return node_; }

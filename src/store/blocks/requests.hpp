@@ -21,7 +21,7 @@ void answer(Replica& replica, Stage request, Done<> done);
 void answer(Replica& replica, Prepare request, Done<> done);
 void answer(Replica& replica, CommitAlone request, Done<> done);
 void answer(Replica& replica, Lock request, Done<> done);
-void answer(Replica& replica, ExpectWriter request, const Done<bool>& done);
+void answer(Replica& replica, const ExpectWriter& request, const Done<ExpectWriter::Reply>& done);
 void answer(Replica& replica, Abandon request, Done<> done);
 
 // Turns the value of an entry's outcome into a reply.

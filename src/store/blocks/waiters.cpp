@@ -33,10 +33,23 @@ bool Waiters::is_stopped(const Access& access, bool by_brief_lock) const {
 bool Waiters::must_let_writers_pass(const Access& brief) const {
   return std::ranges::any_of(brief.to_lock, [&](ArrayId array) {
     if (state_.locks().holders().contains(array)) return false;
-    return scheduler_.now() < no_brief_locks_until_ || writers_expected_until_.contains(array) ||
+    return scheduler_.now() < no_brief_locks_until_ ||
+           (writers_expected_until_.contains(array) && !excepted_until_.contains(*brief.call)) ||
            std::ranges::any_of(owed_, [&](const auto& item) {
              return needs(item.second, array) && !is_stopped(item.second, false);
            });
+  });
+}
+
+// A write that has had its wait may still be loading its block. A lock that got in first would
+// make it wait again, for the readers of the locker's other arrays.
+bool Waiters::would_overtake(std::uint64_t number, const Access& access) const {
+  return std::ranges::any_of(owed_, [&](const auto& item) {
+    const auto is_written = [&](ArrayId array) {
+      return item.second.footprint.writes.contains(array);
+    };
+    return item.first < number && !waiters_.contains(item.first) &&
+           std::ranges::any_of(access.to_lock, is_written);
   });
 }
 
@@ -46,7 +59,7 @@ Obstacle Waiters::examine(std::uint64_t number, const Access& access) {
     return obstacle == Obstacle::kNone && must_let_writers_pass(access) ? Obstacle::kLock
                                                                         : obstacle;
   if (obstacle == Obstacle::kLock && is_stopped(access, true)) owed_.try_emplace(number, access);
-  return obstacle;
+  return obstacle == Obstacle::kNone && would_overtake(number, access) ? Obstacle::kLock : obstacle;
 }
 
 Obstacle Waiters::obstacle_to(std::uint64_t number, const Access& access) const {
@@ -93,15 +106,17 @@ void Waiters::fail(Ticket ticket, const Status& status) {
 }
 
 void Waiters::finish(Ticket ticket) {
-  if (owed_.erase(ticket.number) > 0 && owed_.empty()) wake();
+  if (owed_.erase(ticket.number) > 0 && !waiters_.empty()) wake();
 }
 
-bool Waiters::expect_writer(ArrayId array) {
-  const auto holder = state_.locks().holders().find(array);
-  const bool is_held = holder != state_.locks().holders().end();
-  if (is_held && holder->second.group != kBriefLock) return false;
-  writers_expected_until_[array] = scheduler_.now() + kTimeToReturn;
-  return is_held;
+std::optional<CallId> Waiters::expect_writer(ArrayId array, const std::vector<CallId>& excepted) {
+  std::optional<CallId> holder;
+  if (state_.locks().holders().contains(array)) holder = state_.locks().holders().at(array);
+  if (holder && holder->group != kBriefLock) return std::nullopt;
+  const Time until = writers_expected_until_[array] = scheduler_.now() + kTimeToReturn;
+  for (const CallId& id : excepted) excepted_until_[id] = until;
+  wake();
+  return holder;
 }
 
 void Waiters::begin_leading() {
@@ -111,10 +126,11 @@ void Waiters::begin_leading() {
 }
 
 void Waiters::tick() {
-  std::erase_if(writers_expected_until_,
-                [this](const auto& item) { return item.second <= scheduler_.now(); });
+  const auto is_over = [this](const auto& item) { return item.second <= scheduler_.now(); };
+  std::erase_if(writers_expected_until_, is_over);
+  std::erase_if(excepted_until_, is_over);
   const auto is_brief = [](const auto& item) { return is_brief_lock(item.second.access); };
-  if (std::ranges::any_of(waiters_, is_brief)) wake();
+  if (!owed_.empty() || std::ranges::any_of(waiters_, is_brief)) wake();
 }
 
 void Waiters::fail_all(const Status& status) {

@@ -38,7 +38,7 @@ class Waiters {
   // Call it when a write has had its answer.
   void finish(Ticket ticket);
   // See ExpectWriter.
-  bool expect_writer(ArrayId array);
+  std::optional<CallId> expect_writer(ArrayId array, const std::vector<CallId>& excepted);
   void begin_leading();
   void tick();
 
@@ -56,6 +56,7 @@ class Waiters {
   // The same, and it notes a request that a brief lock stops.
   Obstacle examine(std::uint64_t number, const Access& access);
   bool is_stopped(const Access& access, bool by_brief_lock) const;
+  bool would_overtake(std::uint64_t number, const Access& access) const;
   bool must_let_writers_pass(const Access& brief) const;
 
   const GroupState& state_;
@@ -65,6 +66,7 @@ class Waiters {
   std::map<std::uint64_t, Waiter> waiters_;
   std::map<std::uint64_t, Access> owed_;  // Stopped by a brief lock, and not yet answered.
   std::map<ArrayId, Time> writers_expected_until_;
+  std::map<CallId, Time> excepted_until_;
   Time no_brief_locks_until_{};
 };
 

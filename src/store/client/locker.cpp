@@ -61,12 +61,26 @@ void Locker::clear_the_way(const std::shared_ptr<Attempt>& attempt, Duration del
     }
     if (later.empty()) return;
     cluster_.call(blocks::ExpectWriter{gate_of(attempt->gated), attempt->gated},
-                  [this, weak, later](const Result<bool>& is_read) {
-                    if (is_read.ok() && *is_read)
-                      cluster_.call_all(later, [](const Result<std::vector<bool>>&) {});
+                  [this, weak, later](const Result<std::optional<CallId>>& reader) {
+                    if (reader.ok() && *reader) announce(later, {**reader});
                     if (const auto waiting = weak.lock()) clear_the_way(waiting, kReminderInterval);
                   });
   });
+}
+
+// A reader that has passed one of the writer's gates must pass the others, or each waits for the
+// other.
+void Locker::announce(std::vector<blocks::ExpectWriter> gates, const std::vector<CallId>& readers) {
+  for (blocks::ExpectWriter& gate : gates) gate.excepted = readers;
+  cluster_.call_all(
+      gates, [this, gates, readers](const Result<std::vector<std::optional<CallId>>>& holders) {
+        if (!holders.ok()) return;
+        std::vector<CallId> all = readers;
+        for (const std::optional<CallId>& holder : *holders) {
+          if (holder && std::ranges::count(all, *holder) == 0) all.push_back(*holder);
+        }
+        if (all.size() > readers.size()) announce(gates, all);
+      });
 }
 
 void Locker::pass_gate(const std::shared_ptr<Attempt>& attempt) {

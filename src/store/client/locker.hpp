@@ -32,6 +32,7 @@ class Locker {
   void unlock(const CallId& id);
   void pass_gate(const std::shared_ptr<Attempt>& attempt);
   void clear_the_way(const std::shared_ptr<Attempt>& attempt, Duration delay);
+  void announce(std::vector<blocks::ExpectWriter> gates, const std::vector<CallId>& readers);
   void lock_rest(const std::shared_ptr<Attempt>& attempt);
   void watch_gates(const std::shared_ptr<Attempt>& attempt);
   void fail(Attempt& attempt, const Status& failure);

@@ -89,8 +89,8 @@ Left Ambient::left_so_far() const {
   state.team = team_.values();
   globals::Context places{state.team.places(), stack_, team_.used_places()};
   std::ranges::copy(thread_local_places(), std::back_inserter(places.thread_locals));
-  return {std::move(state), std::move(places), has_unseen_state_, has_own_files_,
-          Descriptors::of_this_thread().has_open_file()};
+  return {std::move(state), std::move(places), has_unseen_state_ || may_share_own_files(),
+          has_own_files_, Descriptors::of_this_thread().has_open_file()};
 }
 
 // A launch is reported in a later turn than its last iteration's.
@@ -240,9 +240,7 @@ void Ambient::note_file_use(const char* path, bool has_failed) {
   if (path == nullptr || !is_in_workers_folder(path)) return;
   has_own_files_ = true;
   if (has_failed) missed_files_.emplace(within_workers_folder(path));
-  ask_for_serial(
-      "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
-      "memory");
+  ask_for_serial(kSharesFile);
 }
 
 void Ambient::ask_for_serial(const char* cause) {

@@ -37,8 +37,9 @@ enum class Effect : std::uint8_t {
   kOpens,
   kOpensStream,
   kOpensFolder,
-  kOpensPair,  // Into the argument that is marked `2`.
-  kWraps,      // It returns a pointer.
+  kGivesNumber,  // Of a stream.
+  kOpensPair,    // Into the argument that is marked `2`.
+  kWraps,        // It returns a pointer.
   kCloses,
   kClosesStream,
   kControls,
@@ -82,6 +83,7 @@ constexpr std::array kCalls = std::to_array<Calls>({
     {"", Effect::kOpens, "memfd_create eventfd timerfd_create socket epoll_create epoll_create1"},
     {"", Effect::kOpensStream, "fopen fopen64 tmpfile tmpfile64"},
     {"", Effect::kOpensFolder, "opendir"},
+    {"", Effect::kGivesNumber, "fileno fileno_unlocked dirfd"},
     {"2", Effect::kOpensPair, "pipe pipe2"},
     {"---2", Effect::kOpensPair, "socketpair"},
     {"d", Effect::kWraps, "fdopendir"},
@@ -121,7 +123,8 @@ const std::vector<Watched>& watched() {
 
 Descriptors::Identity identity_of(int descriptor) {
   struct stat file {};
-  if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) return std::nullopt;
+  if (fstat(descriptor, &file) != 0 || !(S_ISREG(file.st_mode) || S_ISDIR(file.st_mode)))
+    return std::nullopt;
   return std::pair(file.st_dev, file.st_ino);
 }
 
@@ -161,8 +164,10 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
       if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)), true);
       break;
     case Effect::kOpensFolder:
-      if (result != 0) descriptors.note_opened(dirfd(reinterpret_cast<DIR*>(result)));
+      if (result != 0) descriptors.note_opened(dirfd(reinterpret_cast<DIR*>(result)), true);
       break;
+    case Effect::kGivesNumber:
+      return descriptors.note_number_given(number);
     case Effect::kOpensPair:
       for (int end = 0; number == 0 && end < 2; ++end)
         descriptors.note_opened(reinterpret_cast<int*>(arguments[calls.arguments.find('2')])[end]);
@@ -343,6 +348,11 @@ void Descriptors::note_opened(int descriptor, bool is_streams) {
   const Identity identity = is_streams ? std::nullopt : identity_of(descriptor);
   const std::lock_guard lock(mutex_);
   opened_->insert_or_assign(descriptor, identity);
+}
+
+void Descriptors::note_number_given(int descriptor) {
+  const std::lock_guard lock(mutex_);
+  if (opened_->contains(descriptor)) opened_->at(descriptor) = identity_of(descriptor);
 }
 
 bool Descriptors::has_open_file() {

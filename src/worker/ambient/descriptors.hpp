@@ -18,8 +18,8 @@ namespace tarn::ambient {
 // serve many launches.
 class Descriptors {
  public:
-  // Not every closing is seen, so each has its file's identity. It is empty for a stream's, and
-  // for what is no plain file.
+  // Not every closing is seen, so each has its file's identity. It is empty for a stream's whose
+  // number the body lacks, and for what is no plain file or folder.
   using Identity = std::optional<std::pair<dev_t, ino_t>>;
   using Opened = absl::flat_hash_map<int, Identity>;
 
@@ -31,6 +31,7 @@ class Descriptors {
   void use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files);
   void note_path(const char* path);
   void note_opened(int descriptor, bool is_streams = false);
+  void note_number_given(int descriptor);  // The body has asked for a stream's.
   void note_closed(int descriptor);
   // If not, it fails the body and sets errno.
   bool check(int descriptor);

@@ -68,8 +68,10 @@ std::set<int>& units() {
 
 std::atomic<bool> has_body_opened = false;
 
+bool is_terminals(int unit) { return unit == 0 || unit == 5 || unit == 6; }
+
 void note(Verb verb, const Statement& done) {
-  const bool is_terminal = done.unit == 0 || done.unit == 5 || done.unit == 6;
+  const bool is_terminal = is_terminals(done.unit);
   const bool opens = verb == Verb::kOpen ? !is_terminal || (done.flags & kOpensFile) != 0
                                          : (verb == Verb::kRead || verb == Verb::kWrite) &&
                                                done.unit > 0 && !is_terminal;
@@ -112,6 +114,11 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
         fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
                     "main, and pass the values",
                     statement->unit));
+  if (verb == Verb::kOpen && !has_no_unit && is_terminals(statement->unit) &&
+      (statement->flags & kOpensFile) == 0)
+    diagnostics::stop(
+        "the body changed the settings of Fortran's terminal, which main would not see. Put them "
+        "in each statement");
   if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) note_shared_unit();
   const bool changes_units = verb == Verb::kOpen || verb == Verb::kClose;
   if (changes_units || verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <set>
 
 #include "worker/ambient/process.hpp"
 
@@ -20,6 +21,12 @@ std::mutex mutex;
 OwnFiles& kept() {
   static auto& files = *new OwnFiles;  // Loops may outlive statics.
   return files;
+}
+
+bool has_shared_file = false;
+std::set<std::string>& unique_files() {
+  static auto& paths = *new std::set<std::string>;
+  return paths;
 }
 
 // A spill file has a name for a moment.
@@ -55,7 +62,8 @@ Result<OwnFiles> read_own_files() {
     bytes += sizeof(OwnFile) + within.native().size() + size;
     if (bytes > kMostBytes)
       return cannot_keep(within, fmt::format("and its files take over {} MiB", kMostBytes >> 20));
-    OwnFile& file = files.emplace_back(within.native(), found.st_mode, std::string(size, '\0'));
+    OwnFile& file =
+        files.emplace_back(OwnFile{within.native(), found.st_mode, std::string(size, '\0')});
     if (size > 0 && !std::ifstream(entry->path(), std::ios::binary)
                          .read(file.contents.data(), static_cast<std::streamsize>(size)))
       return cannot_keep(within, "which can't be read");
@@ -86,6 +94,32 @@ bool remove_own_files() {
     if (!is_workers(entry->path().filename())) fs::remove_all(entry->path(), failure);
   }
   return !failure;
+}
+
+void note_unique_file(const char* path) {
+  const std::lock_guard lock(mutex);
+  unique_files().emplace(path);
+}
+
+bool forget_unique_file(const char* path) {
+  const std::lock_guard lock(mutex);
+  return unique_files().erase(path) > 0;
+}
+
+void note_shared_file() {
+  const std::lock_guard lock(mutex);
+  has_shared_file = true;
+}
+
+bool may_share_own_files() {
+  const std::lock_guard lock(mutex);
+  return has_shared_file || !unique_files().empty();
+}
+
+void forget_file_uses() {
+  const std::lock_guard lock(mutex);
+  has_shared_file = false;
+  unique_files().clear();
 }
 
 OwnFiles kept_own_files() {

@@ -34,6 +34,8 @@ int main() {
   show([](Index i) { return count() > 0 && i == 3 ? throw std::runtime_error("stop") : 0L; });
   show([](Index) { return long((std::ofstream(folder() + "/large").seekp(17 << 20) << count()).good()); });
   show(counting);
+  show([](Index i) { return long(i == 3 ? std::remove((folder() + "/total").c_str()) : 0); });
+  show(counting);
 }
 """
 )
@@ -47,4 +49,4 @@ for node in range(3):
 child.stdin.write("\n")
 child.stdin.flush()
 said = (said + child.stdout.read()).split()
-verdict(said == ["4", "8", "failed", "refused", "12"], f"the loops gave {said}")
+verdict(said == ["4", "8", "failed", "refused", "12", "0", "4"], f"the loops gave {said}")
