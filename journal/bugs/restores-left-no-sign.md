@@ -19,5 +19,7 @@ recover. A data group's indices leap at each era by an amount that the token giv
 
 **Cost.** 40 bytes in each group's checkpoint for each restart, kept for good. Log records 3 gain an entry and a field.
 
-**Tried.** A bounded list of eras lost, as a program's own cluster restarts at each run. A token in every snapshot, claim, read and cache
+**Tried.** A restarted node first awaited the last index of its leader's state, which is ahead for good if that came from a snapshot that ends with one of
+Raft's own entries. A tester (model) of this fix found that (`store/restart_after_a_snapshot`).
+A bounded list of eras lost, as a program's own cluster restarts at each run. A token in every snapshot, claim, read and cache
 is exact, where leaps meet by a chance of one in 2^45 for each entry, but it needs every user of an index to carry it.

@@ -214,7 +214,7 @@ TEST_F(Founding, NodesThatWereAddedAfterABackupStayOutOnceItIsRestored) {
     Images folders = backup;
     for (const NodeId node : all_restart ? added : std::vector<NodeId>{})
       folders[node] = disk(node).image();
-    const Images real = restart_on(folders);
+    Images real = restart_on(folders);
     for (const NodeId node : three) {
       add_everywhere(1, number(node));
       crash(node);
@@ -224,12 +224,29 @@ TEST_F(Founding, NodesThatWereAddedAfterABackupStayOutOnceItIsRestored) {
     }
     for (const NodeId node : added)
       EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
-    // They return by themselves if the restore is undone.
-    restart_on({real.begin(), real.find(added.front())});
+    // Their folders are whole, so the restore can be undone.
+    for (const NodeId node : added) real[node] = disk(node).image();
+    restart_on(real);
     world.run_for(10s);
     add_everywhere(0, 1000);
     for (const NodeId node : added) EXPECT_THAT(servers.at(node)->status().refusal, IsOk());
   }
+}
+
+TEST_F(Founding, AForgottenNodeIsNotHeardOnceAHigherOneHasBeenAdded) {
+  found({0, 1, 2});
+  Images backup;
+  for (const NodeId node : three) backup[node] = disk(node).image();
+  const catalog::Member forgotten = start_new_node(3);
+  ASSERT_THAT(run(connect(""), &Client::change_members, forgotten, std::nullopt), IsOk());
+  world.run_for(30s);
+  crash(forgotten.id);
+  restart_on(backup);
+  ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(4), std::nullopt), IsOk());
+  world.run_for(30s);
+  start_node(forgotten.id);
+  world.run_for(5s);
+  EXPECT_THAT(servers.at(forgotten.id)->status().refusal.message, testing::HasSubstr("backup"));
 }
 
 TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs) {

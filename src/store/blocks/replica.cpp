@@ -197,7 +197,7 @@ void Replica::take_stock(const replication::ReplicaStatus& status) {
   // An accepted loss may have cut the log short.
   if (std::exchange(stock_term_, status.term) != status.term) stock_due_at_.reset();
   if (!stock_due_at_) return find_stock();
-  if (state_.applied() >= *stock_due_at_) owe_stock();
+  if (reached() >= *stock_due_at_) owe_stock();
 }
 
 // In this order, so that no upload is missed that enters the log meanwhile.
@@ -208,7 +208,7 @@ void Replica::find_stock() {
     self->finding_stock_ = false;
     if (!seen.ok() || self->retired_ || term != self->stock_term_) return;
     self->stock_due_at_ = seen->applied;
-    if (self->state_.applied() >= seen->applied) self->owe_stock();
+    if (self->reached() >= seen->applied) self->owe_stock();
   };
   node_.blobs.owe_uploads(group_, [self, note_index](bool listed) {
     if (listed) return self->node_.router.call(Observe{self->group_}, note_index);

@@ -55,6 +55,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   Surroundings& node() const { return node_; }
   const GroupState& state() const { return state_; }
   const Waiters& waiters() const { return waiters_; }
+  // The index of the last entry applied. Unlike the state's, it is the same on all replicas, as
+  // that counts Raft's own entries only where a snapshot ends with one.
+  LogIndex reached() const { return state_.eras().index_at(node_.host.applied_index(group_)); }
   bool leading() const { return leading_; }
   bool retired() const { return retired_; }
   Status not_leader() const;

@@ -123,8 +123,7 @@ void answer(Replica& replica, Salvage /*request*/, Done<Salvage::Reply> done) {
 
 // Until it has applied the log, a replica doesn't know which of its versions have been superseded.
 void answer(Replica& replica, ListLastWhole request, Done<ListLastWhole::Reply> done) {
-  if (!replica.node().host.caught_up(replica.group()) ||
-      replica.state().applied() < request.applied)
+  if (!replica.node().host.caught_up(replica.group()) || replica.reached() < request.applied)
     return done(replica.not_leader());
   done(replica.state().versions().last_whole());
 }

@@ -43,7 +43,7 @@ class Founding {
   Status start(bool holds_blobs);
   // The operator's word for a store with no mark, whose groups' other voters don't answer.
   void vouch();
-  // Keeps a store that has joined from serving, until it is called with ok.
+  // Keeps a store that has joined from serving, until the node restarts.
   void shut_out(Status why);
 
   // Why the store doesn't serve, unless it only waits to hear from other nodes.

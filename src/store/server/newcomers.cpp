@@ -9,7 +9,6 @@ namespace tarn::server {
 namespace {
 
 constexpr Duration kBetweenDoubts = std::chrono::milliseconds(250);
-constexpr Duration kBetweenAppeals = std::chrono::seconds(2);
 constexpr net::CallOptions kAskOptions{.timeout = std::chrono::seconds(2)};
 constexpr net::CallOptions kIntroduceOptions{.timeout = std::chrono::seconds(5)};
 
@@ -41,12 +40,10 @@ Newcomers::Newcomers(NodeId self, net::Transport& transport, Door& door,
     const Status status = check(caller, said.founding);
     status.ok() ? inquire(caller.address.node, said, std::move(done)) : done(status);
   });
-  net::serve<GetLastMember>(
-      transport, [this](const net::Caller& caller, GetLastMember request, Done<NodeId> done) {
-        if (Status status = check(caller, request.founding); !status.ok()) return done(status);
-        const std::optional<NodeId> last = last_member();
-        last ? done(*last) : done(fault(Code::kBusy, "the node remembers no map"));
-      });
+  net::serve<Vouch>(transport, [this](const net::Caller& caller, Vouch request, Done<bool> done) {
+    const Status status = check(caller, request.founding);
+    status.ok() ? done(knows(request.node)) : done(status);
+  });
 }
 
 Status Newcomers::check(const net::Caller& caller, replication::FoundingId founding) const {
@@ -56,15 +53,17 @@ Status Newcomers::check(const net::Caller& caller, replication::FoundingId found
   return fault(Code::kBusy, "the node has not joined this founding of the cluster");
 }
 
-std::optional<NodeId> Newcomers::last_member() {
-  const catalog::ClusterMap* map = catalog_.last_map();
-  if (map == nullptr || map->members.empty()) return std::nullopt;
-  // A catalog that has gone back may need a node that has left since.
-  const NodeId cached = catalog_.map().members.back().id;
-  return last_member_ = std::max({last_member_, map->members.back().id, cached, self_});
+bool Newcomers::knows(NodeId node) {
+  if (node == self_ || known_.contains(node)) return true;
+  // The cached map may be the older, if the catalog has gone back and needs a node that had left.
+  known_.merge(members_of(catalog_.map()));
+  if (const catalog::ClusterMap* last = catalog_.last_map()) known_.merge(members_of(*last));
+  return known_.contains(node);
 }
 
-bool Newcomers::hears(NodeId node) { return trusts_all_ || node <= last_member().value_or(node); }
+bool Newcomers::hears(NodeId node) {
+  return trusts_all_ || catalog_.last_map() == nullptr || knows(node);
+}
 
 void Newcomers::doubt(NodeId node) {
   if (!doubted_.insert(node).second) return;
@@ -80,18 +79,11 @@ void Newcomers::introduce_to(NodeId node) {
   net::call(transport_, {node}, request, kIntroduceOptions,
             [this, node, was_member = !host_.is_blank()](const Result<bool>& heard) {
               introducing_.erase(node);
-              if (heard.ok() && *heard && disowned_by_ == node) {
-                disowned_by_.reset();
-                shut_out_({});
-              } else if (heard.ok() && !*heard && was_member && !disowned_by_) {
-                disowned_by_ = node;
-                shut_out_(fault(Code::kInvalid,
-                                "the cluster does not know this node: it has left, or the others "
-                                "were restored from a backup of before it was added. Its folder is "
-                                "unchanged. Stop it, and add a new node in its place"));
-              }
-              if (disowned_by_ != node) return;
-              transport_.scheduler().after(kBetweenAppeals, [this, node] { introduce_to(node); });
+              if (!heard.ok() || *heard || !was_member) return;
+              shut_out_(fault(Code::kInvalid,
+                              "the cluster does not know this node: it has left, or the others "
+                              "were restored from a backup of before it was added. Its folder is "
+                              "unchanged. Stop it, and add a new node in its place"));
             });
 }
 
@@ -108,8 +100,7 @@ void Newcomers::inquire(NodeId node, const Introduce& said, Done<bool> done) {
                    peers, [&](NodeId peer) { return said.members.contains(peer); })});
   const auto one_done =
       catalog::gather(peers.size() + 1, [this, node, found, done = std::move(done)](const Status&) {
-        if (found->peers_have_left && !found->catalog_has_answered)
-          last_member_ = std::max(last_member_, node);
+        if (found->peers_have_left && !found->catalog_has_answered) known_.insert(node);
         if (hears(node) || found->catalog_has_answered) return done(hears(node));
         done(fault(Code::kBusy, "no node that knows of node {} has answered", number(node)));
       });
@@ -118,10 +109,10 @@ void Newcomers::inquire(NodeId node, const Introduce& said, Done<bool> done) {
     one_done({});
   });
   for (const NodeId peer : peers) {
-    net::call(transport_, {peer}, GetLastMember{host_.founding()}, kAskOptions,
-              [this, found, one_done](const Result<NodeId>& last) {
-                if (last.ok()) last_member_ = std::max(last_member_, *last);
-                if (last.code() != Code::kUnreachable) found->peers_have_left = false;
+    net::call(transport_, {peer}, Vouch{host_.founding(), node}, kAskOptions,
+              [this, node, found, one_done](const Result<bool>& known) {
+                if (known.ok() && *known) known_.insert(node);
+                if (known.code() != Code::kUnreachable) found->peers_have_left = false;
                 one_done({});
               });
   }

@@ -1,6 +1,6 @@
 // A node that was added after the backup to which the others have been restored has no backup, and
 // keeps the history that they have left behind. Two of them can be a group's majority. So a node
-// hears none that is newer than its own map, until one that it does know has vouched for it.
+// hears none that its own maps don't list, until one that it does know has vouched for it.
 #pragma once
 
 #include <functional>
@@ -31,19 +31,20 @@ struct Introduce {
   TARN_FIELDS(founding, members)
 };
 
-// Gives the highest ID that the receiver knows for a member's. kBusy if it remembers no map.
-struct GetLastMember {
+// Gives whether the receiver has known `node` for a member.
+struct Vouch {
   static constexpr net::Method kMethod = 596;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = NodeId;
+  using Reply = bool;
   replication::FoundingId founding{};
-  TARN_FIELDS(founding)
+  NodeId node{};
+  TARN_FIELDS(founding, node)
 };
 
 // It is used on the loop, and must outlive the loop's last task.
 class Newcomers {
  public:
-  // `transport` is the one behind `door`. `shut_out` is told why this node must not serve, or ok.
+  // `transport` is the one behind `door`. `shut_out` is told why this node must serve no more.
   Newcomers(NodeId self, net::Transport& transport, Door& door, const replication::Host& host,
             catalog::Service& catalog, std::function<void(Status)> shut_out);
 
@@ -52,8 +53,8 @@ class Newcomers {
 
  private:
   Status check(const net::Caller& caller, replication::FoundingId founding) const;
-  // Empty if it remembers no map, as on an emptied disk. It then hears everybody.
-  std::optional<NodeId> last_member();
+  bool knows(NodeId node);
+  // One that remembers no map, as on an emptied disk, hears everybody.
   bool hears(NodeId node);
   void doubt(NodeId node);
   void introduce_to(NodeId node);
@@ -65,11 +66,10 @@ class Newcomers {
   const replication::Host& host_;
   catalog::Service& catalog_;
   std::function<void(Status)> shut_out_;
-  NodeId last_member_{};
+  std::set<NodeId> known_;
   bool trusts_all_ = false;
   std::set<NodeId> doubted_;  // Within the last moment.
   std::set<NodeId> introducing_;
-  std::optional<NodeId> disowned_by_;
 };
 
 }  // namespace tarn::server
