@@ -1,5 +1,6 @@
 """Lines up values that name their axes, such as a DataArray's, with the axes of an array."""
 
+import re
 from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NoReturn
@@ -113,12 +114,25 @@ def _has_repeats(*all_dims: Dims) -> bool:
     return any(len(set(dims)) < len(dims) for dims in all_dims)
 
 
+def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
+    """pandas gives the name of some dates to the hours or months that are taken from them."""
+    given = source.coordinate(dim) if source.is_table else None
+    if given is None or given.sort != "numbers":
+        return False
+    own = target.coordinates().get(dim)
+    return own.quantity == "date" if own else bool(re.search("time|date", str(dim), re.IGNORECASE))
+
+
 def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any, Any]]:
     """The target's axes for those whose names the array lacks: first for any that hold the same
     quantity, as `latitude` and `lat` do, and then for the rest, by position.
     """
-    strange = [dim for dim in source.dims if dim not in target.array_dims]
-    free = [dim for dim in target.dims if dim not in source.dims]
+    strange = [
+        dim
+        for dim in source.dims
+        if dim not in target.array_dims or _may_be_misnamed(source, dim, target)
+    ]
+    free = [dim for dim in target.dims if dim not in source.dims or dim in strange]
     renamed = {}
     for dim in strange:
         given = source.coordinate(dim)

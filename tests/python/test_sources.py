@@ -156,3 +156,10 @@ def test_tables_of_pandas() -> None:
         array[0, table.iloc[0, ::-1] > 1] = 0
     array[plain.values > 2] = table.iloc[0]  # These elements have no axis of the array's.
     assert array[...].tolist() == [[1, 2], [1, 2]]
+
+
+def test_hours_that_pandas_named_after_their_dates() -> None:
+    hours = xr.DataArray([[1.0, 2], [3, 4]], {"time": [0, 12]}, ["day", "time"]).to_pandas()
+    array = tarn.create(new_name(), (2, 2), dims=("time", "hour"))
+    array[...] = hours
+    assert array[...].tolist() == [[1, 2], [3, 4]]
