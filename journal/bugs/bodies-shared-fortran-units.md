@@ -8,6 +8,8 @@ or a conflict. A C descriptor in a static led `main` to another file. **Found by
 **Fix.** An `open` in a body makes the loop serial, on one node, unless it makes a new scratch unit. A serial loop that ends with a unit or a file's descriptor open fails, since `main` would think it open too. The next launch
 closes what a failed one left.
 
+A change to a mode of the terminal's units is refused, and an `open` of them that changes none is not: `bodies/fortran_opens_the_terminal`.
+
 **Tests.** `bodies/fortran_units_of_bodies`, `bodies/descriptor_left_open`, and `bodies/streams_descriptor_left_open`, which a tester (model) of the fix found.
 
 **Cost.** Loops that open a unit in each iteration are serial. A serial loop that forgets to close a descriptor now fails.

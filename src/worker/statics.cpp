@@ -162,9 +162,11 @@ void statics::check_for_writes(Launch& launch) {
 
 void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
+  const bool may_share_files = ambient::may_share_own_files();
+  ambient::forget_file_uses();
   if (!outcome.status.ok() || outcome.failure) return;
   if (access_for(message) == globals::Access::kRead) {
-    if (ambient::may_share_own_files()) [[unlikely]]
+    if (may_share_files) [[unlikely]]
       outcome.status = {Code::kNeedsSerial, ambient::kSharesFile};
     if (ambient::have_formats_changed()) [[unlikely]]
       outcome.status = {

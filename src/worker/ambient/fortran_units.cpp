@@ -39,6 +39,8 @@ struct Opening : Statement {
 };
 constexpr std::int32_t kFailed = 3, kHasStatus = 1 << 5;
 constexpr std::int32_t kOpensFile = 1 << 8, kOpensKind = 1 << 9, kOpensNewUnit = 1 << 23;
+// blank, delim, pad, decimal, round and sign.
+constexpr std::int32_t kOpensWithModes = 1 << 12 | 1 << 15 | 1 << 16 | 1 << 18 | 1 << 20 | 1 << 21;
 constexpr std::int32_t kInquiresIfOpen = 1 << 8, kInquiresOfFile = 1 << 14;
 constexpr std::int32_t kInquiresFurther = ~(2 * kInquiresIfOpen - 1);
 
@@ -115,7 +117,7 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
                     "main, and pass the values",
                     statement->unit));
   if (verb == Verb::kOpen && !has_no_unit && is_terminals(statement->unit) &&
-      (statement->flags & kOpensFile) == 0)
+      (statement->flags & kOpensFile) == 0 && (statement->flags & kOpensWithModes) != 0)
     diagnostics::stop(
         "the body changed the settings of Fortran's terminal, which main would not see. Put them "
         "in each statement");
