@@ -5,7 +5,7 @@
 namespace tarn::faults {
 namespace {
 
-constexpr std::chrono::milliseconds kDelay{125};
+constexpr std::chrono::milliseconds kDelay{200};
 
 Proxy::Cut one_way(Party one, Party other) {
   return [=](Party from, Party to) { return from == one && to == other; };
