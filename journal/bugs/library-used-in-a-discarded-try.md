@@ -7,7 +7,8 @@ NetCDF. A body that waits for a library to show `main`'s state also hung, in any
 all threads ran in it, though it lacked `main`'s state and might not be safe for several.
 
 **Fix.** The library stays closed, and the body that faults is stopped there, as is one that writes a static. So is a thread that a body has
-started. Any other thread still opens it.
+started. Any other thread still opens it. The sanitizer then found a thread that came late to a launch reading the count of open
+files while the next launch set it, so that is atomic.
 
 **Tests.** `bodies/library_before_its_state`, and that test.
 

@@ -65,7 +65,9 @@ struct State {
   std::atomic<bool> has_uses = false;
   std::atomic<std::uint64_t> admissions = 0;
   bool has_mains_files = false;
-  int own_files = -1;  // Open in NetCDF as the launch began, if it may use that.
+  // Open in NetCDF as the launch began, if it may use that. A thread that comes late to a launch
+  // may read it while the next is admitted.
+  std::atomic<int> own_files = -1;
 };
 std::atomic<State*> state = nullptr;  // Null until a worker's first launch.
 
