@@ -6,14 +6,15 @@
 
 **Cause.** Groups don't know an array's length.
 
-**Fix.** A group's leader checks the last block of each write against what the catalog says, and remembers that while the catalog keeps its leader.
+**Fix.** A group's leader checks the last block of each write against what the catalog says, and remembers that until the catalog begins a new era.
 An extension's commit names its array, and is not checked there: its claim may just have been ended, and it must then get a conflict.
 
 **Tests.** That case, and `store.Restores.NothingIsWrittenBeyond...`. `blocks.Calls.EntriesOfFormatsTwoAndThree...` also trims the new field.
 
-**Cost.** A node's first write to an array that an earlier leader of the catalog created, or to a new part of one, asks the catalog, and waits while that has no
+**Cost.** A node's first write to an array that was created before the last restart, or to a new part of one, asks the catalog, and waits while that has no
 majority. Users' first requests did so already. Group entries 4 gain a field.
 
-**Tried.** Checking only after an accepted loss lost, since a restore leaves the catalog no sign. The check is by block, so a write to the unused part of a
+**Tried.** Forgetting the lengths at every election stopped all writes once a second node of the catalog failed, as a tester (model) of this fix
+found (`store.Restores.KnownLengthsOutlast...`). Checking only after an accepted loss lost, since a restore leaves the catalog no sign. The check is by block, so a write to the unused part of a
 last block that a later extension left partly filled still passes (`store/old_handle_writes_in_a_part_block`): a group can't see which elements of an
 uploaded block were written.

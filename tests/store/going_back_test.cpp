@@ -286,6 +286,25 @@ TEST_F(Restores, NothingIsWrittenBeyondAnArrayThatHasBecomeShorter) {
   extend("wednesday");
 }
 
+TEST_F(Restores, KnownLengthsOutlastAnElectionOfTheCatalog) {
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  restart_on({});
+  world.run_for(3s);
+  const GroupId group{4};
+  ASSERT_EQ(first.groups[number(group)].front(), NodeId{2});
+  ASSERT_THAT(add(caller, array, group, 1), IsOk());
+  int questions = 0;
+  world.on_request = [&](sim::Process&, const net::Request& request) {
+    questions += request.method == catalog::ReadEnds::kMethod ? 1 : 0;
+  };
+  crash(first.catalog.front());
+  world.run_for(8s);
+  EXPECT_THAT(add(caller, array, group, 1), Gives(1));
+  world.on_request = nullptr;
+  EXPECT_EQ(questions, 0);
+}
+
 TEST_F(Restores, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
   const GroupId group = kGroup;
   const ArrayId array = create(connect(""), "a");

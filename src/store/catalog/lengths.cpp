@@ -42,8 +42,8 @@ void Lengths::check(Ends written, Then then) {
   ask_catalog();
 }
 
-void Lengths::note_leader(std::uint64_t salt, const RangeSet& next_ids) {
-  if (std::exchange(salt_, salt) != salt) {
+void Lengths::note_leader(std::uint64_t era, const RangeSet& next_ids) {
+  if (std::exchange(era_, era) != era) {
     new_ids_ = {};
     known_.clear();
   }
@@ -59,7 +59,7 @@ void Lengths::ask_catalog() {
   router_.call(request, [this, arrays = request.arrays, questions = std::exchange(waiting_, {})](
                             const Result<ReadEnds::Reply>& reply) {
     if (reply.ok()) {
-      note_leader(reply->salt, {});
+      note_leader(reply->era, {});
       if (known_.size() > kMaxKnown) known_.clear();
       for (const ArrayId array : arrays) {
         const auto found = reply->ends.find(array);

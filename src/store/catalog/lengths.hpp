@@ -11,9 +11,9 @@
 
 namespace tarn::catalog {
 
-// Arrays only grow under one leader of the catalog, so what it says holds until another is heard
-// of, and those that it has created need no check. The catalog is asked before anything is refused.
-// It is used on the loop, and must outlive the loop's last task.
+// Arrays only grow within one era of the catalog, so what it says holds until another is heard
+// of, and those that were created in it need no check. The catalog is asked before anything is
+// refused. It is used on the loop, and must outlive the loop's last task.
 class Lengths {
  public:
   // For each array, the number after that of its last block.
@@ -25,14 +25,14 @@ class Lengths {
   // Calls `then`, on the spot if it can. kDenied if an array is shorter, kBusy, and kNoMajority if
   // the catalog doesn't answer.
   void check(Ends written, Then then);
-  // The leader with this salt will give its next arrays these IDs.
-  void note_leader(std::uint64_t salt, const RangeSet& next_ids);
+  // The leader, of this era, will give its next arrays these IDs.
+  void note_leader(std::uint64_t era, const RangeSet& next_ids);
 
  private:
   void ask_catalog();
 
   blocks::Router router_;
-  std::uint64_t salt_ = 0;
+  std::uint64_t era_ = 0;
   RangeSet new_ids_;
   Ends known_;
   // One request to the catalog is under way at a time. These came too late for it.

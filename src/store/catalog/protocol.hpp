@@ -271,9 +271,9 @@ struct Probe {
   Buffer map;  // An encoded ClusterMap, or empty.
   replication::FoundingId founding{};
   RangeSet next_ids;  // Those of the arrays that the leader will create next.
-  std::uint64_t salt = 0;
+  std::uint64_t era = 0;
   std::uint64_t version = 0;  // Of the leader's map.
-  TARN_FIELDS(map, founding, next_ids, salt, version)
+  TARN_FIELDS(map, founding, next_ids, era, version)
 };
 
 // Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.
@@ -304,9 +304,9 @@ struct ReadEnds {
     TARN_FIELDS(settled, claimed)
   };
   struct Reply {
-    std::uint64_t salt = 0;  // The leader's.
+    std::uint64_t era = 0;  // The leader's.
     std::map<ArrayId, End> ends;
-    TARN_FIELDS(salt, ends)
+    TARN_FIELDS(era, ends)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::set<ArrayId> arrays;

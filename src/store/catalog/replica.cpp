@@ -4,6 +4,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/replication/entries.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -131,6 +132,11 @@ void Replica::confirm(Done<> done) {
     if (!leading_) return done(not_leader());
     done(Nothing{});
   });
+}
+
+std::uint64_t Replica::era() const {
+  const replication::Entries* entries = host_.entries(kCatalogGroup);
+  return entries != nullptr ? entries->lineage().token_at(entries->last().index) : 0;
 }
 
 Status Replica::not_leader() const {

@@ -24,6 +24,8 @@ class Replica {
   const State& state() const { return state_; }
   replication::FoundingId founding() const { return host_.founding(); }
   // True if this replica believes that it leads, and has logged its first entry.
+  // The token of the log's last era. It changes if the catalog may have gone back.
+  std::uint64_t era() const;
   bool leading() const { return leading_; }
 
   // Gives what the entry's application did. After kNotLeader it may yet be applied.

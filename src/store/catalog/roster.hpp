@@ -24,7 +24,6 @@ class Roster {
 
   // From now on, users' numbers and keys' generations depend on `salt`.
   void renumber(std::uint64_t salt) { tenure_.salt = salt; }
-  std::uint64_t salt() const { return tenure_.salt; }
   // Takes back what `newest` remembers and the catalog has lost, and passes every lost version.
   void resume(std::uint64_t epoch, const ClusterMap& newest);
   // Passes this version, if the map has not reached it.

@@ -215,7 +215,7 @@ struct Service::Parts {
       replica.confirm([=, this](const Result<Nothing>& confirmed) {
         if (!confirmed.ok()) return done(confirmed.status());
         const State& state = replica.state();
-        done(ReadEnds::Reply{state.salt(), state.directory().ends_of(request.arrays)});
+        done(ReadEnds::Reply{replica.era(), state.directory().ends_of(request.arrays)});
       });
     });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
@@ -227,7 +227,7 @@ struct Service::Parts {
       }
       if (cache.map().version >= probe.version) remember_map();
       rights.note_own(probe.next_ids);
-      lengths.note_leader(probe.salt, probe.next_ids);
+      lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
       done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
                       options.disk_is_full(), reshaper.astray()});

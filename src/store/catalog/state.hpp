@@ -118,7 +118,6 @@ Result<Entry> decode_entry(Buffer bytes);
 class State {
  public:
   const ClusterMap& map() const { return roster_.map(); }
-  std::uint64_t salt() const { return roster_.salt(); }
   std::uint64_t epoch() const { return roster_.epoch(); }
   // Whether it has gone back, and not yet heard what the groups hold. No array can grow meanwhile.
   bool must_take_stock() const { return directory_.stock_epoch() < epoch(); }

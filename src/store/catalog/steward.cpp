@@ -38,7 +38,7 @@ void Steward::wake() {
   if (std::exchange(in_round_, true)) return;
   ++rounds_;
   const Probe probe{
-      {}, replica_.founding(), replica_.state().directory().next_ids(), replica_.state().salt()};
+      {}, replica_.founding(), replica_.state().directory().next_ids(), replica_.era()};
   monitor_.probe(probe, [self = shared_from_this(), announced = std::exchange(announcements_, {})] {
     for (const auto& then : announced) then(!self->retired_);
     if (self->retired_) return;
