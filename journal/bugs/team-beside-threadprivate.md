@@ -20,4 +20,5 @@ refused by name. Launches and their outcomes have a new field.
 
 **Later.** A tester (model) of this fix found that looking at `main`'s team made one, which hung a forked child, and that members' destructors never ran
 (`bodies/openmp_team_is_unseen`). It is now looked at only if there is one, and the destructors go to `main`'s threads. From before, an initialiser's writes to the team's
-variables were dropped, and nested regions and those on a body's own thread had the wrong size (`bodies/openmp_in_odd_places`). Nested teams are refused by name.
+variables were dropped, and nested regions and those on a body's own thread had the wrong size (`bodies/openmp_in_odd_places`). Nested teams are refused by name,
+but not an inner region that has one thread in `main` too (`bodies/openmp_inner_size_of_one`).

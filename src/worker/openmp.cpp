@@ -157,14 +157,20 @@ void run_with_team(absl::FunctionRef<void(Team::Work)> fork, Team::Work region) 
   omp_set_max_active_levels(0);
 }
 
+// Whether a region that starts here is within another, and would have a team in main.
+bool would_nest(unsigned threads) {
+  if (Team::member() == nullptr) return false;
+  const int usual = ThreadScheduler::current().launch().message().job.ambient.nested_threads;
+  return usual > 0 && (threads == 0 ? usual > 1 : threads > 1);
+}
+
 void run_region(Start start, Region region, void* data, unsigned threads, void* reductions) {
   const auto fork = [&](Team::Work work) {
     Share share{reductions, work};
     start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
   adopt_default_size();
-  if (Team::member() != nullptr && threads != 1 &&
-      ThreadScheduler::current().launch().message().job.ambient.nests_teams)
+  if (would_nest(threads))
     diagnostics::stop(
         "the body starts an OpenMP region within another, and main lets those have teams of their "
         "own, which a worker can't give them. Set OMP_MAX_ACTIVE_LEVELS=1");
@@ -255,7 +261,9 @@ void describe_teams(ambient::Settings& settings) {
   if (omp_get_level == nullptr) return;
   const int levels = omp_get_max_active_levels() - omp_get_active_level();
   settings.has_teams = (main_has_run_region || asks_for_size) && levels > 0;
-  settings.nests_teams = levels > 1;
+  // OMP_NUM_THREADS may give each level a size. A region of one thread starts none.
+  const auto ask = [](void* size) { *static_cast<int*>(size) = omp_get_max_threads(); };
+  if (levels > 1) GOMP_parallel(ask, &settings.nested_threads, 1, 0);
   settings.openmp_default_threads = default_threads;
 }
 
