@@ -11,7 +11,7 @@ loop is saved. Over 16 MiB, or anything but files and folders, fails the loop.
 A tester (model) of the fix found that a loop which only removed such a file stayed parallel, so the file came back. So did one whose thread
 used a file, or that left one from `mkstemp`: `bodies/own_files_by_any_route`. Only a name from `mkstemp` that is removed again is now parallel.
 
-Another found that a worker then blamed later loops for such a file: `bodies/left_file_stops_no_later_loop`. Each launch's end now forgets it.
+Another found that a worker then blamed later loops, and other threads', for such a file: `bodies/left_file_stops_no_later_loop`. Each launch now keeps its own list.
 
 **Tests.** `bodies/own_files_outlast_workers`.
 

@@ -117,8 +117,10 @@ def _has_repeats(*all_dims: Dims) -> bool:
 def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     """pandas gives the name of some dates to the hours or months that are taken from them."""
     given = source.coordinate(dim) if source.is_table else None
-    if given is None or given.sort != "numbers":
+    if given is None or given.sort == "dates":
         return False
+    if given.sort == "text" and all(re.search(r"\d{4}", str(one)) for one in given.values.flat):
+        return False  # Each has a year.
     own = target.coordinates().get(dim)
     return own.quantity == "date" if own else bool(re.search("time|date", str(dim), re.IGNORECASE))
 

@@ -118,7 +118,6 @@ Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   ambient::close_bodies_units();
-  ambient::forget_file_uses();
   if (message.serial) {
     if (!ambient::remove_own_files()) std::_Exit(EXIT_FAILURE);
     if (Status status = ambient::write_own_files(message.job.ambient.thread.own_files);
@@ -162,12 +161,8 @@ void statics::check_for_writes(Launch& launch) {
 
 void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
-  const bool may_share_files = ambient::may_share_own_files();
-  ambient::forget_file_uses();
   if (!outcome.status.ok() || outcome.failure) return;
   if (access_for(message) == globals::Access::kRead) {
-    if (may_share_files) [[unlikely]]
-      outcome.status = {Code::kNeedsSerial, ambient::kSharesFile};
     if (ambient::have_formats_changed()) [[unlikely]]
       outcome.status = {
           Code::kNeedsSerial,

@@ -101,7 +101,8 @@ TEST_F(RequestsTest, EveryOneHasItsCheck) {
     const Status status = send_as_bob({.method = method});
     EXPECT_TRUE(status.code == Code::kDenied ||
                 status.message.find("does not serve") != std::string::npos)
-        << "method " << method << " is served to users, and is not listed here with its check";
+        << "method " << method
+        << " is served to users, and is not listed here with its check: " << status.message;
   }
 }
 

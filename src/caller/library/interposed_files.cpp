@@ -63,7 +63,8 @@ void check_path(const void* code, const char* path, bool has_failed) {
     ambient->note_file_use(path, has_failed && errno == ENOENT);
   if (Descriptors* descriptors = descriptors_of(code); descriptors != nullptr && path != nullptr)
     descriptors->note_path(path);
-  if (ambient_of(code) == nullptr && is_own_file(code, path)) note_shared_file();
+  if (ambient_of(code) == nullptr && is_own_file(code, path))
+    descriptors_of(code)->own_files()->note_shared();
   if (path != nullptr) check_process_path(code, path);
   if (path == nullptr || (path[0] == '/' && !has_failed) || !is_bodys(code)) return;
   static constexpr std::array<std::string_view, 5> kSystem{"/proc/", "/sys/", "/etc/", "/usr/",
@@ -130,7 +131,7 @@ int checked_paths(const void* code, std::initializer_list<const char*> paths, in
 int removed(const void* code, const char* path, int result) {
   if (result >= 0 && is_own_file(code, path)) {
     const Kept kept;
-    if (forget_unique_file(path)) return result;
+    if (descriptors_of(code)->own_files()->forget_unique(path)) return result;
   }
   return checked_path(code, path, result);
 }
@@ -139,7 +140,7 @@ int made_unique(const void* code, const char* path, int descriptor) {
   if (Descriptors* descriptors = descriptors_of(code)) descriptors->note_opened(descriptor);
   if (descriptor < 0 || !is_own_file(code, path)) return checked_path(code, path, descriptor);
   const Kept kept;
-  note_unique_file(path);
+  descriptors_of(code)->own_files()->note_unique(path);
   return descriptor;
 }
 

@@ -57,7 +57,7 @@ Ambient* Ambient::current() { return turn_taker; }
 
 Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
-    Descriptors::of_this_thread().use(ambient.opened_, ambient.files_);
+    Descriptors::of_this_thread().use(ambient.opened_, ambient.files_, ambient.own_files_);
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
     if (ambient.openmp_threads_ > 0) {
       omp_set_max_active_levels(0);  // But see worker/openmp.hpp.
@@ -89,7 +89,7 @@ Left Ambient::left_so_far() const {
   state.team = team_.values();
   globals::Context places{state.team.places(), stack_, team_.used_places()};
   std::ranges::copy(thread_local_places(), std::back_inserter(places.thread_locals));
-  return {std::move(state), std::move(places), has_unseen_state_ || may_share_own_files(),
+  return {std::move(state), std::move(places), has_unseen_state_ || may_share_files(),
           has_own_files_, Descriptors::of_this_thread().has_open_file()};
 }
 

@@ -173,6 +173,7 @@ class Ambient {
   KeptTeam& team() { return team_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
+  bool may_share_files() const { return own_files_->may_share(); }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);
@@ -219,6 +220,7 @@ class Ambient {
   bool has_own_files_ = false;
   std::set<std::string> missed_files_;
   const std::shared_ptr<FileLog> files_;
+  const std::shared_ptr<OwnFileUses> own_files_ = std::make_shared<OwnFileUses>();
   const std::shared_ptr<Descriptors::Opened> opened_ = std::make_shared<Descriptors::Opened>();
 };
 

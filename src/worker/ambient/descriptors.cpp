@@ -329,10 +329,17 @@ Descriptors* Descriptors::current() {
   return Ambient::current() != nullptr ? &of_this_thread() : inherited_descriptors();
 }
 
-void Descriptors::use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files) {
+void Descriptors::use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files,
+                      std::shared_ptr<OwnFileUses> own_files) {
   const std::lock_guard lock(mutex_);
   opened_ = std::move(opened);
   files_ = std::move(files);
+  own_files_ = std::move(own_files);
+}
+
+std::shared_ptr<OwnFileUses> Descriptors::own_files() {
+  const std::lock_guard lock(mutex_);
+  return own_files_;
 }
 
 void Descriptors::note_path(const char* path) {

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 
+#include "worker/ambient/own_files.hpp"
 #include "worker/ambient/used_files.hpp"
 
 namespace tarn::ambient {
@@ -28,7 +29,9 @@ class Descriptors {
   static Descriptors* current();
 
   // Of the launch whose turn it is.
-  void use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files);
+  void use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files,
+           std::shared_ptr<OwnFileUses> own_files);
+  std::shared_ptr<OwnFileUses> own_files();
   void note_path(const char* path);
   void note_opened(int descriptor, bool is_streams = false);
   void note_number_given(int descriptor);  // The body has asked for a stream's.
@@ -41,6 +44,7 @@ class Descriptors {
  private:
   std::mutex mutex_;
   std::shared_ptr<Opened> opened_;
+  std::shared_ptr<OwnFileUses> own_files_;
   std::shared_ptr<FileLog> files_;
 };
 

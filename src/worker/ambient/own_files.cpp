@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <fstream>
 #include <mutex>
-#include <set>
 
 #include "worker/ambient/process.hpp"
 
@@ -21,12 +20,6 @@ std::mutex mutex;
 OwnFiles& kept() {
   static auto& files = *new OwnFiles;  // Loops may outlive statics.
   return files;
-}
-
-bool has_shared_file = false;
-std::set<std::string>& unique_files() {
-  static auto& paths = *new std::set<std::string>;
-  return paths;
 }
 
 // A spill file has a name for a moment.
@@ -96,30 +89,24 @@ bool remove_own_files() {
   return !failure;
 }
 
-void note_unique_file(const char* path) {
-  const std::lock_guard lock(mutex);
-  unique_files().emplace(path);
+void OwnFileUses::note_unique(const char* path) {
+  const std::lock_guard lock(mutex_);
+  unique_.emplace(path);
 }
 
-bool forget_unique_file(const char* path) {
-  const std::lock_guard lock(mutex);
-  return unique_files().erase(path) > 0;
+bool OwnFileUses::forget_unique(const char* path) {
+  const std::lock_guard lock(mutex_);
+  return unique_.erase(path) > 0;
 }
 
-void note_shared_file() {
-  const std::lock_guard lock(mutex);
-  has_shared_file = true;
+void OwnFileUses::note_shared() {
+  const std::lock_guard lock(mutex_);
+  has_shared_ = true;
 }
 
-bool may_share_own_files() {
-  const std::lock_guard lock(mutex);
-  return has_shared_file || !unique_files().empty();
-}
-
-void forget_file_uses() {
-  const std::lock_guard lock(mutex);
-  has_shared_file = false;
-  unique_files().clear();
+bool OwnFileUses::may_share() const {
+  const std::lock_guard lock(mutex_);
+  return has_shared_ || !unique_.empty();
 }
 
 OwnFiles kept_own_files() {

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,14 +33,22 @@ Result<OwnFiles> read_own_files();
 Status write_own_files(const OwnFiles& files);
 [[nodiscard]] bool remove_own_files();
 
-// In a worker, from any thread. No other iteration can come upon a file with a new name, as from
-// mkstemp, so one that is removed again may be used in parallel.
-void note_unique_file(const char* path);
-bool forget_unique_file(const char* path);  // Gives whether it was one.
-void note_shared_file();                    // For a thread that has no Ambient to tell.
-// Whether either kind could be there for another iteration, since forget_file_uses().
-bool may_share_own_files();
-void forget_file_uses();
+// What the bodies of one thread and launch, and their threads, have done there.
+class OwnFileUses {
+ public:
+  // No other iteration can come upon a file with a new name, as from mkstemp, so one that is
+  // removed again may be used in parallel.
+  void note_unique(const char* path);
+  bool forget_unique(const char* path);  // Gives whether it was one.
+  void note_shared();                    // For a thread that has no Ambient to tell.
+  // Whether either kind could be there for another iteration.
+  bool may_share() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::set<std::string> unique_;
+  bool has_shared_ = false;
+};
 inline constexpr const char* kSharesFile =
     "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
     "memory";

@@ -153,6 +153,8 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   // Records may have been passed over for want of credit.
   if (sweeper_.advance()) return true;
 
+  if (!launch_->is_serial() && ambient_.may_share_files()) [[unlikely]]
+    launch_->ask_for_serial(ambient::kSharesFile);
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
