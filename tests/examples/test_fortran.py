@@ -98,4 +98,7 @@ def test_a_main_program_sets_the_byte_order_for_bodies(tmp_path: Path) -> None:
         "-o",
         tmp_path / "model",
     )
-    assert run(tmp_path / "model") == "2.5"
+    done = subprocess.run([tmp_path / "model"], capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, "2.5")
+    (note,) = done.stderr.splitlines()
+    assert "runs serially, on one thread: its body opens a Fortran unit" in note

@@ -1,1 +1,1 @@
-tarn_part(catalog tarn_base tarn_blocks)
+tarn_part(catalog tarn_base tarn_blocks tarn_replication)
