@@ -8,3 +8,6 @@
 - **Tests:** the case, and `tests/python/test_sources.py`.
 - **Cost:** such a write reads the coordinates of both sides. One whose coordinates differ is now refused.
 - **Tried:** to refuse other names, as for a `DataArray`, would break programs that write `latitude` to `lat`. To compare units and heights in an assignment would refuse `u10[...] = u2 * 1.3`, which xarray allows.
+
+A tester (model) of the repairs found that hours which pandas had named `time` were still transposed if they were text, and refused if they were durations.
+Only dates, and text with a year, now count as the time axis: `python/hours_named_after_their_dates`.

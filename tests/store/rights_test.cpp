@@ -133,9 +133,9 @@ class ReadersOfSeveralArrays : public Rights {
       all[create(ann, name)] = {kGroup};
       EXPECT_THAT(run(ann, &Client::share, name, "bob", Right::read), IsOk());
     }
-    for (auto one = all.rbegin(); one != all.rend(); ++one) {
+    for (const Scope::value_type& one : std::vector(all.rbegin(), all.rend())) {
       for (int reader = 0; reader < 8; ++reader) {
-        bob.client.lock_briefly({*one}, [held = held](Result<Locks> locks) {
+        bob.client.lock_briefly({one}, [held = held](Result<Locks> locks) {
           if (locks.ok()) held->push_back(std::move(*locks));
         });
       }
