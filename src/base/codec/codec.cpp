@@ -1,7 +1,6 @@
 #include "base/codec/codec.hpp"
 
 #include <algorithm>
-#include <cfenv>
 #include <cmath>
 #include <variant>
 
@@ -9,6 +8,7 @@
 #include "base/codec/lattice.hpp"
 #include "base/codec/mask.hpp"
 #include "base/codec/scale.hpp"
+#include "base/exact/own_arithmetic.hpp"
 
 namespace tarn::codec {
 namespace {
@@ -96,20 +96,7 @@ bool is_worth_predicting(const BlockShape& shape, Bytes values) {
          });
 }
 
-// Predictions must round alike everywhere, whatever modes the program has set.
-class UsualModes {
- public:
-  UsualModes() {
-    std::fegetenv(&saved_);
-    std::fesetenv(FE_DFL_ENV);
-  }
-  UsualModes(const UsualModes&) = delete;
-  UsualModes& operator=(const UsualModes&) = delete;
-  ~UsualModes() { std::fesetenv(&saved_); }
-
- private:
-  std::fenv_t saved_{};
-};
+;
 
 // With `known` predictors, nothing is fitted and no lattice is looked for.
 Predicted encode_numbers(const BlockShape& shape, Bytes values, const Survey& found,
@@ -159,7 +146,7 @@ std::optional<Prediction> predict_in_scale(const BlockShape& shape, Bytes values
 }
 
 Prediction predict(const BlockShape& shape, Bytes values, const Method* known) {
-  const UsualModes modes;
+  const exact::OwnArithmetic own_arithmetic;  // Predictions must round alike everywhere.
   if (known != nullptr) {
     if (auto prediction = predict_in_scale(shape, values, *known)) return std::move(*prediction);
   }
@@ -199,7 +186,7 @@ bool decode_numbers(const Predicted& block, Arithmetic arithmetic, const Rest& r
 
 bool expand(const Predicted& block, const Block& whole, std::span<std::byte> values) {
   const Arithmetic arithmetic = whole.version == 2 ? Arithmetic::kWords : Arithmetic::kDoubles;
-  const UsualModes modes;
+  const exact::OwnArithmetic own_arithmetic;
   Workspace workspace;
   if (!block.mask) return decode_numbers(block, arithmetic, {whole.shape, values}, workspace);
   const auto mask = MaskReader::open(*block.mask, whole.shape, values, workspace);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/exact/own_arithmetic.hpp"
 #include "base/os/signals.hpp"
 
 namespace tarn::loops {
@@ -99,6 +100,7 @@ void Driver::wake_ended() {
 
 // `ended` changes only on the loop.
 void Driver::run_until(Lock& lock, const bool& ended) noexcept {
+  const exact::OwnArithmetic own_arithmetic;
   runner_ = std::this_thread::get_id();
   lock.unlock();
   while (!ended) loop_.run_one();

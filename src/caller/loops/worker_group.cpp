@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/sums.hpp"
 #include "node/worker_ends.hpp"
 #include "placement/homes.hpp"
@@ -42,6 +43,7 @@ placement::SpeedOf speeds_in(const Program& program) {
 
 std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
                               Program& program) {
+  const exact::OwnArithmetic own_arithmetic;
   program.workers.recheck_suspects();
   std::vector<NodeId> members(map.members.size());
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
@@ -57,6 +59,7 @@ std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::Cl
                                     const Program& program, const store::Snapshot& snapshot) {
   if (program.policy.kind != placement::Policy::Kind::kAdaptive || snapshot.index.size() != 1)
     return homes;
+  const exact::OwnArithmetic own_arithmetic;
   const std::size_t group = number(snapshot.index.begin()->first);
   std::vector<NodeId> replicas = map.groups.at(group);
   std::vector<NodeId> others;
@@ -140,6 +143,7 @@ bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
   };
   if (!stand_ins_.empty()) return true;
   if (leaders.size() != nodes_by_group_.size()) return false;
+  const exact::OwnArithmetic own_arithmetic;
   const std::vector<NodeId> homes = homes_for(leaders, *map_, program_);
   const placement::SpeedOf speed_of = speeds_in(program_);
   return count(homes) > count(nodes_by_group_) ||
@@ -161,6 +165,7 @@ Duration WorkerGroup::grace(NodeId node, Time began) const {
 }
 
 Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
+  const exact::OwnArithmetic own_arithmetic;
   if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
     return write(*writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind)) return add(*sums, step);

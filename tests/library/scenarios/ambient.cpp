@@ -290,6 +290,15 @@ TEST_F(Ambient, ATrapThatMainEnablesFailsTheLoopAtItsFirstIteration) {
   });
 }
 
+TEST_F(Ambient, TheRuntimesOwnArithmeticRaisesNoFlagInMain) {
+  from_outside([&] {
+    constexpr int kWatched = FE_ALL_EXCEPT & ~FE_INEXACT;
+    std::feclearexcept(kWatched);
+    for (Index i = 0; i < kSize; i += kSize / 8) on(a_(i), [] { return 1; });
+    EXPECT_EQ(std::fetestexcept(kWatched), 0);
+  });
+}
+
 TEST_F(Ambient, AThreadMayWriteTheBodysLocals) {
   expect_as_plain([](const auto& a, Index i) {
     if (i % 512 != 0) return 0.0;
