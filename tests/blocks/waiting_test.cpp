@@ -103,6 +103,23 @@ TEST_F(Waiting, ALeasedLockSurvivesAFailoverAndALapsedOneDoesNot) {
   EXPECT_TRUE(wait(write).ok());
 }
 
+TEST_F(Waiting, ALockLastsWhileAnyReplicaHearsItsCaller) {
+  leases.calls = {call(1)};
+  ask(Lock{kHome, call(1), 0, {kArray}});
+  for (const NodeId deaf : {NodeId{0}, NodeId{1}})
+    world.network().cut(client.site(), sim::site_of(deaf));
+  world.run_for(20s);
+  world.network().heal();
+  const auto write = send(put(call(1, 8), 0, 7));
+  world.run_for(2s);
+  EXPECT_FALSE(*write);
+
+  world.node(NodeId{2})->pause();
+  leases = {};
+  world.run_for(6s);
+  EXPECT_TRUE(*write);
+}
+
 TEST_F(Waiting, ADeadCallersPrepareIsAborted) {
   ask(Prepare{kOther, part(call(1), patching(0, 42))});
   EXPECT_EQ(ask(get(kOther, 0)), 0U);

@@ -393,15 +393,17 @@ TEST_F(Transactions, LockersOfDifferentPartsDoNotDeadlock) {
 
 TEST_F(Transactions, ALockerThatLostItsGateDoesNotDeadlockWithTheNext) {
   const GroupId gate{static_cast<std::uint32_t>(number(array) % first.groups.size())};
-  const NodeId gatekeeper = first.groups[number(gate)].front();
-  const GroupId other = first.groups[number(kLeft)].front() == gatekeeper ? GroupId{6} : kLeft;
+  const std::vector<NodeId>& gatekeepers = first.groups[number(gate)];
+  const GroupId other{6};
+  ASSERT_FALSE(std::ranges::is_permutation(first.groups[number(other)], gatekeepers));
   ASSERT_NE(gate, kRight);
   const Scope scope{{array, {other, kRight}}};
   int served = 0;
   const auto count = [&](const Result<Locks>& locks) { served += locks.ok() ? 1 : 0; };
   // Ann gets the gate and one group. The gate hears no renewals, and Bob gets it and the other.
   ann.tap.loses = [&](const net::Request& request) {
-    if (request.method == blocks::Renew::kMethod) return request.to.node == gatekeeper;
+    if (request.method == blocks::Renew::kMethod)
+      return std::ranges::count(gatekeepers, request.to.node) > 0;
     if (request.method != blocks::Lock::kMethod) return false;
     return net::parse<blocks::Lock>(flatten(request.payload))->group != other &&
            ann.tap.sent[blocks::Lock::kMethod] > 1;

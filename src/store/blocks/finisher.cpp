@@ -40,8 +40,36 @@ void Finisher::release_lapsed_locks() {
     const bool is_over =
         locked_for_.contains(id) && locked_for_[id] >= replica_->node().options.hold_limit;
     if ((has_lapsed(id) || is_over) && under_way_.insert(id).second)
-      conclude(id, Unlock{replica_->group(), id});
+      is_over ? conclude(id, Unlock{replica_->group(), id}) : release_unless_renewed_elsewhere(id);
   }
+}
+
+// It may be only this node's link to the caller that is cut or full. A release needs a follower's
+// vote, so waiting for one's answer holds up nothing.
+void Finisher::release_unless_renewed_elsewhere(const CallId& id) {
+  Surroundings& node = replica_->node();
+  const GroupId group = replica_->group();
+  std::vector<net::Request> questions;
+  for (const NodeId voter : node.host.members(group).voters) {
+    if (voter != node.host.leader_of(group))
+      questions.push_back(net::request({voter}, IsRenewed{id}));
+  }
+  if (questions.empty()) return conclude(id, Unlock{group, id});
+  struct Answers {
+    std::size_t waiting = 0;
+    std::set<bool> given;
+  };
+  const auto answers = std::make_shared<Answers>(Answers{questions.size()});
+  node.transport.call_each(
+      std::move(questions), {},
+      [self = shared_from_this(), group, id, answers](std::size_t, Result<Buffer> reply) {
+        if (const auto renewed = net::parse<bool>(std::move(reply)); renewed.ok())
+          answers->given.insert(*renewed);
+        if (--answers->waiting > 0) return;
+        if (answers->given == std::set{false} && self->replica_->leading() && self->has_lapsed(id))
+          return self->conclude(id, Unlock{group, id});
+        self->under_way_.erase(id);
+      });
 }
 
 void Finisher::end_stalled_prepares() {

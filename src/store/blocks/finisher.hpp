@@ -21,6 +21,7 @@ class Finisher : public std::enable_shared_from_this<Finisher> {
 
   bool has_lapsed(const CallId& id) const;
   void release_lapsed_locks();
+  void release_unless_renewed_elsewhere(const CallId& id);
   void end_stalled_prepares();
   void spread_old_commits();
   void end_prepare(const CallId& id);

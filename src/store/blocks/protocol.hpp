@@ -346,6 +346,15 @@ struct Renew {
   TARN_FIELDS(snapshots, calls, holder, sequence)
 };
 
+// From a leader to its followers: whether that node's own lease on the call still holds.
+struct IsRenewed {
+  static constexpr net::Method kMethod = 319;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  CallId call;
+  TARN_FIELDS(call)
+};
+
 // From a replica to its leader: these transactions left blobs behind and their leases have lapsed.
 // The group aborts its part of each, unless that is prepared.
 struct Abandon {

@@ -149,6 +149,12 @@ struct Service::Parts {
     done(Nothing{});
   }
 
+  void dispatch(const net::Caller& caller, const IsRenewed& request, const Done<bool>& done) {
+    if (caller.role != net::Caller::Role::kNode)
+      return done(fault(Code::kDenied, "only a node may ask about a lease"));
+    done(node.leases.was_renewed(request.call, node.options.lease));
+  }
+
   void remove_retired() {
     std::erase_if(members, [](const auto& item) {
       Replica& replica = *item.second.replica;
@@ -199,7 +205,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                        std::move(check_lengths)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                Salvage, ListLastWhole, ListHoldings, ExpectWriter>(transport);
+                Salvage, ListLastWhole, ListHoldings, ExpectWriter, IsRenewed>(transport);
   parts_->tick();
 }
 
