@@ -1,1 +1,1 @@
-tarn_test(net tarn_net)
+tarn_test(net tarn_net tarn_simworld)

@@ -1,7 +1,9 @@
 // The grid and the tree, in clusters large enough to have them.
+#include "net/frame.hpp"
 #include "net/grid.hpp"
 #include "net/test_cluster.hpp"
 #include "net/tree.hpp"
+#include "simworld/world.hpp"
 
 namespace tarn::net {
 namespace {
@@ -208,11 +210,33 @@ TEST(Tree, BranchesGoRoundPausedAndDeadRelays) {
                  call_each(cluster, *cluster.client(), one_for_each(kNodes), {seconds(2)}));
 }
 
+// In simulated time, since on a busy machine any leaf may be late.
 TEST(Tree, ATimeoutFailsOnlyTheLeavesThatAreLate) {
-  TestCluster cluster(kNodes, {}, {0, 5});
-  for (const std::size_t node : {0, 5}) cluster.pause(*cluster.nodes[node]);
-  expect_all_but({0, 5}, call_each(cluster, *cluster.client(), one_for_each(kNodes),
-                                   {seconds(60), seconds(3)}));
+  sim::World world(1);
+  world.network().latency = milliseconds(20);
+  const auto calls_of = [](sim::Process& process) -> CallFunction {
+    return std::bind_front(&sim::Process::call, &process);
+  };
+  for (std::size_t index = 0; index < kNodes; ++index) {
+    sim::Process& node = world.start_node(node_address(index).node);
+    node.serve(kEcho, [](const Caller&, const Buffer& bytes, const Responder& respond) {
+      respond(Payload{bytes});
+    });
+    node.serve(kBranch, [&node, calls_of](const Caller&, Buffer bytes, Responder respond) {
+      serve_branch(node, calls_of(node), std::move(bytes), std::move(respond));
+    });
+    if (index == 0 || index == 5) node.pause();
+  }
+  sim::Process& client = world.start_client();
+  std::vector<Result<Buffer>> results(kNodes, Buffer());
+  std::set<std::size_t> answered;
+  call_through_tree(client, calls_of(client), one_for_each(kNodes), {seconds(60), seconds(3)},
+                    [&](std::size_t position, Result<Buffer> result) {
+                      EXPECT_TRUE(answered.insert(position).second);
+                      results.at(position) = std::move(result);
+                    });
+  world.run_for(seconds(4));
+  expect_all_but({0, 5}, results);
 }
 
 TEST(Tree, ASharedBufferIsSentOnceToEachBranchAtAnyDepth) {
