@@ -23,6 +23,10 @@ constexpr int kDeadPeerSeconds = 10;
 // A shortcut's calls have another way, which is watched for cuts, so it is given up much sooner.
 constexpr int kDeadShortcutSeconds = 2;
 
+// What an ordinary Ethernet packet holds, even over IPv6. One switch that is not set up for jumbo
+// frames loses them without a word, and passes the pings that would show it.
+constexpr int kLargestSegment = 1440;
+
 void set_option(Stream& stream, int level, int name, int value) {
   setsockopt(stream.socket(), level, name, &value, sizeof value);
 }
@@ -92,6 +96,9 @@ class Connector : public std::enable_shared_from_this<Connector> {
     auto opened = open_socket(loop_, address);
     if (!opened.ok()) return try_next(opened.status());
     stream_ = std::move(*opened);
+    // It binds the other end too.
+    if (!address.address().is_loopback())
+      set_option(*stream_, IPPROTO_TCP, TCP_MAXSEG, kLargestSegment);
     if (connect(stream_->socket(), address.data(), address.size()) != 0 && errno != EINPROGRESS) {
       return try_next(system_fault(errno));
     }
