@@ -93,6 +93,14 @@ int sweeps_of_lookups(const std::string& report) {
   return std::regex_search(rest, match, std::regex("(\\d+) sweeps")) ? std::stoi(match[1]) : -1;
 }
 
+// The program must have TARN_REPORT=2.
+void await_lookups(const Process& program) {
+  for (int tries = 0; tries < 60'000 && program.err().find("stencil at") == std::string::npos;
+       ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+}
+
 // One sweep for each of a lookup's two reads, and one for its write.
 TEST(Nightly, LooksUpDataOnDiskInThreeSweeps) {
   const LocalCluster cluster(kBeyondMemory.nodes, kSmallMemory);
@@ -109,16 +117,27 @@ TEST(Nightly, OutlivesANodeInTheMiddleOfLookupsThatHaveSpilled) {
   Command command = nightly(cluster, kBeyondMemory);
   command.environment["TARN_REPORT"] = "2";
   Process program(command);
-  for (int tries = 0; tries < 60'000 && program.err().find("stencil at") == std::string::npos;
-       ++tries)
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  await_lookups(program);
   cluster.kill(1);
   const std::string by_then = program.err();
   EXPECT_THAT(by_then.substr(by_then.find("stencil at")), ::testing::Not(HasSubstr("forall at")))
       << "the lookups ended before the node did";
   const Outcome outcome = program.wait();
   EXPECT_EQ(outcome.out, reference_lines(kBeyondMemory)) << outcome;
+}
+
+// The two above, at a size that suits AddressSanitizer.
+TEST(Nightly, OfASmallFieldSpillsItsLookupsAndOutlivesANode) {
+  constexpr Size kSize{"spilling", 3, 256, 640, 1, 1, 3};
+  const LocalCluster cluster(kSize.nodes, {"--memory", "16M"});
+  Command command = nightly(cluster, kSize);
+  command.environment["TARN_REPORT"] = "2";
+  Process program(command);
+  await_lookups(program);
+  cluster.kill(1);
+  const Outcome outcome = program.wait();
+  ASSERT_EQ(outcome.out, reference_lines(kSize)) << outcome;
+  EXPECT_GT(sweeps_of_lookups(outcome.err), 0) << outcome;
 }
 
 TEST(Nightly, ResumesAfterItsCallerIsKilled) {
