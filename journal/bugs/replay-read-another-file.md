@@ -10,6 +10,8 @@
 A replay that finds another hash fails the step. A loop outside a step simply runs again.
 
 **Tests.** The case, and `loops/replay_finds_another_listing`, for the dot files, odd names and links that a tester (model) of this fix found missed.
+The case first required a `Conflict`. When that became a plain error, which nobody retries, the case took any `tarn::Error`, and an independent check (model) found it looser.
+It now requires exactly that class, and the message.
 
 **Cost.** Each worker reads each such file of up to 4 MiB twice more in each launch. A larger one goes by its size and time, so copies on the nodes' own
 disks with different times can fail a replay. Outcomes and calls' replies have a new field.

@@ -1,6 +1,7 @@
 """A step that must run a loop again fails if a file that the loop read has changed, and is saved if not.
 
 Creating an array later in the step makes its loops run again, as a fault does.
+The error is no `Conflict`, which a program would retry for ever, and no `OutcomeUnknown`.
 """
 
 from rig import SCRATCH, Cluster, program, verdict
@@ -12,6 +13,7 @@ job = program(
 #include <fstream>
 #include <iostream>
 #include <thread>
+#include <typeinfo>
 using tarn::Domain, tarn::Index;
 
 long first_number(const char* file) {
@@ -32,8 +34,10 @@ void attempt(const std::string& name, bool changes, auto change, auto read) {
     });
     std::cout << (a.get() == std::vector(60, expected) ? "saved " : "wrong ");
   } catch (const tarn::Error& error) {
-    const bool is_named = std::string(error.what()).find(FOLDER) != std::string::npos;
-    std::cout << (is_named && a.get() == std::vector(60, 0L) ? "refused " : error.what());
+    const std::string said = error.what();
+    const bool is_named = said.find(FOLDER) != said.npos && said.find("has changed") != said.npos;
+    const bool is_plain = typeid(error) == typeid(tarn::Error);
+    std::cout << (is_named && is_plain && a.get() == std::vector(60, 0L) ? "refused " : said);
   }
 }
 
