@@ -8,13 +8,12 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from tarn._coordinates import Coordinate, are_comparable, are_same, is_reordered
-from tarn._errors import Error
+from tarn._agreement import agree, is_nearly_same, is_only_ordered, is_reordered
+from tarn._coordinates import Coordinate, are_same
 from tarn._sources import Source, are_default, source_of
+from tarn._written_dates import YEAR
 
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
-# A new time is often computed from the date that its values have, and so rounded.
-ROUNDING = np.timedelta64(1, "ms")
 
 Dims = Sequence[Hashable]
 
@@ -116,10 +115,10 @@ def _has_repeats(*all_dims: Dims) -> bool:
 
 def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     """pandas gives the name of some dates to the hours or months that are taken from them."""
-    given = source.coordinate(dim) if source.is_table else None
-    if given is None or given.sort == "dates":
+    given = source.coordinate(dim)
+    if given is None or not given.is_of_table or given.quantity == "date":
         return False
-    if given.sort == "text" and all(re.search(r"\d{4}", str(one)) for one in given.values.flat):
+    if given.sort == "text" and all(re.search(YEAR, str(one)) for one in given.values.flat):
         return False  # Each has a year.
     own = target.coordinates().get(dim)
     return own.quantity == "date" if own else bool(re.search("time|date", str(dim), re.IGNORECASE))
@@ -173,16 +172,16 @@ def _check_coordinates(
     for name, given in shared.items():
         wanted, dims = own[name], [axes.get(dim, dim) for dim in given.dims]
         is_new = target.placing is not None and target.array_dims[0] in wanted.dims
-        if (is_new or not source.is_strict) and not are_comparable(given, wanted):
-            continue
-        is_count = given.sort == "numbers" and not given.meaning and wanted.quantity == "date"
-        if is_count and not source.is_strict:  # Such as the years by which pandas has grouped.
+        if not source.is_strict and is_only_ordered(given, wanted):
             if given.values.ndim == wanted.values.ndim == 1 and is_reordered(given, wanted):
                 _refuse(name)
         elif target.placing is not None:
-            if not (given.meaning or wanted.meaning):  # Times are compared as dates.
+            is_alike = given.sort == wanted.sort
+            if is_alike and not (given.meaning or wanted.meaning):  # Times are compared as dates.
                 target.meanings.append((str(name), given.attributes))
-            if name in target.placing and not _can_follow(given._replace(dims=tuple(dims)), wanted):
+            matches = agree if is_new or not source.is_strict else is_nearly_same
+            given = given._replace(dims=tuple(dims))
+            if name in target.placing and not _can_follow(given, wanted, matches):
                 _refuse(name)
         # Another coordinate counts where it is all that tells an axis's places apart.
         elif (
@@ -190,21 +189,21 @@ def _check_coordinates(
         ):
             values = lined_up(given.values, dims, wanted.dims)
             is_repeated = not source.is_strict and values.size == 1 < wanted.values.size
-            if not is_repeated and not are_same(given._replace(values=values), wanted):
+            given = given._replace(values=values)
+            if is_repeated:
+                continue
+            if not (are_same(given, wanted) if source.is_strict else agree(given, wanted)):
                 _refuse(name)
 
 
-def _can_follow(given: Coordinate, wanted: Coordinate) -> bool:
+def _can_follow(given: Coordinate, wanted: Coordinate, matches: Callable[..., bool]) -> bool:
     """Whether they agree at every element. One may have axes along which the other is constant."""
     dims = list(dict.fromkeys([*wanted.dims, *given.dims]))
     first, second = (lined_up(one.values, one.dims, dims) for one in (given, wanted))
     if any(1 != one != other != 1 for one, other in zip(first.shape, second.shape)):
         return False
     first, second = np.broadcast_arrays(first, second)
-    try:
-        return are_same(given._replace(values=first), wanted._replace(values=second), ROUNDING)
-    except (Error, ImportError, OverflowError, ValueError):
-        return True  # The times can't be made dates, as half a month can't, so `coords` decides.
+    return matches(given._replace(values=first), wanted._replace(values=second))
 
 
 def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> None:

@@ -76,13 +76,19 @@ def _in_order(
 
 
 def _new_part(own: Coordinate, elements: NDArray[Any]) -> Coordinate | None:
-    """None if there are none or too few, which C++ will report."""
+    """None if there are none, too few or of another sort, which C++ will report."""
     shape = own.values.shape[1:]
     if not elements.size or elements.size % max(math.prod(shape), 1):
         return None
     if elements.dtype.kind == own.values.dtype.kind == "f":
         elements = elements.astype(own.values.dtype)
-    return own._replace(values=elements.reshape(-1, *shape))
+    values = elements.reshape(-1, *shape)
+    is_alike = (values.dtype.kind in "iuf") == (own.values.dtype.kind in "iuf")
+    return (
+        own._replace(values=values, whole=np.concatenate([own.values, values]))
+        if is_alike
+        else None
+    )
 
 
 def _plain(attributes: Mapping[str, Any]) -> "_native.Attributes":

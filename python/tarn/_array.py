@@ -268,10 +268,11 @@ class Array(Shaped):
         return Target(dims, [extents[dim] for dim in dims], self.dims, coordinates)
 
     def _coordinates(self) -> dict[Hashable, Coordinate]:
-        return {
-            name: Coordinate(tuple(dims), numbers_of(values).reshape(shape), attributes_of(attrs))
-            for name, (dims, shape, values, attrs) in self._handle.field()[1].items()
-        }
+        found: dict[Hashable, Coordinate] = {}
+        for name, (dims, shape, stored, attrs) in self._handle.field()[1].items():
+            values = numbers_of(stored).reshape(shape)
+            found[name] = Coordinate(tuple(dims), values, attributes_of(attrs), whole=values)
+        return found
 
     def _as_source(self) -> Source:
         coordinates = functools.cache(self._coordinates)

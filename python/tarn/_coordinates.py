@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
+from tarn._written_dates import fields_in
 
 MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
@@ -19,6 +20,8 @@ class Coordinate(NamedTuple):
     dims: tuple[Hashable, ...]
     values: NDArray[Any]
     attributes: Mapping[str, Any]
+    whole: NDArray[Any] | None = None  # All an array's values, of which these may be a part.
+    is_of_table: bool = False
 
     @property
     def meaning(self) -> dict[str, str]:
@@ -43,9 +46,19 @@ class Coordinate(NamedTuple):
     def quantity(self) -> str:
         """By the CF conventions, whether it holds dates, latitudes or longitudes."""
         units = str(self.attributes.get("units", ""))
-        if self.sort == "dates" or " since " in units:
+        if self.sort == "dates" or " since " in units or self._is_written_date:
             return "date"
         return match[1].lower() if (match := DIRECTIONS.match(units)) else ""
+
+    @property
+    def _is_written_date(self) -> bool:
+        """Fewer digits than a day's could as well be an ID."""
+        if not self.values.size or not (self.sort == "text" or self.values.dtype.kind in "iu"):
+            return False
+        ends = [str(self.values.flat[k]).strip() for k in (0, -1)]
+        return not self.meaning and all(
+            len(fields_in(text)) >= (3 if text.isdigit() else 2) for text in ends
+        )
 
     def decoded(self) -> NDArray[Any]:
         if not self.meaning:
@@ -123,18 +136,3 @@ def _are_same_numbers(first: NDArray[Any], second: NDArray[Any], scale_factor: A
         first, second = first.astype(narrower), second.astype(narrower)
         return bool(np.all(np.isclose(first, second, rtol=0, atol=np.abs(scale_factor) / 4)))
     return bool(first.tolist() == second.tolist())
-
-
-def are_comparable(given: Coordinate, wanted: Coordinate) -> bool:
-    """Otherwise nothing says how the one's elements are written in the other's."""
-    is_time = given.sort == "dates" or given.values.dtype.kind == "m"
-    return bool(wanted.meaning) if is_time else given.sort == wanted.sort
-
-
-def is_reordered(given: Coordinate, wanted: Coordinate) -> bool:
-    """Whether it has the same elements in another order."""
-    try:
-        first, second = (one._replace(values=np.sort(one.values)) for one in (given, wanted))
-    except TypeError:  # Objects that have no order.
-        return False
-    return are_comparable(given, wanted) and are_same(first, second) and not are_same(given, wanted)

@@ -9,6 +9,7 @@ import xarray as xr
 import tarn
 from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
+from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
 from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, members_of, merged
@@ -18,6 +19,7 @@ Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
 NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 
 wrap_xarray()
+wrap_indexing()
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:

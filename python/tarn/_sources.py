@@ -17,7 +17,6 @@ class Source(NamedTuple):
     attributes: Mapping[str, Any]
     coordinate: Callable[[Hashable], Coordinate | None] = lambda name: None
     is_strict: bool = False  # Otherwise an axis whose name the array lacks goes by position.
-    is_table: bool = False
 
 
 def unmasked(value: Any) -> NDArray[Any]:
@@ -76,8 +75,9 @@ def _of_pandas(value: Any) -> Source:
         for level in varying:
             values = _labels_in(level)
             if level.name or (len(varying) == 1 and values.dtype.kind not in "iu"):  # Not rows.
-                labels[level.name or axis] = _decoded(Coordinate((dims[-1],), values, {}), dims)
-    return Source(tuple(dims), value.attrs, labels.get, is_table=True)
+                one = _decoded(Coordinate((dims[-1],), values, {}), dims)
+                labels[level.name or axis] = one._replace(is_of_table=True)
+    return Source(tuple(dims), value.attrs, labels.get)
 
 
 def _decoded(one: Coordinate, dims: Sequence[Hashable], is_raw: bool = True) -> Coordinate:

@@ -1,12 +1,14 @@
 """Brings all the variables of one of xarray's objects into Python from one snapshot."""
 
+import contextlib
 import functools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import xarray as xr
 
-from tarn._lazy import LazyArray, read_together
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
+from tarn._staging import staged, wrap_writer
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
@@ -39,9 +41,26 @@ def _settled(objects: Sequence[Any]) -> Sequence[Any]:
     return loaded(objects) if computed else objects
 
 
+@contextlib.contextmanager
+def _held(data: Any) -> Iterator[Any]:
+    """Like `_settled`, but what is too large for Python stays in hidden arrays."""
+    if all(one.data.nbytes <= MOST_IMPLICIT_BYTES for one in _computed_in(data)):
+        yield _settled([data])[0]
+        return
+    copy = data.copy(deep=False)
+    computed = _computed_in(copy)
+    with staged([one.data for one in computed]) as arrays:
+        for variable, array in zip(computed, arrays):
+            variable.data = array if array.nbytes > MOST_IMPLICIT_BYTES else array.read()
+        yield copy
+
+
 def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
+        if method.__name__ == "to_zarr":
+            with _held(self) as held:
+                return method(held, *arguments, **options)
         is_outline = method.__name__ == "to_dict" and False in (*arguments[:1], options.get("data"))
         return method(self if is_outline else _settled([self])[0], *arguments, **options)
 
@@ -54,6 +73,7 @@ def wrap_xarray() -> None:
         for name in METHODS:
             if kind and hasattr(kind, name) and (kind.__name__, name) not in READING_LESS:
                 setattr(kind, name, _method_on_one_snapshot(getattr(kind, name)))
+    wrap_writer()
     save = xr.save_mfdataset
 
     @functools.wraps(save)

@@ -1,9 +1,11 @@
 #include "files/units.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <udunits2.h>
 
+#include <algorithm>
 #include <cmath>
 #include <memory>
 #include <mutex>
@@ -14,6 +16,8 @@ namespace tarn::files {
 namespace {
 
 using Unit = std::unique_ptr<ut_unit, decltype(&ut_free)>;
+
+std::mutex mutex;  // UDUNITS is not thread-safe.
 
 // Null if it is not a unit.
 Unit parse(const std::string& text) {
@@ -28,7 +32,6 @@ Unit parse(const std::string& text) {
 
 // How many of `b` make one `a`, if they measure the same thing from the same zero.
 std::optional<double> ratio_of(const std::string& a, const std::string& b) {
-  static std::mutex mutex;  // UDUNITS is not thread-safe.
   const std::lock_guard lock(mutex);
   const Unit from = parse(a);
   const Unit to = parse(b);
@@ -73,10 +76,25 @@ bool are_of_one_kind(const std::string& a, const std::string& b) {
   return ratio_of(x.unit, y.unit).has_value();
 }
 
+// As "psu" and "PSU" do. Case tells apart the units that UDUNITS knows, and "mgC" from "MgC".
+bool differ_only_in_case(const std::string& a, const std::string& b) {
+  const auto are_one_word = [](const std::string& x, const std::string& y) {
+    if (x == y) return true;
+    const auto has_lower_case = [](const std::string& word) {
+      return std::ranges::any_of(word, [](unsigned char one) { return absl::ascii_islower(one); });
+    };
+    const bool may_be_prefixes = x[0] != y[0] && absl::StrContains("mMpPyYzZ", x[0]) &&
+                                 has_lower_case(x) && has_lower_case(y);
+    const std::lock_guard lock(mutex);
+    return !may_be_prefixes && !parse(x) && !parse(y);
+  };
+  return absl::EqualsIgnoreCase(a, b) && std::ranges::equal(words_in(a), words_in(b), are_one_word);
+}
+
 }  // namespace
 
 bool are_same_units(const std::string& a, const std::string& b) {
-  if (a == b) return true;
+  if (a == b || differ_only_in_case(a, b)) return true;
   if (a.empty() || b.empty() || !are_of_one_kind(a, b)) return false;
   const std::optional<double> ratio = ratio_of(a, b);
   return ratio && std::abs(*ratio - 1) < 1e-14;

@@ -134,6 +134,11 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def __int__(self) -> int:
         return int(self.item())
 
+    def __index__(self) -> int:
+        if self.ndim or self.dtype.kind not in "iu":
+            raise TypeError(f"{self!r} is not a single integer")
+        return int(self)
+
     def item(self) -> Any:
         if self.size != 1:
             raise ValueError(f"an array of shape {self.shape} is not a single value")

@@ -1,0 +1,11 @@
+# A wrong date was appended if it was text
+
+- **Showed:** values dated `"2000-01-03"` were appended as January 2. A table whose dates were text or numbers like 20000103 was assigned to other days, or backwards.
+  So were years and `pandas.cut`'s bands in the wrong order, and an array whose own dates are text took any date. Hours such as `"1200"` passed for years, which transposed their table.
+- **Found by:** a tester (model) of the fix for [appends](append-compared-too-little.md), and the rest by reading.
+- **Cause:** what was not of the coordinate's own sort counted as not comparable, and went by position. So did any date beside a fraction of a month.
+- **Fix:** text is read as far as it goes, to a year, a day or a second, and becomes a span in the array's calendar (`_spans.py`). The two sides' spans must overlap.
+  `01/02/2000` may be read either way, but all labels in the same way.
+- **Tests:** `tests/python/test_agreement.py`.
+- **Cost:** winters that are written `2000-01`, and water years as text, are taken for the calendar's, and may be refused. Text that is no date, such as `2000Q1`, still goes by position.
+- **Tried:** on paper, `pandas.to_datetime`. It lacks February 30 and the years before 1678, and forgets how fine the text was.

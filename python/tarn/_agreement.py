@@ -1,0 +1,85 @@
+"""Whether the labels that come with some values fit the array's, though they need not be equal."""
+
+import re
+
+import numpy as np
+
+from tarn._coordinates import Coordinate, are_same
+from tarn._errors import Error
+from tarn._spans import are_same_times
+
+# A new time is often computed from the date that its values have, and so rounded.
+ROUNDING = np.timedelta64(1, "ms")
+
+
+def agree(given: Coordinate, wanted: Coordinate) -> bool:
+    """True also where nothing says how the one's elements are written in the other's."""
+    is_same = _are_same(given, wanted) if _are_comparable(given, wanted) else None
+    if is_same:
+        return True
+    if wanted.quantity == "date":
+        is_same_time = are_same_times(given, wanted)
+        is_same = is_same if is_same_time is None else is_same_time
+    return is_same is not False or (given.is_of_table and _are_bands(given, wanted))
+
+
+def is_nearly_same(given: Coordinate, wanted: Coordinate) -> bool:
+    return _are_same(given, wanted) is not False
+
+
+def is_reordered(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether it has the array's elements in another order."""
+    if given.values.size != wanted.values.size:
+        return False
+    try:
+        first, second = (one._replace(values=np.sort(one.values)) for one in (given, wanted))
+    except TypeError:  # Objects that have no order.
+        return False
+    if _are_intervals(given) and wanted.sort == "numbers":  # As from pandas.cut().
+        return _hold(first, second) and not _hold(given, wanted)
+    return agree(first, second) and not agree(given, wanted)
+
+
+def is_only_ordered(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether its labels may be anything, such as the years by which pandas has grouped."""
+    is_count = given.sort == "numbers" and not given.meaning and given.quantity != "date"
+    return (is_count and wanted.quantity == "date") or _are_intervals(given)
+
+
+def _are_comparable(given: Coordinate, wanted: Coordinate) -> bool:
+    is_time = given.sort == "dates" or given.values.dtype.kind == "m"
+    return bool(wanted.meaning) if is_time else given.sort == wanted.sort
+
+
+def _are_same(given: Coordinate, wanted: Coordinate) -> bool | None:
+    try:
+        return are_same(given, wanted, ROUNDING)
+    except (Error, ImportError, OverflowError, ValueError):
+        return None  # xarray is missing, or can't decode the times.
+
+
+def _are_intervals(given: Coordinate) -> bool:
+    return given.values.size > 0 and hasattr(given.values.flat[0], "closed_left")
+
+
+def _hold(intervals: Coordinate, points: Coordinate) -> bool:
+    pairs = zip(intervals.values.flat, points.values.flat)
+    return all(one == one and one.left <= point <= one.right for one, point in pairs)
+
+
+def _are_bands(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether they are `x // width`, or that times the width, of an axis of cells of that width."""
+    whole = wanted.whole
+    if whole is None or whole.ndim != 1 or whole.size < 2 or wanted.meaning:
+        return False
+    if not given.sort == wanted.sort == "numbers" or given.values.size != wanted.values.size:
+        return False
+    is_measure = whole.dtype.kind == "f" or "units" in wanted.attributes
+    if not is_measure and not re.match("lat|lon", str(wanted.dims[0]), re.IGNORECASE):
+        return False  # Such as the numbers of stations.
+    steps = abs(np.diff(whole.astype(float)))
+    width = steps.mean()
+    if not width > 0 or not np.allclose(steps, width, rtol=1e-3, atol=0):
+        return False
+    bands, labels = np.floor(wanted.values.ravel() / width + 1e-3), given.values.ravel()
+    return np.array_equal(labels, bands) or np.allclose(labels / width, bands, rtol=0, atol=1e-3)

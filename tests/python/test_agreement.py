@@ -1,0 +1,181 @@
+"""Labels in another form than the array's are taken if they mean the same, and refused if not."""
+
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+import tarn
+import xarray as xr
+from conftest import TARN, new_name, run
+
+DAYS, MONTHS = "days since 2000-01-01", "months since 2000-01-01"
+Maker = Callable[..., tarn.Array]
+
+
+@pytest.fixture
+def growing(tmp_path: Path) -> Maker:
+    def make(times: Any, units: str = DAYS, calendar: str = "standard") -> tarn.Array:
+        name, path = new_name(), tmp_path / f"{uuid.uuid4().hex}.nc"
+        time = "time", times, {"units": units, "calendar": calendar}
+        xr.DataArray(np.zeros(len(times)), {"time": time}, ["time"], "v").to_netcdf(path)
+        run(TARN, "import", "--append", path, "--var", "v", "--as", name)
+        return tarn.open(name)
+
+    return make
+
+
+def saved(**coords: Any) -> tarn.Array:
+    name = new_name()
+    tarn.save(xr.DataArray(np.zeros(list(map(len, coords.values()))), list(coords.items())), name)
+    return tarn.open(name)
+
+
+def series(labels: Any, name: str | None = "time") -> Any:
+    return pd.Series(np.arange(1.0, len(labels) + 1), pd.Index(labels).rename(name))
+
+
+def dated(*times: Any) -> xr.DataArray:
+    return xr.DataArray(np.ones(len(times)), {"time": list(times)}, ["time"])
+
+
+def takes(array: tarn.Array, given: Any) -> bool:
+    array[...] = 0
+    try:
+        array[...] = given
+    except ValueError as error:
+        assert "another coordinate" in str(error) and not array[...].any()
+        return False
+    assert array[...].tolist() == np.asarray(given).tolist()
+    return True
+
+
+def appends(array: tarn.Array, given: Any, time: Any) -> bool:
+    try:
+        array.append(given, {"time": [time]})
+    except ValueError as error:
+        assert "another coordinate" in str(error) and len(tarn.open(array.name)) == len(array)
+        return False
+    return True
+
+
+FORMS = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%Y%m%d",
+    "%Y%m%d%H",
+    "%Y-%m-%dT%H:%M:%SZ",
+    "%Y-%m-%d_%H:%M:%S",
+    "%Y-%m-%d 02:00+02:00",
+    "%d %b %Y",
+    "%m/%d/%Y",
+    "%d.%m.%Y",
+]
+
+
+def test_dates_as_text_are_compared(growing: Maker) -> None:
+    array = growing([0.0])
+    for day, form in enumerate(FORMS, 1):
+        earlier, today, later = pd.date_range("1999-12-31", periods=40).strftime(form)[day:][:3]
+        for wrong in dated(earlier), dated(later.encode()), series([later]), series([later], None):
+            assert not appends(array, wrong, day), form
+        assert appends(array, dated(today), day), form
+        array = tarn.open(array.name)
+    days = pd.date_range("2000-01-01", periods=len(array))
+    for form in FORMS:
+        assert takes(array, series(days.strftime(form), "date")), form
+        for wrong in days[::-1], days.shift(1):
+            assert not takes(array, series(wrong.strftime(form))), form
+    assert takes(array, series(days.strftime("%Y%m%d").astype(int)))
+    assert not takes(array, series(days.shift(1).strftime("%Y%m%d").astype(int)))
+    assert takes(array, series([f"day {k}" for k in range(len(array))]))
+
+
+@pytest.mark.parametrize(
+    "times, units, calendar, right, wrong",
+    [
+        ([58.0, 59], DAYS, "360_day", "2000-02-30", "2000-03-01"),
+        ([58.0, 59], DAYS, "noleap", "2000-03-01", "2000-02-29"),
+        ([15.5, 45.5], DAYS, "standard", "2000-02", "2000-03"),
+        ([182.0, 548], DAYS, "standard", "2001", "2002"),
+        ([0.5, 1.5], MONTHS, "standard", "2000-02-15", "2000-01-15"),
+        ([0.5, 1.5], MONTHS, "standard", pd.Timestamp("2000-02-15"), pd.Timestamp("2000-03-15")),
+        (np.array([9000, 9000 + 1 / 24], "f4"), DAYS, "standard", "2024-08-22 01:00", "2024082202"),
+        ([0.5, 1.5], DAYS, "standard", pd.Timestamp("2000-01-02"), pd.Timestamp("2000-01-03")),
+        ([0.5, 1.5], DAYS, "standard", pd.Timestamp("2000-01-02"), pd.Timestamp("2000-01-02 06")),
+        ([0, 1], DAYS, "standard", pd.Timestamp("2000-01-02 12"), pd.Timestamp("2000-01-01 12")),
+        ([1.0, 1.5], DAYS, "standard", pd.Timestamp("2000-01-02 12"), pd.Timestamp("2000-01-02")),
+        ([44.0, 45], DAYS, "standard", pd.Timestamp("2000-02-15"), pd.Timestamp("2000-02-01")),
+        ([15.5, 45.5], DAYS, "standard", pd.Timestamp("2000-02-01"), pd.Timestamp("2000-02-03")),
+    ],
+)
+def test_an_append_is_of_its_own_date(
+    growing: Maker, times: Any, units: str, calendar: str, right: Any, wrong: Any
+) -> None:
+    array = growing(times[:1], units, calendar)
+    assert not appends(array, dated(wrong), times[1])
+    assert appends(array, dated(right), times[1])
+
+
+def test_an_array_whose_dates_are_text() -> None:
+    array = tarn.create(new_name(), 1, dims=["time"], growing=True)
+    run(TARN, "set", array.name, "--coordinate", "time", "--text", "2000-01-01")
+    array = tarn.open(array.name)
+    assert not appends(array, dated(pd.Timestamp("2000-01-03")), "2000-01-02")
+    assert not appends(array, dated("2000/01/03"), "2000-01-02")
+    assert appends(array, dated("2000-01-02T00:00"), "2000-01-02")
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_dates_fit_the_stamps_of_their_days_and_months(growing: Maker, calendar: str) -> None:
+    daily, monthly = (growing(times, DAYS, calendar) for times in ([0.5, 1.5], [15.5, 45]))
+    days = pd.date_range("2000-01-01", periods=2)
+    starts, ends = (pd.to_datetime([f"2000-01-{a}", f"2000-02-{b}"]) for a, b in [(1, 1), (31, 29)])
+    for right in days, days.date, days.strftime("%F %T"):
+        assert takes(daily, series(right))
+    assert takes(monthly, series(starts))
+    assert calendar == "noleap" or takes(monthly, series(ends))
+    for wrong in days[::-1], days.shift(1), days + pd.Timedelta(hours=6):
+        assert not takes(daily, series(wrong))
+    for wrong in starts[::-1], starts - pd.Timedelta(days=1), days:
+        assert not takes(monthly, series(wrong))
+    assert not takes(daily, dated(*days))  # As in xarray.
+
+
+def test_bands_that_pandas_has_grouped_by() -> None:
+    table = pd.DataFrame({"lat": [-3.0, 4, 18], "lon": [1.0, 12, 23], "v": [1.0, 2, 3]})
+    rising, falling = saved(lat=[-5.0, 5, 15]), saved(lat=[15.0, 5, -5])
+    for bands in table.lat // 10, table.lat // 10 * 10, pd.cut(table.lat, [-10, 0, 10, 20]):
+        means = table.groupby(bands, observed=True).v.mean()
+        assert takes(rising, means) and takes(falling, means[::-1])
+        assert not takes(falling, means)
+    assert not takes(saved(lat=[5.0, 15, 25]), table.groupby(table.lat // 10).v.mean())
+    assert not takes(saved(station=[10, 20, 30]), series([1, 2, 3], "station"))
+    grid = table.groupby([table.lat // 10, table.lon // 10]).v.mean().unstack(fill_value=0)
+    assert takes(saved(lat=[-5, 5, 15], lon=[5, 15, 25]), grid)
+
+
+def test_years_keep_their_order_and_hours_their_axis() -> None:
+    array = saved(time=pd.to_datetime(["2000-07-01", "2001-07-01"]), hour=[0, 12])
+    with pytest.raises(ValueError, match="another coordinate 'time'"):
+        array[:, 0] = series([2001, 2000])
+    hours = pd.Index(["0000", "1200"], name="time")
+    assert takes(array, pd.DataFrame([[1.0, 2], [3, 4]], columns=hours))
+
+
+@pytest.mark.parametrize(
+    "units, same, other",
+    [("psu", "PSU", "g/kg"), ("mgC m-3 psu", "mgC m-3 PSU", "MgC m-3 psu"), ("mW", "mW", "MW")],
+)
+def test_case_counts_only_where_it_makes_another_unit(
+    growing: Maker, units: str, same: str, other: str
+) -> None:
+    array = growing([0.0])
+    run(TARN, "set", array.name, f"units={units}")
+    array = tarn.open(array.name)
+    with pytest.raises(ValueError, match="units"):
+        array.append(dated(1).assign_attrs(units=other), {"time": [1]})
+    assert appends(array, dated(1).assign_attrs(units=same), 1)
