@@ -7,5 +7,5 @@
 - **Fix:** text is read as far as it goes, to a year, a day or a second, and becomes a span in the array's calendar (`_spans.py`). The two sides' spans must overlap.
   `01/02/2000` may be read either way, but all labels in the same way.
 - **Tests:** `tests/python/test_agreement.py`.
-- **Cost:** winters that are written `2000-01`, and water years as text, are taken for the calendar's, and may be refused. Text that is no date, such as `2000Q1`, still goes by position.
+- **Cost:** winters that are written `2000-01`, and water years as text, are taken for the calendar's, and may be refused. `2000Q1` is only held to its year, and text that has no year of four digits still goes by position.
 - **Tried:** on paper, `pandas.to_datetime`. It lacks February 30 and the years before 1678, and forgets how fine the text was.

@@ -11,3 +11,6 @@
 
 A tester (model) of the repairs found that hours which pandas had named `time` were still transposed if they were text, and refused if they were durations.
 Only dates, and text with a year, now count as the time axis: `python/hours_named_after_their_dates`.
+
+A tester (model) of that repair found that it transposed tables whose times were lead times, or dates with short years: `python/times_without_a_year`.
+Such labels now leave the time axis only if they don't fit its length, the table has dates on its other axis, or the array has an axis that is named like hours or months.

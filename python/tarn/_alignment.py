@@ -14,6 +14,7 @@ from tarn._sources import Source, are_default, source_of
 from tarn._written_dates import YEAR
 
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
+CYCLES = re.compile("minute|hour|day|week|month|season|lead|step", re.IGNORECASE)
 
 Dims = Sequence[Hashable]
 
@@ -121,7 +122,15 @@ def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     if given.sort == "text" and all(re.search(YEAR, str(one)) for one in given.values.flat):
         return False  # Each has a year.
     own = target.coordinates().get(dim)
-    return own.quantity == "date" if own else bool(re.search("time|date", str(dim), re.IGNORECASE))
+    if not (own.quantity == "date" if own else re.search("time|date", str(dim), re.IGNORECASE)):
+        return False
+    if given.sort == "numbers" or (dim, given.values.size) not in zip(target.dims, target.shape):
+        return True
+    # Durations and other text may well be the times, unless something else has a better claim.
+    others = [source.coordinate(other) for other in source.dims if other != dim]
+    if any(other is not None and other.quantity == "date" for other in others):
+        return True
+    return any(CYCLES.search(str(other)) for other in target.dims if other != dim)
 
 
 def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any, Any]]:

@@ -12,7 +12,7 @@ from tarn._attributes import native_attributes, native_numbers
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
 from tarn._together import loaded, wrap_xarray
-from tarn._xarray import ENCODING, members_of, merged
+from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
 # The attributes that name other variables.
@@ -137,7 +137,8 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     _check(main, name)
     values = lazy(main.data)
     attributes = _attributes_of(main.variable)
-    if others := [str(one) for one in main.coords if one not in main.dims]:
+    others = [str(one) for one in main.coords if one not in main.dims]
+    if others := [one for one in others if not UNLISTED.search(one)]:
         attributes["coordinates"] = " ".join(others)
     given = dict(dataset.drop_vars(key).variables)
     known = {label: one for label, one in given.items() if not isinstance(one.data, LazyArray)}

@@ -11,9 +11,10 @@ MONTH, DAY = r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
 CLOCK = r"(\d\d?)(?::?(\d\d)(?::?(\d\d)(?:\.\d*)?)?)? ?(?:Z|UTC|\+00(?::?00)?)?"
 # These need no calendar, so they also take February 30.
 YEAR_FIRST = [
-    re.compile(rf"(\d{{4}})[-/.](\d\d?)[-/.](\d\d?)(?:[ T_]+{CLOCK})?"),
+    re.compile(rf"(\d{{4}})[-/._](\d\d?)[-/._](\d\d?)(?:[ T_]+{CLOCK})?"),
     re.compile(r"(\d{4})[-/](0?[1-9]|1[0-2])"),
     re.compile(rf"{YEAR}(?:{MONTH}(?:{DAY}(?:[ T_]?{CLOCK})?)?)?"),
+    re.compile(rf"{YEAR}(?:-?Q[1-4]|-[0-3]\d\d)"),  # A quarter, or a day, is only held to its year.
 ]
 
 

@@ -1,5 +1,6 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
+import re
 import uuid
 import warnings
 from collections.abc import Iterable
@@ -20,6 +21,8 @@ SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when
 # An array's values are decoded already, whatever its attributes say.
 ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned")
 MEANING = ("units", "calendar", "positive", "grid_mapping_name")
+# These part the names in the attribute `coordinates`, which so can't list a name that has one.
+UNLISTED = re.compile(r"[\s,]")
 
 
 def _within(part: Any, length: int) -> Any:
@@ -85,7 +88,8 @@ def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
         {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
         {"preferred_chunks": dict(zip(array.dims, array.block, strict=True))},
     )
-    return xr.Dataset(variables, attrs=attributes_of(file_attributes))
+    dataset = xr.Dataset(variables, attrs=attributes_of(file_attributes))
+    return dataset.set_coords([name for name in labels if UNLISTED.search(name)])
 
 
 def check_shared_attributes(parts: list[xr.Dataset]) -> None:
