@@ -8,6 +8,7 @@
 #include "simworld/world.hpp"
 #include "storage/sample_blobs.hpp"
 #include "store/storage/blob_store.hpp"
+#include "store/storage/log_list.hpp"
 #include "store/storage/stopwatch.hpp"
 
 namespace tarn::storage {
@@ -37,6 +38,23 @@ TEST_P(PosixDiskTest, OnlyOneNodeMayUseAFolder) {
   EXPECT_EQ(open_posix_disk(folder()).code(), Code::kBusy);
   disk.reset();
   EXPECT_TRUE(open_posix_disk(folder()).ok());
+}
+
+TEST_P(PosixDiskTest, RefusesAnEarlierVersionsBackupOverAStore) {
+  const std::string lock = folder() + "/disk.lock";
+  disk.reset();
+  std::filesystem::resize_file(lock, 0);
+  {
+    const auto upgraded = open_posix_disk(folder());
+    ASSERT_TRUE(upgraded.ok());
+    ASSERT_TRUE(write_log_list(**upgraded, {"log.1"}).ok());
+  }
+  EXPECT_TRUE(open_posix_disk(folder()).ok());
+  std::filesystem::resize_file(lock, 0);
+  for (int start = 0; start < 2; ++start)
+    EXPECT_THAT(open_posix_disk(folder()).status().message, ::testing::HasSubstr("copied over"));
+  std::filesystem::remove(lock);
+  for (int start = 0; start < 2; ++start) EXPECT_TRUE(open_posix_disk(folder()).ok());
 }
 
 TEST(Stopwatch, TimesTheOldestCallThatIsUnderWay) {

@@ -56,10 +56,7 @@ Status LogFiles::check_list(const std::map<std::uint64_t, LogFrame>& frames) {
     if (listed->contains(segment.name) ||
         segment.last_sequence < std::max<std::uint64_t>(frames.rbegin()->second.oldest_needed, 1))
       continue;
-    return fault(Code::kInvalid,
-                 "{} mixes files of two times, as if a backup was copied over it: {} is not of the "
-                 "others' time. Nothing changed; delete the folder, and then put the backup there",
-                 disk_.path(), segment.name);
+    return mixed_folder(disk_.path(), segment.name);
   }
   return {};
 }
@@ -144,6 +141,8 @@ Status LogFiles::make_room(std::uint64_t size) {
   }
   std::string name = fmt::format("{}{:016x}", kPrefix, next_name_);
   auto file = disk_.open(name, {.create = true, .direct = true, .traffic = Traffic::kUrgent});
+  // A disk that is out of inodes still has room in the last segment.
+  if (file.code() == Code::kNoSpace && !segments_.empty()) return {};
   if (!file.ok()) return file.status();
   ++next_name_;
   segments_.push_back({std::move(name), std::move(*file)});

@@ -6,7 +6,6 @@
 namespace tarn::storage {
 namespace {
 
-constexpr const char* kName = "log-list";
 constexpr std::uint8_t kVersion = 1;
 
 // The version, the checksum and the encoded names. Bytes of an earlier list may follow.
@@ -14,8 +13,15 @@ using Stored = std::tuple<std::uint8_t, std::uint64_t, Buffer>;
 
 }  // namespace
 
+Status mixed_folder(const std::string& folder, const std::string& file) {
+  return fault(Code::kInvalid,
+               "{} mixes files of two times, as if a backup was copied over it: {} is not of the "
+               "others' time. Nothing changed; delete the folder, and then put the backup there",
+               folder, file);
+}
+
 std::optional<std::set<std::string>> read_log_list(Disk& disk) {
-  const auto file = disk.open(kName, {});
+  const auto file = disk.open(kLogListName, {});
   const auto size = file.ok() ? (*file)->size() : file.status();
   if (!size.ok()) return std::nullopt;
   std::vector<std::byte> bytes(*size);
@@ -32,10 +38,10 @@ std::optional<std::set<std::string>> read_log_list(Disk& disk) {
 Status write_log_list(Disk& disk, const std::set<std::string>& names) {
   const Buffer encoded = wire::encode_flat(names);
   const Buffer bytes = wire::encode_flat(Stored{kVersion, checksum_of(encoded.bytes()), encoded});
-  const auto file = disk.open(kName, {.create = true});
+  const auto file = disk.open(kLogListName, {.create = true});
   Status status = file.ok() ? (*file)->write(0, bytes.bytes()) : file.status();
   if (status.ok()) status = (*file)->sync();
-  return status.code == Code::kNoSpace ? disk.remove(kName) : status;
+  return status.code == Code::kNoSpace ? disk.remove(kLogListName) : status;
 }
 
 }  // namespace tarn::storage

@@ -10,6 +10,11 @@
 
 namespace tarn::storage {
 
+inline constexpr const char* kLogListName = "log-list";
+
+// `file` is the one that shows it.
+Status mixed_folder(const std::string& folder, const std::string& file);
+
 // Both block. There is no list if it is missing or damaged.
 std::optional<std::set<std::string>> read_log_list(Disk& disk);
 // On a full disk it leaves no list.

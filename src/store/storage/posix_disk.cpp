@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "base/os/file.hpp"
+#include "store/storage/log_list.hpp"
 #include "store/storage/reserve.hpp"
 #include "store/storage/right_of_way.hpp"
 #include "store/storage/stopwatch.hpp"
@@ -181,10 +182,14 @@ class PosixFile final : public File {
     while (from < to) {
       const std::vector<iovec> vectors = vectors_for(pieces, from, to);
       ssize_t count = 0;
+      int error = 0;
       Status status = device_->health.change("write", path_, [&] {
-        return count = ::pwritev(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
-                                 static_cast<off_t>(offset + from));
+        count = ::pwritev(file_.get(), vectors.data(), static_cast<int>(vectors.size()),
+                          static_cast<off_t>(offset + from));
+        error = count < 0 ? errno : 0;
+        return count;
       });
+      device_->reserve.note_failure(error);
       if (status.code == Code::kNoSpace && traffic_ != Traffic::kBulk &&
           device_->reserve.release(to - from))
         continue;
@@ -276,7 +281,7 @@ class PosixDisk final : public RealDisk {
     struct statvfs facts {};
     if (uninterrupted([&] { return ::fstatvfs(folder_.get(), &facts); }) < 0)
       return system_fault("find the free space in", path_);
-    return std::uint64_t{facts.f_bavail} * facts.f_frsize;
+    return device_->reserve.is_over_quota() ? 0 : std::uint64_t{facts.f_bavail} * facts.f_frsize;
   }
 
   std::uint64_t reserve_bytes() override { return device_->reserve.bytes(); }
@@ -297,6 +302,14 @@ class PosixDisk final : public RealDisk {
   std::shared_ptr<Device> device_;
 };
 
+// Versions up to 0.2.0 have no list of segments, and leave the lock file empty. So a backup of
+// theirs that is copied over a store brings an empty one, and leaves the list.
+bool has_older_lock(const os::Path& folder) {
+  std::error_code error;
+  return std::filesystem::file_size(folder / Tenancy::kLockName, error) == 0 &&
+         std::filesystem::exists(folder / kLogListName, error);
+}
+
 // Makes `folder` and its missing parents, durably.
 Status make_folder(const std::filesystem::path& folder) {
   if (::access(folder.c_str(), F_OK) == 0) return {};
@@ -316,6 +329,7 @@ Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder) {
   if (Status status = make_folder(folder); !status.ok()) return status;
   Descriptor opened = open_folder(folder);
   if (!opened) return system_fault("open", folder);
+  const bool is_mixed = has_older_lock(folder);
   // NFS locks only files that are open for writing, so the folder itself will not do.
   Descriptor lock(uninterrupted([&] {
     return ::openat(opened.get(), Tenancy::kLockName, O_RDWR | O_CREAT | O_CLOEXEC, 0600);
@@ -328,6 +342,7 @@ Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder) {
                  "or give this one a folder of its own",
                  folder);
   }
+  if (is_mixed) return mixed_folder(folder, Tenancy::kLockName);
   // A process that was killed may have made names that a power cut could still take away, and so
   // may whoever made the folder. Its parent need not be readable.
   const Descriptor parent = open_folder(folder + "/..");

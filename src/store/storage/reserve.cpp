@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <tuple>
 
 namespace tarn::storage {
 namespace {
@@ -13,6 +15,9 @@ constexpr std::uint64_t kBytes = std::uint64_t{8} << 20;  // Some 2,000 entries 
 constexpr std::uint64_t kStep = std::uint64_t{1} << 20;
 constexpr std::uint64_t kPlenty = 7 * kBytes;                 // It leaves this much free.
 constexpr std::uint64_t kOverhead = std::uint64_t{64} << 10;  // For the file system's own records.
+constexpr auto kBetweenProbes = std::chrono::milliseconds(250);
+
+bool is_for_room(int error_number) { return error_number == ENOSPC || error_number == EDQUOT; }
 
 }  // namespace
 
@@ -44,13 +49,43 @@ void Reserve::refill() {
   const std::uint64_t wanted = wanted_;
   if (size_ > 2 * wanted && ::ftruncate(file_.get(), static_cast<off_t>(wanted)) == 0)
     size_ = wanted;
-  struct statvfs facts {};
-  if (size_ >= wanted || ::fstatvfs(file_.get(), &facts) != 0) return;
-  const std::uint64_t free = std::uint64_t{facts.f_bavail} * facts.f_frsize;
+  if (size_ >= wanted || is_over_quota_) return;
+  const std::uint64_t free = shown_free_bytes();
   if (free < kPlenty + kBytes) return;
-  size_ = std::min(wanted, size_ + free - kPlenty);
-  // If this fails, trying again would not help.
-  ::fallocate(file_.get(), 0, 0, static_cast<off_t>(size_));
+  const std::uint64_t size = std::min(wanted, size_ + free - kPlenty);
+  if (can_hold(size)) size_ = size;
+}
+
+void Reserve::note_failure(int error_number) {
+  if (is_for_room(error_number) && shown_free_bytes() >= kPlenty + kBytes) is_over_quota_ = true;
+}
+
+bool Reserve::is_over_quota() {
+  if (!is_over_quota_) return false;
+  const std::lock_guard lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (is_over_quota_ && now >= next_probe_) {
+    next_probe_ = now + kBetweenProbes;
+    if (can_hold(size_ + kPlenty + kBytes)) {
+      is_over_quota_ = false;
+      std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(size_));
+    }
+  }
+  return is_over_quota_;
+}
+
+std::uint64_t Reserve::shown_free_bytes() const {
+  struct statvfs facts {};
+  return ::fstatvfs(file_.get(), &facts) == 0 ? std::uint64_t{facts.f_bavail} * facts.f_frsize : 0;
+}
+
+// After any failure but a lack of room, trying again would not help.
+bool Reserve::can_hold(std::uint64_t size) {
+  const int error = ::fallocate(file_.get(), 0, 0, static_cast<off_t>(size)) == 0 ? 0 : errno;
+  if (!is_for_room(error)) return true;
+  std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(size_));  // It may have got a part.
+  note_failure(error);
+  return false;
 }
 
 }  // namespace tarn::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <mutex>
 
@@ -26,11 +27,23 @@ class Reserve {
   void widen(std::uint64_t bytes);
   std::uint64_t bytes();
 
+  // A user's quota does not show in the free space that the file system gives. So a write that
+  // finds no room where plenty is shown counts as a used-up quota, until plenty can be allocated
+  // again.
+  void note_failure(int error_number);
+  bool is_over_quota();
+
  private:
+  std::uint64_t shown_free_bytes() const;
+  // Allocates the file up to this size, or leaves it as it was.
+  bool can_hold(std::uint64_t size);
+
   const os::Descriptor file_;
   std::mutex mutex_;
   std::uint64_t size_ = 0;
   std::atomic<std::uint64_t> wanted_;
+  std::atomic<bool> is_over_quota_ = false;
+  std::chrono::steady_clock::time_point next_probe_;
 };
 
 }  // namespace tarn::storage

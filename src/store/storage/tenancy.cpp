@@ -11,6 +11,8 @@ namespace tarn::storage {
 Tenancy::Tenancy(os::Path folder, os::Descriptor lock)
     : folder_(std::move(folder)), lock_(std::move(lock)) {
   note(kLockName, lock_);
+  // An empty one is of an earlier version. This needs no room on the disk.
+  if (::ftruncate(lock_.get(), sizeof stamp_) == 0) ::fsync(lock_.get());
   if (::pread(lock_.get(), &stamp_, sizeof stamp_, 0) < 0) stamp_ = 0;
   static_cast<void>(check_stamp(true));
 }

@@ -154,3 +154,21 @@ def applied(cluster: Cluster) -> dict[Any, dict[int, int]]:
         group["id"]: {r["node"]: r.get("applied") or 0 for r in group["replicas"]}
         for group in status(cluster)["groups"]
     }
+
+
+def count_up(cluster: Cluster, times: int) -> str:
+    """Adds to the array 'count' until that has been done so often, or stalls. Gives how often."""
+    return client(
+        cluster,
+        f"""
+import os, threading, time
+count, saved = tarn.open('count'), 0
+def add():
+    global saved
+    while saved < {times}: saved = count.fetch_add(0, 1) + 1
+threading.Thread(target=add, daemon=True).start()
+while (before := saved) < {times} and (time.sleep(3) or saved > before): pass
+print(saved, flush=True)
+os._exit(0)
+""",
+    )

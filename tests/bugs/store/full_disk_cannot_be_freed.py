@@ -11,7 +11,7 @@ if "OWN_MOUNTS" not in os.environ:
 
 import atexit
 
-from _nodes import client, prepare, settle
+from _nodes import client, count_up, prepare, settle
 from rig import SCRATCH, Cluster, must, run, undecided, verdict
 
 must("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", SCRATCH)
@@ -32,20 +32,7 @@ def fill_disk() -> None:
 fill_disk()
 if (control := cluster.tarn("rm", "control")).returncode:
     undecided(f"on a disk that has just filled: {control.stderr}")
-saved = client(
-    cluster,
-    """
-import os, threading, time
-count, saved = tarn.open('count'), 0
-def add():
-    global saved
-    while saved < 20000: saved = count.fetch_add(0, 1) + 1
-threading.Thread(target=add, daemon=True).start()
-while (before := saved) < 20000 and (time.sleep(3) or saved > before): pass
-print(saved, flush=True)
-os._exit(0)
-""",
-)
+saved = count_up(cluster, 20000)
 removed = cluster.tarn("rm", "big", limit=40)
 cluster.down()
 up = cluster.tarn("up", "--dir", cluster.dir, limit=50)
