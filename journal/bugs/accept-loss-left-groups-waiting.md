@@ -16,5 +16,4 @@
 
 **Tried.** Starting every node from its logged map lost: one from another history could have the same version as the true one.
 
-A named step's record and its writes can lie in groups that go back by different amounts. No fix is possible: to run it again repeats the part that is left, and to skip it omits the
-part that is gone. The manual says to check the last steps.
+A named step's record and its writes can lie in groups that go back by different amounts. [Such a step now throws](named-step-parted-by-a-loss.md).

@@ -50,11 +50,19 @@ def _unpickled(name: str, identity: int, length: int) -> "Array":
     """The same array under whatever name it has now, and never another that has taken its name."""
     while (now := _native.name_of(identity)) is not None:
         try:
-            if (handle := _native.reopen(now, length)).id == identity:
-                return Array(handle)
+            handle = _native.reopen(now, length)
         except Error:
             if _native.name_of(identity) == now:
                 raise
+            continue
+        if handle.id != identity:
+            continue
+        if len(array := Array(handle)) < length:
+            raise Error(
+                f"{now!r} was pickled with a length of {length}, and now has {len(array)}, as the "
+                "cluster was restored from backups or a loss was accepted. Open it again"
+            )
+        return array
     raise Error(
         f"the array that was pickled as {name!r} has been removed, or is not shared with you"
     )

@@ -177,6 +177,11 @@ Status recover(const RecoverOptions& options) {
                tarn::name_of(group), name_of({voters.front()}));
   }
   if (serving.ok()) fmt::print("Every group serves again.\n");
+  if (options.accept_loss) {
+    fmt::print(
+        "The last steps and loops may be lost, or left in part. A named step that is left in part "
+        "fails when its job is run again, unless 0.2.0 or an earlier release saved it.\n");
+  }
   return serving;
 }
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/local_cluster.hpp"
 #include "cli/survey.hpp"
 #include "cli/troubles.hpp"
 #include "store/catalog/placement.hpp"
@@ -106,6 +107,7 @@ void print_json(const Survey& survey) {
                {"one_machine", catalog::on_one_machine(survey.map)},
                {"groups_moving", survey.map.moves.size()},
                {"nodes_leaving", survey.map.leaving},
+               {"nodes_outside", survey.outsiders},
                {"nodes", Json::array()},
                {"groups", Json::array()},
                {"programs", Json::array()}};
@@ -152,6 +154,14 @@ void print_nodes(const Survey& survey) {
   }
 }
 
+void print_outsiders(const Survey& survey) {
+  if (survey.outsiders.empty()) return;
+  fmt::print(
+      "Running, but not in the cluster: {}. Such a node has left, or was added after the backup "
+      "that the others were restored from. Stop it.\n",
+      cli::name_of(std::vector(survey.outsiders.begin(), survey.outsiders.end())));
+}
+
 void print_groups(const Survey& survey) {
   const std::string outage = describe_outage(survey);
   const auto degraded = std::ranges::count_if(survey.groups, [&](const GroupSurvey& group) {
@@ -186,6 +196,13 @@ void print_programs(const Survey& survey) {
   }
 }
 
+// The file may have been rewritten without them.
+void add_local_outsiders(const LocalCluster& local, Survey& survey) {
+  for (const NodeId node : local.nodes_present()) {
+    if (!survey.nodes.contains(node) && local.process_of(node)) survey.outsiders.insert(node);
+  }
+}
+
 struct StatusOptions {
   os::Path cluster_file;
   bool json = false;
@@ -194,13 +211,15 @@ struct StatusOptions {
 Status show(const StatusOptions& options) {
   const auto connection = Connection::open(options.cluster_file);
   if (!connection.ok()) return connection.status();
-  const auto state = survey(**connection);
+  auto state = survey(**connection);
   if (!state.ok()) return state.status();
+  add_local_outsiders(LocalCluster::around((*connection)->cluster_file()), *state);
   if (options.json) {
     print_json(*state);
   } else {
     print_nodes(*state);
     print_groups(*state);
+    print_outsiders(*state);
     for (const std::string& line : describe_troubles(state->nodes, state->map))
       fmt::print("{}\n", line);
     print_programs(*state);

@@ -30,16 +30,37 @@ Status explain_silence(const Connection& connection, const Statuses& nodes) {
                std::filesystem::absolute(file).parent_path().string());
 }
 
+using NodesByVersion = std::multimap<std::uint64_t, NodeId, std::greater<>>;
+
+// A node that a restore has left out may have a map of a higher version than the catalog's own.
+void leave_out_forgotten(Connection& connection, const Statuses& nodes,
+                         NodesByVersion& newest_first) {
+  const auto leads = [](const replication::ReplicaStatus& replica) {
+    return replica.group == kCatalogGroup && replica.role == Role::kLeader;
+  };
+  const auto leader = std::ranges::find_if(newest_first, [&](const auto& entry) {
+    const server::NodeStatus& store = nodes.at(entry.second)->store;
+    return !store.incomplete.contains(kCatalogGroup) && std::ranges::any_of(store.replicas, leads);
+  });
+  if (leader == newest_first.end() || leader->first == newest_first.begin()->first) return;
+  const auto map = connection.ask_each({leader->second}, node::GetKnownMap{}).at(leader->second);
+  if (!map.ok()) return;
+  std::erase_if(newest_first, [&](const auto& entry) {
+    return catalog::find_member(*map, entry.second) == nullptr;
+  });
+}
+
 Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& nodes) {
-  std::multimap<std::uint64_t, NodeId, std::greater<>> newest_first;
+  NodesByVersion newest_first;
   for (const auto& [id, status] : nodes) {
     if (status.ok()) newest_first.emplace(status->store.map_version, id);
   }
+  if (newest_first.empty()) return explain_silence(connection, nodes);
+  leave_out_forgotten(connection, nodes, newest_first);
   for (const auto& [version, id] : newest_first) {
     auto map = std::move(connection.ask_each({id}, node::GetKnownMap{}).at(id));
     if (map.ok()) return map;
   }
-  if (newest_first.empty()) return explain_silence(connection, nodes);
   return fault(Code::kUnreachable, "the cluster went down while it was being asked");
 }
 
@@ -90,7 +111,10 @@ void follow_members(Connection& connection, Survey& survey) {
     survey.map.members[k].port = connection.cluster().nodes[k].port;
   }
   std::erase_if(survey.nodes, [&](const auto& entry) {
-    return catalog::find_member(survey.map, entry.first) == nullptr;
+    const auto& [id, status] = entry;
+    if (catalog::find_member(survey.map, id) != nullptr) return false;
+    if (status.ok() || status.code() == Code::kBusy) survey.outsiders.insert(id);
+    return true;
   });
   std::vector<NodeId> unasked = connection.node_ids();
   std::erase_if(unasked, [&](NodeId id) { return survey.nodes.contains(id); });

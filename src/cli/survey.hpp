@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,7 @@ struct Survey {
   std::map<NodeId, Result<node::NodeStatus>> nodes;
   std::vector<GroupSurvey> groups;  // The catalog first.
   std::map<ProgramId, ProgramSurvey> programs;
+  std::set<NodeId> outsiders;  // The file lists them and they answer, but they are not members.
 
   bool answers(NodeId node) const;
   // It answers, and its store is not another founding's.

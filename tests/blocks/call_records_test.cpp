@@ -122,11 +122,15 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
     const Buffer bytes = encode_versioned(entry);
     Buffer older = bytes;
     if (const auto* alone = std::get_if<CommitAlone>(&entry)) {
-      // Its part ends with the extension, which those formats lack too.
+      // Its part ends with fields that those formats lack too.
       const std::size_t rest =
           wire::encode_flat(std::tie(alone->name, alone->wrote)).size() + attempt;
-      older = flatten({bytes.slice(0, bytes.size() - rest - sizeof(ArrayId)),
-                       bytes.slice(bytes.size() - rest, rest)});
+      const std::size_t added =
+          wire::encode_flat(
+              std::tie(alone->part.extension, alone->part.handles, alone->part.receipt))
+              .size();
+      older = flatten(
+          {bytes.slice(0, bytes.size() - rest - added), bytes.slice(bytes.size() - rest, rest)});
     }
     for (const Buffer& old : {in_format(2, older, has_added ? kEmptyList + attempt : 0),
                               in_format(3, older, has_added ? attempt : 0)}) {
@@ -141,8 +145,38 @@ TEST_F(Calls, AStateOfFormatThreeIsRead) {
   succeed(Decide{kHome, call(1), 0, true, "a", {}, {{ArrayId{50}, "u"}}});
   const Buffer saved = state.save();
   const std::size_t eras = wire::encode_flat(Eras{}).size();
-  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 2 * kEmptyList + eras)).ok());
+  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 4 * kEmptyList + eras)).ok());
   EXPECT_EQ(state.save(), saved);
+}
+
+TEST_F(Calls, AReceiptLastsUntilItsWritesGoBackOrItsArrayIsDropped) {
+  const auto has_writes = [&](const std::string& name) {
+    return state.has_writes({kHome, name, {kArray}});
+  };
+  const auto prepare = [](std::uint64_t sequence, const std::string& name) {
+    Prepare request{kHome, part(call(sequence), replacing(0, {call(sequence)}))};
+    request.part.receipt.name = name;
+    return request;
+  };
+  succeed(prepare(1, "a"));
+  restart();
+  EXPECT_EQ(has_writes("a").code(), Code::kBusy);
+  succeed(Resolve{kHome, call(1), true});
+  const LogIndex after_a = state.applied();
+  succeed(prepare(2, "b"));
+  succeed(Resolve{kHome, call(2), false});
+  EXPECT_FALSE(*has_writes("b"));
+  succeed(prepare(3, "b"));
+  succeed(Resolve{kHome, call(3), true});
+  restart();
+  EXPECT_TRUE(*has_writes("b"));
+  EXPECT_EQ(code_of(prepare(4, "b")), Code::kExists);
+
+  succeed(Fold{kArray, 0, BlobId{call(3)}, 0, {call(5)}, 0, {true, after_a}});
+  EXPECT_TRUE(*has_writes("a"));
+  EXPECT_FALSE(*has_writes("b"));
+  succeed(DropArray{kHome, kArray});
+  EXPECT_TRUE(*has_writes("b"));
 }
 
 TEST_F(Calls, ADenialRulesOutJustTheTriesThatHaveBegun) {

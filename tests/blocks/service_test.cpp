@@ -93,6 +93,45 @@ TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
   }
 }
 
+TEST_F(Serving, QueuedReadsOutlastAFoldThatDeletesTheirBlob) {
+  replace(call(1), 0, counting_from(100));
+  world.run_for(3s);
+  for (std::uint32_t offset = 0; offset < options.fold_after; ++offset)
+    ask(put(call(2 + offset), 0, 100 + offset, offset));
+  const Read read{kHome, ask(Observe{kHome, {kArray}}).changed, kArray, {{0}}};
+  world.node(NodeId{2})->slow_down(200ms);
+  std::map<Code, int> outcomes;
+  for (int sent = 0; sent < 1000; ++sent) {
+    net::call(client, {NodeId{2}}, read, {.timeout = 60s},
+              [&](const Result<Read::Reply>& reply) { ++outcomes[reply.code()]; });
+  }
+  world.run_for(61s);
+  EXPECT_EQ(outcomes, (std::map<Code, int>{{Code::kOk, 1000}}));
+}
+
+// A restart begins an era, whose first entry lies far beyond the last.
+TEST_F(Serving, AnUnleasedVersionHasItsGraceAcrossAnEra) {
+  replace(call(1), 0, counting_from(100));
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
+  options.grace = 200;
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    crash(node);
+    start(node);
+    world.run_for(10s);
+    if (node == 1) replace(call(2), 0, counting_from(200));
+  }
+  crash(0);
+  start(0);
+  world.run_for(10s);
+  const LogIndex before = ask(Observe{kHome, {kArray}}).applied;
+  ask(put(call(3), 1, 1));
+  ASSERT_GT(ask(Observe{kHome, {kArray}}).applied - before, options.grace_entries);
+  world.run_for(2s);
+  const auto values = read(1, at, 0);
+  ASSERT_TRUE(values.ok()) << values.status().message;
+  EXPECT_EQ(*values, counting_from(100));
+}
+
 // It would count as incomplete, and hold up every move, for as long as the lease lasted.
 TEST_F(Serving, AReplicaDoesNotWaitForAnOldBlobThatItsPeersHaveDeleted) {
   crash(2);

@@ -143,8 +143,9 @@ Routine<> Audit::write_everything(Caller& caller) {
 bool Audit::replicas_agree() { return run("compare replicas", &Audit::compare_replicas); }
 
 Routine<> Audit::compare_replicas(Caller& caller) {
-  const auto snapshot = co_await until<store::Snapshot>(
-      [&](auto done) { caller.client().snapshot(scope_of(workload_.blocks), std::nullopt, done); });
+  const auto snapshot = co_await until<store::Snapshot>([&](auto done) {
+    caller.client().snapshot(scope_of(workload_.blocks), {}, std::nullopt, done);
+  });
   if (!snapshot.ok()) co_return snapshot.status();
   for (const Block& block : workload_.blocks) {
     const blocks::Read read{

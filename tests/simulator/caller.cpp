@@ -127,8 +127,8 @@ Routine<> Caller::element(Kind kind, Block block) {
   const history::Cell cell = block.cell(offset);
   const history::Value operand =
       kind == Kind::kFetchAdd ? random_.between(1, 9999) : ledger_.fresh_value();
-  const blocks::ElementOp op{kind,   block.array, kShape,          block.number,
-                             offset, operand,     last_seen_[cell]};
+  const blocks::ElementOp op{kind,   block.array, kShape,           block.number,
+                             offset, operand,     last_seen_[cell], {kBlockElements}};
 
   std::vector<history::Access> accesses;
   if (kind == Kind::kWrite) accesses.push_back(history::write(cell, operand));

@@ -26,6 +26,12 @@ store::Scope scope_of(const std::vector<Block>& blocks) {
   return scope;
 }
 
+blocks::HandleLengths lengths_of(const std::vector<Block>& blocks) {
+  blocks::HandleLengths lengths;
+  for (const Block& block : blocks) lengths[block.array] = kBlockElements;
+  return lengths;
+}
+
 Buffer encode(const BlockValues& values) {
   return codec::encode(kShape, std::as_bytes(std::span(values)));
 }

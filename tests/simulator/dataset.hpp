@@ -47,6 +47,8 @@ catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name);
 Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which = 0);
 
 store::Scope scope_of(const std::vector<Block>& blocks);
+// Any whole number of blocks passes, and makes the nodes ask the catalog.
+blocks::HandleLengths lengths_of(const std::vector<Block>& blocks);
 
 Buffer encode(const BlockValues& values);
 Result<BlockValues> decode(const blocks::BlockContents& contents);

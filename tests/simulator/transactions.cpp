@@ -33,7 +33,7 @@ Routine<> Caller::observe(const std::vector<Block>& blocks, std::optional<CallId
                           View& view) {
   const auto entry = begin("snapshot");
   auto snapshot = co_await until<store::Snapshot>(
-      [&](auto done) { client_.snapshot(scope_of(blocks), locks, done); });
+      [&](auto done) { client_.snapshot(scope_of(blocks), lengths_of(blocks), locks, done); });
   if (random_.chance(0.3)) client_.announce_snapshots();
   ledger_.end(entry, snapshot.status());
   if (!snapshot.ok()) co_return vet(snapshot.status());
@@ -159,6 +159,7 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
   commit.transaction =
       client_.begin(random_.pick(view.values).first.group, name ? text_of_name(*name) : "");
   commit.locks = locks;
+  commit.lengths = lengths_of(workload_.blocks);
   commit.reads.own = view.own;
   for (const Block& block : draft.read) claim(commit.reads, block, view.snapshot);
   const Status sent = co_await send_writes(draft, commit);

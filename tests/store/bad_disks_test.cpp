@@ -31,7 +31,8 @@ class BadDisks : public StoreTest {
   // The node's reads of blobs never end, while its other work goes on.
   void hang(NodeId node) {
     world.run_for(1s);
-    const auto snapshot = run(*admin, &Client::snapshot, Scope{{array, {kGroup}}}, std::nullopt);
+    const auto snapshot = run(*admin, &Client::snapshot, Scope{{array, {kGroup}}},
+                              blocks::HandleLengths{}, std::nullopt);
     world.node(node)->slow_down(1000h);
     const blocks::Read read{kGroup, snapshot->index.at(kGroup), array, {{0}}};
     for (int slot = 0; slot < 3; ++slot)
@@ -163,8 +164,8 @@ TEST_F(BadDisks, ACopyFromAPeerDoesNotWaitForAHungDisk) {
   ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
   hang(replicas[1]);
   const Duration began = world.now();
-  const auto snapshot =
-      run(*user, &Client::snapshot, Scope{{array, {kGroup}}}, std::optional<CallId>());
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}},
+                            blocks::HandleLengths{}, std::optional<CallId>());
   for (int read = 0; read < 4; ++read)
     EXPECT_THAT(read_at(*user, *snapshot, array, kGroup), Gives(7));
   EXPECT_LT(world.now() - began, 2s);

@@ -271,7 +271,8 @@ TEST_F(Custody, ALostBlockIsNotTakenForALostSnapshot) {
   begin({0, 1, 2});
   ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
   world.run_for(1s);
-  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}}, std::nullopt);
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}},
+                            blocks::HandleLengths{}, std::nullopt);
   ASSERT_THAT(snapshot, IsOk());
   for (const NodeId node : replicas) crash(node);
   for (const NodeId node : replicas) {

@@ -16,7 +16,8 @@ class EveryRequest : public StoreTest {
     ASSERT_THAT(add(caller, array, kFirst, 2), Gives(5));
     const Scope scope{{array, {kFirst, kSecond}}};
     ASSERT_THAT(run(caller, &Client::lock, scope), IsOk());
-    const auto snapshot = run(caller, &Client::snapshot, scope, std::optional<CallId>());
+    const auto snapshot =
+        run(caller, &Client::snapshot, scope, blocks::HandleLengths{}, std::optional<CallId>());
     ASSERT_THAT(read_at(caller, *snapshot, array, kFirst), Gives(7));
     world.run_for(1s);
     const Transaction both = caller.client.begin(kFirst, "name " + std::to_string(number(array)));

@@ -2,6 +2,7 @@
 #include "store/blocks/router.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
+#include "store/client/committer.hpp"
 #include "store/fixture.hpp"
 
 namespace tarn::store {
@@ -176,6 +177,72 @@ TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
   }
 }
 
+// Node 2 misses the commit, and is then all that is left of some groups.
+TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
+  found({0, 1, 2, 3, 4, 5});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  const auto goes_back = [&](GroupId group) {
+    return std::ranges::all_of(first.groups[number(group)],
+                               [](NodeId node) { return node <= NodeId{2}; });
+  };
+  const auto stays = [&](GroupId group) {
+    return std::ranges::all_of(first.groups[number(group)],
+                               [](NodeId node) { return node > NodeId{2}; });
+  };
+  const auto first_that = [](const auto& test) {
+    std::uint32_t number = 0;
+    while (!test(GroupId{number})) ++number;
+    return GroupId{number};
+  };
+  const auto name_in = [&](GroupId group, std::string name) {
+    while (home_of(first, name) != group) name += '+';
+    return name;
+  };
+  const GroupId lost = first_that(goes_back);
+  const GroupId kept = first_that(stays);
+  const auto save = [&](const std::string& name, const std::vector<GroupId>& groups) {
+    Commit commit = patching(caller.client.begin({}, name), array, groups, 7);
+    commit.naming.wrote = {{array, "a"}};
+    return run(caller, &Client::commit, std::move(commit)).code();
+  };
+  const auto has_lost_writes = [&](const std::string& name) {
+    return run(caller, &Client::use_of_name, name)->has_lost_writes;
+  };
+  const std::string early = name_in(kept, "early");
+  const std::string apart = name_in(kept, "apart");
+  const std::string unwritten = name_in(kept, "loses its writes");
+  const std::string unrecorded = name_in(lost, "loses its record");
+  const std::string undone = name_in(lost, "loses both");
+  ASSERT_EQ(save(early, {lost, kept}), Code::kOk);
+  world.run_for(2s);
+  crash(NodeId{2});
+  ASSERT_EQ(save(apart, {kept}), Code::kOk);
+  ASSERT_EQ(save(unwritten, {lost, kept}), Code::kOk);
+  EXPECT_FALSE(has_lost_writes(unwritten));
+  ASSERT_EQ(save(unrecorded, {lost, kept}), Code::kOk);
+  EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kExists);
+  ASSERT_EQ(save(undone, {lost}), Code::kOk);
+  world.run_for(2s);
+
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    crash(node);
+    disk(node).wipe();
+  }
+  for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{2}}) start_node(node);
+  for (int round = 0; round < 3; ++round) {
+    world.run_for(3s);
+    for (const auto& [node, server] : servers)
+      net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+  }
+  world.run_for(10s);
+  EXPECT_FALSE(has_lost_writes(early));
+  EXPECT_FALSE(has_lost_writes(apart));
+  EXPECT_TRUE(has_lost_writes(unwritten));
+  EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kInvalid);
+  EXPECT_EQ(save(undone, {lost}), Code::kOk);
+}
+
 using Images = std::map<NodeId, sim::Disk::Image>;
 
 class Restores : public StoreTest {
@@ -220,8 +287,8 @@ TEST_F(Restores, ASnapshotOutlastsARestartButNoRestoreHoweverLongTheLogGrows) {
   const ArrayId array = create(caller, "a");
   const Images monday = restart_on({});
   for (int write = 0; write < 5; ++write) ASSERT_THAT(add(caller, array, kGroup, 1), IsOk());
-  const auto snapshot =
-      run(caller, &Client::snapshot, Scope{{array, {kGroup}}}, std::optional<CallId>());
+  const auto snapshot = run(caller, &Client::snapshot, Scope{{array, {kGroup}}},
+                            blocks::HandleLengths{}, std::optional<CallId>());
   Unchanged claim{snapshot->index};
   claim.blocks[array].add(0);
   restart_on({});
@@ -258,32 +325,85 @@ TEST_F(Restores, SettleRulesOutATryThatBeganInTheLostHistory) {
   }
 }
 
-TEST_F(Restores, NothingIsWrittenBeyondAnArrayThatHasBecomeShorter) {
-  const Caller caller = connect("");
-  const catalog::LayoutSpec line{.deal = {.cell = {0, 0, 0, 1}, .run = 1}};
-  const ArrayId array =
-      run(caller, &Client::create, catalog::ArrayInfo{.name = "a", .layout = line})->id;
-  const GroupId added{1};
-  const auto extend = [&](const std::string& step) {
-    Commit commit = patching(caller.client.begin({}, step), array, {added}, 7);
+class RestoredLengths : public Restores {
+ protected:
+  static constexpr GroupId kAdded{1};
+
+  void SetUp() override {
+    Restores::SetUp();
+    caller.emplace(connect(""));
+    const catalog::LayoutSpec line{
+        .extents = {1, 1, 1, 4}, .block = {1, 1, 1, 4}, .deal = {.cell = {0, 0, 0, 1}, .run = 1}};
+    array = run(*caller, &Client::create, catalog::ArrayInfo{.name = "a", .layout = line})->id;
+    monday = restart_on({});
+  }
+
+  Commit claim(const std::string& step, Index length) {
+    Commit commit = patching(caller->client.begin({}, step), array, {kAdded}, 7);
     commit.extends = array;
-    const catalog::Amend amend{array, 1, 2, {}, {}, catalog::Decider{step, commit.transaction.id}};
-    ASSERT_THAT(run(caller, &Client::amend, amend), IsOk());
-    ASSERT_THAT(run(caller, &Client::commit, std::move(commit)), IsOk());
-    EXPECT_THAT(add(caller, array, added, 1), Gives(7));
-  };
-  const Images monday = restart_on({});
-  extend("tuesday");
+    const catalog::Decider decider{step, commit.transaction.id};
+    EXPECT_THAT(run(*caller, &Client::amend, catalog::Amend{array, 4, length, {}, {}, decider}),
+                IsOk());
+    return commit;
+  }
+  void extend(const std::string& step, Index length) {
+    ASSERT_THAT(run(*caller, &Client::commit, claim(step, length)), IsOk());
+  }
+
+  // What becomes of each use of a handle of this length. None changes a value of 7.
+  void expect_uses(Index length, Code code) {
+    SCOPED_TRACE(length);
+    using Kind = blocks::ElementOp::Kind;
+    for (const Kind kind : {Kind::kRead, Kind::kWrite}) {
+      blocks::ElementOp element = op(kind, array, kAdded, 7);
+      element.handle.length = length;
+      EXPECT_EQ(run(*caller, &Client::element, kAdded, element).code(), code);
+    }
+    const blocks::HandleLengths lengths{{array, length}};
+    const Scope scope{{array, {kGroup, kAdded}}};
+    EXPECT_EQ(run(*caller, &Client::snapshot, scope, lengths, std::nullopt).code(), code);
+    for (const GroupId home : {kGroup, kAdded}) {
+      Commit commit = patching(caller->client.begin(home), array, {kAdded}, 7);
+      commit.lengths = lengths;
+      EXPECT_EQ(run(*caller, &Client::commit, std::move(commit)).code(), code);
+    }
+  }
+
+  std::optional<Caller> caller;
+  ArrayId array{};
+  Images monday;
+};
+
+TEST_F(RestoredLengths, NothingIsWrittenBeyondAnArrayThatHasBecomeShorter) {
+  extend("tuesday", 8);
+  expect_uses(8, Code::kOk);
   restart_on(monday);
 
-  EXPECT_EQ(add(caller, array, added, 1).code(), Code::kDenied);
-  for (const GroupId home : {kGroup, added}) {
-    const Commit commit = patching(caller.client.begin(home), array, {added}, 9);
-    EXPECT_EQ(run(caller, &Client::commit, commit).code(), Code::kDenied);
-  }
-  EXPECT_THAT(get(caller, array, added), Gives(0));
-  EXPECT_THAT(add(caller, array, kGroup, 1), Gives(0));
-  extend("wednesday");
+  expect_uses(8, Code::kDenied);
+  EXPECT_THAT(get(*caller, array, kAdded), Gives(0));
+  expect_uses(4, Code::kOk);
+  extend("wednesday", 8);
+  expect_uses(8, Code::kOk);
+}
+
+TEST_F(RestoredLengths, OnlyLengthsOfThisHistoryPassInALastBlock) {
+  extend("tuesday", 6);
+  for (const Index length : {4, 6}) expect_uses(length, Code::kOk);
+  for (const Index length : {5, 7, 8}) expect_uses(length, Code::kDenied);
+}
+
+TEST_F(RestoredLengths, AnothersClaimCountsOnlyOnceItHasCommitted) {
+  Commit commit = claim("tuesday", 8);
+  expect_uses(8, Code::kDenied);
+  ASSERT_THAT(run(*caller, &Client::commit, std::move(commit)), IsOk());
+  expect_uses(8, Code::kOk);
+}
+
+TEST_F(RestoredLengths, AnExtensionWhoseClaimWasForgottenIsNotSaved) {
+  Commit commit = claim("tuesday", 8);
+  restart_on(monday);
+  EXPECT_EQ(run(*caller, &Client::commit, std::move(commit)).code(), Code::kConflict);
+  EXPECT_THAT(get(*caller, array, kAdded), Gives(0));
 }
 
 TEST_F(Restores, KnownLengthsOutlastAnElectionOfTheCatalog) {
@@ -293,14 +413,16 @@ TEST_F(Restores, KnownLengthsOutlastAnElectionOfTheCatalog) {
   world.run_for(3s);
   const GroupId group{4};
   ASSERT_EQ(first.groups[number(group)].front(), NodeId{2});
-  ASSERT_THAT(add(caller, array, group, 1), IsOk());
+  blocks::ElementOp increment = op(blocks::ElementOp::Kind::kFetchAdd, array, group, 1);
+  increment.handle.length = 1;
+  ASSERT_THAT(run(caller, &Client::element, group, increment), IsOk());
   int questions = 0;
   world.on_request = [&](sim::Process&, const net::Request& request) {
-    questions += request.method == catalog::ReadEnds::kMethod ? 1 : 0;
+    questions += request.method == catalog::ReadLengths::kMethod ? 1 : 0;
   };
   crash(first.catalog.front());
   world.run_for(8s);
-  EXPECT_THAT(add(caller, array, group, 1), Gives(1));
+  EXPECT_THAT(run(caller, &Client::element, group, increment), Gives(1));
   world.on_request = nullptr;
   EXPECT_EQ(questions, 0);
 }

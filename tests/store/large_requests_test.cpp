@@ -27,7 +27,8 @@ class LargeRequests : public StoreTest {
     return claim;
   }
   Snapshot snapshot() {
-    return *run(ann, &Client::snapshot, Scope{{array, {kRead, kUnread}}}, std::nullopt);
+    return *run(ann, &Client::snapshot, Scope{{array, {kRead, kUnread}}}, blocks::HandleLengths{},
+                std::nullopt);
   }
 
   Caller ann;

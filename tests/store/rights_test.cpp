@@ -44,12 +44,13 @@ class Rights : public StoreTest {
 };
 
 TEST_F(Rights, GroupsRefuseAPrivateArray) {
-  const auto anns = run(ann, &Client::snapshot, scope(), std::nullopt);
+  const auto anns = run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt);
   EXPECT_EQ(read_at(bob, *anns, array, kGroup).code(), Code::kDenied);
   EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
   EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
   EXPECT_EQ(fill(bob, array, kGroup, 1).code, Code::kDenied);
-  EXPECT_EQ(run(bob, &Client::snapshot, scope(), std::nullopt).code(), Code::kDenied);
+  EXPECT_EQ(run(bob, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt).code(),
+            Code::kDenied);
   EXPECT_EQ(run(bob, &Client::lock, scope()).code(), Code::kDenied);
   const Commit across = patching(bob.client.begin(kGroup), array, {kGroup, GroupId{4}}, 1);
   EXPECT_EQ(run(bob, &Client::commit, across).code(), Code::kDenied);
@@ -302,7 +303,8 @@ INSTANTIATE_TEST_SUITE_P(All, LoweredRights,
 
 TEST_F(Rights, OnlyAReaderCanKeepOldVersions) {
   const auto is_kept_by_bob = [&](std::uint64_t holder) {
-    const Snapshot old{run(ann, &Client::snapshot, scope(), std::nullopt)->index};
+    const Snapshot old{
+        run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt)->index};
     for (const auto& [node, server] : servers)
       bob.tap.send(net::request({node}, blocks::Renew{{{{array}, old.index}}, {}, holder, 1}));
     EXPECT_THAT(fill(ann, array, kGroup, holder), IsOk());

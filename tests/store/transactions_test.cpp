@@ -26,7 +26,7 @@ class Transactions : public StoreTest {
 
   Scope both() const { return {{array, {kLeft, kRight}}}; }
   Result<Snapshot> snapshot(const Caller& caller, std::optional<CallId> locks = {}) {
-    return run(caller, &Client::snapshot, both(), locks);
+    return run(caller, &Client::snapshot, both(), blocks::HandleLengths{}, locks);
   }
   Commit setting_both(blocks::Bits value, const std::string& name = {}) {
     return patching(ann.client.begin(kLeft, name), array, {kLeft, kRight}, value);
@@ -144,7 +144,8 @@ TEST_F(Transactions, AnOwnCommitDoesNotHideWritesMadeDuringTheRound) {
   world.run_for(600ms);
   // The left answers at once, and the right when it has resolved the commit, after Bob's writes.
   std::optional<Snapshot> taken;
-  ann.client.snapshot(both(), std::nullopt, [&](const Result<Snapshot>& seen) { taken = *seen; });
+  ann.client.snapshot(both(), {}, std::nullopt,
+                      [&](const Result<Snapshot>& seen) { taken = *seen; });
   world.run_for(20ms);
   ASSERT_THAT(add(bob, array, kLeft, 1), Gives(7));
   blocks::ElementOp beside = op(Kind::kWrite, array, kRight, 1);
@@ -158,7 +159,7 @@ TEST_F(Transactions, AnOwnCommitDoesNotHideWritesMadeDuringTheRound) {
 TEST_F(Transactions, APollDoesNotBelieveADeposedLeader) {
   const std::vector<NodeId>& replicas = first.groups[number(kLeft)];
   const Scope scope{{array, {kLeft}}};
-  ASSERT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+  ASSERT_THAT(run(ann, &Client::snapshot, scope, blocks::HandleLengths{}, std::nullopt), IsOk());
   world.node(replicas[0])->pause();
   for (const NodeId node : replicas) {
     if (node != replicas[0]) world.network().cut(sim::site_of(node), sim::site_of(replicas[0]));
@@ -169,7 +170,7 @@ TEST_F(Transactions, APollDoesNotBelieveADeposedLeader) {
   ann.tap.loses = [&](const net::Request& request) {
     return request.method == blocks::Poll::kMethod && request.to.node != replicas[0];
   };
-  const auto taken = run(ann, &Client::snapshot, scope, std::nullopt);
+  const auto taken = run(ann, &Client::snapshot, scope, blocks::HandleLengths{}, std::nullopt);
   ASSERT_THAT(taken, IsOk());
   EXPECT_THAT(read_at(ann, *taken, array, kLeft), Gives(5));
 }
@@ -177,7 +178,7 @@ TEST_F(Transactions, APollDoesNotBelieveADeposedLeader) {
 TEST_F(Transactions, APollDoesNotWaitForASilentFollower) {
   world.node(first.groups[number(kLeft)][1])->pause();
   const Scope scope{{array, {kLeft}}};
-  ASSERT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+  ASSERT_THAT(run(ann, &Client::snapshot, scope, blocks::HandleLengths{}, std::nullopt), IsOk());
   EXPECT_EQ(ann.tap.sent[blocks::Observe::kMethod], 0);
 }
 
@@ -187,7 +188,7 @@ TEST_F(Transactions, SnapshotsThatBeginTogetherShareOnePoll) {
   const int one = std::exchange(ann.tap.sent[blocks::Poll::kMethod], 0);
   std::vector<std::pair<GroupId, Result<Snapshot>>> taken;
   for (const GroupId group : {kLeft, kRight, kLeft, kRight}) {
-    ann.client.snapshot({{array, {group}}}, std::nullopt,
+    ann.client.snapshot({{array, {group}}}, {}, std::nullopt,
                         [&, group](Result<Snapshot> got) { taken.emplace_back(group, got); });
   }
   world.run_for(1s);
@@ -207,7 +208,7 @@ TEST_F(Transactions, ASharedPollIsNotHeldUpByAnotherAskersGroup) {
   world.run_for(100ms);
   std::set<GroupId> answered;
   for (std::uint32_t k = 0; k < first.groups.size(); ++k) {
-    ann.client.snapshot({{array, {GroupId{k}}}}, std::nullopt,
+    ann.client.snapshot({{array, {GroupId{k}}}}, {}, std::nullopt,
                         [&, k](const Result<Snapshot>&) { answered.insert(GroupId{k}); });
   }
   world.run_for(300ms);
@@ -230,7 +231,7 @@ TEST_F(Transactions, ASnapshotDoesNotWaitForAnothersLocks) {
   for (int writer = 0; writer < 32; ++writer) keep_adding(busy, kLeft);
   Scope scope = both();
   scope[busy] = {kLeft};
-  EXPECT_THAT(run(ann, &Client::snapshot, scope, std::nullopt), IsOk());
+  EXPECT_THAT(run(ann, &Client::snapshot, scope, blocks::HandleLengths{}, std::nullopt), IsOk());
 }
 
 TEST_F(Transactions, ReadsGoToTheNearNodeAndRoundASilentOne) {

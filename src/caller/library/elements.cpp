@@ -56,7 +56,8 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
   const loops::Arrays::Pointer array = library::array_in(program, slot);
   if (!array->layout.contains(index)) throw Error(array->out_of_bounds(index));
   const layout::Place place = array->layout.place_of(index);
-  op = {op.kind, array->spec.id, array->shape, place.block, place.offset, op.operand, op.expected};
+  op = {op.kind,      array->spec.id, array->shape, place.block,
+        place.offset, op.operand,     op.expected,  {array->stored_length}};
   library::finish_saves_unless_in_step();
   loops::OpenStep* step = library::open_step();
   const Result<Bits> before = step != nullptr ? in_step(*step, array, place, op, needs_value)

@@ -45,6 +45,7 @@ NamedTry::NamedTry(loops::Program& program, const std::string& name)
           }))) {
   if (record_.use == NameUse::kPartlyLapsed && !record_.is_idle) raise(what_, partly_lapsed());
   if (record_.use != NameUse::kApplied) return;
+  if (record_.has_lost_writes) raise(what_, store::saved_in_part());
   if (record_.is_unlisted()) {
     is_skipped_ = std::ranges::all_of(program.arrays.census().live, [](const auto& open) {
       return catalog::is_from_before_runs(open.second->spec.id);

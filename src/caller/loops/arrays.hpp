@@ -17,9 +17,13 @@ namespace tarn::loops {
 using detail::Slot;
 
 struct KnownArray : workspace::OpenArray {
-  explicit KnownArray(workspace::ArraySpec spec)
-      : OpenArray(std::move(spec)), groups(layout.groups()) {}
+  explicit KnownArray(workspace::ArraySpec given)
+      : OpenArray(std::move(given)),
+        groups(layout.groups()),
+        stored_length(spec.layout.deal.exists() ? spec.layout.length() : 0) {}
   std::vector<GroupId> groups;
+  // For the store to check. It is 0 if the array never grows, or the handle is private.
+  Index stored_length;
 };
 
 // Any thread may call it. Slots are never reused, so a stale handle can't reach another array.
@@ -43,7 +47,9 @@ class Arrays {
   // in place of any other. The thread must later call end_private().
   Pointer add_private(const catalog::ArrayInfo& info) {
     const std::lock_guard lock(mutex_);
-    return private_[{std::this_thread::get_id(), info.id}] = make(info);
+    const std::shared_ptr<KnownArray> array = make(info);
+    array->stored_length = 0;
+    return private_[{std::this_thread::get_id(), info.id}] = array;
   }
 
   // A handle that nobody can find, for Reach::fixed.
@@ -63,7 +69,7 @@ class Arrays {
       live_.erase(known->spec.slot);
     }
     ++slots_;  // Other threads' steps take that to mean that there is a new array.
-    return live_[array->spec.slot] = array;
+    return live_[array->spec.slot] = std::make_shared<KnownArray>(array->spec);
   }
 
   void forget(ArrayId id) {
@@ -112,7 +118,7 @@ class Arrays {
   }
 
  private:
-  Pointer make(const catalog::ArrayInfo& info) {
+  std::shared_ptr<KnownArray> make(const catalog::ArrayInfo& info) {
     auto array = std::make_shared<KnownArray>(
         workspace::ArraySpec{slots_++, info.id, info.name, info.type, info.layout});
     most_blocks_ = std::max(most_blocks_, array->layout.block_count());

@@ -21,18 +21,19 @@ Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, 
   if (scope.empty()) return {};
   return program.connection
       ->ask([&](store::Client& store, const Done<>& done) {
-        store.snapshot(scope, basis.lock_id(), [&, done](Result<store::Snapshot> snapshot) {
-          if (!snapshot.ok()) return done(snapshot.status());
-          if (lasting) store.announce_snapshots();
-          basis.snapshot = std::move(*snapshot);
-          basis.leaders = leaders_in(store);
-          done(Nothing{});
-        });
+        store.snapshot(scope, basis.lengths(), basis.lock_id(),
+                       [&, done](Result<store::Snapshot> snapshot) {
+                         if (!snapshot.ok()) return done(snapshot.status());
+                         if (lasting) store.announce_snapshots();
+                         basis.snapshot = std::move(*snapshot);
+                         basis.leaders = leaders_in(store);
+                         done(Nothing{});
+                       });
       })
       .status();
 }
 
-// Forgets the arrays that are gone, and notes those that the user may not read. Returns whether
+// Forgets the arrays that are gone, and notes those that the store refuses. Returns whether
 // there were any.
 bool find_lost(Program& program, const store::Scope& scope, Basis basis,
                std::map<ArrayId, Status>& refused) {
@@ -106,6 +107,12 @@ void Basis::explain(worker::Outcome& outcome) const {
   if (outcome.status.message == workspace::kDeadHandle) outcome.status = refusal;
   if (outcome.failure && outcome.failure->cause == workspace::kDeadHandle)
     outcome.failure->cause = refusal.message;
+}
+
+blocks::HandleLengths Basis::lengths() const {
+  blocks::HandleLengths lengths;
+  for (const auto& [slot, array] : arrays.live) lengths[array->spec.id] = array->stored_length;
+  return lengths;
 }
 
 store::Unchanged Basis::claim(blocks::BlockSets blocks) const {

@@ -25,11 +25,13 @@ struct Basis {
   std::optional<store::Locks> locks;
   std::vector<NodeId> leaders;  // As the snapshot found them. Empty once they have been used.
 
-  Status refusal;  // Why some arrays are left out: the user may no longer read them.
+  Status refusal;  // Why some arrays are left out: the user may no longer read them, or their
+                   // handles are of a lost history.
 
   // Says so, in the outcome of an operation that used one of those.
   void explain(worker::Outcome& outcome) const;
   std::optional<CallId> lock_id() const { return locks ? std::optional(locks->id) : std::nullopt; }
+  blocks::HandleLengths lengths() const;
   // The claim that these blocks are still as the chain sees them.
   store::Unchanged claim(blocks::BlockSets blocks) const;
 };
@@ -44,7 +46,7 @@ struct Locked {
 };
 
 // Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
-// gone, and leaves out those that the user may no longer read. A `lasting` snapshot outlasts the
+// gone, and leaves out those that the store refuses. A `lasting` snapshot outlasts the
 // program's being suspended or cut off from the start.
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
                          std::optional<store::Locks> locks, bool lasting);

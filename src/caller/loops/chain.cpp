@@ -292,6 +292,7 @@ Outcome Chain::commit(WorkerGroup& worker_group, const Step& step, CallId& commi
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.lock_id()};
   commit.naming = step.naming;
+  commit.lengths = basis.lengths();
   if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);
   if (!outcome.status.ok()) {
     static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {

@@ -46,7 +46,11 @@ Opened reopen(const std::string& name, Index least_length) {
   const Labelled now = look_up(name);
   const loops::Arrays::Pointer known = library::program("tarn::open").arrays.find(now.record.id);
   const Index length = known ? known->spec.layout.length() : -1;
-  if (length < least_length || length > now.record.layout.length()) return open(name);
+  // Any other length is from before a restore.
+  const bool has_had_it =
+      length == now.record.layout.length() ||
+      (length < now.record.layout.length() && known && known->spec.layout.can_grow());
+  if (length < least_length || !has_had_it) return open(name);
   return {shortened(now, length), {library::handle_for(*known), now.record.type}};
 }
 

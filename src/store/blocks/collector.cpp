@@ -25,7 +25,7 @@ void Collector::hurry() {
 void Collector::collect_versions() {
   const ServiceOptions& options = replica_->node().options;
   const LogIndex applied = replica_->state().applied();
-  LogIndex horizon = applied - std::min(applied, options.grace_entries);
+  LogIndex horizon = replica_->state().eras().before(applied, options.grace_entries);
   applied_at_ticks_.push_back(applied);
   if (applied_at_ticks_.size() > options.grace) {
     horizon = std::max(horizon, applied_at_ticks_.front());

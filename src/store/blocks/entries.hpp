@@ -40,7 +40,8 @@ struct Fold {
   struct Effect {
     static constexpr std::uint32_t kSinceFormat = 4;
     bool changes = false;
-    TARN_FIELDS(changes)
+    LogIndex back_to = 0;  // When the block had those.
+    TARN_FIELDS(changes, back_to)
   } effect;
   TARN_FIELDS(array, block, base, through, folded, oldest, effect)
 };

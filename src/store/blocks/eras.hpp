@@ -26,6 +26,17 @@ class Eras {
     gaps_[first] = index_at(place);
   }
 
+  // The index that lies `entries` entries before `index`, or 0.
+  LogIndex before(LogIndex index, std::uint64_t entries) const {
+    for (auto gap = gaps_.upper_bound(index); gap != gaps_.begin();) {
+      const auto& [first, next] = *--gap;
+      if (next > index) continue;
+      if (index - next >= entries) break;
+      index -= next - first;
+    }
+    return index - std::min(index, entries);
+  }
+
   bool has_skipped(LogIndex index) const {
     const auto after = gaps_.upper_bound(index);
     return after != gaps_.begin() && index < std::prev(after)->second;

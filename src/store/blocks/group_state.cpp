@@ -86,6 +86,10 @@ Outcome GroupState::prepare(Part part) {
   Access access = access_of(part);
   if (obstacle_to(access) != Obstacle::kNone) return busy();
   const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
+  if (!dropped && has_receipt(part.receipt.name, access.footprint.writes)) {
+    finish(id, Fate::kNameTaken);
+    return {status_of(Fate::kNameTaken)};
+  }
   if (dropped || !transactions_.is_complete(part) || !holds(part.reads)) {
     const Fate fate = dropped ? Fate::kArrayDropped : Fate::kAborted;
     finish(id, fate);
@@ -122,6 +126,8 @@ Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, 
       calls_.close_name(name, true);
       written_under_[name] = std::move(wrote);
       history_.idle.erase(name);
+      history_.receipts_in.erase(name);
+      if (!attempt.receipts_in.empty()) history_.receipts_in[name] = std::move(attempt.receipts_in);
       if (attempt.is_idle) history_.idle[name] = applied_;
     }
   }
@@ -156,13 +162,43 @@ NameUse GroupState::use_of(const std::string& name) const {
 
 NameRecord GroupState::record_of(const std::string& name) const {
   const auto written = written_under_.find(name);
+  const auto groups = history_.receipts_in.find(name);
   return {use_of(name), written == written_under_.end() ? Written{} : written->second,
-          history_.idle.contains(name), applied_ + 1};
+          history_.idle.contains(name), applied_ + 1,
+          groups == history_.receipts_in.end() ? RangeSet{} : groups->second};
+}
+
+bool GroupState::has_receipt(const std::string& name, const BlockSets& blocks) const {
+  const std::optional<Receipts::Key> key = Receipts::key_of(name);
+  return key && std::ranges::any_of(blocks, [&](const auto& item) {
+           return receipts_.find(item.first, *key).has_value();
+         });
+}
+
+Result<bool> GroupState::has_writes(const HasWrites& request) const {
+  const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
+  if (!key) return false;
+  std::optional<bool> are_whole;
+  for (const ArrayId array : request.arrays) {
+    if (is_dropped(array)) return true;
+    if (const auto is_whole = receipts_.find(array, *key))
+      are_whole = are_whole.value_or(true) && *is_whole;
+  }
+  if (are_whole) return *are_whole;
+  for (const auto& [id, prepared] : transactions_.prepared()) {
+    if (prepared.receipt.name == key) return busy().status;
+  }
+  return false;
 }
 
 void GroupState::finish(const CallId& id, Fate fate) {
   if (fate == Fate::kApplied && transactions_.is_prepared(id)) {
     transactions_.apply(id, applied_, dropped_, versions_);
+    const Transactions::Prepared& prepared = transactions_.prepared().at(id);
+    for (const auto& [array, blocks] : prepared.footprint.writes) {
+      if (prepared.receipt.name && !is_dropped(array))
+        receipts_.add(array, *prepared.receipt.name, applied_);
+    }
   }
   transactions_.erase(id);
   calls_.close(id, {fate});
@@ -218,6 +254,7 @@ Outcome GroupState::on(const DropArray& entry) {
   dropped_.add(number(entry.array));
   versions_.drop(entry.array);
   locks_.drop(entry.array);
+  receipts_.drop(entry.array);
   return {};
 }
 
@@ -232,6 +269,8 @@ Outcome GroupState::on(const Fold& entry) {
   const CallId& call = entry.folded.call;
   calls_.acknowledge(call, entry.oldest);
   if (const auto record = calls_.find(call)) return outcome_of(*record);
+  if (entry.effect.changes && versions_.current({entry.array, entry.block}).blob == entry.base)
+    receipts_.spoil_after(entry.array, entry.effect.back_to);
   versions_.fold(entry, applied_);
   calls_.close(call, {Fate::kApplied});
   return {};
@@ -246,6 +285,7 @@ Outcome GroupState::on(const EndHour& entry) {
   const auto is_forgotten = [this](const auto& item) { return !calls_.find_name(item.first); };
   std::erase_if(written_under_, is_forgotten);
   std::erase_if(history_.idle, is_forgotten);
+  std::erase_if(history_.receipts_in, is_forgotten);
   std::erase_if(history_.denied, [this](const auto& item) {
     return calls_.hour() - item.second.hour > CallRecords::kNameHours;
   });
@@ -305,20 +345,21 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
-                                   dropped_, superseded, written_under_, history_, eras_));
+                                   dropped_, superseded, written_under_, history_, eras_,
+                                   receipts_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
   auto parts =
       decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
                                   decltype(unresolved_), RangeSet, std::vector<Versions::Old>,
-                                  decltype(written_under_), NameHistory, Eras>>(saved);
+                                  decltype(written_under_), NameHistory, Eras, Receipts>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, eras_) = std::move(*parts);
+           written_under_, history_, eras_, receipts_) = std::move(*parts);
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, applied_, blobs);
   transactions_.restore(std::move(transactions), blobs);

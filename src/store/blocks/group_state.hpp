@@ -50,6 +50,7 @@ class GroupState {
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
+  Result<bool> has_writes(const HasWrites& request) const;
 
   // Those of current versions and of unresolved transactions. Takes time for every block.
   std::vector<BlobId> blobs_in_use() const;
@@ -91,6 +92,7 @@ class GroupState {
   // Whether an index that the group once gave is of a history that it has since lost.
   bool is_lost(LogIndex index) const { return index > applied_ || eras_.has_skipped(index); }
   bool holds(const Claim& claim) const;
+  bool has_receipt(const std::string& name, const BlockSets& blocks) const;
   bool any_dropped(const BlockSets& blocks) const;
   bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }
 
@@ -104,6 +106,7 @@ class GroupState {
   std::map<std::string, Written> written_under_;  // By name, for applied calls.
   NameHistory history_;
   Eras eras_;
+  Receipts receipts_;
 };
 
 }  // namespace tarn::blocks

@@ -1,5 +1,5 @@
 // When names were denied, or taken by a transaction that wrote nothing. That decides which tries
-// may still take them.
+// may still take them. And where the writes of the others went.
 #pragma once
 
 #include "store/blocks/records.hpp"
@@ -16,7 +16,8 @@ struct NameHistory {
   };
   std::map<std::string, Denial> denied;  // The latest "no" of Settle.
   std::map<std::string, LogIndex> idle;
-  TARN_FIELDS(denied, idle)
+  std::map<std::string, RangeSet> receipts_in;  // As in Try.
+  TARN_FIELDS(denied, idle, receipts_in)
 
   bool is_denied_since(const std::string& name, LogIndex begun) const {
     const auto found = denied.find(name);

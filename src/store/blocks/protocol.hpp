@@ -8,7 +8,7 @@
 //   kBusy         Too many requests are waiting. Send it again after a pause.
 //   kNoSpace      The disks of most voters are full. Another copy of it may have reached the log.
 //   kInvalid      It is malformed.
-//   kDenied       Its user may not send it (server/gate.hpp), or it writes beyond an array's end.
+//   kDenied       Its user may not send it (server/gate.hpp), or its handle is of a lost history.
 //   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.
 // and any that carries `oldest` with:
 //   kExpired      The call is below its session's `oldest`, or the group does not know the session
@@ -81,8 +81,9 @@ struct Observe {
   using Reply = Observation;
   GroupId group{};
   std::vector<ArrayId> arrays;
-  std::vector<CallId> own;  // At most kMaxOwnObserved.
-  TARN_FIELDS(group, arrays, own)
+  std::vector<CallId> own;            // At most kMaxOwnObserved.
+  std::vector<std::int64_t> lengths;  // Of `arrays`, as in HandleLengths. Those left out are 0.
+  TARN_FIELDS(group, arrays, own, lengths)
 };
 
 // What a caught-up replica says in answer to a Poll.
@@ -103,8 +104,9 @@ struct Poll {
   using Reply = std::vector<Standing>;
   RangeSet groups;
   std::vector<ArrayId> arrays;
-  std::vector<CallId> own;  // At most kMaxOwnObserved.
-  TARN_FIELDS(groups, arrays, own)
+  std::vector<CallId> own;            // At most kMaxOwnObserved.
+  std::vector<std::int64_t> lengths;  // As in Observe.
+  TARN_FIELDS(groups, arrays, own, lengths)
 };
 
 // To any replica. Gives a prefix of `wanted`, at least one block, as of an index that Observe gave
@@ -170,12 +172,25 @@ struct Part {
     ArrayId array{};
     TARN_FIELDS(array)
   } extension;
-  TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension)
+  struct HandlesWritten {
+    static constexpr std::uint32_t kSinceFormat = 4;
+    HandleLengths lengths;
+    TARN_FIELDS(lengths)
+  } handles;
+  // The transaction's name, if the group is to keep a receipt for it.
+  struct Receipt {
+    static constexpr std::uint32_t kSinceFormat = 4;
+    std::string name;
+    TARN_FIELDS(name)
+  } receipt;
+  TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension, handles,
+              receipt)
 };
 
 // On success the group holds the blocks until the transaction is resolved.
 // kConflict: the claim fails, a batch is missing, or the transaction was aborted. kNotFound: an
-// array was dropped. After either, the group has aborted its part.
+// array was dropped. kExists: an array that it writes has a receipt of its name. After any of
+// those, the group has aborted its part.
 // kGaveWay: what is in the way might be waiting for this transaction. Nothing was recorded.
 // kBusy: something else stayed in the way for a few hundred milliseconds. Nothing was recorded, so
 // it may be sent again; but don't retry for long unless you hold locks.
@@ -312,6 +327,18 @@ struct WasApplied {
   std::string name;
   std::string user;  // Whose name it is, if a node asks.
   TARN_FIELDS(group, name, user)
+};
+
+// Gives whether the group still has all that the transaction of this name wrote there, or has
+// dropped one of its `arrays`. kBusy: it has yet to resolve it.
+struct HasWrites {
+  static constexpr net::Method kMethod = 321;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  std::string name;
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(group, name, arrays)
 };
 
 // From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with

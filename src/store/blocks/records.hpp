@@ -36,6 +36,9 @@ struct ArrayWrites {
 // Blocks, by array. A group ignores those that it doesn't hold.
 using BlockSets = std::map<ArrayId, RangeSet>;
 
+// How long the caller takes arrays to be. The check is in catalog/lengths.hpp, and 0 passes it.
+using HandleLengths = std::map<ArrayId, std::int64_t>;
+
 struct ElementOp {
   enum class Kind : std::uint8_t { kRead, kWrite, kFetchAdd, kCompareExchange };
   Kind kind = Kind::kRead;
@@ -45,7 +48,12 @@ struct ElementOp {
   std::uint32_t offset = 0;
   Bits operand = 0;   // What to write or add. Integers wrap.
   Bits expected = 0;  // Compared bit for bit.
-  TARN_FIELDS(kind, array, shape, block, offset, operand, expected)
+  struct Handle {
+    static constexpr std::uint32_t kSinceFormat = 4;
+    std::int64_t length = 0;  // As in HandleLengths.
+    TARN_FIELDS(length)
+  } handle;
+  TARN_FIELDS(kind, array, shape, block, offset, operand, expected, handle)
 };
 
 // A block's stamp is the call that last changed it, or CallId{} if none has. Equal stamps mean
@@ -81,7 +89,8 @@ struct Try {
   bool replaces_unlisted = false;  // Its arrays are newer than any such NameRecord.
   // The recording group has prepared a part. If it has since lost that, the decision is to abort.
   bool has_prepared = false;
-  TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared)
+  RangeSet receipts_in;  // The groups that it leaves a receipt in: see receipts.hpp.
+  TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared, receipts_in)
 };
 
 // Whether a transaction of some name was applied. That is remembered while any array that it wrote
@@ -98,7 +107,10 @@ struct NameRecord {
   Written wrote;
   bool is_idle = false;
   LogIndex as_of = 0;  // Above every entry that had been applied.
-  TARN_FIELDS(use, wrote, is_idle, as_of)
+  RangeSet receipts_in;
+  // One of those groups has lost its writes. Only Client::use_of_name finds that out.
+  bool has_lost_writes = false;
+  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes)
 
   // A release before format 4 applied it, and kept no list of its arrays.
   bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }

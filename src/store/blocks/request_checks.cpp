@@ -93,7 +93,8 @@ Status check(const Read& request) { return require(!request.wanted.empty(), "it 
 Status check(const Stage& request) { return check_writes(request.writes, request.transaction); }
 
 Status check(const Prepare& request) {
-  return check_writes(request.part.writes, request.part.transaction);
+  const Part& part = request.part;
+  return first_fault({check_name(part.receipt.name), check_writes(part.writes, part.transaction)});
 }
 
 Status check(const Decide& request) {
@@ -104,7 +105,7 @@ Status check(const Decide& request) {
 Status check(const CommitAlone& request) {
   const Part& part = request.part;
   return first_fault({check_recorded_in(part.transaction, request.group),
-                      check_name(request.name, request.wrote),
+                      check_name(request.name, request.wrote), check_name(part.receipt.name),
                       check_writes(part.writes, part.transaction)});
 }
 
@@ -116,5 +117,7 @@ Status check(const Settle& request) {
 }
 
 Status check(const WasApplied& request) { return check_name(request.name); }
+
+Status check(const HasWrites& request) { return check_name(request.name); }
 
 }  // namespace tarn::blocks

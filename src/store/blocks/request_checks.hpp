@@ -17,6 +17,7 @@ Status check(const CommitAlone& request);
 Status check(const Lock& request);
 Status check(const Settle& request);
 Status check(const WasApplied& request);
+Status check(const HasWrites& request);
 
 // The other requests are harmless whatever they hold.
 template <class Message>

@@ -15,6 +15,7 @@ void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Pol
 void answer(Replica& replica, Read request, Done<Read::Reply> done);
 void answer(Replica& replica, Validate request, Done<> done);
 void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
+void answer(Replica& replica, HasWrites request, Done<bool> done);
 
 // In commit_requests.cpp.
 void answer(Replica& replica, Stage request, Done<> done);

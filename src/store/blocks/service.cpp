@@ -1,5 +1,6 @@
 #include "store/blocks/service.hpp"
 
+#include <algorithm>
 #include <map>
 
 #include "store/blocks/collector.hpp"
@@ -52,34 +53,36 @@ void make_private(std::string& name, const std::string& user) {
   if (!name.empty()) name = fmt::format("{}:{}:{}", user.size(), user, name);
 }
 
-using Ends = std::map<ArrayId, BlockNumber>;
-
-// Each gives how far the request would write. One that is repeated is only told its outcome.
-Ends ends_written(const GroupState& state, const Element& request) {
-  if (request.op.kind == ElementOp::Kind::kRead || state.is_closed(request.call)) return {};
-  return {{request.op.array, request.op.block + 1}};
+// A request that is repeated is only told its outcome, and needs no check.
+Handles handles_of(const GroupState& state, const Element& request) {
+  if (request.op.kind != ElementOp::Kind::kRead && state.is_closed(request.call)) return {};
+  return {{{request.op.array, request.op.handle.length}}};
 }
 
 template <class Message>
-Ends ends_written(const GroupState& state, const Message& request) {
-  Ends ends;
-  if constexpr (requires { request.part; }) {
+Handles handles_of(const GroupState& state, const Message& request) {
+  Handles handles;
+  if constexpr (requires { request.lengths; }) {
+    for (std::size_t k = 0; k < std::min(request.arrays.size(), request.lengths.size()); ++k)
+      handles.lengths[request.arrays[k]] = request.lengths[k];
+  } else if constexpr (requires { request.part; }) {
     const Part& part = request.part;
     if (state.is_closed(part.transaction) || state.transactions().is_prepared(part.transaction))
       return {};
     for (const auto& [array, blocks] : state.transactions().footprint_of(part).writes) {
-      if (array != part.extension.array && !blocks.empty())
-        ends[array] = blocks.runs().rbegin()->second;
+      if (const auto found = part.handles.lengths.find(array); found != part.handles.lengths.end())
+        handles.lengths.insert(*found);
     }
+    if (part.extension.array != ArrayId{}) handles.claim = {part.extension.array, part.transaction};
   }
-  return ends;
+  return handles;
 }
 
 }  // namespace
 
 struct Service::Parts {
   Surroundings node;
-  CheckLengths check_lengths;
+  CheckHandles check_handles;
   std::map<GroupId, Member> members{};
   HotBlocks hot{node.scheduler.now()};
   std::uint64_t refused_for_space = 0;  // At the last tick.
@@ -109,29 +112,47 @@ struct Service::Parts {
     } else if constexpr (requires { request.name; }) {
       make_private(request.name, caller.user);
     }
+    if constexpr (requires { request.part; }) make_private(request.part.receipt.name, caller.user);
     if constexpr (std::is_same_v<Message, Element>) hot.count(request.op.array, request.op.block);
     if constexpr (std::is_same_v<Message, Read>) {
       for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);
     }
     const std::shared_ptr<Replica>& replica = member->second.replica;
-    Ends ends = replica->leading() ? ends_written(replica->state(), request) : Ends{};
-    if (ends.empty() || !check_lengths)
+    Handles handles = replica->leading() ? handles_of(replica->state(), request) : Handles{};
+    if ((handles.lengths.empty() && !handles.claim) || !check_handles)
       return answer(*replica, std::move(request), std::move(done));
-    check_lengths(std::move(ends), [replica, request = std::move(request),
-                                    done = std::move(done)](const Status& fits) mutable {
-      fits.ok() ? answer(*replica, std::move(request), std::move(done)) : done(fits);
+    const std::optional<Handles::Claim> claim = handles.claim;
+    check_handles(std::move(handles), [replica, claim, request = std::move(request),
+                                       done = std::move(done)](const Status& fits) mutable {
+      if (fits.ok()) return answer(*replica, std::move(request), std::move(done));
+      if (fits.code != Code::kConflict || !claim) return done(fits);
+      // Only the log can say that no other copy of the request has taken effect.
+      replica->propose(Abandon{replica->group(), {claim->transaction}},
+                       [replica, request, done](const Result<Bits>& logged) {
+                         logged.ok() ? answer(*replica, request, done) : done(logged.status());
+                       });
     });
+  }
+
+  std::vector<Replica*> replicas_in(const RangeSet& groups) const {
+    std::vector<Replica*> replicas;
+    for (const auto& [group, member] : members) {
+      if (groups.contains(number(group)) && !member.replica->retired())
+        replicas.push_back(member.replica.get());
+    }
+    return replicas;
   }
 
   void dispatch(const net::Caller& /*caller*/, const Poll& request, Done<Poll::Reply> done) {
     if (Status checked = check(request); !checked.ok()) return done(std::move(checked));
-    std::vector<Replica*> replicas;
-    for (const auto& [group, member] : members) {
-      if (request.groups.contains(number(group)) && !member.replica->retired()) {
-        replicas.push_back(member.replica.get());
-      }
-    }
-    answer(replicas, request, std::move(done));
+    const std::vector<Replica*> replicas = replicas_in(request.groups);
+    const auto leader = std::ranges::find_if(replicas, &Replica::leading);
+    if (leader == replicas.end() || !check_handles)
+      return answer(replicas, request, std::move(done));
+    check_handles(handles_of((*leader)->state(), request),
+                  [this, request, done = std::move(done)](const Status& fits) {
+                    fits.ok() ? answer(replicas_in(request.groups), request, done) : done(fits);
+                  });
   }
 
   void dispatch(const net::Caller& /*caller*/, const Renew& request, const Done<>& done) {
@@ -194,7 +215,7 @@ struct Service::Parts {
 
 Service::Service(NodeId self, net::Transport& transport, replication::Host& host,
                  blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options,
-                 CheckLengths check_lengths)
+                 CheckHandles check_handles)
     : parts_(new Parts{{options,
                         transport,
                         transport.scheduler(),
@@ -202,10 +223,11 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                         blobs,
                         Router(transport, std::move(replicas_of), kDeadline),
                         {self, transport, host, blobs}},
-                       std::move(check_lengths)}) {
+                       std::move(check_handles)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                Salvage, ListLastWhole, ListHoldings, ExpectWriter, IsRenewed>(transport);
+                Salvage, ListLastWhole, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
+      transport);
   parts_->tick();
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "net/transport.hpp"
+#include "store/blocks/handles.hpp"
 #include "store/blocks/hot_blocks.hpp"
 #include "store/blocks/options.hpp"
 #include "store/blocks/router.hpp"
@@ -23,10 +24,6 @@ namespace tarn::blocks {
 
 class RoomGuard;
 
-// As catalog::Lengths::check.
-using CheckLengths =
-    std::function<void(std::map<ArrayId, BlockNumber>, std::function<void(const Status&)>)>;
-
 // Serves the methods of blocks/protocol.hpp, and collects old versions and unused blobs. It is used
 // on the transport's loop, and must outlive the loop's last task. It and the host may be destroyed
 // in either order.
@@ -36,7 +33,7 @@ class Service {
   // the newest cluster map.
   Service(NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
           ReplicasOf replicas_of, ServiceOptions options = {},
-          CheckLengths check_lengths = nullptr);
+          CheckHandles check_handles = nullptr);
   ~Service();
 
   // What the host's StateMachineFactory gives for a data group.

@@ -65,11 +65,19 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
                                [self = shared_from_this(), position, blob](Result<Buffer> bytes) {
                                  if (bytes.ok()) {
                                    self->reply_[position].encoded = std::move(*bytes);
+                                 } else if (self->was_folded(position, blob)) {
+                                   self->starts_again_ = true;
                                  } else {
                                    self->failure_ = self->explain(position, blob, bytes.status());
                                  }
                                  if (--self->pending_ == 0) self->finish();
                                });
+  }
+
+  // The version is then in another blob, and nothing keeps this one.
+  bool was_folded(std::size_t position, const BlobId& blob) const {
+    const auto version = replica_->state().versions().at(key_at(position), request_.at);
+    return version && version->blob && *version->blob != blob && !replica_->retired();
   }
 
   Status explain(std::size_t position, const BlobId& blob, const Status& failure) const {
@@ -84,6 +92,7 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
 
   void finish() {
     replica_->node().budget.give_back(bytes_);
+    if (starts_again_) return std::make_shared<BlockReader>(*replica_, request_, done_)->start();
     if (failure_.ok()) return done_(std::move(reply_));
     if (failure_.code != Code::kCorrupt || !replica_->leading()) return done_(failure_);
     replica_->read({}, [self = shared_from_this()](const Status& leads) {
@@ -106,6 +115,7 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   std::vector<std::pair<std::size_t, BlobId>> blobs_;  // With their positions in the reply.
   std::size_t bytes_ = 0;
   std::size_t pending_ = 0;
+  bool starts_again_ = false;
   Status failure_;
 };
 
@@ -199,6 +209,13 @@ void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
   replica.read(
       {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
         status.ok() ? done(replica.state().record_of(name)) : done(status);
+      });
+}
+
+void answer(Replica& replica, HasWrites request, Done<bool> done) {
+  replica.read(
+      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
+        status.ok() ? done(replica.state().has_writes(request)) : done(status);
       });
 }
 

@@ -69,7 +69,8 @@ Footprint Transactions::footprint_of(const Part& part) const {
 
 void Transactions::prepare(Part part, Footprint footprint) {
   add_batch(part.transaction, part.logged_batches, std::move(part.writes));
-  state_.prepared[part.transaction] = {std::move(footprint), std::move(part.reads.own)};
+  state_.prepared[part.transaction] = {
+      std::move(footprint), std::move(part.reads.own), {Receipts::key_of(part.receipt.name)}};
 }
 
 void Transactions::apply(const CallId& id, LogIndex index, const RangeSet& dropped,

@@ -7,6 +7,7 @@
 #include "store/blocks/access.hpp"
 #include "store/blocks/blob_references.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/receipts.hpp"
 #include "store/blocks/versions.hpp"
 
 namespace tarn::blocks {
@@ -30,7 +31,12 @@ class Transactions {
   struct Prepared {
     Footprint footprint;
     std::vector<CallId> own;
-    TARN_FIELDS(footprint, own)
+    struct Receipt {
+      static constexpr std::uint32_t kSinceFormat = 4;
+      std::optional<Receipts::Key> name;
+      TARN_FIELDS(name)
+    } receipt;
+    TARN_FIELDS(footprint, own, receipt)
   };
   struct Saved {
     std::map<CallId, Writes> writes;  // Of staged and prepared transactions alike.

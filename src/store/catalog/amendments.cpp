@@ -22,15 +22,6 @@ std::optional<Index> length_to_hold(const ArrayInfo& array, BlockNumber blocks) 
   return length;
 }
 
-BlockNumber blocks_in(const LayoutSpec& layout) {
-  BlockNumber blocks = 1;
-  for (int axis = 0; axis < kMaxRank; ++axis) {
-    const Index extent = layout.extents[axis];
-    blocks *= extent == 0 ? 0 : static_cast<BlockNumber>((extent - 1) / layout.block[axis] + 1);
-  }
-  return blocks;
-}
-
 }  // namespace
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend) {
@@ -51,16 +42,17 @@ const ArrayInfo* Directory::find(ArrayId array) const {
   return found == entries_.end() ? nullptr : &found->second.array;
 }
 
-std::map<ArrayId, ReadEnds::End> Directory::ends_of(const std::set<ArrayId>& arrays) const {
-  std::map<ArrayId, ReadEnds::End> ends;
+std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<ArrayId>& arrays) const {
+  std::map<ArrayId, ReadLengths::Array> lengths;
   for (const auto& [name, entry] : entries_) {
-    if (!entry.array.layout.deal.exists() || !arrays.contains(entry.array.id)) continue;
-    LayoutSpec claimed = entry.array.layout;
+    if (!arrays.contains(entry.array.id)) continue;
+    const LayoutSpec& layout = entry.array.layout;
+    ReadLengths::Array& found = lengths[entry.array.id];
+    found.settled = {layout.length(), layout.block[kMaxRank - layout.rank]};
     if (const Claim* claim = claim_on(entry.array.id))
-      claimed.set_length(std::max(claimed.length(), claim->amend.new_length));
-    ends[entry.array.id] = {blocks_in(entry.array.layout), blocks_in(claimed)};
+      found.growth = {claim->amend.new_length, *claim->amend.decider, claim->user};
   }
-  return ends;
+  return lengths;
 }
 
 Status Directory::check(const Amend& amend, const Origin& origin) const {

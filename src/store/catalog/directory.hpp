@@ -63,7 +63,7 @@ class Directory {
   // Each gives null if there is none.
   const Claim* claim_on(ArrayId array) const;
   const ArrayInfo* find(ArrayId array) const;
-  std::map<ArrayId, ReadEnds::End> ends_of(const std::set<ArrayId>& arrays) const;
+  std::map<ArrayId, ReadLengths::Array> lengths_of(const std::set<ArrayId>& arrays) const;
   // The array whose claim must end before the edit can be judged.
   std::optional<ArrayId> claimed_against(const Edit& edit, const std::string& user) const;
 

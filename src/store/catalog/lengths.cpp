@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "store/blocks/protocol.hpp"
+#include "store/catalog/gather.hpp"
+
 namespace tarn::catalog {
 namespace {
 
@@ -9,19 +12,19 @@ constexpr Duration kDeadline = std::chrono::seconds(1);
 constexpr std::size_t kMaxKnown = 1 << 16;
 constexpr std::size_t kMaxWaiting = 8192;
 
-Status judge(const Lengths::Ends& written, const Result<ReadEnds::Reply>& reply) {
-  if (!reply.ok()) {
-    return fault(Code::kNoMajority, "cannot ask the catalog how long an array is: {}",
-                 reply.status().message);
-  }
-  for (const auto& [array, end] : written) {
-    const auto found = reply->ends.find(array);
-    if (found == reply->ends.end() || end <= found->second.claimed) continue;
-    return fault(Code::kDenied,
-                 "the array is shorter than when it was opened, as the cluster was restored from "
-                 "backups or a loss was accepted. Nothing was written; open it again");
-  }
-  return {};
+// An array grows only from a whole number of blocks.
+bool suits(Index handle, const ReadLengths::Axis& axis) {
+  return handle == axis.length || (handle < axis.length && handle % axis.block == 0);
+}
+
+Status stale() {
+  return fault(Code::kDenied,
+               "the array has lost an extension since it was opened, as the cluster was restored "
+               "from backups or a loss was accepted. Nothing was written; open it again");
+}
+
+Status unanswered(const Status& cause) {
+  return fault(Code::kNoMajority, "cannot find out how long an array is: {}", cause.message);
 }
 
 }  // namespace
@@ -29,16 +32,18 @@ Status judge(const Lengths::Ends& written, const Result<ReadEnds::Reply>& reply)
 Lengths::Lengths(net::Transport& transport, const MapCache& cache)
     : router_(transport, cache.holders(), kDeadline) {}
 
-void Lengths::check(Ends written, Then then) {
-  std::erase_if(written, [this](const auto& item) {
-    const auto found = known_.find(item.first);
-    return new_ids_.contains(number(item.first)) ||
-           (found != known_.end() && item.second <= found->second);
+void Lengths::check(blocks::Handles handles, Then then) {
+  std::erase_if(handles.lengths, [this](const auto& item) {
+    const auto& [array, length] = item;
+    if (length == 0 || new_ids_.contains(number(array))) return true;
+    const auto found = known_.find(array);
+    return found != known_.end() && (!found->second || suits(length, *found->second));
   });
-  if (written.empty()) return then({});
+  if (handles.claim && new_ids_.contains(number(handles.claim->array))) handles.claim.reset();
+  if (handles.lengths.empty() && !handles.claim) return then({});
   if (waiting_.size() >= kMaxWaiting)
-    return then(fault(Code::kBusy, "too many writes are waiting for the catalog"));
-  waiting_.emplace_back(std::move(written), std::move(then));
+    return then(fault(Code::kBusy, "too many requests are waiting for the catalog"));
+  waiting_.emplace_back(std::move(handles), std::move(then));
   ask_catalog();
 }
 
@@ -52,24 +57,52 @@ void Lengths::note_leader(std::uint64_t era, const RangeSet& next_ids) {
 
 void Lengths::ask_catalog() {
   if (waiting_.empty() || std::exchange(asking_, true)) return;
-  ReadEnds request;
-  for (const auto& [written, then] : waiting_) {
-    for (const auto& [array, end] : written) request.arrays.insert(array);
+  ReadLengths request;
+  for (const auto& [handles, then] : waiting_) {
+    for (const auto& [array, length] : handles.lengths) request.arrays.insert(array);
+    if (handles.claim) request.arrays.insert(handles.claim->array);
   }
   router_.call(request, [this, arrays = request.arrays, questions = std::exchange(waiting_, {})](
-                            const Result<ReadEnds::Reply>& reply) {
+                            const Result<ReadLengths::Reply>& reply) {
     if (reply.ok()) {
       note_leader(reply->era, {});
       if (known_.size() > kMaxKnown) known_.clear();
-      for (const ArrayId array : arrays) {
-        const auto found = reply->ends.find(array);
-        known_[array] = found == reply->ends.end() ? UINT64_MAX : found->second.settled;
-      }
+      for (const ArrayId array : arrays) known_[array].reset();
+      for (const auto& [array, found] : reply->arrays) known_[array] = found.settled;
     }
-    for (const auto& [written, then] : questions) then(judge(written, reply));
+    for (const auto& [handles, then] : questions)
+      reply.ok() ? judge(handles, *reply, then) : then(unanswered(reply.status()));
     asking_ = false;
     ask_catalog();
   });
+}
+
+// The groups themselves refuse an array that is gone.
+void Lengths::judge(const blocks::Handles& handles, const ReadLengths::Reply& reply,
+                    const Then& then) {
+  if (handles.claim && reply.arrays.contains(handles.claim->array)) {
+    const std::optional<ReadLengths::Growth>& growth = reply.arrays.at(handles.claim->array).growth;
+    if (!growth || growth->decider.transaction != handles.claim->transaction)
+      return then(fault(Code::kConflict, "the extension's claim has ended"));
+  }
+  std::vector<ReadLengths::Growth> needed;
+  for (const auto& [array, length] : handles.lengths) {
+    const auto found = reply.arrays.find(array);
+    if (found == reply.arrays.end()) continue;
+    const auto& [settled, growth] = found->second;
+    if (suits(length, settled)) continue;
+    if (!growth || !suits(length, {growth->length, settled.block})) return then(stale());
+    needed.push_back(*growth);
+  }
+  const auto one_done = gather(needed.size() + 1, then);
+  for (const auto& [length, decider, user] : needed) {
+    router_.call(blocks::WasApplied{decider.transaction.group, decider.step, user},
+                 [one_done](const Result<blocks::NameRecord>& record) {
+                   if (!record.ok()) return one_done(unanswered(record.status()));
+                   one_done(record->use == blocks::NameUse::kFree ? stale() : Status{});
+                 });
+  }
+  one_done({});
 }
 
 }  // namespace tarn::catalog

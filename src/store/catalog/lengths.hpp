@@ -1,11 +1,13 @@
-// What one node knows of how long arrays are. A catalog that goes back may forget an extension, and
-// a write through a handle from before must not be acknowledged where nobody can read it.
+// What one node knows of how long arrays are. A catalog that goes back may forget an extension. A
+// handle from before would then read zeros that were never saved, write where nobody can read, or
+// blank the rest of a block that it takes for the last.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <vector>
 
+#include "store/blocks/handles.hpp"
 #include "store/catalog/map_cache.hpp"
 #include "store/catalog/protocol.hpp"
 
@@ -16,27 +18,25 @@ namespace tarn::catalog {
 // refused. It is used on the loop, and must outlive the loop's last task.
 class Lengths {
  public:
-  // For each array, the number after that of its last block.
-  using Ends = std::map<ArrayId, BlockNumber>;
   using Then = std::function<void(const Status&)>;
 
   Lengths(net::Transport& transport, const MapCache& cache);
 
-  // Calls `then`, on the spot if it can. kDenied if an array is shorter, kBusy, and kNoMajority if
-  // the catalog doesn't answer.
-  void check(Ends written, Then then);
+  // As blocks::CheckHandles.
+  void check(blocks::Handles handles, Then then);
   // The leader, of this era, will give its next arrays these IDs.
   void note_leader(std::uint64_t era, const RangeSet& next_ids);
 
  private:
   void ask_catalog();
+  void judge(const blocks::Handles& handles, const ReadLengths::Reply& reply, const Then& then);
 
   blocks::Router router_;
   std::uint64_t era_ = 0;
   RangeSet new_ids_;
-  Ends known_;
+  std::map<ArrayId, std::optional<ReadLengths::Axis>> known_;  // Empty if the array is gone.
   // One request to the catalog is under way at a time. These came too late for it.
-  std::vector<std::pair<Ends, Then>> waiting_;
+  std::vector<std::pair<blocks::Handles, Then>> waiting_;
   bool asking_ = false;
 };
 

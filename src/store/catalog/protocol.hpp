@@ -294,19 +294,31 @@ struct ReadGrants {
   TARN_FIELDS(known, arrays)
 };
 
-// Linearizable. Gives how many blocks those of the arrays have that may ever have been extended.
-struct ReadEnds {
+// Linearizable. Gives the lengths of those of the arrays that exist.
+struct ReadLengths {
   static constexpr net::Method kMethod = 431;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  struct End {
-    BlockNumber settled = 0;
-    BlockNumber claimed = 0;  // With an extension that may have committed.
-    TARN_FIELDS(settled, claimed)
+  struct Axis {
+    Index length = 0;
+    Index block = 1;
+    TARN_FIELDS(length, block)
+  };
+  // A claim, whose step may have committed.
+  struct Growth {
+    Index length = 0;
+    Decider decider;
+    std::string user;
+    TARN_FIELDS(length, decider, user)
+  };
+  struct Array {
+    Axis settled;
+    std::optional<Growth> growth;
+    TARN_FIELDS(settled, growth)
   };
   struct Reply {
     std::uint64_t era = 0;  // The leader's.
-    std::map<ArrayId, End> ends;
-    TARN_FIELDS(era, ends)
+    std::map<ArrayId, Array> arrays;
+    TARN_FIELDS(era, arrays)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::set<ArrayId> arrays;

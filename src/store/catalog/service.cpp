@@ -211,13 +211,14 @@ struct Service::Parts {
             confirmed.ok() ? done(read_grants(replica, request)) : done(confirmed.status());
           });
         });
-    serve_to_nodes<ReadEnds>([this](const ReadEnds& request, const Done<ReadEnds::Reply>& done) {
-      replica.confirm([=, this](const Result<Nothing>& confirmed) {
-        if (!confirmed.ok()) return done(confirmed.status());
-        const State& state = replica.state();
-        done(ReadEnds::Reply{replica.era(), state.directory().ends_of(request.arrays)});
-      });
-    });
+    serve_to_nodes<ReadLengths>(
+        [this](const ReadLengths& request, const Done<ReadLengths::Reply>& done) {
+          replica.confirm([=, this](const Result<Nothing>& confirmed) {
+            if (!confirmed.ok()) return done(confirmed.status());
+            const State& state = replica.state();
+            done(ReadLengths::Reply{replica.era(), state.directory().lengths_of(request.arrays)});
+          });
+        });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (probe.founding != host.founding())
         return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));

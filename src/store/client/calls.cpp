@@ -101,7 +101,28 @@ void Calls::use_of_name(const std::string& name, Done<blocks::NameRecord> done) 
   if (const Status status = check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
-  cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name}, std::move(done));
+  cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name},
+                [this, name, done = std::move(done)](const Result<blocks::NameRecord>& record) {
+                  const bool is_applied = record.ok() && record->use == blocks::NameUse::kApplied;
+                  is_applied ? find_writes(name, *record, done) : done(record);
+                });
+}
+
+void Calls::find_writes(const std::string& name, blocks::NameRecord record,
+                        Done<blocks::NameRecord> done) {
+  std::vector<ArrayId> arrays;
+  for (const auto& [array, then] : record.wrote) arrays.push_back(array);
+  std::vector<blocks::HasWrites> requests;
+  for (std::uint32_t group = 0; group < cluster_.map().groups.size(); ++group) {
+    if (record.receipts_in.contains(group)) requests.push_back({GroupId{group}, name, arrays});
+  }
+  if (requests.empty()) return done(std::move(record));
+  cluster_.call_all(requests, [record = std::move(record), done = std::move(done)](
+                                  const Result<std::vector<bool>>& found) mutable {
+    if (!found.ok()) return done(found.status());
+    record.has_lost_writes = std::ranges::count(*found, false) > 0;
+    done(record);
+  });
 }
 
 }  // namespace tarn::store

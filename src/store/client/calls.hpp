@@ -24,6 +24,8 @@ class Calls {
   void edit(catalog::Edit edit, Done<catalog::Outcome> done);
 
  private:
+  void find_writes(const std::string& name, blocks::NameRecord record,
+                   Done<blocks::NameRecord> done);
   template <class Message>
   void send_once(Message message, Done<typename Message::Reply> done);
   void settle(const CallId& call, Done<bool> done);

@@ -151,8 +151,9 @@ void Client::use_of_name(std::string name, Done<blocks::NameRecord> done) {
   parts_->calls.use_of_name(name, std::move(done));
 }
 
-void Client::snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
-  parts_->snapshots.take(scope, locks, std::move(done));
+void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,
+                      std::optional<CallId> locks, Done<Snapshot> done) {
+  parts_->snapshots.take(scope, lengths, locks, std::move(done));
 }
 
 void Client::announce_snapshots() { parts_->leases.announce_snapshots(); }

@@ -71,7 +71,8 @@ struct Commit {
   Unchanged reads;
   std::optional<CallId> locks;  // The caller's own locks, which don't stand in its way.
   Naming naming;
-  ArrayId extends{};  // The array that it has claimed, and may write beyond its length.
+  ArrayId extends{};              // The array that it has claimed, and may write beyond its length.
+  blocks::HandleLengths lengths;  // Of the arrays that it writes.
 };
 
 // What an upload takes besides its blob, in its sender and in each replica, until it is answered.
@@ -152,8 +153,9 @@ class Client {
 
   // The state at one instant between this call and its end. Never starves: it locks arrays that
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller
-  // holds.
-  void snapshot(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
+  // holds. kDenied if one of the `lengths` is of a history that the cluster has lost.
+  void snapshot(const Scope& scope, const blocks::HandleLengths& lengths,
+                std::optional<CallId> locks, Done<Snapshot> done);
   // A snapshot outlasts minutes of silence from this client once the nodes have heard of it. That
   // takes up to a second, unless this is called.
   void announce_snapshots();
@@ -196,6 +198,9 @@ class Client {
 
 // The text of a runtime call ID, as users see it and as settle() takes it.
 std::string text_of(const CallId& id);
+
+// For a named transaction whose record and writes a loss has parted.
+Status saved_in_part();
 
 // Makes a kOutcomeUnknown fault that names `call`, and finds the call in one.
 Status outcome_unknown(const std::string& call, const std::string& cause);

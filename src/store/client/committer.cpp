@@ -33,7 +33,34 @@ std::set<GroupId> groups_of(const Commit& commit) {
   return groups;
 }
 
+// A name that lists no arrays expires, and its receipts would not.
+RangeSet groups_with_receipts(const Commit& commit) {
+  RangeSet groups;
+  if (commit.transaction.name.empty() || commit.naming.wrote.empty()) return groups;
+  for (const auto& [group, staged] : commit.staged) {
+    if (!staged.writes.empty() || staged.logged_batches > 0) groups.add(number(group));
+  }
+  return groups;
+}
+
+// Batches that are in the log may write any of the arrays.
+blocks::HandleLengths lengths_for(const Staged& staged, const blocks::HandleLengths& all) {
+  if (staged.logged_batches > 0) return all;
+  blocks::HandleLengths lengths;
+  for (const blocks::ArrayWrites& writes : staged.writes) {
+    if (const auto found = all.find(writes.array); found != all.end()) lengths.insert(*found);
+  }
+  return lengths;
+}
+
 }  // namespace
+
+Status saved_in_part() {
+  return fault(Code::kInvalid,
+               "it was saved before, and part of that may have gone back when a loss was accepted. "
+               "So it can neither be skipped nor run again, and has written nothing. Check its "
+               "arrays, and then remove them or give it a new name");
+}
 
 GroupId home_of(const catalog::ClusterMap& map, const std::string& name) {
   return static_cast<GroupId>(storage::checksum_of(std::as_bytes(std::span(name))) %
@@ -66,13 +93,17 @@ Transaction Committer::begin(GroupId home, std::string name) {
 blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
   const CallId& id = commit.transaction.id;
   Staged& staged = commit.staged[group];
+  const bool has_receipt = commit.naming.attempt.receipts_in.contains(number(group));
+  blocks::HandleLengths lengths = lengths_for(staged, commit.lengths);
   return {.transaction = id,
           .oldest = sessions_.oldest(id),
           .reads = claim_in(commit.reads, group),
           .writes = std::move(staged.writes),
           .logged_batches = staged.logged_batches,
           .locks = commit.locks,
-          .extension = {commit.extends}};
+          .extension = {commit.extends},
+          .handles = {std::move(lengths)},
+          .receipt = {has_receipt ? commit.transaction.name : ""}};
 }
 
 void Committer::commit(Commit commit, Done<> done) {
@@ -80,6 +111,7 @@ void Committer::commit(Commit commit, Done<> done) {
   if (const Status status = name.empty() ? Status{} : check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
+  commit.naming.attempt.receipts_in = groups_with_receipts(commit);
   commit.reads = coarsened(commit.reads);
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
@@ -97,9 +129,22 @@ void Committer::commit(Commit commit, Done<> done) {
                       if (prepared.ok()) return decide(attempt);
                       if (prepared.code() == Code::kExpired) sessions_.keep_record(attempt->id());
                       Status refusal = prepared.status();
+                      if (refusal.code == Code::kExists) return explain_receipt(attempt, refusal);
                       if (refusal.code == Code::kGaveWay) refusal.code = Code::kBusy;
                       conclude(attempt, refusal, false);
                     });
+}
+
+// Either a rival try has just been saved, or the name's record has been lost.
+void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal) {
+  cluster_.call(blocks::WasApplied{attempt->home(), attempt->transaction.name},
+                [this, attempt, refusal](const Result<blocks::NameRecord>& record) {
+                  if (!record.ok()) return conclude(attempt, record.status(), false);
+                  const bool is_taken =
+                      !record->is_idle && (record->use == blocks::NameUse::kApplied ||
+                                           record->use == blocks::NameUse::kPartlyLapsed);
+                  conclude(attempt, is_taken ? refusal : saved_in_part(), false);
+                });
 }
 
 void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {

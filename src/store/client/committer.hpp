@@ -31,6 +31,7 @@ class Committer {
 
   blocks::Part take_part(Commit& commit, GroupId group) const;
   void commit_alone(const AttemptPtr& attempt, blocks::Part part);
+  void explain_receipt(const AttemptPtr& attempt, const Status& refusal);
   void decide(const AttemptPtr& attempt);
   void decide_abort(const AttemptPtr& attempt, const Status& failure);
   void conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded);

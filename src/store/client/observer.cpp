@@ -51,10 +51,11 @@ struct Observer::Round {
 
 void Observer::poll(std::vector<blocks::Observe> requests, Done<Observations> done) {
   if (requests.empty()) return cluster_.give(std::move(done), Observations{});
-  std::set<ArrayId> arrays;
-  for (const blocks::Observe& request : requests)
-    arrays.insert(request.arrays.begin(), request.arrays.end());
-  const Subject subject{{arrays.begin(), arrays.end()}, requests.front().own};
+  Subject subject{{}, requests.front().own};
+  for (const blocks::Observe& request : requests) {
+    for (std::size_t k = 0; k < request.arrays.size(); ++k)
+      subject.first[request.arrays[k]] = request.lengths[k];
+  }
   std::vector<Asker>& askers = gathering_[subject];
   askers.push_back({std::move(requests), std::move(done)});
   if (askers.size() > 1) return;
@@ -75,7 +76,11 @@ void Observer::begin(const Subject& subject) {
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
   round->tallies.resize(groups.size());
 
-  blocks::Poll poll{.arrays = subject.first, .own = subject.second};
+  blocks::Poll poll{.own = subject.second};
+  for (const auto& [array, length] : subject.first) {
+    poll.arrays.push_back(array);
+    poll.lengths.push_back(length);
+  }
   for (const GroupId group : groups) poll.groups.add(number(group));
   const std::set<NodeId> chosen = nodes_for(groups);
   const std::vector<NodeId> nodes(chosen.begin(), chosen.end());

@@ -17,7 +17,8 @@ class Observer {
  public:
   explicit Observer(Cluster& cluster) : cluster_(cluster) {}
 
-  // Both give the replies to `requests`, which are in order of group and have the same `own`.
+  // Both give the replies to `requests`, which are in order of group and have the same `own`. Each
+  // has all its `lengths`.
   // This asks each group's leader, which asks its followers whether it still leads.
   void ask_leaders(const std::vector<blocks::Observe>& requests, Done<Observations> done) {
     cluster_.call_all(requests, std::move(done));
@@ -33,7 +34,7 @@ class Observer {
     std::vector<blocks::Observe> requests;
     Done<Observations> done;  // Empty once it has left the round.
   };
-  using Subject = std::pair<std::vector<ArrayId>, std::vector<CallId>>;  // With `own`.
+  using Subject = std::pair<blocks::HandleLengths, std::vector<CallId>>;  // Its arrays, and `own`.
 
   void begin(const Subject& subject);
   std::set<NodeId> nodes_for(const std::vector<GroupId>& groups);

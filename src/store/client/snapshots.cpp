@@ -32,10 +32,15 @@ void Snapshots::note_commit(const CallId& transaction) {
   commits_.push_back(transaction);
 }
 
-void Snapshots::take(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done) {
+void Snapshots::take(const Scope& scope, const blocks::HandleLengths& lengths,
+                     std::optional<CallId> locks, Done<Snapshot> done) {
   const auto attempt = std::make_shared<Attempt>(Attempt{scope, locks, std::move(done)});
-  for (auto& [group, arrays] : by_group(scope))
-    attempt->round.push_back({group, std::move(arrays)});
+  for (auto& [group, arrays] : by_group(scope)) {
+    blocks::Observe& request =
+        attempt->round.emplace_back(blocks::Observe{group, std::move(arrays)});
+    for (const ArrayId array : request.arrays)
+      request.lengths.push_back(lengths.contains(array) ? lengths.at(array) : 0);
+  }
   observe(attempt);
 }
 

@@ -14,7 +14,8 @@ class Snapshots {
       : cluster_(cluster), leases_(leases), locker_(locker), observer_(cluster) {}
 
   // See Client.
-  void take(const Scope& scope, std::optional<CallId> locks, Done<Snapshot> done);
+  void take(const Scope& scope, const blocks::HandleLengths& lengths, std::optional<CallId> locks,
+            Done<Snapshot> done);
   void validate(const Unchanged& claim, Done<> done);
 
   // Says that a transaction is committed, so that its changes needn't cost the next snapshot a

@@ -107,7 +107,8 @@ Rule rule_for(net::Method method) {
       open_to_all<blobs::GetStatus>(), open_to_all<catalog::GetMap>(),
       open_to_all<catalog::ReadMap>(), open_to_all<catalog::Open>(),
       open_to_all<catalog::List>(),    open_to_all<catalog::NamesOf>(),
-      open_to_all<catalog::Pause>(),   open_to_all<catalog::FinishRemoval>()};
+      open_to_all<catalog::Pause>(),   open_to_all<catalog::FinishRemoval>(),
+      open_to_all<blocks::HasWrites>()};
   if (const auto found = rules.find(method); found != rules.end()) return found->second;
   return [](const Buffer&) -> Result<Demand> {
     return fault(Code::kDenied, "a user may not send this request, which is for nodes");

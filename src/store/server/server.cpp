@@ -37,8 +37,8 @@ struct Server::Parts {
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks,
-            [this](auto ends, auto then) {
-              catalog.lengths().check(std::move(ends), std::move(then));
+            [this](auto handles, auto then) {
+              catalog.lengths().check(std::move(handles), std::move(then));
             }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
                  {options.nodes, options.objection, [this] { return is_used(); }}),

@@ -55,13 +55,13 @@ using Messages =
           server::Introduce, server::Vouch, catalog::HasLeft, catalog::GetMap, catalog::ReadMap,
           catalog::Open, catalog::List, catalog::NamesOf, catalog::Pause, catalog::Change,
           catalog::Settle, catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants,
-          catalog::ReadEnds, catalog::Reshape, catalog::CheckReplica, blocks::Element,
+          catalog::ReadLengths, catalog::Reshape, catalog::CheckReplica, blocks::Element,
           blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate, blocks::Stage,
           blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve, blocks::Forget,
           blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle, blocks::WasApplied,
-          blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus, node::GetKnownMap,
-          node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
-          catalog::ArrayInfo, Status>;
+          blocks::HasWrites, blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus,
+          node::GetKnownMap, node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply,
+          catalog::ClusterMap, catalog::ArrayInfo, Status>;
 
 }  // namespace
 

@@ -1,0 +1,15 @@
+# `tarn status` hid nodes that a restore had forgotten
+
+**Showed** as `store/status_omits_forgotten_nodes`. Such a node was left out though it ran. If it held no replica yet, it was shown as a member that is `up`.
+
+**Found by** reading, and the second form by that case.
+
+**Cause.** The command listed the members of the map with the highest version, which could be the forgotten node's own.
+
+**Fix.** It takes no map from a node that the catalog's leader doesn't list. It names those that are no members and answer, or run on a folder beside `cluster.toml`.
+
+**Tests.** That case.
+
+**Cost.** One more request, while some node's map is ahead of the leader's. A node on another machine that `cluster.toml` no longer lists can't be found.
+
+**Tried.** Nothing else.

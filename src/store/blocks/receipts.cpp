@@ -1,0 +1,29 @@
+#include "store/blocks/receipts.hpp"
+
+#include <span>
+
+#include "store/storage/checksum.hpp"
+
+namespace tarn::blocks {
+
+std::optional<Receipts::Key> Receipts::key_of(const std::string& name) {
+  if (name.empty()) return std::nullopt;
+  return storage::checksum_of(std::as_bytes(std::span(name)));
+}
+
+void Receipts::spoil_after(ArrayId array, LogIndex index) {
+  const auto found = arrays_.find(array);
+  if (found == arrays_.end()) return;
+  for (auto& [name, receipt] : found->second) {
+    if (receipt.index > index) receipt.is_whole = false;
+  }
+}
+
+std::optional<bool> Receipts::find(ArrayId array, Key name) const {
+  const auto receipts = arrays_.find(array);
+  if (receipts == arrays_.end()) return std::nullopt;
+  const auto found = receipts->second.find(name);
+  return found == receipts->second.end() ? std::nullopt : std::optional(found->second.is_whole);
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,43 @@
+// The named transactions whose writes a group holds. Each group goes back by itself in an accepted
+// loss, so a name's record in one says nothing of the writes in another. A receipt lies in the same
+// log as its writes, and is lost exactly when they are.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tarn::blocks {
+
+class Receipts {
+ public:
+  static constexpr std::uint32_t kSinceFormat = 4;
+
+  using Key = std::uint64_t;
+  // Empty for an empty name.
+  static std::optional<Key> key_of(const std::string& name);
+
+  void add(ArrayId array, Key name, LogIndex index) { arrays_[array][name] = {index}; }
+  // Some block of the array has gone back to what it was at `index`.
+  void spoil_after(ArrayId array, LogIndex index);
+  void drop(ArrayId array) { arrays_.erase(array); }
+
+  // Empty if there is no receipt, and otherwise whether its writes are all there.
+  std::optional<bool> find(ArrayId array, Key name) const;
+
+  TARN_FIELDS(arrays_)
+
+ private:
+  struct Receipt {
+    LogIndex index = 0;
+    bool is_whole = true;
+    TARN_FIELDS(index, is_whole)
+  };
+
+  std::map<ArrayId, std::map<Key, Receipt>> arrays_;
+};
+
+}  // namespace tarn::blocks
