@@ -233,6 +233,40 @@ TEST_F(Founding, NodesThatWereAddedAfterABackupStayOutOnceItIsRestored) {
   }
 }
 
+TEST_F(Founding, NodesThatWereLeftOutTeachNothingToAnEmptiedOne) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  world.run_for(1s);
+  Images backup;
+  for (const NodeId node : three) backup[node] = disk(node).image();
+  for (const int old : {0, 1}) {
+    const auto replaced = static_cast<NodeId>(old);
+    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(3 + old), replaced), IsOk());
+    world.run_for(20s);
+  }
+  ASSERT_THAT(add(caller, array, kGroup, 200), IsOk());
+  Images real = restart_on(backup);
+  world.run_for(10s);
+  ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
+
+  const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
+  for (std::uint32_t node = 0; node < 5; ++node) crash(NodeId{node});
+  disk(NodeId{2}).wipe();
+  for (const std::uint32_t node : {2, 3, 4}) start_node(NodeId{node});
+  world.run_for(10s);
+  for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
+  world.run_for(10s);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
+  for (const NodeId node : added)
+    EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
+
+  for (const NodeId node : added) real[node] = disk(node).image();
+  restart_on(real);
+  world.run_for(10s);
+  for (const NodeId node : added) EXPECT_THAT(servers.at(node)->status().refusal, IsOk());
+}
+
 TEST_F(Founding, AForgottenNodeIsNotHeardOnceAHigherOneHasBeenAdded) {
   found({0, 1, 2});
   Images backup;
@@ -265,6 +299,25 @@ TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs
   restart_on(backup);
   world.run_for(10s);
   crash(NodeId{3});
+  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
+}
+
+TEST_F(Founding, ADrainedNodeThatStillRunsDoesNotKeepASleeperFromItsPeersHeirs) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  world.run_for(1s);
+  const Images backup{{NodeId{0}, disk(NodeId{0}).image()}};
+  for (const int old : {1, 2, 3}) {
+    const auto replaced = static_cast<NodeId>(old);
+    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(2 + old), replaced), IsOk());
+    world.run_for(20s);
+    if (old != 1) crash(replaced);
+  }
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  restart_on(backup);
+  world.run_for(10s);
+  crash(NodeId{4});
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
 

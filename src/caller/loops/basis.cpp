@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/catalog/rights.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -45,6 +47,20 @@ bool find_lost(Program& program, const store::Scope& scope, Basis basis,
     found = found || status.code == Code::kNotFound || status.code == Code::kDenied;
   }
   return found;
+}
+
+// Forgets the arrays whose creation a restore has undone, unless that is all of them. Returns
+// whether it did.
+bool forget_unknown(Program& program, const store::Scope& scope) {
+  std::set<ArrayId> arrays;
+  for (const auto& [array, groups] : scope) arrays.insert(array);
+  const auto known = program.connection->ask<catalog::NamesOf::Reply>(
+      [&](store::Client& store, auto done) { store.names_of(arrays, std::move(done)); });
+  if (!known.ok() || known->empty() || known->size() == arrays.size()) return false;
+  for (const ArrayId array : arrays) {
+    if (!known->contains(array)) program.arrays.forget(array);
+  }
+  return true;
 }
 
 Result<Basis> try_basis(Program& program, const store::Scope& scope, const Locked& locked,
@@ -91,6 +107,9 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     if (!refused.empty()) basis.refusal = refused.begin()->second;
     const store::Scope scope = scope_of(basis.arrays, reach);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
+    if (!taken.ok() && taken.status().message.starts_with(catalog::kUnknownArray) &&
+        reach.fixed.empty() && forget_unknown(program, scope))
+      continue;
     const bool may_be_lost =
         taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
     if (!may_be_lost || !reach.fixed.empty()) return taken;

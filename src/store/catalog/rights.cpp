@@ -19,8 +19,9 @@ Status revoked() {
 // since the nodes may yet get their own folders back.
 Status foreign() {
   return fault(Code::kNoMajority,
-               "the catalog does not know the array. Since that was opened, the cluster has been "
-               "founded again on empty or other folders, or the catalog has gone back");
+               "{}. Since that was opened, the cluster has been founded again on empty or other "
+               "folders, or the catalog has gone back",
+               kUnknownArray);
 }
 
 }  // namespace

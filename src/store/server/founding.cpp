@@ -96,7 +96,7 @@ void Founding::vouch() {
 
 void Founding::shut_out(Status why) {
   shut_out_ = std::move(why);
-  judge();
+  if (started_) review();
 }
 
 void Founding::tick() {

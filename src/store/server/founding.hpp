@@ -43,8 +43,9 @@ class Founding {
   Status start(bool holds_blobs);
   // The operator's word for a store with no mark, whose groups' other voters don't answer.
   void vouch();
-  // Keeps a store that has joined from serving, until the node restarts.
+  // Keeps a store that has joined from serving, until it is called again with no fault.
   void shut_out(Status why);
+  FoundingId id() const { return own_.founding; }
 
   // Why the store doesn't serve, unless it only waits to hear from other nodes.
   const Status& refusal() const { return refusal_; }

@@ -9,6 +9,8 @@ namespace tarn::server {
 namespace {
 
 constexpr Duration kBetweenDoubts = std::chrono::milliseconds(250);
+constexpr Duration kBetweenAppeals = std::chrono::milliseconds(500);
+constexpr const char* kLeftOut = "left-out";  // An empty file.
 constexpr net::CallOptions kAskOptions{.timeout = std::chrono::seconds(2)};
 constexpr net::CallOptions kIntroduceOptions{.timeout = std::chrono::seconds(5)};
 
@@ -21,14 +23,15 @@ std::set<NodeId> members_of(const catalog::ClusterMap& map) {
 }  // namespace
 
 Newcomers::Newcomers(NodeId self, net::Transport& transport, Door& door,
-                     const replication::Host& host, catalog::Service& catalog,
-                     std::function<void(Status)> shut_out)
+                     const replication::Host& host, catalog::Service& catalog, Founding& founding,
+                     storage::Disk& disk)
     : self_(self),
       transport_(transport),
       door_(door),
       host_(host),
       catalog_(catalog),
-      shut_out_(std::move(shut_out)) {
+      founding_(founding),
+      disk_(disk) {
   door.screen([this](NodeId node) {
     if (!hears(node)) doubt(node);
     return hears(node);
@@ -41,9 +44,57 @@ Newcomers::Newcomers(NodeId self, net::Transport& transport, Door& door,
     status.ok() ? inquire(caller.address.node, said, std::move(done)) : done(status);
   });
   net::serve<Vouch>(transport, [this](const net::Caller& caller, Vouch request, Done<bool> done) {
-    const Status status = check(caller, request.founding);
+    Status status = check(caller, request.founding);
+    if (status.ok() && request.is_appeal && catalog_.last_map() == nullptr)
+      status = fault(Code::kBusy, "the node remembers no map");
+    if (status.ok() && !knows(request.node) && is_leaving())
+      status = fault(Code::kUnreachable, "the node may have left before the other came");
     status.ok() ? done(knows(request.node)) : done(status);
   });
+}
+
+Status Newcomers::start() {
+  const auto names = disk_.list(kLeftOut);
+  if (!names.ok() || names->empty()) return names.status();
+  stay_out();
+  is_appealing_ = true;
+  transport_.scheduler().post([this] { appeal(); });
+  return {};
+}
+
+void Newcomers::stay_out() {
+  founding_.shut_out(fault(
+      Code::kInvalid,
+      "the cluster does not know this node: it has left, or the others were restored from a "
+      "backup of before it was added. Its data is unchanged. Stop it, and add a new node in its "
+      "place. Only if the others' data is all lost, delete {}/{} and restart it",
+      disk_.path(), kLeftOut));
+}
+
+// The restore may have been undone. It gives up once it is denied again, as its ID may be reused.
+void Newcomers::appeal() {
+  if (!is_appealing_) return;
+  const catalog::ClusterMap* last = catalog_.last_map();
+  std::set<NodeId> peers = members_of(last != nullptr ? *last : catalog_.map());
+  peers.erase(self_);
+  const auto answers = std::make_shared<std::map<bool, NodeId>>();
+  const auto one_done = catalog::gather(peers.size() + 1, [this, answers](const Status&) {
+    transport_.scheduler().after(kBetweenAppeals, [this] { appeal(); });
+    if (!is_appealing_ || answers->size() != 1) return;
+    const auto [is_known, peer] = *answers->begin();
+    if (!is_known) return introduce_to(peer);
+    is_appealing_ = false;
+    transport_.scheduler().offload([&disk = disk_] { static_cast<void>(disk.remove(kLeftOut)); },
+                                   [this] { founding_.shut_out({}); });
+  });
+  for (const NodeId peer : peers) {
+    net::call(transport_, {peer}, Vouch{founding_.id(), self_, true}, kAskOptions,
+              [peer, answers, one_done](const Result<bool>& known) {
+                if (known.ok()) answers->emplace(*known, peer);
+                one_done({});
+              });
+  }
+  one_done({});
 }
 
 Status Newcomers::check(const net::Caller& caller, replication::FoundingId founding) const {
@@ -61,6 +112,12 @@ bool Newcomers::knows(NodeId node) {
   return known_.contains(node);
 }
 
+// A node that has left is sent no more maps, so its last may still list it.
+bool Newcomers::is_leaving() const {
+  const catalog::ClusterMap* last = catalog_.last_map();
+  return last != nullptr && (last->leaving.contains(self_) || !members_of(*last).contains(self_));
+}
+
 bool Newcomers::hears(NodeId node) {
   return trusts_all_ || catalog_.last_map() == nullptr || knows(node);
 }
@@ -75,15 +132,17 @@ void Newcomers::doubt(NodeId node) {
 void Newcomers::introduce_to(NodeId node) {
   if (!introducing_.insert(node).second) return;
   const catalog::ClusterMap* last = catalog_.last_map();
-  const Introduce request{host_.founding(), members_of(last != nullptr ? *last : catalog_.map())};
+  Introduce request{founding_.id(), members_of(last != nullptr ? *last : catalog_.map())};
+  request.is_appeal = is_appealing_;
   net::call(transport_, {node}, request, kIntroduceOptions,
             [this, node, was_member = !host_.is_blank()](const Result<bool>& heard) {
               introducing_.erase(node);
               if (!heard.ok() || *heard || !was_member) return;
-              shut_out_(fault(Code::kInvalid,
-                              "the cluster does not know this node: it has left, or the others "
-                              "were restored from a backup of before it was added. Its folder is "
-                              "unchanged. Stop it, and add a new node in its place"));
+              is_appealing_ = false;
+              stay_out();
+              transport_.scheduler().offload(
+                  [&disk = disk_] { static_cast<void>(disk.open(kLeftOut, {.create = true})); },
+                  [] {});
             });
 }
 
@@ -96,8 +155,9 @@ void Newcomers::inquire(NodeId node, const Introduce& said, Done<bool> done) {
     bool peers_have_left = false;  // So says the newcomer, and none has answered.
   };
   const auto found = std::make_shared<Findings>(
-      Findings{.peers_have_left = std::ranges::none_of(
-                   peers, [&](NodeId peer) { return said.members.contains(peer); })});
+      Findings{.peers_have_left = !said.is_appeal && std::ranges::none_of(peers, [&](NodeId peer) {
+                 return said.members.contains(peer);
+               })});
   const auto one_done =
       catalog::gather(peers.size() + 1, [this, node, found, done = std::move(done)](const Status&) {
         if (found->peers_have_left && !found->catalog_has_answered) known_.insert(node);

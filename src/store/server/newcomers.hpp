@@ -1,14 +1,15 @@
 // A node that was added after the backup to which the others have been restored has no backup, and
 // keeps the history that they have left behind. Two of them can be a group's majority. So a node
-// hears none that its own maps don't list, until one that it does know has vouched for it.
+// hears none that its own maps don't list, until one that it does know has vouched for it. One that
+// has been denied remembers that, or it could teach its history to a node whose disk is emptied.
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "store/catalog/service.hpp"
 #include "store/replication/host.hpp"
 #include "store/server/door.hpp"
+#include "store/server/founding.hpp"
 
 namespace tarn::server {
 
@@ -28,7 +29,8 @@ struct Introduce {
   using Reply = bool;
   replication::FoundingId founding{};
   std::set<NodeId> members;  // By the sender's last map.
-  TARN_FIELDS(founding, members)
+  bool is_appeal = false;    // It was denied before, so its word for who has left is not taken.
+  TARN_FIELDS(founding, members, is_appeal)
 };
 
 // Gives whether the receiver has known `node` for a member.
@@ -38,15 +40,19 @@ struct Vouch {
   using Reply = bool;
   replication::FoundingId founding{};
   NodeId node{};
-  TARN_FIELDS(founding, node)
+  bool is_appeal = false;  // kBusy, then, if the receiver remembers no map.
+  TARN_FIELDS(founding, node, is_appeal)
 };
 
 // It is used on the loop, and must outlive the loop's last task.
 class Newcomers {
  public:
-  // `transport` is the one behind `door`. `shut_out` is told why this node must serve no more.
+  // `transport` is the one behind `door`.
   Newcomers(NodeId self, net::Transport& transport, Door& door, const replication::Host& host,
-            catalog::Service& catalog, std::function<void(Status)> shut_out);
+            catalog::Service& catalog, Founding& founding, storage::Disk& disk);
+
+  // Call it once the last map has been read, and before `founding` starts. It blocks.
+  Status start();
 
   // The operator's word that no disk was restored, or that its loss is accepted.
   void trust_all() { trusts_all_ = true; }
@@ -54,10 +60,13 @@ class Newcomers {
  private:
   Status check(const net::Caller& caller, replication::FoundingId founding) const;
   bool knows(NodeId node);
+  bool is_leaving() const;
   // One that remembers no map, as on an emptied disk, hears everybody.
   bool hears(NodeId node);
   void doubt(NodeId node);
   void introduce_to(NodeId node);
+  void stay_out();
+  void appeal();
   void inquire(NodeId node, const Introduce& said, Done<bool> done);
 
   NodeId self_;
@@ -65,7 +74,9 @@ class Newcomers {
   Door& door_;
   const replication::Host& host_;
   catalog::Service& catalog_;
-  std::function<void(Status)> shut_out_;
+  Founding& founding_;
+  storage::Disk& disk_;
+  bool is_appealing_ = false;
   std::set<NodeId> known_;
   bool trusts_all_ = false;
   std::set<NodeId> doubted_;  // Within the last moment.

@@ -42,8 +42,7 @@ struct Server::Parts {
             }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
                  {options.nodes, options.objection, [this] { return is_used(); }}),
-        newcomers(self, unguarded, door, *host, catalog,
-                  [this](Status why) { founding.shut_out(std::move(why)); }) {}
+        newcomers(self, unguarded, door, *host, catalog, founding, disk) {}
 
   bool is_used() const { return catalog.has_had_arrays() || blocks.holds_blocks(); }
 
@@ -151,6 +150,7 @@ void Server::start(Done<> done) {
   }
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.catalog.read_last_map();
+    if (started.ok()) started = catalog::result_of(parts.newcomers.start());
     if (started.ok())
       started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
     parts.started = started.ok();

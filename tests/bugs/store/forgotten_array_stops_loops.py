@@ -1,0 +1,34 @@
+"""After a restore, an array that the catalog has forgotten fails no loop on a program's other arrays."""
+
+import shutil
+
+from _nodes import prepare
+from rig import Cluster, must, verdict
+
+PROGRAM = """
+import tarn
+old, new = tarn.open('old'), tarn.create('new', (8,))
+new[...] = 1
+print(flush=True); input()
+for array in (old, old, new):
+    try:
+        print(array.sum())
+    except tarn.Error:
+        print('error')
+"""
+cluster = Cluster(3)
+prepare(cluster, "tarn.create('old', (8,))[...] = 2")
+cluster.down()
+must("cp", "-a", cluster.dir, "backup")
+cluster.up()
+program = cluster.start("/usr/bin/python3", "-c", PROGRAM)
+program.stdout.readline()
+cluster.down()
+for node in range(3):
+    shutil.rmtree(cluster.dir / f"node-{node}")
+    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+cluster.up()
+said = "".join(program.communicate("\n", timeout=200)).split()
+verdict(
+    said == ["16.0", "16.0", "error"], f"the sums of the old array, twice, and of the new: {said}"
+)
