@@ -130,7 +130,7 @@ def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     others = [source.coordinate(other) for other in source.dims if other != dim]
     if any(other is not None and other.quantity == "date" for other in others):
         return True
-    return any(CYCLES.search(str(other)) for other in target.dims if other != dim)
+    return not CYCLES.search(str(dim)) and any(CYCLES.search(str(one)) for one in target.dims)
 
 
 def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any, Any]]:
@@ -216,13 +216,18 @@ def _can_follow(given: Coordinate, wanted: Coordinate, matches: Callable[..., bo
 
 
 def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> None:
-    """An axis of another name may have any labels, except the array's own in another order."""
+    """An axis of another name may have any labels, except the array's own in another order, and
+    other dates than its own.
+    """
     for dim, place in placed.items():
         given = source.coordinate(dim)
         if given is None or given.dims != (dim,):
             continue
         own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
         for name, wanted in own.items():
+            are_dates = name == place and wanted.quantity == "date" and given.reads_as_dates
+            if are_dates and given.values.size == wanted.values.size and not agree(given, wanted):
+                _refuse(name)
             if is_reordered(given, wanted):
                 _refuse(name)
 

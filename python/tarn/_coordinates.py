@@ -1,7 +1,8 @@
 """Whether two coordinates stand for the same places or times."""
 
+import math
 import re
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from tarn._written_dates import fields_in
 MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
 DIRECTIONS = re.compile(r"^degrees?_?(n|e)(orth|ast)?$", re.IGNORECASE)
+DATES_NAMES = re.compile("time|date|day|month", re.IGNORECASE)
 EXACTLY = np.timedelta64(0, "s")
 
 
@@ -51,14 +53,23 @@ class Coordinate(NamedTuple):
         return match[1].lower() if (match := DIRECTIONS.match(units)) else ""
 
     @property
+    def reads_as_dates(self) -> bool:
+        """Whether it is text or digits that could be dates. They may yet be IDs."""
+        return self._ends_have(lambda text: 3 if text.isdigit() else 2)
+
+    @property
     def _is_written_date(self) -> bool:
-        """Fewer digits than a day's could as well be an ID."""
-        if not self.values.size or not (self.sort == "text" or self.values.dtype.kind in "iu"):
+        """17010101 and 2001-01 could as well be IDs, so for them the axis's name decides."""
+        if any(DATES_NAMES.search(str(dim)) for dim in self.dims):
+            return self.reads_as_dates
+        return self._ends_have(lambda text: math.inf if text.isdigit() else 3)
+
+    def _ends_have(self, least_fields: Callable[[str], float]) -> bool:
+        is_written = self.sort == "text" or self.values.dtype.kind in "iu" and not self.meaning
+        if not self.values.size or not is_written:
             return False
         ends = [str(self.values.flat[k]).strip() for k in (0, -1)]
-        return not self.meaning and all(
-            len(fields_in(text)) >= (3 if text.isdigit() else 2) for text in ends
-        )
+        return all(len(fields_in(text)) >= least_fields(text) for text in ends)
 
     def decoded(self) -> NDArray[Any]:
         if not self.meaning:

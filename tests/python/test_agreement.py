@@ -164,6 +164,10 @@ def test_years_keep_their_order_and_hours_their_axis() -> None:
         array[:, 0] = series([2001, 2000])
     hours = pd.Index(["0000", "1200"], name="time")
     assert takes(array, pd.DataFrame([[1.0, 2], [3, 4]], columns=hours))
+    leads = pd.to_timedelta([0, 6], "h").rename("lead_time")
+    array = tarn.create(new_name(), (2, 2), dims=("lead_time", "month"))
+    array[...] = pd.DataFrame([[1.0, 2], [3, 4]], columns=leads)
+    assert array[...].tolist() == [[1, 3], [2, 4]]
 
 
 @pytest.mark.parametrize(

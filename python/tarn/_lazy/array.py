@@ -216,6 +216,8 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
         if np.dtype(dtype) == self.dtype:
             return self
+        if self.dtype == bool and np.dtype(dtype) == object:  # So xarray makes room for NaN.
+            return self.astype(float)
         if np.dtype(dtype).kind == "b":
             return apply("not_equal", bool, self, 0)
         return apply("positive", dtype, self)
