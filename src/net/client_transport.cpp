@@ -1,8 +1,9 @@
 // A client connects straight to each node that it calls, and to the workers that it calls often.
-// If its link to a node is cut, another node passes its calls on.
+// If its link to a node is cut or late, another node passes its calls on.
 #include <algorithm>
 
 #include "base/os/process.hpp"
+#include "net/late_links.hpp"
 #include "net/routing_endpoint.hpp"
 #include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
@@ -17,6 +18,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
  public:
   ClientEndpoint(EventLoop& loop, const Credentials& credentials)
       : RoutingEndpoint(loop, credentials, kNoNode),
+        late_links_(loop, *this, reachability_),
         shortcuts_([this](Address to, Lane lane) { dial_shortcut(to, lane); }) {}
 
   void set_avoided(std::vector<NodeId> nodes) override { set_aside(std::move(nodes)); }
@@ -44,16 +46,23 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
   }
 
   void route(CallNumber call, Envelope envelope) override {
-    if (Link* shortcut = shortcuts_.link_for(envelope.request)) {
+    const NodeId node = envelope.request.to.node;
+    // Nodes on one machine are behind one link.
+    if (has_several_machines()) late_links_.called(node, call);
+    std::optional<NodeId> detour = reachability_.detour_to(node);
+    if (!detour) detour = late_links_.way_round(node);
+    if (Link* shortcut = detour ? nullptr : shortcuts_.link_for(envelope.request)) {
       return transmit_or_reroute(*shortcut, call, std::move(envelope));
     }
-    const NodeId node = envelope.request.to.node;
-    const std::optional<NodeId> detour = reachability_.detour_to(node);
-    // Nodes on one machine are behind one link.
     if (has_several_machines()) reachability_.sent(node, call != kOneWay && !detour);
     if (!detour) shortcuts_.count(envelope.request.to, envelope.request);
     const auto link = peers_.link_to(detour.value_or(node), envelope.request.lane);
     link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
+  }
+
+  void note_frame(const Link& link, const Header& header) override {
+    RoutingEndpoint::note_frame(link, header);
+    late_links_.answered(link.peer().caller.address.node, header.call);
   }
 
   void dial_shortcut(Address to, Lane lane) {
@@ -92,6 +101,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
   std::vector<config::Node> nodes_;
   std::optional<NodeId> newest_;  // Of all that have been among them.
   std::vector<config::Node> seeds_;
+  LateLinks late_links_;
   Shortcuts shortcuts_;
 };
 

@@ -19,6 +19,11 @@ constexpr Duration kTidyInterval = std::chrono::seconds(5);
 // Without a limit, the pings for a paused process would pile up in the node that forwards them.
 constexpr CallOptions kForwardedPing{kUnwatched.patience, std::chrono::seconds(10)};
 
+// Stalls are counted in checks, so that a pause of this process is none.
+constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
+constexpr int kChecksToPing = 2;
+constexpr int kChecksToClose = 8;
+
 Status check_size(const Payload& payload) {
   const std::size_t size = size_of(payload);
   if (size <= kMaxPayloadBytes) return {};
@@ -131,6 +136,27 @@ void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Calls::R
 void Endpoint::transmit_or_reroute(Link& link, CallNumber call, Envelope envelope) {
   Calls::Reroute reroute = [this, call, envelope](const Status&) { route(call, envelope); };
   transmit(link, call, std::move(envelope), std::move(reroute));
+  if (quiet_for_.try_emplace(&link).second) check_stalls_later();
+}
+
+void Endpoint::check_stalls_later() {
+  if (quiet_for_.empty() || std::exchange(is_checking_stalls_, true)) return;
+  loop_.after(kStallCheckInterval, lifetime_.guard([this] { check_stalls(); }));
+}
+
+// A link keeps its order, so a ping is held up by whatever holds up a call or its answer.
+void Endpoint::check_stalls() {
+  is_checking_stalls_ = false;
+  absl::erase_if(quiet_for_, [](const auto& entry) { return !entry.first->has_calls(); });
+  for (auto& [link, checks] : quiet_for_) {
+    const Address to = link->peer().caller.address;
+    if (++checks == kChecksToPing) {
+      transmit(*link, calls_.add({to}, kUnwatched, [](const Result<Buffer>&) {}),
+               {self_, {to, kPing}});
+    }
+    if (checks == kChecksToClose) link->close({Code::kUnreachable, "the link to it has stalled"});
+  }
+  check_stalls_later();
 }
 
 void Endpoint::deliver(CallNumber call, Envelope envelope) {
@@ -176,6 +202,7 @@ void Endpoint::on_frame(Link& link, Frame frame) {
   const Header header = frame.header;
   note_frame(link, header);
   if (header.kind != FrameKind::kRequest) {
+    if (const auto quiet = quiet_for_.find(&link); quiet != quiet_for_.end()) quiet->second = 0;
     return calls_.answer(header.call, &link, result_in(std::move(frame)));
   }
   const Peer& peer = link.peer();
@@ -187,6 +214,7 @@ void Endpoint::on_frame(Link& link, Frame frame) {
 }
 
 void Endpoint::on_closed(Link& link, const Status& cause) {
+  quiet_for_.erase(&link);
   links_.erase(&link);
   calls_.lose_all(link, link_closed(link, cause));
 }

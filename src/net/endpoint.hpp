@@ -43,7 +43,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   void add_handler(Method method, Handler handler) { handlers_[method] = std::move(handler); }
 
   void transmit(Link& link, CallNumber call, Envelope envelope, Calls::Reroute reroute = {});
-  // Keeps the request until it is answered, and routes it afresh if the link closes first.
+  // Keeps the request until it is answered, and routes it afresh if the link closes first. It is
+  // closed if it stalls, which the call's own pings would not show, as they take another way.
   void transmit_or_reroute(Link& link, CallNumber call, Envelope envelope);
   void deliver(CallNumber call, Envelope envelope);
   void refuse(CallNumber call, Status cause);
@@ -71,12 +72,17 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   void reply(Link& link, CallNumber call, Method method, Result<Payload> result);
   void send_frame(Link& link, const Header& header, Payload payload);
   void tidy_later();
+  void check_stalls_later();
+  void check_stalls();
 
   EventLoop& loop_;
   Caller self_;
   absl::flat_hash_map<Link*, std::shared_ptr<Link>> links_;
   absl::node_hash_map<Method, Handler> handlers_;
   std::vector<NodeId> avoided_;
+  // For how many checks each link with calls that could go another way has brought no answer.
+  absl::flat_hash_map<Link*, int> quiet_for_;
+  bool is_checking_stalls_ = false;
   Calls calls_;
   Lifetime lifetime_;
 };

@@ -60,6 +60,7 @@ class Link : public std::enable_shared_from_this<Link> {
   // Counts the unanswered calls that this end has made.
   void call_began() { ++calls_; }
   void call_ended();
+  bool has_calls() const { return calls_ > 0; }
 
   // Whether nothing was sent or awaited since this was last asked.
   bool was_idle() { return !std::exchange(used_, false) && calls_ == 0; }

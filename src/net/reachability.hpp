@@ -47,6 +47,8 @@ class Reachability {
   bool is_silent(NodeId node);
   std::optional<NodeId> detour_to(NodeId node) const;
   bool has_detours() const;
+  // A few through which `node` might be reached, best first.
+  std::vector<NodeId> third_nodes(NodeId node);
   // How long a peer may be silent. It grows when one turns out to have been only busy.
   Duration patience() const { return patience_; }
 
@@ -76,7 +78,6 @@ class Reachability {
   void search(NodeId node);
   void take_detour(NodeId node, NodeId through, std::uint64_t answers);
   void check_detour(NodeId node, NodeId through);
-  std::vector<NodeId> third_nodes(NodeId node);
   bool share_machine(NodeId one, NodeId other) const;
 
   static constexpr Duration kLeastPatience = std::chrono::milliseconds(400);

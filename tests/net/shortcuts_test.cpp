@@ -1,6 +1,8 @@
 // Connections that nodes hand to their workers.
 #include "net/shortcuts.hpp"
 
+#include <poll.h>
+
 #include "net/frame.hpp"
 #include "net/test_cluster.hpp"
 
@@ -104,6 +106,22 @@ TEST_P(ShortcutTest, AWorkerWhoseNodeIsPausedIsSilent) {
   const Answer answer = cluster.hold(*low, worker_address(1), {milliseconds(300)});
   cluster.pause(*cluster.nodes[1]);
   EXPECT_THAT(cluster.await(answer), FailsWith(Code::kUnreachable, "silent"));
+}
+
+TEST_P(ShortcutTest, CallsOnOneThatStallsGoThroughTheNodes) {
+  // This worker never takes up the connections that its node hands to it.
+  WorkerSockets sockets = cluster.attach(2);
+  auto unused = make_worker_sockets();
+  ASSERT_TRUE(unused.ok());
+  std::swap(sockets.handover, unused->second.handover);
+  const auto high =
+      make_worker_transport(cluster.loop, worker_address(2), std::move(sockets), [] {});
+  high->serve(kEcho, [](const Caller&, const Buffer& bytes, const Responder& respond) {
+    respond(Payload{bytes});
+  });
+  pollfd handed{.fd = unused->second.handover.get(), .events = POLLIN};
+  for (int calls_since = 0; calls_since < 10; calls_since += ::poll(&handed, 1, 0))
+    ASSERT_EQ(text_of(cluster.call(*low, bulk_echo(2))), "hello");
 }
 
 INSTANTIATE_TEST_SUITE_P(Encryption, ShortcutTest, ::testing::Bool());

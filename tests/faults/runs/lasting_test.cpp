@@ -84,15 +84,10 @@ TEST_P(LastingBadLink, StopsNoCaller) {
   ASSERT_TRUE(callers_get_on(rig));
   const int leader = rig.await_health().at("groups").at(0).at("leader");
   GetParam().inflict(rig.proxy(), Party::node(leader), Party::node((leader + 1) % rig.size()));
-  const ::testing::AssertionResult got_on = callers_get_on(rig);
+  EXPECT_TRUE(callers_get_on(rig));
   mend_links(rig.proxy());
   const testing::Outcome verdict = rig.finish();
-  ASSERT_EQ(verdict.exit_code, 0) << verdict;
-  // See the README's known issues.
-  const std::string_view name = GetParam().name;
-  if (!got_on && (name == "LargePacketsLostToOnePeer" || name == "LateToCallers"))
-    GTEST_SKIP() << "Open bug: expected to fail." << got_on.message();
-  EXPECT_TRUE(got_on);
+  EXPECT_EQ(verdict.exit_code, 0) << verdict;
 }
 
 INSTANTIATE_TEST_SUITE_P(Fault, LastingBadLink,
