@@ -5,17 +5,24 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <optional>
+
 #include "node/folder.hpp"
 
 namespace tarn::node {
 namespace {
 
-Status write_verified(const os::Path& file, const Digest& digest, const Buffer& contents) {
+// Each is timed by itself, so that a large file doesn't pass for a disk that hangs.
+constexpr std::size_t kPieceBytes = std::size_t{1} << 20;
+
+Status write_verified(const os::Path& file, const Digest& digest, const Buffer& contents,
+                      storage::Stopwatch& watch) {
   if (digest_of(contents.bytes()) != digest) {
     return fault(Code::kInvalid,
                  "the program's executable doesn't match its digest. Nothing was run; if it was "
                  "being rebuilt, start it again");
   }
+  std::optional<storage::Stopwatch::Lap> lap(std::in_place, watch);
   if (struct statvfs disk{};
       ::statvfs(file.parent_path().c_str(), &disk) == 0 && (disk.f_flag & ST_NOEXEC) != 0) {
     return fault(Code::kIo,
@@ -24,7 +31,11 @@ Status write_verified(const os::Path& file, const Digest& digest, const Buffer& 
                  file.parent_path().string());
   }
   const auto opened = os::open(file, O_WRONLY | O_CREAT | O_EXCL, 0500);
-  const Status written = opened.ok() ? os::write_all(*opened, contents.text()) : opened.status();
+  Status written = opened.status();
+  for (std::size_t at = 0; written.ok() && at < contents.size(); at += kPieceBytes) {
+    lap.emplace(watch);
+    written = os::write_all(*opened, contents.text().substr(at, kPieceBytes));
+  }
   if (written.ok()) return {};
   ::unlink(file.c_str());
   return fault(written.code, "a node could not keep the program's executable: {}", written.message);
@@ -55,8 +66,11 @@ void ExecutableCache::get(const std::string& user, const Digest& digest, Buffer 
       std::make_shared<const os::Path>(folder_ / fmt::format("{}{}", kExecutablePrefix, uses_));
   entries_[key] = {file, contents.size(), uses_, {std::move(done)}};
   const auto written = std::make_shared<Status>();
-  scheduler_.offload([=, path = *file] { *written = write_verified(path, digest, contents); },
-                     [this, key, written] { finish(key, *written); });
+  scheduler_.offload(
+      [=, path = *file, watch = watch_] {
+        *written = write_verified(path, digest, contents, *watch);
+      },
+      [this, key, written] { finish(key, *written); });
 }
 
 void ExecutableCache::finish(const Key& key, const Status& written) {

@@ -9,6 +9,7 @@
 #include "base/os/file.hpp"
 #include "base/scheduler.hpp"
 #include "node/worker_protocol.hpp"
+#include "store/storage/stopwatch.hpp"
 
 namespace tarn::node {
 
@@ -23,6 +24,9 @@ class ExecutableCache {
   ExecutableCache(Scheduler& scheduler, os::Path folder, std::uint64_t limit_bytes,
                   std::uint64_t used = 0)
       : scheduler_(scheduler), folder_(std::move(folder)), limit_bytes_(limit_bytes), uses_(used) {}
+
+  // So that a disk which hangs is noticed though the store is idle.
+  void time_with(std::shared_ptr<storage::Stopwatch> watch) { watch_ = std::move(watch); }
 
   // Users don't share entries, so that knowing a digest doesn't let one run another's program.
   //   kNotFound: it is not cached, and `contents` is empty.
@@ -46,6 +50,7 @@ class ExecutableCache {
   std::uint64_t limit_bytes_;
   std::map<Key, Entry> entries_;
   std::uint64_t uses_;
+  std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();
 };
 
 Digest digest_of(Bytes contents);

@@ -254,6 +254,7 @@ class Node {
                         [this](const std::string& user) { return key_of(user); });
     if (!neighbours_) return {};
     hide(neighbours_->find_new());
+    supervisor_->time_writes_with(disk_->stopwatch());
     supervisor_->before_launch([this] { hide(neighbours_->find_new()); });
     look_for_neighbours_later();
     return {};

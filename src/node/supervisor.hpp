@@ -39,6 +39,9 @@ class Supervisor {
   void hide(const std::vector<os::Path>& paths);
   // Runs `task`, which may hide more, before each user's worker starts.
   void before_launch(Task task) { before_launch_ = std::move(task); }
+  void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
+    executables_.time_with(std::move(watch));
+  }
 
  private:
   struct Worker {

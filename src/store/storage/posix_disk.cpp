@@ -228,6 +228,7 @@ class PosixDisk final : public RealDisk {
   ~PosixDisk() override { ::flock(lock_, LOCK_UN); }
 
   Status check_tenancy() override { return device_->tenancy.check(); }
+  std::shared_ptr<Stopwatch> stopwatch() override { return {device_, &device_->stopwatch}; }
 
   std::string path() const override { return path_; }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/storage/disk.hpp"
+#include "store/storage/stopwatch.hpp"
 
 namespace tarn::storage {
 
@@ -9,6 +10,8 @@ class RealDisk : public Disk {
  public:
   // Fails once the folder or one of its files has been deleted or replaced. Syncs then fail too.
   virtual Status check_tenancy() = 0;
+  // For other writes to the same disk, which then count toward longest_wait().
+  virtual std::shared_ptr<Stopwatch> stopwatch() = 0;
 };
 
 // Makes the folder if it is missing, and locks it for as long as the Disk lives. kBusy if another
