@@ -5,25 +5,27 @@ import shutil
 from _nodes import kill, status, until
 from rig import TARN, Cluster, must, verdict
 
+
+def expect(nodes: list[int], when: str) -> None:
+    if not until(lambda: status(cluster).get("nodes_outside") == nodes, 60):
+        verdict(False, f"{when}, it said: {cluster.tarn('status').stdout}")
+
+
 cluster = Cluster(3)
 cluster.down()
 must("cp", "-a", cluster.dir, "backup")
 cluster.up()
 must(TARN, "add", env=cluster.env)
-seen = [status(cluster).get("nodes_outside")]
+expect([], "while node 3 was a member")
 kill(cluster, 0, 1, 2)
 for node in range(3):
     shutil.rmtree(cluster.dir / f"node-{node}")
     must("cp", "-a", f"backup/node-{node}", cluster.dir)
 must(TARN, "up", "--dir", cluster.dir, "--only", 0, 1, 2)
-until(lambda: status(cluster)["serving"] and len(status(cluster)["nodes"]) == 3, 60)
-seen.append(status(cluster).get("nodes_outside"))
+expect([3], "after the restore")
 shutil.copy("backup/cluster.toml", cluster.dir)
-seen.append(status(cluster).get("nodes_outside"))
-said = cluster.tarn("status").stdout
+expect([3], "once the file no longer listed node 3")
+named = until(lambda: "not in the cluster: node 3." in cluster.tarn("status").stdout, 60)
 kill(cluster, 3)
-seen.append(status(cluster).get("nodes_outside"))
-verdict(
-    seen == [[], [3], [3], []] and "not in the cluster: node 3." in said,
-    f"outside the cluster as a member, forgotten, unlisted and stopped: {seen}. It said: {said}",
-)
+expect([], "once node 3 had stopped")
+verdict(named, f"the JSON named node 3, and the text did: {named}")
