@@ -23,4 +23,7 @@ foreach(case ${cases})
   if(name MATCHES "\\.grid_")  # Its many nodes keep several cores busy.
     set_tests_properties(${name} PROPERTIES PROCESSORS 4)
   endif()
+  if(name MATCHES "\\.calm_")
+    set_tests_properties(${name} PROPERTIES RUN_SERIAL ON)
+  endif()
 endforeach()
