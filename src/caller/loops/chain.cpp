@@ -436,6 +436,7 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
       basis_->leaders.empty() ? leaders() : std::exchange(basis_->leaders, {}), least_patience_);
   for (const std::shared_ptr<Step>& step : unsaved_) {
     if (!step->fate.ok()) break;
+    step->effects.overwritten.clear();
     for (Operation operation : step->operations) {
       operation.job.globals = operation.kept_globals.whole();
       for (int k = 0; k < table_refusals_; ++k)
@@ -456,7 +457,7 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
       if (is_full(outcome.status)) full_.push_back(worker_group);
       if (!outcome.status.ok()) return outcome;
       // Only a body that reads a clock, or the like, can touch anything new.
-      step->effects.add({.groups_written = std::move(outcome.groups_written)});
+      record(*step, outcome);
     }
     step->after = worker_group->next_launch();
   }
