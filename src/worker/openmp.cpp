@@ -42,6 +42,10 @@ struct Questions {
   bool team_size = false;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local Questions asked;
+// How many of the regions that this thread is in would have a team in main, and have none here.
+[[gnu::tls_model("initial-exec")]] constinit thread_local int teams_left_out = 0;
+// Such a region has turned out to need it.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool has_missed_team = false;
 
 // Those that have gone by their thread's number alone.
 class CountingRegions {
@@ -133,35 +137,79 @@ struct Share {
   Team::Work work;
 };
 
-void run_with_team(absl::FunctionRef<void(Team::Work)> fork, Team::Work region) {
+using Fork = absl::FunctionRef<void(Team::Work)>;
+
+// Within a region of one thread, a team has new threads and not those of the pool.
+void run_with_team(Fork fork, Team::Work region) {
   ThreadScheduler& thread = ThreadScheduler::current();
   Launch& launch = thread.launch();
   ambient::KeptTeam& kept = thread.ambient().team();
-  if (kept.values().is_withheld)
+  const bool is_of_pool = omp_get_level() == 0;
+  if (is_of_pool && kept.values().is_withheld)
     ambient::refuse_from_body(fmt::format(
         "the body starts an OpenMP team, and main's has set more than {} MiB of thread_local or "
         "threadprivate variables, which is too much to send. Set OMP_NUM_THREADS=1",
         ambient::TeamValues::kMostBytes >> 20));
-  omp_set_max_active_levels(1);
+  const int levels = omp_get_max_active_levels();
+  omp_set_max_active_levels(std::max(levels, 1));
   Team::run(fork, [&, modes = ambient::current_modes()] {
     ambient::set_modes(modes);  // A thread of the pool may have been made for another loop.
     const auto share = [&] {
       region();
       GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
     };
+    if (!is_of_pool) {
+      share();
+      return ambient::stop_counting_thread();  // Nothing waits for it to end.
+    }
     if (!has_thread_locals() || omp_get_thread_num() == 0) return share();
     if (kept.run_as_member(share) && !launch.is_serial())
       launch.ask_for_serial(
           "its body's OpenMP threads write thread_local or threadprivate variables");
   });
-  omp_set_max_active_levels(0);
+  omp_set_max_active_levels(levels);
 }
 
-// Whether a region that starts here is within another, and would have a team in main.
-bool would_nest(unsigned threads) {
-  if (Team::member() == nullptr) return false;
-  const int usual = ThreadScheduler::current().launch().message().job.ambient.nested_threads;
-  return usual > 0 && (threads == 0 ? usual > 1 : threads > 1);
+// For a region that would have a team in main.
+void run_without_team(Fork fork, Team::Work work, Region region) {
+  ++teams_left_out;
+  fork(work);
+  --teams_left_out;
+  if (!asked.thread_number || asked.team_size) return;
+  counting_regions.add(region);
+  has_missed_team = true;
+}
+
+// Not within a region, as the worker would then be replaced, and forget.
+[[noreturn]] void run_again_with_team() {
+  ThreadScheduler& thread = ThreadScheduler::current();
+  // After a try in segments the workers are replaced in any case.
+  const Code code = segments::divide(thread.launch().message()) ? Code::kNeedsSerial : Code::kBusy;
+  thread.launch().give_up(fault(code, "an OpenMP region must run again with its team"));
+  thread.fibers().quit();
+}
+
+// On a body's fiber, or on a thread of its team.
+void run_bodys_region(Fork fork, Region region, void* data, unsigned threads) {
+  const ambient::Settings& mains = ThreadScheduler::current().launch().message().job.ambient;
+  const auto work = [&] {
+    const auto depth = static_cast<std::size_t>(omp_get_level());
+    if (depth <= mains.inner_threads.size()) omp_set_num_threads(mains.inner_threads[depth - 1]);
+    region(data);
+  };
+  const bool body_lets_nest = omp_get_max_active_levels() > 1;
+  const int levels = body_lets_nest ? omp_get_max_active_levels() : mains.team_levels;
+  const int teams_around = omp_get_active_level() + teams_left_out;
+  if (threads == 1 || (threads == 0 && omp_get_max_threads() == 1) || teams_around >= levels)
+    return fork(work);
+  if (threads > 1 || body_lets_nest || counting_regions.has(region)) allow_teams();
+  if (Team::member() == nullptr && !Ambient::current()->has_teams())
+    return run_without_team(fork, work, region);
+  if (teams_around > 0)
+    diagnostics::stop(
+        "the body starts an OpenMP region within another, and main lets those have teams of their "
+        "own, which a worker can't give them. Set OMP_MAX_ACTIVE_LEVELS=1");
+  run_with_team(fork, work);
 }
 
 void run_region(Start start, Region region, void* data, unsigned threads, void* reductions) {
@@ -170,31 +218,20 @@ void run_region(Start start, Region region, void* data, unsigned threads, void* 
     start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
   adopt_default_size();
-  if (would_nest(threads))
-    diagnostics::stop(
-        "the body starts an OpenMP region within another, and main lets those have teams of their "
-        "own, which a worker can't give them. Set OMP_MAX_ACTIVE_LEVELS=1");
-  const Ambient* ambient = Ambient::current();
-  if (ambient == nullptr && !main_has_run_region) main_has_run_region = true;
-  if (ambient == nullptr && omp_get_level() == 0 && has_thread_locals())
-    return fork([&] {
-      ambient::note_callers_member();
-      region(data);
-    });
-  if (!Fibers::is_on_fiber() || omp_get_level() > 0 || threads == 1 ||
-      (threads == 0 && omp_get_max_threads() == 1))
-    return start(region, data);
-  if (threads > 1 || counting_regions.has(region)) allow_teams();
-  if (ambient->has_teams()) return run_with_team(fork, [&] { region(data); });
-  asked = {};
-  start(region, data);
-  if (!asked.thread_number || asked.team_size) return;
-  counting_regions.add(region);
-  ThreadScheduler& thread = ThreadScheduler::current();
-  // After a try in segments the workers are replaced, and would forget.
-  const Code code = segments::divide(thread.launch().message()) ? Code::kNeedsSerial : Code::kBusy;
-  thread.launch().give_up(fault(code, "an OpenMP region must run again with its team"));
-  thread.fibers().quit();
+  if (Fibers::is_on_fiber() || Team::member() != nullptr) {
+    const Questions outer = std::exchange(asked, {});
+    run_bodys_region(fork, region, data, threads);
+    asked = outer;
+    if (omp_get_level() == 0 && std::exchange(has_missed_team, false)) run_again_with_team();
+    return;
+  }
+  const bool is_callers = Ambient::current() == nullptr;
+  if (is_callers && !main_has_run_region) main_has_run_region = true;
+  if (!is_callers || omp_get_level() > 0 || !has_thread_locals()) return start(region, data);
+  fork([&] {
+    ambient::note_callers_member();
+    region(data);
+  });
 }
 
 // Only the first gives a result.
@@ -236,6 +273,22 @@ bool may_ask_for_size() {
   });
 }
 
+// OMP_NUM_THREADS may give each level a size. Past its end a region inherits one, here kInherited.
+// A region of one thread starts no other.
+void list_inner_threads(std::vector<int>& sizes) {
+  constexpr int kInherited = std::numeric_limits<int>::max();
+  const auto look = [](void* given) {
+    if (omp_get_max_threads() == kInherited) return;
+    auto& found = *static_cast<std::vector<int>*>(given);
+    found.push_back(omp_get_max_threads());
+    list_inner_threads(found);
+  };
+  const int own = omp_get_max_threads();
+  omp_set_num_threads(kInherited);
+  GOMP_parallel(look, &sizes, 1, 0);
+  omp_set_num_threads(own);
+}
+
 }  // namespace
 
 void hook_own_modules() {
@@ -259,11 +312,9 @@ void hook_own_modules() {
 // Within one of main's regions, another has one thread unless teams may nest.
 void describe_teams(ambient::Settings& settings) {
   if (omp_get_level == nullptr) return;
-  const int levels = omp_get_max_active_levels() - omp_get_active_level();
-  settings.has_teams = (main_has_run_region || asks_for_size) && levels > 0;
-  // OMP_NUM_THREADS may give each level a size. A region of one thread starts none.
-  const auto ask = [](void* size) { *static_cast<int*>(size) = omp_get_max_threads(); };
-  if (levels > 1) GOMP_parallel(ask, &settings.nested_threads, 1, 0);
+  settings.team_levels = omp_get_max_active_levels() - omp_get_active_level();
+  settings.has_teams = (main_has_run_region || asks_for_size) && settings.team_levels > 0;
+  if (check_runtime().ok()) list_inner_threads(settings.inner_threads);
   settings.openmp_default_threads = default_threads;
 }
 

@@ -45,11 +45,13 @@ struct Settings {
   int openmp_threads = 0;          // 0 unless the program uses OpenMP.
   int openmp_default_threads = 0;  // Of a new thread.
   bool has_teams = false;          // The program may have learnt the size of one.
-  int nested_threads = 0;  // Of an inner region that asks for no size, or 0 if teams don't nest.
+  int team_levels = 0;             // How deep teams may nest.
+  // What OMP_NUM_THREADS makes `openmp_threads` within one region, within two, and so on.
+  std::vector<int> inner_threads;
   std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
   bool has_threads = false;             // Main has started some, which bodies may wait for.
-  TARN_FIELDS(thread, process, openmp_threads, openmp_default_threads, has_teams, nested_threads,
-              openmp_schedule, has_threads)
+  TARN_FIELDS(thread, process, openmp_threads, openmp_default_threads, has_teams, team_levels,
+              inner_threads, openmp_schedule, has_threads)
 
   static Settings capture();
 

@@ -36,6 +36,7 @@ constinit std::atomic<bool> is_spoilt = false;
 [[gnu::tls_model("initial-exec")]] constinit thread_local Starter as_starter;
 // Null unless a body started this thread.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Start* own_start = nullptr;
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_counted = true;
 
 void count_running(Starter& starter, int change) {
   starter.running += change;
@@ -46,7 +47,7 @@ void count_running(Starter& starter, int change) {
 [[gnu::no_sanitize_thread]] void* run_started(void* start) {
   struct Owner {
     ~Owner() {
-      count_running(*own_start->starter, -1);
+      stop_counting_thread();
       delete std::exchange(own_start, nullptr);
     }
   } const owner;
@@ -106,7 +107,10 @@ void refuse_from_bodys_thread(std::string cause) {
   delete refusal.exchange(new std::string(std::move(cause)));
 }
 
-void note_thread_crash() { count_running(*own_start->starter, -1); }
+void stop_counting_thread() {
+  if (own_start != nullptr && std::exchange(is_counted, false))
+    count_running(*own_start->starter, -1);
+}
 
 bool has_bodys_threads() { return all_running > 0; }
 

@@ -40,8 +40,8 @@ std::optional<pthread_t> starter();
 Descriptors* inherited_descriptors();
 // From such a thread: fails the iteration that its starter is running.
 void refuse_from_bodys_thread(std::string cause);
-// From such a thread, if it is to end without returning. Async-signal-safe.
-void note_thread_crash();
+// From a thread that has crashed, or will do nothing more for its body. Async-signal-safe.
+void stop_counting_thread();
 
 // Whether any that a body started is still running.
 bool has_bodys_threads();

@@ -169,7 +169,7 @@ struct Fibers::Switch {
   [[noreturn]] static void pass_on(pthread_t starter, int signal, const void* address) {
     Crash crash{signal, address, false, diagnostics::take_foretold_cause()};
     crash.backtrace.record();
-    ambient::note_thread_crash();
+    ambient::stop_counting_thread();
     interrupt(starter, crash);
     // It ends unknown to the C library, so its stack stays, and with it the crash.
     while (true) syscall(SYS_exit, 0);
