@@ -16,4 +16,4 @@ started nodes in the test runner's session, within which Linux applies that agai
 **Cause.** It counts the elements that the dense version wrote. A worker that waits for a core has its iterations lent to others, as it should, and those run in the general version.
 Beside ten busy processes on three cores, the dense share fell from 98% to as little as 64% in 150 runs, in step with the loans. The bound is 50%.
 
-**Fix.** It and its neighbour are now `DenseVersions`, and run under a policy that lends nothing. Their bodies and bounds are unchanged.
+**Fix.** It and its neighbour are now `DenseVersions`, and [excuse the iterations that were lent](weakened-tests.md). Their bodies and bounds are unchanged.

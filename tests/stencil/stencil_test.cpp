@@ -28,6 +28,7 @@ Command command_for(const LocalCluster& cluster, const Setting& setting) {
   Command command = cluster.command(
       {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
   command.environment["TARN_POLICY"] = setting.policy;
+  if (setting.suite == std::string_view("DenseVersions")) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
   return command;
 }
@@ -63,10 +64,9 @@ std::vector<Setting> settings() {
 #else
   const auto with_dense_versions = {"O2", "O3"};
 #endif
-  // The adaptive policy lends a worker's iterations out if it waits for a core, and those are not
-  // dense.
   for (const char* program : with_dense_versions)
-    all.push_back({program, "DenseVersions", 4, 1, "fetch"});
+    for (const char* policy : {"fetch", "adaptive"})
+      all.push_back({program, "DenseVersions", 4, 1, policy});
   for (const char* level : {"O0", "O2", "O3"}) {
     all.push_back({level, "VectorStencils", 4, 2});
     all.push_back({level, "DenseRows", 4, 1});

@@ -49,13 +49,26 @@ constexpr auto kEverywhere = [](Index, Index) { return true; };
 // A sanitizer's checks are calls that the compiler can't see into. Builds with sanitizers run
 // this test in the program stencil-unchecked.
 #if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// How many iterations of the work's last loop were lent out, as TARN_REPORT=2 tells. The adaptive
+// policy does that if a worker waits for a core, and they then can't be dense.
+Index lent_by(const std::function<void()>& work) {
+  ::testing::internal::CaptureStderr();
+  work();
+  const std::string trace = ::testing::internal::GetCapturedStderr();
+  constexpr std::string_view kKey = " moved=";
+  const std::size_t at = trace.rfind(kKey);
+  return at == std::string::npos ? 0 : std::stol(trace.substr(at + kKey.size()));
+}
+
 // The dense version rules itself out silently.
 TEST(DenseVersions, AreUsedForAPlainBody) {
   const Twin<double, 2> twin("a", grid());
-  forall(grid(), [a = twin.array](Index y, Index x) {
-    if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
+  const Index lent = lent_by([&] {
+    forall(grid(), [a = twin.array](Index y, Index x) {
+      if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
+    });
   });
-  EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2);
+  EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2 - lent);
 }
 
 // Each row begins and ends with a read that wraps, and the first and last miss throughout.
@@ -66,7 +79,7 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
   const auto rule = [](auto u) {
     return u(0, -1) * u(0, 1) - u(-1, 0) * u(1, 0) + u(1, 1) * u(-1, -1) - u(1, -1) * u(-1, 1);
   };
-  step([&, a = in.array, b = out.array] {
+  const auto rounds = [&, a = in.array, b = out.array] {
     for (int round = 0; round < 3; ++round)
       forall(square, [=](Index y, Index x) {
         const double value = rule([&](int j, int i) -> double {
@@ -75,8 +88,9 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
         });
         b(y, x) = std::isnan(value) ? 1e300 : value;
       });
-  });
-  EXPECT_GT(std::ranges::count(out.array.get(), 1e300), kSide * kSide / 2);
+  };
+  const Index lent = lent_by([&] { step(rounds); });
+  EXPECT_GT(std::ranges::count(out.array.get(), 1e300), kSide * kSide / 2 - lent);
 }
 #endif
 
