@@ -48,20 +48,6 @@ Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& op
   return result;
 }
 
-// If the iterations before an overrun write a static, the loop becomes serial. If they end without
-// that, the overrun is just a long iteration.
-Result<Outcome> run_watched(loops::Program& program, loops::OpenStep& step, Operation& operation) {
-  constexpr int kGrowth = 4;
-  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
-  if (loop != nullptr && !loop->stencil) operation.job.watched_after = 0;
-  while (true) {
-    Result<Outcome> result = run_to_lowest_failure(step, operation);
-    if (!result.ok() || !result->failure || !result->failure->is_overrun) return result;
-    operation.job.watched_after = result->failure->iteration;
-    program.longest_iteration = kGrowth * program.longest_iteration.load();
-  }
-}
-
 }  // namespace
 
 LoopTry::~LoopTry() {
@@ -124,6 +110,8 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       job.ambient.has_teams ? ambient::TeamValues::capture() : ambient::TeamValues();
   const std::vector<globals::Range> roots = team.places();
   job.ambient.thread.team = team;
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  if (loop != nullptr && !loop->stencil) job.watched_after = 0;
   for (Buffer captured = capture_globals(roots);;) {
     job.globals = statics_.over(captured);
     ambient::ThreadState& thread = job.ambient.thread;
@@ -133,7 +121,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
     thread.own_files = total_.thread ? total_.thread->own_files : ambient::kept_own_files();
     if (thread.formats) job.ambient.process.formats = *thread.formats;
 
-    Result<Outcome> result = run_watched(program_, step_, operation);
+    Result<Outcome> result = run_to_lowest_failure(step_, operation);
     std::optional<Buffer> more;
     if (result.code() == Code::kOtherTables) {
       more = globals::capture_more_than(captured, roots);
@@ -141,6 +129,12 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
       if (!with.ok()) return with.status();
       more = std::move(*with);
+    } else if (result.ok() && result->failure && result->failure->is_overrun) {
+      // The iterations before it have written no static. It is just long, or else it waits for what
+      // another thread of the program has set by now.
+      job.watched_after = result->failure->iteration;
+      program_.longest_iteration = loops::kPatienceGrowth * program_.longest_iteration.load();
+      more = job.ambient.has_threads ? capture_globals(roots) : captured;
     } else if (result.ok() && result->failure) {
       more = globals::capture_more_after(result->failure->cause, captured, roots);
     }

@@ -16,6 +16,8 @@
 
 namespace tarn::loops {
 
+inline constexpr int kPatienceGrowth = 4;  // Of Program::longest_iteration.
+
 struct Program {
   Program(std::unique_ptr<Connection> opened, placement::Policy chosen, bool own_executable)
       : connection(std::move(opened)),

@@ -396,10 +396,16 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
 // It has lasted longer than all that would have to be done again.
 bool WorkerGroup::is_suspicious(const std::optional<worker::Overrun>& overrun,
                                 const worker::Job& job, Time began) const {
-  if (!overrun || !job.watched_after || overrun->iteration <= *job.watched_after) return false;
+  if (!overrun || !job.watched_after) return false;
+  Duration patience = program_.longest_iteration;
+  // No lower iteration has a global to set for this one, but a thread of the program may.
+  if (overrun->iteration <= *job.watched_after) {
+    if (!job.ambient.has_threads) return false;
+    patience *= kPatienceGrowth;
+  }
   const Duration lasted(overrun->ns);
   const Duration before = program_.connection->loop().now() - began - lasted + stake_.load();
-  return lasted > std::max(before, program_.longest_iteration.load());
+  return lasted > std::max(before, patience);
 }
 
 worker::AskAbout::Reply WorkerGroup::ask_about(NodeId node, Duration lately,

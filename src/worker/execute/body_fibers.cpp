@@ -90,7 +90,17 @@ void BodyFibers::set_context() {
   context.error_number = launch_.is_serial() ? &detail::kNoError : &errno;
   globals::SealedHeap::in_use = &launch_.state_heap();
   thread_.writes().open_log();
-  thread_.executor().whereabouts().enter(launch_, state_.kind <= Kind::kIteration);
+  const bool is_for_others = state_.kind == Kind::kCall || state_.kind == Kind::kLanes;
+  thread_.executor().whereabouts().enter(launch_, state_.kind <= Kind::kIteration
+                                                      ? Whereabouts::kAtOwnIndex
+                                                  : is_for_others ? iteration()
+                                                                  : Whereabouts::kNoIteration);
+}
+
+Index BodyFibers::iteration() const {
+  if (state_.kind == Kind::kCall) return state_.batch->call(state_.position).header.iteration;
+  if (state_.kind == Kind::kLanes) return thread_.lanes().highest_iteration();
+  return launch_.pieces()->layout().position_of(context.index);
 }
 
 void BodyFibers::start(FiberState state) {

@@ -86,6 +86,8 @@ class BodyFibers {
   // From a fiber.
   FiberState& state() { return state_; }
   bool is_in_shipped_call() const { return state_.kind == FiberState::Kind::kCall; }
+  // The row-major position of the iteration that it works for. For lanes, it is the highest.
+  Index iteration() const;
   // If not, it must do without, as in a serial loop: the whole thread waits for what it reads.
   // `more` is what the runtime will hold for it meanwhile.
   bool may_suspend(std::size_t more = 0);

@@ -25,6 +25,7 @@ struct CallHeader {
   // In a call: how large a result its caller expects. In a declined result: how large it was, or 0
   // if the call was not made.
   std::uint32_t result_bytes = 0;
+  Index iteration = 0;  // In a call: the row-major position of the one that made it.
 };
 
 struct CallRecord {

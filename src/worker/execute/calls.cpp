@@ -113,7 +113,8 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
        .size = static_cast<std::uint32_t>(size),
        .slot = anchor.slot,
        .block = static_cast<std::uint32_t>(block),
-       .result_bytes = static_cast<std::uint32_t>(site.estimates->result_bytes.value())});
+       .result_bytes = static_cast<std::uint32_t>(site.estimates->result_bytes.value()),
+       .iteration = thread_.fibers().iteration()});
 }
 
 const std::byte* Calls::ship_call() {

@@ -24,9 +24,12 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
 const std::byte* Lanes::join() {
   Batch& batch = *joining_;
   const detail::LaneKernel& kernel = *batch.kernel;
-  if (has_given_up_ || thread_.launch().is_serial() || !thread_.fibers().may_suspend())
+  // A loop that was cut short must find out just which call doesn't end.
+  if (has_given_up_ || thread_.launch().is_serial() ||
+      thread_.launch().message().job.known_failure || !thread_.fibers().may_suspend())
     return call_alone(kernel, batch.arguments.data() + batch.fibers.count() * kernel.argument_size);
   thread_.ambient().note_move();
+  batch.highest_iteration = std::max(batch.highest_iteration, thread_.fibers().iteration());
   if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
   const auto* answer = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
   thread_.meter().note_shared_work(batch.ns_per_call);
@@ -55,6 +58,7 @@ void Lanes::run(Batch& batch) {
   computing_ = &batch;
   results_ = results.data();
   if (!has_given_up_) thread_.fibers().start({.kind = FiberState::Kind::kLanes});
+  batch.highest_iteration = 0;
   Answers answers{.values = results.freeze(), .stride = batch.kernel->result_size};
   if (has_given_up_) {
     const Buffer arguments = Buffer::copy_of(batch.arguments);

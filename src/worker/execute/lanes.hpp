@@ -29,6 +29,7 @@ class Lanes {
 
   // For a batch's own fiber. If that fails, each call is made by its own, which then fails too.
   void compute_batch();
+  Index highest_iteration() const { return computing_->highest_iteration; }
   void give_up() { has_given_up_ = true; }
 
  private:
@@ -37,6 +38,7 @@ class Lanes {
     std::vector<std::byte> arguments;
     Parked fibers;
     float ns_per_call = 0;
+    Index highest_iteration = 0;
   };
 
   void run(Batch& batch);

@@ -19,12 +19,12 @@ constexpr Duration kLongestWithoutCpu = std::chrono::seconds(60);
 
 std::optional<Whereabouts::Place> Whereabouts::look(const Launch& launch) const {
   if (launch_ != &launch) return std::nullopt;
-  return Place{entries_, peek(index_.data())};
+  return Place{entries_, peek(index_.data()), iteration_};
 }
 
 std::optional<Overrun> Whereabouts::find_overrun(const Launch& launch, Time now) {
   const std::optional<Place> place = look(launch);
-  if (!place || !runs_iterations_) return std::nullopt;
+  if (!place || place->iteration == kNoIteration) return std::nullopt;
   if (std::exchange(seen_, place) != place) {
     seen_since_ = now;
     cpu_ns_then_.reset();
@@ -33,6 +33,7 @@ std::optional<Overrun> Whereabouts::find_overrun(const Launch& launch, Time now)
   if (!cpu_ns_then_) cpu_ns_then_ = cpu_ns();
   const Duration lasted = now - seen_since_;
   if (cpu_ns() - *cpu_ns_then_ < kLeastCpuNs && lasted < kLongestWithoutCpu) return std::nullopt;
+  if (place->iteration != kAtOwnIndex) return Overrun{place->iteration, lasted.count()};
   return Overrun{launch.pieces()->layout().position_of(place->index), lasted.count()};
 }
 

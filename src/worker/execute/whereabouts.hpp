@@ -16,9 +16,14 @@ class Launch;
 // It must be made on the thread that it shows, and last as long as the process.
 class Whereabouts {
  public:
-  // On that thread, as a fiber starts or resumes, and as it stops.
-  void enter(const Launch& launch, bool runs_iterations) {
-    runs_iterations_.store(runs_iterations, std::memory_order_relaxed);
+  static constexpr Index kNoIteration = -1;
+  static constexpr Index kAtOwnIndex =
+      -2;  // The fiber runs iterations, and its context says which.
+
+  // On that thread, as a fiber starts or resumes, and as it stops. `iteration` is one of those, or
+  // the position of the one that the fiber works for.
+  void enter(const Launch& launch, Index iteration) {
+    iteration_.store(iteration, std::memory_order_relaxed);
     entries_.store(entries_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
     launch_.store(&launch, std::memory_order_relaxed);
   }
@@ -28,6 +33,7 @@ class Whereabouts {
   struct Place {
     std::uint64_t entry = 0;
     Point4 index;
+    Index iteration = kNoIteration;
     bool operator==(const Place&) const = default;
   };
   // Empty unless a fiber of this launch is running.
@@ -42,7 +48,7 @@ class Whereabouts {
   const Point4& index_ = detail::context.index;
   std::atomic<const Launch*> launch_ = nullptr;
   std::atomic<std::uint64_t> entries_ = 0;
-  std::atomic<bool> runs_iterations_ = false;
+  std::atomic<Index> iteration_ = kNoIteration;
 
   std::optional<Place> seen_;
   Time seen_since_;

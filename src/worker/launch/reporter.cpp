@@ -46,9 +46,10 @@ void Reporter::answer() {
     outcome = launch_.why_over();
   } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {
     outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
-    if (!is_idle && launch_.message().job.watched_after && !launch_.is_serial())
-      outcome.overrun = launch_.host().find_overrun(launch_);
   }
+  // An idle worker may be running others' calls.
+  if (!launch_.is_over() && launch_.message().job.watched_after && !launch_.is_serial())
+    outcome.overrun = launch_.host().find_overrun(launch_);
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
 }
 

@@ -5,6 +5,7 @@ with the plain loop or, where `may_refuse` allows, if it doesn't compile or is r
 """
 
 import re
+import subprocess
 from typing import NoReturn
 
 from rig import SCRATCH, TARN, Cluster, run, undecided, verdict
@@ -74,12 +75,19 @@ def starting(text: str, word: str) -> list[str]:
     return [line for line in text.splitlines() if line.startswith(word)]
 
 
+def start_timer(seconds: int) -> subprocess.Popen[bytes]:
+    """A process that ends after that long on an idle machine, and later in proportion if workers wait for cores."""
+    spin = f"ulimit -c 0 -t {seconds}; while :; do :; done"
+    return subprocess.Popen(["nice", "-n", "10", "bash", "-c", spin], start_new_session=True)
+
+
 def check(
     source: str,
     *flags: object,
     may_refuse: bool = True,
     threads: int = 1,
     limit: float = 40,
+    core_limit: int | None = None,
     env: dict[str, str] | None = None,
 ) -> NoReturn:
     cluster = Cluster(3, "--threads", threads, "--memory", "256M")
@@ -106,7 +114,11 @@ def check(
                 ]
             ),
         )
+    timer = start_timer(core_limit) if core_limit else None
     done = cluster.run("./subject", env=env, limit=limit)
+    is_late = timer is not None and timer.poll() is not None
+    if timer:
+        timer.kill()
     print(done.stdout + done.stderr)
     if wrong := starting(done.stdout, "WRONG"):
         verdict(False, "with no error, " + "; ".join(line.removeprefix("WRONG ") for line in wrong))
@@ -114,6 +126,8 @@ def check(
         verdict(may_refuse, refused[0].removeprefix("REFUSED "))
     if done.returncode == 124:
         verdict(False, f"the program had not ended after {limit} s, and said nothing")
+    if is_late:
+        verdict(False, f"the program had not ended after {core_limit} s of a core's time")
     if done.returncode < 0 or (done.returncode and not starting(done.stderr, "tarn")):
         verdict(False, f"the program ended with status {done.returncode}: {done.stderr[-200:]}")
     if done.returncode:

@@ -25,4 +25,5 @@ void test() {
 """,
     may_refuse=False,
     limit=90,
+    core_limit=15,
 )

@@ -1,11 +1,4 @@
-"""A loop hangs if a shipped call needs, in order to end, a global that an earlier iteration has yet to set.
-
-Promise: docs/program/loops.md, "A body that writes a static makes its loop run serially".
-Cause: the call keeps its worker's thread from that iteration. A shipped call doesn't say which iteration made it, so the
-caller can't run the loop without that one, as it does for an iteration that overruns (execute/whereabouts.hpp).
-"""
-
-# Open bug: expected to fail.
+"""A loop ends if a shipped call needs, in order to end, a global that an earlier iteration has yet to set."""
 
 from _serial import check
 
@@ -36,6 +29,8 @@ void test() {
 """,
     "-include",
     "unistd.h",
-    limit=20,
+    may_refuse=False,
+    limit=120,
+    core_limit=20,
     env={"TARN_POLICY": "ship"},
 )
