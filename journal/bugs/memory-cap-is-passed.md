@@ -1,7 +1,7 @@
 # A node passes `--memory` for a moment
 
 **Open.** It **showed** as 264 MiB for 260 in a run that lost a machine. `stress/memory_cap_is_passed` shows it when programs start beside one that has
-its whole allowance: 405, 397 and 440 MiB for 400 in three runs.
+its whole allowance: 405, 397 and 440 MiB for 400 in three runs. The review's `stress/many_small_blocks`, which allows twice the cap, took 366 MiB for 256.
 
 **Found by** the benchmarks, and the review of 0.2.0.
 

@@ -15,3 +15,6 @@ of `lanes` alone, so that a lower one which doesn't end is named exactly.
 **Cost.** 8 bytes in each shipped call and each result. A call of over 4 s now raises a false alarm, as an iteration does.
 
 **Tried.** On paper, blaming a batch on its lowest iteration. The one that sets the global may lie between that and the one that needs it.
+
+**Still open** for stencils (`bodies/stencil_starves_set_up`). A tile doesn't show which index it is at, and may rightly take long. The only form that can leave out
+later indices goes element by element, so a false alarm would make a long stencil many times slower.
