@@ -13,5 +13,4 @@ pointers was still lost (`bodies/many_hidden_blocks`). Those must be stored some
 
 **Cost.** A body that fills a large table and also leaks has more of its leak sent with later launches.
 
-**Still open.** Over 16 MiB of such blocks, or a long chain with no table, can't be told from a leak (`bodies/long_hidden_chain`). To refuse both would fail
-`library.DisguisedPointers.AreNotSuspectedOfABodyThatLeaksMuch`, and to bring all back would send a leak with every later launch.
+What exceeds the limits is [abandoned](abandoned-blocks-dangle.md).

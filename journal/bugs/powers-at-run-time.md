@@ -11,6 +11,6 @@ if it knows the exponent, so plain builds differ among themselves for a constant
 |---|---|
 | multiply only if the exponent is known after inlining and before unrolling, when `__builtin_object_size` is settled | built and undone. The case passed, and versions agreed. But a body has its helpers inlined, so it knew exponents that `main` did not, and the two differed. A tester (model) of the fix found that (`bodies/power_in_a_helper`), and `Numbers.DoNotDependOnWhichArgumentsTheCompilerKnows` forbids it |
 | `__builtin_constant_p` | reasoned only. It is settled after unrolling, in which versions differ |
-| always call the library | not built. It should pass all three tests, with the bits of a plain `-O0` build. But every `pow(x, 2)` would lose the bits of 0.2.0 and of optimised plain programs, and its loop would not be vectorised |
+| always call the library | tried on the header alone. An exponent that is read at run time then gives the plain program's bits. But `pow(x, 2)` as written differs from a plain `-O3` build, and so from 0.2.0, in 80 of 100,000 values. That moves the bug to the commoner form |
 | multiply only if the exponent is a constant in the call as written. g++'s first pass over object sizes sees which member of a union a pointer names, and then forgets it, which settles the choice before any inlining | landed and undone. All three tests passed, and so did drawn bodies. But it needs `pow` to be `always_inline`, and then g++ won't work it out within a function: `constexpr double c = std::pow(10, 3);` no longer compiled there. A tester (model) of the fix found that (`bodies/constant_power`). Nor did a call from a function with `target("arch=...")` |
 | the same, with `pow` defined as an ordinary `constexpr` function under another symbol | built. That compiles, but a program that passes `pow` by pointer then fails to at `-O1`, and `std::pow` of two floats is out of reach. A last bit is not worth breaking programs for |

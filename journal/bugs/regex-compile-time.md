@@ -15,3 +15,6 @@ places.
 `[[gnu::noinline]]` on the function that calls it.
 
 **Tried.** No option bounds `flatten`, and a member of a template can't be given an attribute after its declaration.
+
+**Still open** for other libraries, such as Boost.Math's quantiles (`bodies/deep_call_tree_compiles`), as a tester (model) of the clients found. Without
+`flatten`, helpers that use arrays would stay out of line, and their loops would not be vectorised. That was not tried.

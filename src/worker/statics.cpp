@@ -110,7 +110,7 @@ void statics::hook_own_modules() {
 bool statics::are_set_up(const StartLaunch& message) {
   return !ambient::have_bodies_opened_units() && !ambient::has_stranded_threads() &&
          !ambient::has_read_input() && !ambient::have_formats_changed() &&
-         process_in_use == message.job.ambient.process &&
+         ambient::threads_cause() == nullptr && process_in_use == message.job.ambient.process &&
          globals::is_applied(message.job.globals, access_for(message));
 }
 
@@ -128,7 +128,10 @@ Status statics::set_up(const StartLaunch& message) {
   ambient::restore_formats();
   process_in_use = message.job.ambient.process;
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
-  return globals::apply(message.job.globals, access_for(message));
+  ambient::note_threads_cause(nullptr);
+  Status status = globals::apply(message.job.globals, access_for(message));
+  if (message.serial) message.job.ambient.thread.hidden.adopt();
+  return status;
 }
 
 void statics::heed_write(Launch& launch) {
@@ -150,6 +153,9 @@ void statics::check_for_writes(Launch& launch) {
         "would print in. Set it in main, or print with std::printf");
   if (ambient::have_bodies_opened_units() && !launch.is_serial()) [[unlikely]]
     launch.ask_for_serial(ambient::kOpensUnit);
+  if (const char* cause = ambient::threads_cause(); cause != nullptr && !launch.is_serial())
+      [[unlikely]]
+    launch.ask_for_serial(cause);
   heed_write(launch);
   if (errno != EFAULT) [[likely]]
     return;

@@ -5,6 +5,7 @@
 
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/library/unsettled.hpp"
 #include "caller/loops/unsharing.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
@@ -164,9 +165,13 @@ bool settle(const CallName& id) {
   loops::Program& program = library::program("tarn::settle");
   // The answer may be what the program needs in order to deal with their failure.
   library::await_saves();
-  return checked(fmt::format("settling {}", id),
-                 program.connection->ask<bool>(
-                     [&](store::Client& store, auto done) { store.settle(id, std::move(done)); }));
+  const std::string what = fmt::format("settling {}", id);
+  const bool was_applied =
+      checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
+        store.settle(id, std::move(done));
+      }));
+  library::check(what, library::finish_settled(id, was_applied));
+  return was_applied;
 }
 
 }  // namespace tarn

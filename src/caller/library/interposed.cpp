@@ -1,4 +1,5 @@
-// The functions of the thread's and process's state that are interposed, apart from files.
+// The functions of the thread's and process's state that are interposed, apart from those in the
+// files beside this.
 #include "caller/library/interposed.hpp"
 
 #include <execinfo.h>
@@ -10,9 +11,9 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
-#include <ctime>
 
 #include "caller/library/local_loop.hpp"
+#include "caller/library/local_undo.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/ambient/fortran_units.hpp"
 #include "worker/diagnostics/stops.hpp"
@@ -38,13 +39,8 @@ bool is_for_tarn(const void* code) {
   return nearest != last && is_tarns(*nearest) && !passes_on_a_statement(*nearest);
 }
 
-int start_thread(const void* code, ThreadMain main, void* argument,
-                 absl::FunctionRef<int(ThreadMain, void*)> create) {
-  const bool is_caller =
-      globals::has_started() &&
-      (library::runs_bodies_itself() || globals::heap::phase() == globals::heap::Phase::kInMain);
-  if (is_caller && !has_callers_threads() && !is_tarns(code) && !is_for_tarn(code))
-    note_callers_thread();
+int start_for_its_owner(const void* code, ThreadMain main, void* argument,
+                        absl::FunctionRef<int(ThreadMain, void*)> create) {
   // The runtime passes on the call that starts an OpenMP team.
   const bool is_for_team = Ambient::current() != nullptr && Ambient::is_in_team();
   if (is_tarns(code) || !(detail::context.in_body || starter()) ||
@@ -52,6 +48,22 @@ int start_thread(const void* code, ThreadMain main, void* argument,
     return create(main, argument);
   if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
   return start_bodys_thread(main, argument, create);
+}
+
+int start_thread(const void* code, ThreadMain main, void* argument,
+                 absl::FunctionRef<int(ThreadMain, void*)> create) {
+  const bool is_caller =
+      globals::has_started() &&
+      (library::runs_bodies_itself() || globals::heap::phase() == globals::heap::Phase::kInMain);
+  if (is_caller && (!has_callers_threads() || library::runs_bodies_itself()) && !is_tarns(code) &&
+      !is_for_tarn(code)) {
+    note_callers_thread();
+    if (library::runs_bodies_itself())
+      return start_for_its_owner(code, main, argument, [&](ThreadMain inner, void* given) {
+        return library::LocalUndo::start_thread(inner, given, create);
+      });
+  }
+  return start_for_its_owner(code, main, argument, create);
 }
 
 void refuse_random(const void* code, const char* name) {
@@ -139,6 +151,8 @@ TARN_RANDOM(long, mrand48, (), ())
 TARN_RANDOM(void, srand, (unsigned seed), (seed))
 TARN_RANDOM(void, srandom, (unsigned seed), (seed))
 TARN_RANDOM(void, srand48, (long seed), (seed))
+TARN_RANDOM(char*, initstate, (unsigned seed, char* state, std::size_t size), (seed, state, size))
+TARN_RANDOM(char*, setstate, (char* state), (state))
 TARN_RANDOM(void*, seed48, (void* seed), (seed))
 TARN_RANDOM(std::uint32_t, arc4random, (), ())
 TARN_RANDOM(std::uint32_t, arc4random_uniform, (std::uint32_t limit), (limit))
@@ -158,6 +172,8 @@ TARN_CHANGE(int, unsetenv, (const char* name), (name))
 TARN_CHANGE(int, chdir, (const char* path), (path))
 TARN_CHANGE(int, fchdir, (int folder), (folder))
 TARN_CHANGE(int, clearenv, (), ())
+TARN_CHANGE(int, hcreate, (std::size_t size), (size))
+TARN_CHANGE(void, hdestroy, (), ())
 TARN_CHANGE(void, lcong48, (void* constants), (constants))
 TARN_INTERPOSE(
     void*, hsearch, (ENTRY item, ACTION action),
@@ -171,30 +187,6 @@ TARN_INTERPOSE(char*, getenv, (const char* name),
                return check_variable(caller, name) ? real(name) : nullptr)
 TARN_INTERPOSE(char*, secure_getenv, (const char* name),
                return check_variable(caller, name) ? real(name) : nullptr)
-
-#define TARN_BUFFERED(Result, name, parameters, arguments)                                  \
-  TARN_INTERPOSE(Result, name, parameters,                                                  \
-                 if (Ambient* ambient = ambient_of(caller)) ambient->ask_for_serial(        \
-                     "the body calls " #name ", whose buffer all threads share. Use " #name \
-                     "_r, or another function");                                            \
-                 return real arguments)
-
-TARN_BUFFERED(std::tm*, gmtime, (const std::time_t* time), (time))
-TARN_BUFFERED(std::tm*, localtime, (const std::time_t* time), (time))
-TARN_BUFFERED(char*, ctime, (const std::time_t* time), (time))
-TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
-TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
-TARN_BUFFERED(char*, ecvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
-TARN_BUFFERED(char*, fcvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
-TARN_BUFFERED(char*, qecvt, (long double x, int digits, int* point, int* sign),
-              (x, digits, point, sign))
-TARN_BUFFERED(char*, qfcvt, (long double x, int digits, int* point, int* sign),
-              (x, digits, point, sign))
-TARN_BUFFERED(char*, l64a, (long number), (number))
-TARN_BUFFERED(std::tm*, getdate, (const char* text), (text))
-TARN_BUFFERED(char*, tmpnam, (char* out), (out))
-TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
-TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
 
 TARN_INTERPOSE(int, system, (const char* command), refuse_program(caller, "system");
                return real(command))

@@ -79,13 +79,26 @@ void check_path(const void* code, const char* path, bool has_failed) {
       path);
 }
 
+// After a failure, which a plain loop would not have had if the worker's confinement is the cause.
+void check_denial(const void* code, const char* path) {
+  if ((errno == EPERM || errno == EXDEV) && (path == nullptr || is_own_file(code, path)) &&
+      is_bodys(code))
+    refuse(
+        "the body did something to a file that a worker may not, such as make a link or a pipe, "
+        "set its times or owner, or move it to another folder. Keep to plain files, or do that in "
+        "main");
+}
+
 template <class Result>
 Result checked_path(const void* code, const char* path, Result result) {
+  bool has_failed = false;
   if constexpr (std::is_pointer_v<Result>) {
-    check_path(code, path, result == nullptr);
+    has_failed = result == nullptr;
   } else {
-    check_path(code, path, result < 0);
+    has_failed = result < 0;
   }
+  if (has_failed) check_denial(code, path);
+  check_path(code, path, has_failed);
   return result;
 }
 
@@ -124,7 +137,7 @@ const char* path_of(Word folder, Word word) {
 }
 
 int checked_paths(const void* code, std::initializer_list<const char*> paths, int result) {
-  for (const char* path : paths) check_path(code, path, result < 0);
+  for (const char* path : paths) checked_path(code, path, result);
   return result;
 }
 
@@ -155,6 +168,21 @@ std::FILE* nameless_file() {
   if (descriptor < 0) return nullptr;
   unlink(path.c_str());
   return fdopen(descriptor, "w+");
+}
+
+// A worker may not use the system call creat.
+int create_by_opening(const char* path, mode_t mode) {
+  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC, mode));
+}
+
+// A worker may truncate only a file that it has opened for writing.
+int truncate_by_descriptor(const char* path, off_t size) {
+  const auto descriptor =
+      static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_CLOEXEC));
+  if (descriptor < 0) return -1;
+  const int result = ftruncate(descriptor, size);
+  close(descriptor);
+  return result;
 }
 
 // A worker may not, as that would reach files that it may only read.
@@ -235,7 +263,19 @@ int interposed_mkdir(const char* path, mode_t mode) {
                  return __VA_ARGS__)
 #define TARN_USES(name) TARN_WORDS(name, checked_path(caller, path_of(a), result))
 #define TARN_USES_AT(name) TARN_WORDS(name, checked_path(caller, path_of(a, b), result))
-#define TARN_MAKES(name) TARN_WORDS(name, opened(caller, path_of(a), result))
+#define TARN_USES_OPEN(name) \
+  TARN_WORDS(name, result < 0 ? checked_path(caller, nullptr, result) : result)
+#define TARN_TRUNCATES(name)                     \
+  TARN_INTERPOSE(                                \
+      int, name, (const char* path, off_t size), \
+      return checked_path(                       \
+          caller, path,                          \
+          is_own_file(caller, path) ? truncate_by_descriptor(path, size) : real(path, size)))
+#define TARN_MAKES(name)                          \
+  TARN_INTERPOSE(                                 \
+      int, name, (const char* path, mode_t mode), \
+      return opened(caller, path,                 \
+                    is_own_file(caller, path) ? create_by_opening(path, mode) : real(path, mode)))
 #define TARN_MAKES_UNIQUE(name) TARN_WORDS(name, made_unique(caller, path_of(a), result))
 #define TARN_LISTS(name) TARN_WORDS(name, listed(caller, path_of(a), result))
 
@@ -250,8 +290,12 @@ TARN_WORDS(unlink, removed(caller, path_of(a), result))
 TARN_USES(rmdir)
 TARN_USES(mkfifo)
 TARN_USES(mknod)
-TARN_USES(truncate)
-TARN_USES(truncate64)
+TARN_TRUNCATES(truncate)
+TARN_TRUNCATES(truncate64)
+TARN_USES_OPEN(fchown)
+TARN_USES_OPEN(futimens)
+TARN_USES_OPEN(futimes)
+TARN_USES_OPEN(fsetxattr)
 TARN_WORDS(chmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
 TARN_WORDS(lchmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
 TARN_WORDS(fchmod, changed_mode(caller, result))

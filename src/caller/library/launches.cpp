@@ -6,6 +6,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/library/unfit_builds.hpp"
+#include "caller/library/unsettled.hpp"
 #include "tarn/error.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/mathematics.hpp"
@@ -46,8 +47,14 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   try {
     // The next try waits for locks, whose holder may be waiting for this one's turn.
     in_step(what, runs_bodies_itself() ? loops::Reach{} : reach, try_in, [&] { latest.reset(); });
-  } catch (const Error&) {
-    if (latest) diagnostics::print(latest->output(), what);
+  } catch (const Error& error) {
+    if (!latest) throw;
+    diagnostics::print(latest->output(), what);
+    // Within a step, a loop saves nothing itself.
+    if (const auto* unknown = dynamic_cast<const OutcomeUnknown*>(&error);
+        unknown != nullptr && open_step() == nullptr) {
+      if (auto finish = latest->postpone()) keep_until_settled(unknown->id(), std::move(finish));
+    }
     throw;
   }
   worker::Outcome outcome = latest->finish();

@@ -1,11 +1,11 @@
 #include "caller/library/local_loop.hpp"
 
+#include "caller/library/local_undo.hpp"
 #include "tarn/error.hpp"
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/execute/body_fibers.hpp"
 #include "worker/execute/value_space.hpp"
-#include "worker/globals/undo.hpp"
 #include "worker/partials.hpp"
 
 // Each is null unless its sanitizer has been loaded.
@@ -41,11 +41,7 @@ bool runs_bodies_itself() {
 void prepare_local_loops() {
   if (__asan_init != nullptr || __tsan_init != nullptr)
     return globals::heap::enter(globals::heap::Phase::kOff);
-  globals::Undo::watch_exit_calls();
-}
-
-bool can_undo_bodies() {
-  return globals::heap::phase() == globals::heap::Phase::kInMain && !ambient::has_callers_threads();
+  LocalUndo::prepare();
 }
 
 LocalLoop::LocalLoop(const loops::Program& program, loops::OpenStep& step,

@@ -12,10 +12,6 @@ namespace tarn::library {
 bool runs_bodies_itself();
 void prepare_local_loops();  // Before main, if so.
 
-// What bodies do to variables can be taken back, unless a sanitizer has the heap, or the program
-// has started a thread, whose changes would go too.
-bool can_undo_bodies();
-
 class LocalLoop {
  public:
   // Null unless one of its bodies is running on this thread.

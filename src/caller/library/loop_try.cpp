@@ -1,5 +1,7 @@
 #include "caller/library/loop_try.hpp"
 
+#include <thread>
+
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
@@ -15,6 +17,23 @@ using worker::Rehearse;
 
 constinit std::mutex turns;
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
+
+// With the turn.
+void make_changes(globals::PendingWrites& statics,
+                  const std::optional<ambient::ThreadState>& left) {
+  statics.make();
+  if (left) ambient::keep_own_files(left->own_files);
+  ++loops_that_changed_statics;
+}
+
+Status lost_changes(const char* cause) {
+  return fault(Code::kInvalid,
+               "the loop was saved, but what its body did to variables is lost, as {}", cause);
+}
+
+bool have_same_values(const ambient::ThreadState& one, const ambient::ThreadState& other) {
+  return one.thread_locals == other.thread_locals && one.modes == other.modes;
+}
 
 Status failure_of(const Operation& operation, worker::Failure failure) {
   std::string where;
@@ -51,7 +70,7 @@ Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& op
 }  // namespace
 
 LoopTry::~LoopTry() {
-  if (undo_ && can_undo_bodies()) undo_->take_back();
+  if (undo_) undo_->take_back();
 }
 
 Status LoopTry::run(Task task) {
@@ -76,7 +95,7 @@ std::optional<Result<Outcome>> LoopTry::rehearse(Operation serial) {
     serial.job.rehearsal = Rehearse::kToInitialiser;
     Result<Outcome> result = launch(serial);
     if (has_values(serial, result)) {
-      if (Status status = statics_.add(result->statics); !status.ok()) return status;
+      if (Status status = statics_->add(result->statics); !status.ok()) return status;
       has_changed_statics_ = true;
       return std::nullopt;
     }
@@ -101,7 +120,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
   }
   operation.what = what_;
   if (runs_bodies_itself()) {
-    if (!undo_ && can_undo_bodies()) undo_.emplace(ambient::thread_local_places());
+    if (!undo_) undo_.emplace();
     return LocalLoop::run(program_, step_, operation);
   }
   if (program_.serial_kernels.has(job.kernel)) take_turn();
@@ -113,7 +132,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
   const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
   if (loop != nullptr && !loop->stencil) job.watched_after = 0;
   for (Buffer captured = capture_globals(roots);;) {
-    job.globals = statics_.over(captured);
+    job.globals = statics_->over(captured);
     ambient::ThreadState& thread = job.ambient.thread;
     // Which libraries' thread_local variables travel is settled with the globals.
     if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
@@ -155,7 +174,7 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
       (outcome.thread && outcome.thread->own_files != operation.job.ambient.thread.own_files)) {
     is_outdated_ = !has_latest_statics();
     if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");
-    if (Status status = written.empty() ? Status{} : statics_.add(written); !status.ok())
+    if (Status status = written.empty() ? Status{} : statics_->add(written); !status.ok())
       return status;
     has_changed_statics_ = true;
   }
@@ -179,18 +198,45 @@ bool LoopTry::has_latest_statics() {
 }
 
 Status LoopTry::prepare() {
-  Status status = statics_.prepare();
+  Status status = statics_->prepare();
   is_outdated_ = status.code == Code::kBusy;
   return status;
 }
 
 Outcome LoopTry::finish() {
   undo_.reset();
-  statics_.make();
-  if (has_changed_statics_ && total_.thread) ambient::keep_own_files(total_.thread->own_files);
-  if (has_changed_statics_) ++loops_that_changed_statics;
+  if (has_changed_statics_) make_changes(*statics_, total_.thread);
   turn_ = {};
   return std::move(total_);
+}
+
+std::function<Status()> LoopTry::postpone() {
+  if (undo_) {
+    const bool has_lost_changes = undo_->take_back();
+    undo_.reset();
+    if (!has_lost_changes) return nullptr;
+    return [] { return lost_changes("TARN_DEBUG has taken it back. Run the program again"); };
+  }
+  if (!has_changed_statics_ && !total_.thread) return nullptr;
+  statics_->withdraw();
+  return [statics = has_changed_statics_ ? statics_ : nullptr, left = std::move(total_.thread),
+          changes = loops_that_changed_statics.load(), thread = std::this_thread::get_id(),
+          before = ambient::ThreadState::capture()] {
+    constexpr const char* kCause =
+        "the program has changed them since. Call settle first, on the thread that ran the loop";
+    const std::lock_guard turn(turns);
+    const bool is_thread_as_it_was = thread == std::this_thread::get_id() &&
+                                     have_same_values(before, ambient::ThreadState::capture());
+    if (left && !is_thread_as_it_was && !have_same_values(before, *left))
+      return lost_changes(kCause);
+    if (statics) {
+      if (changes != loops_that_changed_statics || !statics->prepare().ok())
+        return lost_changes(kCause);
+      make_changes(*statics, left);
+    }
+    if (left && is_thread_as_it_was) left->install();
+    return Status{};
+  };
 }
 
 }  // namespace tarn::library

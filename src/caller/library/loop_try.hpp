@@ -7,9 +7,9 @@
 #include <mutex>
 #include <string>
 
+#include "caller/library/local_undo.hpp"
 #include "caller/loops/open_step.hpp"
 #include "worker/globals/pending.hpp"
-#include "worker/globals/undo.hpp"
 
 namespace tarn::library {
 
@@ -46,6 +46,9 @@ class LoopTry {
   const diagnostics::Output& output() const { return total_.output; }
   // After the save. Gives the sum of its operations' outcomes.
   worker::Outcome finish();
+  // Instead, if nobody knows whether it was saved. Gives what does the same to the program's
+  // variables if it turns out so, or null if there is nothing to do.
+  std::function<Status()> postpone();
   bool has_run_in_parallel() const { return has_run_in_parallel_; }
   int callers_error() const { return callers_error_; }  // errno, as the loop was called.
 
@@ -60,9 +63,10 @@ class LoopTry {
   loops::Program& program_;
   loops::OpenStep& step_;
   std::unique_lock<std::mutex> turn_;
-  globals::PendingWrites statics_;
-  std::optional<globals::Undo> undo_;  // If bodies run in this process.
-  std::uint64_t captured_at_ = 0;      // How many loops had changed statics by the latest capture.
+  const std::shared_ptr<globals::PendingWrites> statics_ =
+      std::make_shared<globals::PendingWrites>();
+  std::optional<LocalUndo> undo_;  // If bodies run in this process.
+  std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
   bool is_outdated_ = false;
   bool has_changed_statics_ = false;
   bool has_run_in_parallel_ = false;

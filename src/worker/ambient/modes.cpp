@@ -38,10 +38,13 @@ bool has(Code code, Use use) {
 
 // Fortran's IEEE modules have libgfortran do it.
 bool has(const globals::Object& object, Use use) {
-  const std::string_view fortran =
-      use == Use::kSetsModes ? "_gfortran_ieee_procedure_entry" : "__ieee_exceptions_MOD_ieee_get_";
-  return std::ranges::any_of(object.imports(),
-                             [=](auto name) { return name.starts_with(fortran); }) ||
+  const auto does_it = [=](std::string_view name) {
+    if (use == Use::kReadsFlags) return name.starts_with("__ieee_exceptions_MOD_ieee_get_");
+    return name.starts_with("_gfortran_ieee_procedure_entry") ||
+           name.starts_with("__ieee_arithmetic_MOD_ieee_set_") ||
+           name.starts_with("__ieee_exceptions_MOD_ieee_set_");
+  };
+  return std::ranges::any_of(object.imports(), does_it) ||
          std::ranges::any_of(object.segments(), [&](const Elf64_Phdr& segment) {
            const auto* first =
                reinterpret_cast<const std::uint8_t*>(object.base() + segment.p_vaddr);

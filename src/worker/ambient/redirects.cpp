@@ -5,6 +5,7 @@
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/descriptors.hpp"
 #include "worker/ambient/environment.hpp"
+#include "worker/ambient/fortran_flags.hpp"
 #include "worker/ambient/fortran_units.hpp"
 #include "worker/globals/linking.hpp"
 
@@ -41,6 +42,7 @@ void redirect_own_modules() {
   globals::redirect("uselocale", use_locale);
   redirect_descriptor_calls();
   watch_fortran_units();
+  watch_fortran_flags();
   hide_environment();
 }
 

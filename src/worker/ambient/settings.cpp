@@ -13,13 +13,15 @@ namespace tarn::ambient {
 
 // Traps are no part of the modes, as the runtime's own arithmetic runs under those too.
 ThreadState ThreadState::capture() {
-  return {without_traps(current_modes()),
-          std::fetestexcept(FE_ALL_EXCEPT),
-          errno,
-          capture_thread_locals(),
-          enabled_traps(),
-          flag_knowledge.cleared,
-          flag_knowledge.unknown};
+  ThreadState state{without_traps(current_modes()),
+                    std::fetestexcept(FE_ALL_EXCEPT),
+                    errno,
+                    capture_thread_locals(),
+                    enabled_traps(),
+                    flag_knowledge.cleared,
+                    flag_knowledge.unknown};
+  state.hidden = HiddenState::capture();
+  return state;
 }
 
 void ThreadState::go_on_from(const ThreadState& left) {
@@ -29,11 +31,13 @@ void ThreadState::go_on_from(const ThreadState& left) {
   thread_locals = left.thread_locals;
   formats = left.formats;
   team = left.team;
+  hidden.go_on_from(left.hidden);
 }
 
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
   team.install();
+  hidden.install();
   if (formats) set_formats(*formats);
   const int traps = fegetexcept();
   set_modes(modes);

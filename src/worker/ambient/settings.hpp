@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "worker/ambient/hidden_state.hpp"
 #include "worker/ambient/modes.hpp"
 #include "worker/ambient/own_files.hpp"
 #include "worker/ambient/process.hpp"
@@ -25,8 +26,9 @@ struct ThreadState {
   std::set<std::string> missed_files;    // That a serial launch did not find in its $TMPDIR.
   std::optional<StreamFormats> formats;  // If a serial launch has changed them.
   TeamValues team;                       // capture() leaves it empty.
+  HiddenState hidden;
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, own_files, missed_files, formats, team)
+              unknown_flags, own_files, missed_files, formats, team, hidden)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }

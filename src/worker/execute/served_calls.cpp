@@ -85,6 +85,10 @@ void ServedCalls::run(Incoming& batch, std::uint32_t position) {
 void ServedCalls::end(Incoming& batch, std::uint32_t position) {
   if (!batch.end(position)) return;
   const std::shared_ptr<Incoming> ended = std::move(batches_.extract(&batch).mapped());
+  // The thread may have rested already. An open piece may yet remove its file, and is asked later.
+  if (batches_.empty() && !thread_.launch().is_serial() && !thread_.cursor().has_open_pieces() &&
+      thread_.ambient().may_share_files()) [[unlikely]]
+    return thread_.launch().ask_for_serial(ambient::kSharesFile);  // The batch tells its sender.
   ended->reply(site_of(*ended), thread_.model().links());
 }
 

@@ -57,6 +57,7 @@ class Capture {
     add_thread_locals();
     scan();
     changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
+    changes_.abandoned = lock_.arena().abandoned();
     add_unseen_blocks();
     std::ranges::copy(roots, std::back_inserter(unscanned_));
     scan();
@@ -85,6 +86,12 @@ class Capture {
     std::ranges::set_difference(start().blocks, origin_.blocks, std::back_inserter(blocks), {},
                                 &Range::begin, &Range::begin);
     std::ranges::stable_sort(blocks, {}, &Range::size);
+    std::size_t bytes = 0;
+    for (const Range& block : blocks) bytes += block.size();
+    for (std::size_t k = 0; bytes > room_for_tables_ && k < changes_.blocks.size(); ++k) {
+      const Range pages = pages_around(changes_.blocks[k]);
+      needed_pages_.add(pages.begin, pages.end);
+    }
     for (const Range& block : blocks) follow(block.begin);
     scan();
   }
@@ -146,8 +153,9 @@ class Capture {
   }
 
   void copy(const Range& block) {
-    if (block.size() > room_for_tables_) return changes_.withheld.push_back(pages_around(block));
-    room_for_tables_ -= block.size();
+    if (block.size() > room_for_tables_ && !needed_pages_.contains(block.begin))
+      return changes_.withheld.push_back(pages_around(block));
+    room_for_tables_ -= std::min(block.size(), room_for_tables_);
     changes_.blocks.push_back(block);
     changes_.runs.add(block.area());
     unscanned_.push_back(block);
@@ -165,6 +173,7 @@ class Capture {
   std::size_t scanned_ = 0;
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
+  RangeSet needed_pages_;  // Have a block that a word plainly points to, so can't be withheld.
   std::size_t room_for_tables_ = kMaxCopiedTableBytes;
   Room room_for_mains_ = has_large_room ? kLargeRoom : kUsualRoom;
   std::vector<Word> unknown_;

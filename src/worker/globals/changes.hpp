@@ -45,9 +45,10 @@ struct Changes {
   std::vector<Range> taken;     // All the blocks that bodies have left to the caller.
   std::vector<Range> foreign;   // Mappings that words may point into, and that don't travel.
   std::vector<Range> withheld;  // Pages that changed, but are too many to send.
+  RangeSet abandoned;           // See abandoned.hpp.
   Runs runs;
   TARN_FIELDS(build, tables, fingerprint, libraries, linear_algebra, has_open_files, blocks, pages,
-              taken, foreign, withheld, runs)
+              taken, foreign, withheld, abandoned, runs)
 };
 
 // What __cxa_atexit was given, as for the destructor of a static.
@@ -65,7 +66,9 @@ struct Writes {
   Runs allocated;            // Each place is a new heap block.
   std::vector<Address> freed;
   std::vector<ExitCall> exit_calls;
-  TARN_FIELDS(runs, before, allocated, freed, exit_calls)
+  RangeSet abandoned;       // See abandoned.hpp.
+  Runs abandoned_contents;  // Of all those pages, or of none.
+  TARN_FIELDS(runs, before, allocated, freed, exit_calls, abandoned, abandoned_contents)
 
   bool empty() const {
     return runs.places.empty() && allocated.places.empty() && freed.empty() && exit_calls.empty();

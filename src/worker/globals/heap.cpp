@@ -100,6 +100,10 @@ bool is_tracked(Address address) {
   return Arena::may_hold(address) && tracker.arena != nullptr && tracker.arena->holds(address);
 }
 
+bool is_abandoned(Address address) {
+  return is_tracked(address) && tracker.arena->abandoned().contains(address);
+}
+
 std::size_t size_of(const void* block) {
   const Lock lock;
   return lock.arena()

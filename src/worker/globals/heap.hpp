@@ -45,6 +45,8 @@ class Lock {
 
 // This needs no lock, and is async-signal-safe.
 bool is_tracked(Address address);
+// For a thread that has faulted there, and so without the lock.
+bool is_abandoned(Address address);
 // How much of a tracked block may be read.
 std::size_t size_of(const void* block);
 

@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 
+#include "worker/globals/abandoned.hpp"
 #include "worker/globals/heap.hpp"
 #include "worker/globals/start.hpp"
 #include "worker/globals/symbols.hpp"
@@ -33,6 +34,12 @@ bool was_relocated(Word workers, Word callers) {
          find_range(start().own_modules, callers) == nullptr;
 }
 
+Status no_memory() {
+  return fault(Code::kLimit,
+               "there is no memory for what its body has left in static variables. It has "
+               "written nothing");
+}
+
 // The rest of a word may be another variable, which another thread uses.
 Word bytes_that_differ(Word one, Word other) {
   Word mask = 0;
@@ -42,15 +49,18 @@ Word bytes_that_differ(Word one, Word other) {
 
 }  // namespace
 
-PendingWrites::~PendingWrites() {
+PendingWrites::~PendingWrites() { withdraw(); }
+
+void PendingWrites::withdraw() {
   if (claimed_.empty()) return;
   const heap::Lock lock;
-  for (const Address block : claimed_) lock.arena().release(block);
+  for (const Address block : std::exchange(claimed_, {})) lock.arena().release(block);
 }
 
 Status PendingWrites::add(const Buffer& written) {
-  const std::optional<Writes> writes = wire::decode<Writes>(written);
+  std::optional<Writes> writes = wire::decode<Writes>(written);
   if (!writes || !writes->runs.is_well_formed() || !writes->allocated.is_well_formed() ||
+      !writes->abandoned_contents.is_well_formed() ||
       writes->before.size() != writes->runs.words.size())
     return fault(Code::kInvalid, "the static variables that its body wrote arrived malformed");
   std::size_t next = 0;
@@ -67,6 +77,8 @@ Status PendingWrites::add(const Buffer& written) {
     blocks_[block.begin].assign(first, words);
   }
   std::ranges::copy(writes->exit_calls, std::back_inserter(exit_calls_));
+  abandoned_.add(writes->abandoned);
+  abandoned_contents_.push_back(std::move(writes->abandoned_contents));
   return {};
 }
 
@@ -82,8 +94,9 @@ void PendingWrites::change(Address address, Change more) {
 }
 
 Buffer PendingWrites::over(const Buffer& captured) const {
-  if (words_.empty() && blocks_.empty()) return captured;
+  if (has_no_memory()) return captured;
   Changes changes = wire::decode<Changes>(captured).value();
+  changes.abandoned.add(abandoned_);
   Runs& runs = changes.runs;
   for (Address end = 0; const auto& [address, word] : words_) {
     // A place must lie within one variable or block, and no two blocks touch.
@@ -100,7 +113,7 @@ Buffer PendingWrites::over(const Buffer& captured) const {
 }
 
 Status PendingWrites::prepare() {
-  if (words_.empty() && blocks_.empty()) return {};
+  if (has_no_memory()) return {};
   const heap::Lock lock;
   for (const auto& [address, word] : words_) {
     if (is_programs(lock.arena(), address)) {
@@ -115,17 +128,34 @@ Status PendingWrites::prepare() {
                  describe_variable(address));
   }
   for (const auto& [begin, words] : blocks_) {
-    if (!lock.arena().claim(range_at(begin, words)))
-      return fault(Code::kLimit,
-                   "there is no memory for what its body has left in static variables. It has "
-                   "written nothing");
+    if (!lock.arena().claim(range_at(begin, words))) return no_memory();
     claimed_.push_back(begin);
+  }
+  for (const Range& pages : ranges_in(abandoned_)) {
+    if (!lock.arena().is_for_bodies(pages) || !lock.arena().map(pages)) return no_memory();
   }
   return {};
 }
 
+void PendingWrites::abandon(Arena& arena) const {
+  RangeSet all = arena.abandoned();
+  all.add(abandoned_);
+  arena.set_abandoned(std::move(all));
+  RangeSet filled;
+  for (const Runs& contents : abandoned_contents_) {
+    const auto is_abandoned = [&](const Range& pages) {
+      RangeSet asked;
+      asked.add(pages.begin, pages.end);
+      return asked.without(abandoned_).empty();
+    };
+    if (!contents.write(is_abandoned)) continue;
+    for (const Range& pages : contents.places) filled.add(pages.begin, pages.end);
+  }
+  for (const Range& pages : ranges_in(abandoned_.without(filled))) close_abandoned(pages);
+}
+
 void PendingWrites::make() {
-  if (!words_.empty() || !blocks_.empty() || !freed_.empty()) {
+  if (!has_no_memory() || !freed_.empty()) {
     const heap::Lock lock;
     claimed_.clear();
     for (const auto& [begin, words] : blocks_)
@@ -138,6 +168,7 @@ void PendingWrites::make() {
                       : bytes_that_differ(word.before, word.after));
     }
     for (const Address block : freed_) lock.arena().release(block);
+    if (!abandoned_.empty()) abandon(lock.arena());
   }
   for (const auto& [function, argument, module] : exit_calls_)
     abi::__cxa_atexit(reinterpret_cast<void (*)(void*)>(function),

@@ -7,6 +7,7 @@
 
 #include "base/buffer.hpp"
 #include "base/status.hpp"
+#include "worker/globals/arena.hpp"
 #include "worker/globals/changes.hpp"
 
 namespace tarn::globals {
@@ -26,6 +27,7 @@ class PendingWrites {
   // Makes sure that make() will work. kBusy if the program has itself changed the same variables.
   Status prepare();
   void make();
+  void withdraw();  // Undoes prepare().
 
  private:
   struct Change {
@@ -34,11 +36,15 @@ class PendingWrites {
   };
 
   void change(Address address, Change more);
+  bool has_no_memory() const { return words_.empty() && blocks_.empty() && abandoned_.empty(); }
+  void abandon(Arena& arena) const;
 
   absl::btree_map<Address, Change> words_;  // Outside the new blocks.
   std::map<Address, std::vector<Word>> blocks_;
   std::vector<Address> freed_;
   std::vector<ExitCall> exit_calls_;
+  RangeSet abandoned_;
+  std::vector<Runs> abandoned_contents_;
   std::vector<Address> claimed_;  // By prepare(), and not yet the program's.
 };
 

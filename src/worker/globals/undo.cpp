@@ -97,12 +97,21 @@ bool Undo::is_self_contained() const {
   return is;
 }
 
-void Undo::take_back() {
+// The changes are listed first, so that none goes which another thread makes after the question.
+bool Undo::take_back(absl::FunctionRef<bool()> are_own) {
   const heap::Lock lock;
-  if (!is_self_contained()) return;
-  restore(program_.parts());
+  std::vector<Snapshot::Part> changed;
+  for (const Snapshot::Part& part : program_.parts()) {
+    for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
+      changed.push_back(
+          {part.live.subspan(begin, end - begin), part.saved.subspan(begin, end - begin)});
+    });
+  }
+  if (!is_self_contained() || !are_own()) return false;
+  restore(changed);
   for (Exit* exit : exits_) exit->function = nullptr;
   heap::enter(heap::Phase::kInMain);  // What was freed is in use again.
+  return !changed.empty();
 }
 
 }  // namespace tarn::globals

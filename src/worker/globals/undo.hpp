@@ -2,6 +2,8 @@
 // is saved.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -9,7 +11,7 @@
 
 namespace tarn::globals {
 
-// Only for a program that has one thread, and whose heap is tracked. One may live at a time.
+// Only for a program whose heap is tracked. One may live at a time, and belongs to its thread.
 class Undo {
  public:
   // Before the first, as the program starts.
@@ -20,8 +22,10 @@ class Undo {
   Undo(const Undo&) = delete;
   ~Undo();  // Keeps the changes.
 
-  // Does nothing if a change is tied to memory that has no copy, such as an open file's.
-  void take_back();
+  // Gives whether it has changed anything. It does nothing if a change is tied to memory that has
+  // no copy, such as an open file's, or if `are_own` denies that this thread made all changes so
+  // far.
+  bool take_back(absl::FunctionRef<bool()> are_own);
 
  private:
   struct Exit;
@@ -30,7 +34,7 @@ class Undo {
 
   bool is_self_contained() const;
 
-  static inline Undo* current = nullptr;
+  static constinit inline thread_local Undo* current = nullptr;
 
   Snapshot program_;
   Snapshot libraries_;           // The system's, which are only compared.

@@ -138,8 +138,10 @@ def check(
     )
 
 
-def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoReturn:
-    """For a program that makes its own comparisons. No loop may run serially, unless `fails` names the reason."""
+def holds(
+    source: str, *flags: object, env: dict[str, str] | None = None, may_be_serial: bool = False
+) -> NoReturn:
+    """For a program that makes its own comparisons. By default a loop may run serially only if `fails` names the reason."""
     cluster = Cluster(3, "--threads", 2, "--memory", "256M")
     built = build("subject", source, *flags)
     if built.returncode:
@@ -151,7 +153,7 @@ def holds(source: str, *flags: object, env: dict[str, str] | None = None) -> NoR
     for line in done.stderr.splitlines():
         if marker := re.fullmatch("</?failing ?(.*)>", line):
             allowed = marker[1]
-        elif "serially" in line and not (allowed and allowed in line):
+        elif "serially" in line and not may_be_serial and not (allowed and allowed in line):
             faults.append(line)
     if done.returncode:
         faults.append(f"it ended with status {done.returncode}")

@@ -1,32 +1,73 @@
-"""A long list that a body builds, whose links are all disguised, is lost.
+"""Blocks to which only disguised pointers lead are whole in main and in later loops, or their use is an error that says why.
 
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: it can't be told from a leak, and stays in the worker. See journal/bugs/hidden-table-among-leaks.md.
+No later block takes their place, and a body that merely leaks as much goes on working.
 """
 
-# Open bug: expected to fail.
+from rig import Cluster, program, verdict
 
-from _serial import check
-
-check(
+subject = program(
     r"""
-#include <cstdint>
+#include <tarn/tarn.hpp>
+#include <cstdlib>
+#include <iostream>
+#include <list>
+using tarn::Domain, tarn::Index;
 
-#ifdef CONTROL
-constexpr int kCount = 2000;
-#else
-constexpr int kCount = 20000;
-#endif
 std::uintptr_t head;
+std::list<Index> kept;
+std::string latest;
 
-void test() {
-  tarn::forall(Domain(1), [](Index) {
-    for (int k = 0; k < kCount; ++k) head = ~reinterpret_cast<std::uintptr_t>(new std::uintptr_t(head));
-  });
-  int length = 0;
-  for (std::uintptr_t link = head; link != 0; link = *reinterpret_cast<std::uintptr_t*>(~link)) ++length;
-  compare("the length", length, kCount);
+std::uintptr_t& behind(std::uintptr_t link) { return *reinterpret_cast<std::uintptr_t*>(~link); }
+void add(std::size_t size) {
+  const std::uintptr_t link = ~reinterpret_cast<std::uintptr_t>(std::malloc(size));
+  behind(link) = std::exchange(head, link);
 }
-""",
+long length() {
+  long count = 0;
+  for (std::uintptr_t link = head; link != 0; link = behind(link)) ++count;
+  return count;
+}
+
+int main(int, char** words) {
+  const Index count = std::atol(words[1]), size = std::atol(words[2]), every = std::atol(words[3]);
+  tarn::forall(Domain(1), [=](Index) {
+    for (Index k = 1; k <= count; ++k) {
+      add(size);
+      if (k % every == 0) kept.push_back(1);
+    }
+  });
+  for (char letter : {'a', 'b', 'c'}) tarn::forall(Domain(1), [=](Index) { latest = std::string(size - 1, letter), kept.push_back(1); });
+  const long sum = tarn::reduce(Domain(1), tarn::sum, [](Index) {
+    long sum = latest[0] - 'c';
+    for (const Index one : kept) sum += one;
+    return sum;
+  });
+  std::cout << (sum == count / every + 3 ? "kept" : "wrong");
+  try {
+    std::cout << (tarn::reduce(Domain(1), tarn::sum, [](Index) { return length(); }) == count ? " whole" : " wrong");
+  } catch (const tarn::Error& error) {
+    std::cout << (std::string(error.what()).find("taken for a leak") != std::string::npos ? " refused" : error.what());
+  }
+  std::cout << std::flush;
+  const long found = length();
+  std::cout << (found == count ? " whole" : " wrong");
+}
+"""
 )
+cluster = Cluster(3)
+NEVER = 1 << 30
+faults = []
+for arguments, wanted in {
+    (2000, 8, NEVER): "kept whole whole",
+    (20000, 8, NEVER): "kept refused whole",
+    (40000, 24, 10): "kept whole whole",  # They lie among the list's nodes.
+    (20, 1 << 20, NEVER): "kept refused",
+    (50000, 500, NEVER): "kept refused",
+}.items():
+    done = cluster.run(subject, *arguments)
+    is_told = done.returncode == 1 and "tarn: the program used memory" in done.stderr
+    if done.stdout != wanted or not (done.returncode == 0 if wanted.endswith("whole") else is_told):
+        faults.append(
+            f"{arguments} ended with {done.returncode}: {done.stdout} {done.stderr[-200:]}"
+        )
+verdict(not faults, "; ".join(faults) or "each chain is whole, or its use is refused")

@@ -1,25 +1,61 @@
-"""After a loop whose body has begun a strtok, main goes on from its own earlier position.
+"""strtok's position, and the state of a multibyte conversion, pass between main and its loops as in a plain program."""
 
-Promise: a body computes what a plain loop would, or its loop fails (docs/program/loops.md).
-Cause: the C library keeps that position, and so it stays in the worker. A later loop finds it only if that worker lives.
-"""
+from _serial import holds
 
-# Open bug: expected to fail.
-
-from _serial import check
-
-check(
+holds(
     r"""
-char first[] = "1 2", second[] = "3 4";
+#include <clocale>
+#include <cwchar>
+#include <stdexcept>
+#include <thread>
+
+char first[] = "1 2", second[] = "3 4 5 6 7", third[] = "8 9", fourth[] = "1 2 3";
+std::string kept = "some words that are too many to lie in the string itself";
+
+int next() { return *std::strtok(nullptr, " "); }
+
 void test() {
   std::strtok(first, " ");
-  const auto begin = [](Index) { std::strtok(second, " "); };
-#ifdef CONTROL
-  begin(0);
-#else
-  tarn::forall(Domain(1), begin);
-#endif
-  compare("the next word", *std::strtok(nullptr, " "), '4');
+  tarn::forall(Domain(1), [](Index) { std::strtok(second, " "); });
+  compare("main's next word", next(), '4');
+  compare("a loop's next words", tarn::collect(Domain(2), [](Index) { return next(); }), [](Index k) { return int('5' + k); });
+  fails("a loop", "no data", [] { tarn::forall(Domain(1), [](Index) { next(), throw std::runtime_error("no data"); }); });
+  tarn::forall(Domain(1), [](Index) { static int loops; ++loops; });
+  compare("the word after a failed loop and one with no words", next(), '7');
+
+  std::strtok(kept.data(), " ");
+  compare("a word in the heap", tarn::collect(Domain(1), [](Index) { return next(); })[0], 'w');
+  compare("the one after it", next(), 't');
+
+  tarn::forall(Domain(1), [](Index) { std::thread([] { std::strtok(third, " "); }).join(); });
+  compare("the word after a thread's", next(), '9');
+
+  tarn::forall(Domain(1), [](Index) {
+    static const int kFirst = *std::strtok(std::strcpy(fourth, "4 5 6"), " ");
+    static_cast<void>(kFirst);
+  });
+  compare("the word after an initialiser's", next(), '5');
+
+  const auto words_of_its_own = [](Index k) {
+    std::string text = "a b c d e f g h i j k l m n o p " + std::to_string(k);
+    long count = 0;
+    for (char* word = std::strtok(text.data(), " "); word != nullptr; word = std::strtok(nullptr, " ")) ++count;
+    return count;
+  };
+  compare("words of its own", tarn::reduce(Domain(5000), tarn::sum, words_of_its_own), 17 * 5000);
+
+  char local[] = "1 2";
+  std::strtok(local, " ");
+  fails("going on in main's stack", "strtok_r", [] { tarn::forall(Domain(1), [](Index) { next(); }); });
+  compare("the word in main's stack", next(), '2');
+
+  if (std::setlocale(LC_CTYPE, "C.UTF-8") == nullptr) return;
+  wchar_t euro = 0;
+  std::mbrtowc(&euro, "\xe2", 1, nullptr);
+  tarn::forall(Domain(1), [](Index) { std::mbrtowc(nullptr, "\x82", 1, nullptr); });
+  std::mbrtowc(&euro, "\xac", 1, nullptr);
+  compare("a character in three parts", euro, 0x20ac);
 }
-"""
+""",
+    may_be_serial=True,
 )

@@ -1,0 +1,151 @@
+// The interposed functions that keep a buffer, or a place in something, between their calls.
+#include <bit>
+#include <cstdlib>
+#include <cstring>
+#include <ctime>
+#include <cwchar>
+
+#include "caller/library/interposed.hpp"
+#include "worker/ambient/hidden_state.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+// Gives whether a body, or a thread that it started, has called.
+bool ask_for_serial(const void* code, const char* cause) {
+  if (descriptors_of(code) == nullptr) return false;
+  if (Ambient* ambient = ambient_of(code)) {
+    ambient->ask_for_serial(cause);
+  } else {
+    note_threads_cause(cause);
+  }
+  return true;
+}
+
+void refuse_lost_position(bool by_body) {
+  if (by_body)
+    return refuse(
+        "the body went on with a strtok that was begun before its loop, on text that doesn't "
+        "travel. Use strtok_r, or split the text in main");
+  // It has no way to report an error.
+  fmt::print(stderr,
+             "tarn: strtok can't go on, as a loop's body has used it since, on text that stayed in "
+             "its worker. Use strtok_r\n");
+  std::exit(EXIT_FAILURE);
+}
+
+char* next_word(bool by_body, char* text, const char* separators) {
+  const std::uint64_t kept = hidden_value(Hider::kStrtok);
+  if (text == nullptr && kept == kLostPosition) {
+    refuse_lost_position(by_body);
+    return nullptr;
+  }
+  auto* position = std::bit_cast<char*>(kept);
+  char* word = strtok_r(text, separators, &position);
+  set_hidden_value(Hider::kStrtok, globals::address_of(position), by_body);
+  return word;
+}
+
+template <class Convert>
+std::size_t converted(const void* code, Hider hider, std::mbstate_t* given, Convert convert) {
+  if (given != nullptr) return convert(given);
+  const bool by_body = ask_for_serial(
+      code,
+      "the body converts multibyte characters with the state that all threads share. Pass an "
+      "mbstate_t of its own");
+  auto state = std::bit_cast<std::mbstate_t>(hidden_value(hider));
+  const std::size_t result = convert(&state);
+  set_hidden_value(hider, std::bit_cast<std::uint64_t>(state), by_body);
+  return result;
+}
+
+// The C library's search starts at the offset from UTC that its last call found, and that decides a
+// time which comes twice. If that call was in another process, it is first led to the same offset.
+std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std::tm*)) {
+  static constinit std::atomic<std::time_t> own_offset = 0;
+  const bool is_open = parts->tm_isdst < 0;
+  std::tm other = *parts;
+  const std::time_t as_utc = timegm(&other);
+  const auto offset = static_cast<std::time_t>(hidden_value(Hider::kMktime));
+  if (offset != own_offset) {
+    tzset();
+    const std::time_t first_try = as_utc - offset;
+    if (localtime_r(&first_try, &other) != nullptr) real(&other);
+  }
+  const std::time_t result = real(parts);
+  if (is_open && daylight != 0)
+    ask_for_serial(code,
+                   "the body calls mktime with a negative tm_isdst, and when summer time ends the "
+                   "result depends on the call before. Set tm_isdst, or use timegm");
+  if (result == -1) return result;
+  own_offset = as_utc - result;
+  set_hidden_value(Hider::kMktime, as_utc - result, descriptors_of(code) != nullptr);
+  return result;
+}
+
+void refuse_listing(const void* code, const char* name) {
+  if (is_bodys(code))
+    refuse("the body called {}, whose place in its list stays with main. Call it there", name);
+}
+
+}  // namespace
+
+#define TARN_SHARES(name) \
+  "the body calls " #name ", whose buffer all threads share. Use " #name "_r, or another function"
+#define TARN_BUFFERED(Result, name, parameters, arguments)                            \
+  TARN_INTERPOSE(Result, name, parameters, ask_for_serial(caller, TARN_SHARES(name)); \
+                 return real arguments)
+
+TARN_BUFFERED(std::tm*, gmtime, (const std::time_t* time), (time))
+TARN_BUFFERED(std::tm*, localtime, (const std::time_t* time), (time))
+TARN_BUFFERED(char*, ctime, (const std::time_t* time), (time))
+TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
+TARN_BUFFERED(char*, ecvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
+TARN_BUFFERED(char*, fcvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
+TARN_BUFFERED(char*, qecvt, (long double x, int digits, int* point, int* sign),
+              (x, digits, point, sign))
+TARN_BUFFERED(char*, qfcvt, (long double x, int digits, int* point, int* sign),
+              (x, digits, point, sign))
+TARN_BUFFERED(char*, l64a, (long number), (number))
+TARN_BUFFERED(std::tm*, getdate, (const char* text), (text))
+TARN_BUFFERED(char*, tmpnam, (char* out), (out))
+TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
+TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
+
+TARN_INTERPOSE(char*, strtok, (char* text, const char* separators), static_cast<void>(real);
+               return next_word(ask_for_serial(caller, TARN_SHARES(strtok)), text, separators))
+
+TARN_INTERPOSE(std::time_t, mktime, (std::tm * parts), return make_time(caller, parts, real))
+TARN_INTERPOSE(std::time_t, timelocal, (std::tm * parts), return make_time(caller, parts, real))
+
+#define TARN_CONVERTS(name, hider, parameters, ...)                                         \
+  TARN_INTERPOSE(std::size_t, name, parameters,                                             \
+                 return converted(caller, Hider::hider, given, [&](std::mbstate_t* state) { \
+                   return real(__VA_ARGS__, state);                                         \
+                 }))
+#define TARN_DECODES(name, hider)                                                                  \
+  TARN_CONVERTS(name, hider, (void* out, const char* in, std::size_t size, std::mbstate_t* given), \
+                out, in, size)
+
+TARN_DECODES(mbrtowc, kMbrtowc)
+TARN_DECODES(mbrtoc16, kMbrtoc16)
+TARN_DECODES(mbrtoc32, kMbrtoc32)
+TARN_CONVERTS(mbrlen, kMbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in, size)
+TARN_CONVERTS(__mbrlen, kMbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in,
+              size)
+TARN_CONVERTS(c16rtomb, kC16rtomb, (char* out, char16_t in, std::mbstate_t* given), out, in)
+
+#define TARN_LISTS(name) \
+  TARN_INTERPOSE(void*, name, (), refuse_listing(caller, #name); return real())
+
+TARN_LISTS(getpwent)
+TARN_LISTS(getgrent)
+TARN_LISTS(gethostent)
+TARN_LISTS(getnetent)
+TARN_LISTS(getprotoent)
+TARN_LISTS(getservent)
+TARN_LISTS(getutent)
+TARN_LISTS(getutxent)
+TARN_LISTS(getusershell)
+
+}  // namespace tarn::ambient
