@@ -92,6 +92,9 @@ Status BlobFile::check_room(const std::vector<PlacedBlob>& blobs) const {
   for (const PlacedBlob& blob : blobs) needed += blob.place.extent().size;
   const auto free = disk_.free_bytes();
   if (!free.ok() || *free >= needed) return free.status();
+  if (*free == 0)
+    return fault(Code::kNoSpace, "the disk that holds {} is full, or its owner's quota is used up",
+                 disk_.path());
   return fault(Code::kNoSpace,
                "the disk that holds {} is full ({} MiB are free, and {} MiB are kept for the log)",
                disk_.path(), *free >> 20, reserve_ >> 20);

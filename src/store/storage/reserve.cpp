@@ -15,7 +15,9 @@ constexpr std::uint64_t kBytes = std::uint64_t{8} << 20;  // Some 2,000 entries 
 constexpr std::uint64_t kStep = std::uint64_t{1} << 20;
 constexpr std::uint64_t kPlenty = 7 * kBytes;                 // It leaves this much free.
 constexpr std::uint64_t kOverhead = std::uint64_t{64} << 10;  // For the file system's own records.
-constexpr auto kBetweenProbes = std::chrono::milliseconds(250);
+// A probe takes this much of a quota for a moment, beyond a whole reserve.
+constexpr std::uint64_t kProbed = 2 * kBytes;
+constexpr auto kBetweenProbes = std::chrono::seconds(1);
 
 bool is_for_room(int error_number) { return error_number == ENOSPC || error_number == EDQUOT; }
 
@@ -66,7 +68,7 @@ bool Reserve::is_over_quota() {
   const auto now = std::chrono::steady_clock::now();
   if (is_over_quota_ && now >= next_probe_) {
     next_probe_ = now + kBetweenProbes;
-    if (can_hold(size_ + kPlenty + kBytes)) {
+    if (can_hold(std::max(size_, wanted_.load()) + kProbed)) {
       is_over_quota_ = false;
       std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(size_));
     }

@@ -28,8 +28,8 @@ class Reserve {
   std::uint64_t bytes();
 
   // A user's quota does not show in the free space that the file system gives. So a write that
-  // finds no room where plenty is shown counts as a used-up quota, until plenty can be allocated
-  // again.
+  // finds no room where plenty is shown counts as a used-up quota, until there is room for more
+  // than the reserve.
   void note_failure(int error_number);
   bool is_over_quota();
 

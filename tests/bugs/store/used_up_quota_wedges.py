@@ -39,13 +39,11 @@ int statvfs(const char* path, struct statvfs* facts) {
 must("cc", "-shared", "-fPIC", "quota.c", "-o", "quota.so")
 os.environ["LD_PRELOAD"] = str(SCRATCH / "quota.so")
 cluster = Cluster(3)
-prepare(cluster, "save('big', 64); save('keep', 1); tarn.create('count', (1,), 'int64')")
+prepare(cluster, "save('big', 19); save('keep', 1); tarn.create('count', (1,), 'int64')")
 settle(cluster)
 prepare(cluster, "try:\n    for i in range(100): save(f'more-{i}', 2)\nexcept tarn.Error: pass")
 saved = count_up(cluster, 6000)
 removed = cluster.tarn("rm", "big", limit=45)
-cluster.down()
-up = cluster.tarn("up", "--dir", cluster.dir, limit=60)
 found = client(
     cluster,
     """
@@ -62,7 +60,9 @@ print(check('keep', 1, 2))
 """,
     limit=130,
 )
+cluster.down()
+up = cluster.tarn("up", "--dir", cluster.dir, limit=60)
 verdict(
-    removed.returncode == 0 and found == "whole",
+    removed.returncode == up.returncode == 0 and found == "whole",
     f"after {saved} element writes, tarn rm exited with {removed.returncode} ({removed.stderr[:90]}), tarn up with {up.returncode}, and a write gave: {found}",
 )
