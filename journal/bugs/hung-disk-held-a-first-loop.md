@@ -8,6 +8,8 @@
 
 **Fix.** That write is timed with them, a MiB at a time. The node is then `failing`, and the loop goes on without it.
 
-**Tests.** That case.
+**Tests.** That case, and `store/hung_disk_passes_for_up`.
 
-**Cost.** None. A worker's writes to its spill file are still not timed. **Tried.** Nothing else.
+**Cost.** None. A worker's writes to its spill file are still not timed. A cluster on one machine sets no node aside, so there the loop waits for the disk.
+
+**Tried.** At first the write was not timed on nodes that `tarn up` starts, as a tester (model) of the fix found.

@@ -9,7 +9,7 @@ taught it their history, and later writes were gone, with no error. In the other
 
 **Fix.** A refused node notes that in its store, and stays out until a node that remembers a map knows of it and none denies it. A node that has left, or is leaving, denies nobody.
 
-**Tests.** `store.Founding.NodesThatWereLeftOutTeachNothing...` and `...ADrainedNodeThatStillRuns...`.
+**Tests.** `store.Founding.NodesThatWereLeftOutTeachNothing...` and `network/drained_node_keeps_a_sleeper_out`. A form of that with simulated nodes passed without the fix, and was dropped.
 
 **Cost.** One empty file. If all the other nodes' data is lost, the operator must delete it to use such a node.
 

@@ -252,9 +252,9 @@ class Node {
                                 .hidden = std::move(hidden)};
     supervisor_.emplace(loop_, *transport_, options_.id, folder, last_leftover_, options,
                         [this](const std::string& user) { return key_of(user); });
+    supervisor_->time_writes_with(disk_->stopwatch());
     if (!neighbours_) return {};
     hide(neighbours_->find_new());
-    supervisor_->time_writes_with(disk_->stopwatch());
     supervisor_->before_launch([this] { hide(neighbours_->find_new()); });
     look_for_neighbours_later();
     return {};

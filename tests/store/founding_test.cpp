@@ -302,25 +302,6 @@ TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
 
-TEST_F(Founding, ADrainedNodeThatStillRunsDoesNotKeepASleeperFromItsPeersHeirs) {
-  found({0, 1, 2});
-  const Caller caller = connect("");
-  const ArrayId array = create(caller, "a");
-  world.run_for(1s);
-  const Images backup{{NodeId{0}, disk(NodeId{0}).image()}};
-  for (const int old : {1, 2, 3}) {
-    const auto replaced = static_cast<NodeId>(old);
-    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(2 + old), replaced), IsOk());
-    world.run_for(20s);
-    if (old != 1) crash(replaced);
-  }
-  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
-  restart_on(backup);
-  world.run_for(10s);
-  crash(NodeId{4});
-  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
-}
-
 TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {
   found({0, 1, 2});
   for (const NodeId node : three) crash(node);
