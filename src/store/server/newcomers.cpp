@@ -66,8 +66,8 @@ void Newcomers::stay_out() {
   founding_.shut_out(fault(
       Code::kInvalid,
       "the cluster does not know this node: it has left, or the others were restored from a "
-      "backup of before it was added. Its data is unchanged. Stop it, and add a new node in its "
-      "place. Only if the others' data is all lost, delete {}/{} and restart it",
+      "backup of before it was added. Its data is unchanged. Stop it, delete its folder, and add a "
+      "new node. Only if the others' data is all lost, delete just {}/{} and restart it",
       disk_.path(), kLeftOut));
 }
 
