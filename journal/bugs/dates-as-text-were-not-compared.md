@@ -7,6 +7,7 @@
 - **Fix:** text is read as far as it goes, to a year, a day or a second, and becomes a span in the array's calendar (`_spans.py`). The two sides' spans must overlap.
   `01/02/2000` may be read either way, but all labels in the same way.
   A tester (model) of this fix found basins' codes, such as 17010101, taken for dates. Digits, and a year with a month, now mark an axis as time only if it is named so.
+  Another found days of the year, GrADS's form, nullable integers and years of two digits unread, and series of winters misread. A short year takes the century nearest to the array's date.
 - **Tests:** `tests/python/test_agreement.py`, and `python/ids_that_look_like_dates`.
-- **Cost:** winters that are written `2000-01`, and water years as text, are taken for the calendar's, and may be refused. `2000Q1` is only held to its year, and text that has no year of four digits still goes by position.
+- **Cost:** a lone winter that is written `2000-01` is taken for January, and may be refused. `2000Q1` is only held to its year. Text that can't be read as a date, such as a week's number, goes by position.
 - **Tried:** on paper, `pandas.to_datetime`. It lacks February 30 and the years before 1678, and forgets how fine the text was.

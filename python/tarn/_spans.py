@@ -1,5 +1,6 @@
 """Whether times agree though one side gives them less finely, as a day does beside its noon."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 from tarn import _native
 from tarn._coordinates import MONTHS, Coordinate
 from tarn._errors import Error
-from tarn._written_dates import Fields, readings_of
+from tarn._written_dates import NO_MONTH, Fields, readings_of
 
 SECONDS = "seconds since 2000-01-01"
 UNITS = "years", "months", "days", "hours", "minutes", "seconds"
@@ -29,6 +30,8 @@ class Spans(NamedTuple):
 def _span_of(date: Fields, calendar: str) -> tuple[float, float]:
     if not date:
         return -1e300, np.inf  # It contradicts nothing.
+    if date[1:2] == (NO_MONTH,) and len(date) == 3:
+        return _span_of((date[0], 1, 1), calendar)[0] + (date[2] - 1) * DAY, DAY
     origin = "{}-{}-{} {}:{}:{}".format(*date, *(1, 1, 1, 0, 0, 0)[len(date) :])
     try:
         units = f"{UNITS[len(date) - 1]} since {origin}"
@@ -78,7 +81,7 @@ def _of_numbers(values: NDArray[Any], units: str, calendar: str) -> Spans:
     return Spans(starts, np.zeros_like(starts), [], rounding)
 
 
-def _readings(one: Coordinate, calendar: str) -> list[Spans]:
+def _readings(one: Coordinate, calendar: str, near: Sequence[int] = ()) -> list[Spans]:
     values = one.values.ravel()
     if one.meaning:
         is_dated = " since " in one.meaning["units"]
@@ -86,7 +89,7 @@ def _readings(one: Coordinate, calendar: str) -> list[Spans]:
     if one.sort == "dates":
         return [_of_objects(values, calendar)]
     is_written = one.sort == "text" or values.dtype.kind in "iu"
-    written = readings_of([str(item) for item in values.tolist()]) if is_written else []
+    written = readings_of([str(item) for item in values.tolist()], near) if is_written else []
     return [_of_dates(dates, calendar) for dates in written]
 
 
@@ -107,7 +110,7 @@ def _overlap(first: Spans, second: Spans) -> bool:
 
 
 def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str) -> bool:
-    """Where an axis has one step a day or a month, each library stamps that in its own way."""
+    """Where an axis has one step a day, month or year, each library stamps that in its own way."""
     steps = abs(np.diff(axis.starts))
     if np.any(steps < DAY - 1):
         return False
@@ -119,12 +122,19 @@ def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str
         return True
     if not given.dates or not steps.size or np.any(steps < 28 * DAY):
         return False
-    months = _of_dates([date[:2] for date in given.dates], calendar)
-    theirs, ours = given.starts - months.starts, wanted.starts - months.starts
-    is_label = (theirs == 0) | (theirs == months.lengths - DAY)
-    is_stamp = (ours < DAY) | (ours >= months.lengths - DAY)
-    is_stamp |= abs(ours - months.lengths / 2) <= 2 * DAY
-    return bool(np.all(is_label & is_stamp)) and _overlap(months, wanted)
+    for fields in (2,) if np.any(steps < 360 * DAY) else (2, 1):
+        periods = _of_dates([date[:fields] for date in given.dates], calendar)
+        theirs, ours = given.starts - periods.starts, wanted.starts - periods.starts
+        is_label = (theirs == 0) | (theirs == periods.lengths - DAY)
+        is_stamp = (ours < DAY) | (ours >= periods.lengths - DAY)
+        is_stamp |= abs(ours - periods.lengths / 2) <= 2 * DAY
+        if np.all(is_label & is_stamp) and _overlap(periods, wanted):
+            return True
+    return False
+
+
+def _rough_years(times: Spans) -> list[int]:
+    return [2000 + int(years) for years in np.nan_to_num(times.starts / (365 * DAY))]
 
 
 def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
@@ -134,7 +144,8 @@ def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
     named = [name for name in map(_calendar_of, (wanted, given)) if name]
     calendar = named[0] if named else "standard"
     try:
-        theirs, ours = _readings(given, calendar), _readings(wanted, calendar)
+        ours = _readings(wanted, calendar)
+        theirs = _readings(given, calendar, _rough_years(ours[0]) if ours else ())
         whole = wanted.whole
         is_axis = whole is not None and whole.ndim == 1
         axes = _readings(wanted._replace(values=np.asarray(whole)), calendar) if is_axis else []

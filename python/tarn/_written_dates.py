@@ -3,35 +3,55 @@
 import datetime
 import re
 from collections.abc import Sequence
+from typing import Any
 
 Fields = tuple[int, ...]  # The year, month, day, hour, minute and second, as far as they are given.
+NO_MONTH = 0  # The day is then that of the year.
 
 YEAR = r"(1[6-9]\d\d|2[0-2]\d\d)"  # Four other digits are more likely an hour or an ID.
 MONTH, DAY = r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
 CLOCK = r"(\d\d?)(?::?(\d\d)(?::?(\d\d)(?:\.\d*)?)?)? ?(?:Z|UTC|\+00(?::?00)?)?"
 # These need no calendar, so they also take February 30.
 YEAR_FIRST = [
-    re.compile(rf"(\d{{4}})[-/._](\d\d?)[-/._](\d\d?)(?:[ T_]+{CLOCK})?"),
+    re.compile(rf"(\d{{4}})[-/._](\d\d?)[-/._](\d\d?)(?:[ T_]+{CLOCK}|-\d{{5}})?"),
     re.compile(r"(\d{4})[-/](0?[1-9]|1[0-2])"),
     re.compile(rf"{YEAR}(?:{MONTH}(?:{DAY}(?:[ T_]?{CLOCK})?)?)?"),
-    re.compile(rf"{YEAR}(?:-?Q[1-4]|-[0-3]\d\d)"),  # A quarter, or a day, is only held to its year.
+    re.compile(rf"{YEAR}{MONTH}{DAY}\.\d*"),
+    re.compile(rf"{YEAR}-?Q[1-4]"),  # A quarter is only held to its year.
 ]
+DAY_OF_YEAR = re.compile(rf"{YEAR}-?([0-3]\d\d)")
+HOUR_FIRST = re.compile(r"(\d\d)(?::(\d\d))?Z(\d\d?[a-z]{3}\d{4})", re.IGNORECASE)  # Of GrADS.
+SHORT_YEAR = re.compile(r"\d\d?([-/. ])(\d\d?|[a-z]{3})\1\d\d\b", re.IGNORECASE)
+TWO_YEARS = re.compile(rf"{YEAR}[-/](\d\d)")
 
 
-def fields_in(text: str, is_day_first: bool = False) -> Fields:
-    """() if it is no date."""
+def fields_in(text: str, first: str = "month", near: int | None = None) -> Fields:
+    """() if it is no date. `first` is what it begins with, if that is in doubt. A year of two
+    digits is read only if there is one that it is `near`.
+    """
+    text = text.strip()
     for form in YEAR_FIRST:
-        if match := form.fullmatch(text.strip()):
+        if match := form.fullmatch(text):
             return tuple(int(field) for field in match.groups() if field)
-    if text.strip().isdigit() or not re.search(YEAR, text):
+    if match := DAY_OF_YEAR.fullmatch(text):
+        return int(match[1]), NO_MONTH, int(match[2])
+    if match := HOUR_FIRST.fullmatch(text):
+        text = f"{match[3]} {match[1]}:{match[2] or '00'}"
+    if near is not None and SHORT_YEAR.match(text):
+        date = _parsed(text, dayfirst=first == "day", yearfirst=first == "year")
+        return date and (date[0] + 100 * round((near - date[0]) / 100), *date[1:])
+    if text.isdigit() or not re.search(YEAR, text):
         return ()
+    return _parsed(text, dayfirst=first == "day" and not re.match(r"\d{4}", text))
+
+
+def _parsed(text: str, **order: Any) -> Fields:
     try:
         from dateutil import parser
 
         # The fields that the text lacks are those that follow the default.
         defaults = datetime.datetime(2000, 1, 1), datetime.datetime(2004, 3, 3, 3, 3, 3)
-        is_day_first = is_day_first and not re.match(r"\s*\d{4}", text)
-        first, second = (parser.parse(text, default=one, dayfirst=is_day_first) for one in defaults)
+        first, second = (parser.parse(text, default=one, **order) for one in defaults)
     except (ImportError, OverflowError, ValueError):
         return ()
     pairs = list(zip(first.utctimetuple()[:6], second.utctimetuple()[:6]))
@@ -39,8 +59,17 @@ def fields_in(text: str, is_day_first: bool = False) -> Fields:
     return tuple(one for one, _ in pairs[:known]) if known > 1 else ()
 
 
-def readings_of(texts: Sequence[str]) -> list[list[Fields]]:
+def readings_of(texts: Sequence[str], near: Sequence[int] = ()) -> list[list[Fields]]:
     """Each way to read them: "01/02/2000" has two. There is none unless most are dates."""
-    readings = [[fields_in(text, is_day_first) for text in texts] for is_day_first in (False, True)]
-    distinct = readings[: 1 if readings[0] == readings[1] else 2]
-    return [reading for reading in distinct if 2 * reading.count(()) < len(reading)]
+    pairs = [TWO_YEARS.fullmatch(text.strip()) for text in texts]
+    winters = [int(one[1]) for one in pairs if one and (int(one[1]) + 1) % 100 == int(one[2])]
+    if len(winters) == len(texts) > 1:  # As in 2000-01, 2001-02.
+        return [[(year + later,) for year in winters] for later in (0, 1)]
+    years = [near[k] if near else None for k in range(len(texts))]
+    has_short_years = any(SHORT_YEAR.match(text.strip()) for text in texts)
+    readings: list[list[Fields]] = []
+    for first in ("month", "day", "year")[: 2 + has_short_years]:
+        reading = [fields_in(text, first, year) for text, year in zip(texts, years)]
+        if reading not in readings and 2 * reading.count(()) < len(reading):
+            readings.append(reading)
+    return readings

@@ -73,6 +73,11 @@ FORMS = [
     "%d %b %Y",
     "%m/%d/%Y",
     "%d.%m.%Y",
+    "%Y-%j",
+    "%Y%j",
+    "%HZ%d%b%Y",
+    "%Y%m%d.00",
+    "%Y-%m-%d-00000",
 ]
 
 
@@ -118,6 +123,30 @@ def test_an_append_is_of_its_own_date(
     array = growing(times[:1], units, calendar)
     assert not appends(array, dated(wrong), times[1])
     assert appends(array, dated(right), times[1])
+
+
+def test_short_years_and_nullable_integers(growing: Maker) -> None:
+    days = pd.date_range("1950-03-24", periods=3)
+    array = saved(time=days)
+    for form in "%d-%b-%y", "%m/%d/%y", "%d.%m.%y %H:%M", "%y-%m-%d":
+        assert takes(array, series(days.strftime(form))), form
+        assert not takes(array, series(days.shift(1).strftime(form))), form
+    for given, is_right in (days, True), (days.shift(1), False):
+        assert (
+            takes(array, series(given.strftime("%Y%m%d").astype(int).astype("Int64"))) == is_right
+        )
+    array = growing([12.0])
+    assert not appends(array, dated("03/25/00"), 13) and appends(array, dated("01/14/00"), 13)
+
+
+def test_years_fit_their_middles() -> None:
+    array = saved(time=pd.to_datetime(["2000-07-02", "2001-07-02"]))
+    for right in ["2000-01-01", "2001-01-01"], ["2000-12-31", "2001-12-31"]:
+        assert takes(array, series(pd.to_datetime(right)))
+    for wrong in ["2001-01-01", "2002-01-01"], ["2000-02-01", "2001-02-01"]:
+        assert not takes(array, series(pd.to_datetime(wrong)))
+    assert takes(array, series(["2000-01", "2001-02"], "water_year"))
+    assert not takes(array, series(["2001-02", "2000-01"], "water_year"))
 
 
 def test_an_array_whose_dates_are_text() -> None:
