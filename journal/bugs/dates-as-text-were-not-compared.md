@@ -11,3 +11,6 @@
 - **Tests:** `tests/python/test_agreement.py`, and `python/ids_that_look_like_dates`.
 - **Cost:** a lone winter that is written `2000-01` is taken for January, and may be refused. `2000Q1` is only held to its year. Text that can't be read as a date, such as a week's number, goes by position.
 - **Tried:** on paper, `pandas.to_datetime`. It lacks February 30 and the years before 1678, and forgets how fine the text was.
+
+Reading days of the year then transposed tables with IDs such as `2019-001`, which a tester (model) of that fix found. The axis's name now decides
+for those too (`python/ids_that_look_like_days`).

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
-from tarn._written_dates import fields_in
+from tarn._written_dates import DAY_OF_YEAR, fields_in
 
 MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
@@ -59,10 +59,12 @@ class Coordinate(NamedTuple):
 
     @property
     def _is_written_date(self) -> bool:
-        """17010101 and 2001-01 could as well be IDs, so for them the axis's name decides."""
+        """17010101, 2001-01 and 2019-001 may be IDs, so for them the axis's name decides."""
         if any(DATES_NAMES.search(str(dim)) for dim in self.dims):
             return self.reads_as_dates
-        return self._ends_have(lambda text: math.inf if text.isdigit() else 3)
+        return self._ends_have(
+            lambda text: math.inf if text.isdigit() or DAY_OF_YEAR.fullmatch(text) else 3
+        )
 
     def _ends_have(self, least_fields: Callable[[str], float]) -> bool:
         is_written = self.sort == "text" or self.values.dtype.kind in "iu" and not self.meaning
