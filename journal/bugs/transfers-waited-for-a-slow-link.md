@@ -8,4 +8,5 @@
   whole-cluster cases that were tried passed without the fix too, as the long waits come only in some spells.
 - **Cost:** a transfer that only that node can serve starts again once.
 - **Still open:** the verdict itself takes 3 to 5 s on such a link (`network/full_link_is_judged_late`). In five spells of the promises' check at 1 Mbit/s, on an overloaded
-  machine, the longest wait was 8 s.
+  machine, the longest wait was 8 s. In four later spells the verdict came after 1.7 to 3.9 s, and in the two with long waits, calls went on for 2.1 and 4.4 s more. So a
+  sooner verdict, such as from the node's peers, would not meet the case's 4 s by itself. It has not been tried.

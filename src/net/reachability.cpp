@@ -216,10 +216,12 @@ std::vector<Unreachable> Reachability::unreachable() const {
   return all;
 }
 
-// One that is still heard may be only behind a full link, and is given longer.
+// One that is still heard may be only behind a full link, and is given longer. One that has left
+// may still be running, but is no way to the others.
 bool Reachability::is_cut_off() const {
   int lost = 0;
   for (const auto& [node, peer] : peers_) {
+    if (!std::ranges::binary_search(owner_.members(), node, {}, &config::Node::id)) continue;
     const bool is_lost =
         peer.silent_since && !peer.detour &&
         (peer.heard < *peer.silent_since || now_ - *peer.silent_since >= kFalseAlarmTime);

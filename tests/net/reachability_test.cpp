@@ -1,6 +1,7 @@
 #include "net/reachability.hpp"
 
 #include "net/test_cluster.hpp"
+#include "simworld/world.hpp"
 
 namespace tarn::net {
 namespace {
@@ -14,7 +15,9 @@ class Cut final : public Reachability::Owner {
   bool has_several_machines() const override { return true; }
   bool are_neighbours(NodeId /*one*/, NodeId /*other*/) const override { return true; }
 
-  std::vector<config::Node> members_;
+  std::vector<config::Node> members_{{.id = NodeId{0}, .machine = "a"},
+                                     {.id = NodeId{1}, .machine = "b"},
+                                     {.id = NodeId{3}, .machine = "c"}};
 };
 
 TEST(Reachability, AnAnswerFromBeforeACutHidesItOnlyBriefly) {
@@ -29,6 +32,20 @@ TEST(Reachability, AnAnswerFromBeforeACutHidesItOnlyBriefly) {
   const Time end = none.loop.now() + seconds(10);
   none.run_until([&] { return reachability.is_silent(kPeer) || none.loop.now() > end; });
   EXPECT_TRUE(reachability.is_silent(kPeer));
+}
+
+TEST(Reachability, ANodeIsCutOffThoughItReachesOneThatIsNoMember) {
+  sim::World world(1);
+  Cut cut;
+  Reachability reachability(world.start_client(), cut, NodeId{0});
+  for (int round = 0; round < 30; ++round) {
+    for (const std::uint32_t node : {1, 2, 3}) reachability.sent(NodeId{node}, true);
+    reachability.heard(NodeId{2}, true);
+    world.run_for(milliseconds(100));
+  }
+  EXPECT_TRUE(reachability.is_cut_off());
+  reachability.heard(NodeId{3}, true);
+  EXPECT_FALSE(reachability.is_cut_off());
 }
 
 }  // namespace
