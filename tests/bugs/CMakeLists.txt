@@ -20,10 +20,8 @@ foreach(case ${cases})
     add_test(NAME ${name} COMMAND ${command})
   endif()
   set_tests_properties(${name} PROPERTIES TIMEOUT 450 ENVIRONMENT VERBOSE=1)
-  if(name MATCHES "\\.grid_")  # Its many nodes keep several cores busy.
-    set_tests_properties(${name} PROPERTIES PROCESSORS 4)
-  endif()
-  if(name MATCHES "\\.calm_")
+  # A grid's many nodes keep several cores busy, and their workers give way to every other test.
+  if(name MATCHES "\\.(calm|grid)_")
     set_tests_properties(${name} PROPERTIES RUN_SERIAL ON)
   endif()
 endforeach()
