@@ -5,6 +5,6 @@
 **Cause.** A replay allocates at other addresses than the first run did. Its leaks lay where the next launch had the caller's blocks, so the worker
 made way for a new one, which did the same.
 
-**Fix.** A worker forgets the blocks that it has abandoned when it starts its next launch.
+**Fix.** A worker forgets the leaks of a loop that has changed statics when it starts its next launch.
 
 **Tests.** The case. **Cost.** None.

@@ -215,9 +215,10 @@ Result<Buffer> written(const Context& context) {
   const Result<Writes> writes = find_writes(lock, context);
   if (!writes.ok()) return writes.status();
   for (const Range& block : writes->allocated.places) lock.arena().pin(block.begin);
-  // So the next apply() forgets these too. After a replay they may lie where the caller has others.
-  for (const Address block : lock.held()) {
-    if (writes->abandoned.contains(block)) lock.arena().pin(block);
+  // So the next apply() forgets the leaks too. After a replay they may lie where the caller has
+  // others.
+  if (!writes->empty()) {
+    for (const Address block : lock.held()) lock.arena().pin(block);
   }
   return encoded(*writes);
 }

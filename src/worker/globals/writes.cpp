@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMostStrays = 16384;
 constexpr std::size_t kFewStrays = 256;  // Of one size, which come back even beyond that.
+constexpr std::size_t kMostBytesBeside = std::size_t{256} << 10;  // Of one size.
 
 std::size_t bytes_in(const Writes& writes) {
   return (writes.runs.words.size() + writes.allocated.words.size()) * sizeof(Word);
@@ -80,44 +81,42 @@ class Follower {
                    "too much of that to bring it all back. Keep a pointer to its start too",
                    describe_variable(odd_pointer_));
     }
-    return abandon_rest(held);
+    abandon_rest(held);
+    return {};
   }
 
  private:
-  // Only a whole page can be made to fault, so a stray that shares one comes back after all.
-  Status abandon_rest(const std::set<Address>& held) {
+  // Only a whole page can be made to fault, so strays that share one come back after all, if few.
+  void abandon_rest(const std::set<Address>& held) {
     const auto is_left = [&](Address block) {
       return held.contains(block) && !seen_.contains(block);
     };
-    if (std::ranges::none_of(held, is_left)) return {};
+    if (std::ranges::none_of(held, is_left)) return;
     const std::vector<Range> blocks = arena_.blocks_in(Zone::kBodies);
     RangeSet in_use;
     for (const Range& block : blocks) {
       const Range pages = pages_around(block);
       if (!is_left(block.begin)) in_use.add(pages.begin, pages.end);
     }
-    std::size_t beside = 0;
+    std::map<std::size_t, std::vector<Address>> beside;  // By size.
     for (const Range& block : blocks) {
       if (!is_left(block.begin)) continue;
       if (!in_use.contains(block.begin)) {
         const Range pages = pages_around(arena_.slot_of(block.begin));
         writes_.abandoned.add(pages.begin, pages.end);
-      } else if (beside += block.size(); beside <= kMaxCopiedTableBytes) {
-        take(block.begin);
       } else {
-        return fault(
-            Code::kBodyFailed,
-            "among the blocks that it keeps, the body left over {} MiB to which no pointer "
-            "plainly leads. Free them, or keep plain pointers",
-            kMaxCopiedTableBytes >> 20);
+        beside[block.size()].push_back(block.begin);
       }
+    }
+    for (const auto& [size, group] : beside) {
+      if (size * group.size() > kMostBytesBeside) continue;
+      for (const Address block : group) take(block);
     }
     const std::vector<Range> abandoned = ranges_in(writes_.abandoned);
     std::size_t bytes = 0;
     for (const Range& pages : abandoned) bytes += pages.size();
-    if (bytes > kMaxCopiedTableBytes) return {};
+    if (bytes > kMaxCopiedTableBytes) return;
     for (const Range& pages : abandoned) writes_.abandoned_contents.add(pages.area());
-    return {};
   }
 
   // Adds the block there, if it is new.
