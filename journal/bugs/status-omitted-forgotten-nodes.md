@@ -12,4 +12,5 @@
 
 **Cost.** One more request, while some node's map is ahead of the leader's. A node on another machine that `cluster.toml` no longer lists can't be found.
 
-**Tried.** Nothing else.
+**Tried.** At first this let `tarn up` return before such nodes had been refused. A program then took their map, and `store/add_after_a_restore` failed once under load.
+`tarn up` now waits while a non-member serves replicas by a higher map, and names it if that lasts. With starved cores, it had returned early in 4 runs of 20, and now did in none.

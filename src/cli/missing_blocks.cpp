@@ -21,6 +21,7 @@ constexpr Duration kBetweenReports = 1s;
 struct Backlog {
   std::vector<NodeId> nodes;   // Those that are not complete.
   std::vector<NodeId> silent;  // Those among them that don't answer.
+  std::vector<NodeId> rivals;  // As in Survey.
   std::uint64_t missing = 0;
   std::uint64_t copied = 0;
   std::uint64_t unchecked = 0;
@@ -28,7 +29,7 @@ struct Backlog {
 
 // A node that doesn't answer may have been emptied just before.
 Backlog backlog_of(const Survey& survey) {
-  Backlog backlog;
+  Backlog backlog{.rivals = survey.rivals};
   for (const auto& [id, status] : survey.nodes) {
     if (!status.ok()) {
       backlog.nodes.push_back(id);
@@ -44,6 +45,13 @@ Backlog backlog_of(const Survey& survey) {
 }
 
 Status explain_standstill(const Backlog& backlog) {
+  if (backlog.nodes.empty()) {
+    return fault(
+        Code::kBusy,
+        "programs may still reach {}, which the cluster has forgotten, as after a restore. "
+        "Stop each such node, and delete its folder",
+        name_of(backlog.rivals));
+  }
   if (!backlog.silent.empty()) {
     return fault(Code::kUnreachable,
                  "{} stopped answering, and blocks may still have to be copied there. Take no disk "
@@ -87,6 +95,7 @@ Status await_blocks(const os::Path& cluster_file) {
   const auto connection = Connection::open(cluster_file);
   if (!connection.ok()) return connection.status();
   const Scheduler& clock = (*connection)->transport().scheduler();
+  const std::vector<config::Node> listed = (*connection)->cluster().nodes;
   Backlog last;
   const Time began = clock.now();
   Time progressed = began;
@@ -95,7 +104,8 @@ Status await_blocks(const os::Path& cluster_file) {
     const auto state = survey(**connection);
     if (!state.ok()) return state.status();
     const Backlog backlog = backlog_of(*state);
-    if (backlog.nodes.empty()) return {};
+    if (backlog.nodes.empty() && backlog.rivals.empty()) return {};
+    if (!backlog.rivals.empty()) (*connection)->set_nodes(listed);  // A survey keeps only members.
     if (backlog.copied != last.copied || backlog.unchecked != last.unchecked ||
         backlog.nodes != last.nodes)
       progressed = clock.now();

@@ -38,12 +38,15 @@ void leave_out_forgotten(Connection& connection, const Statuses& nodes,
   const auto leads = [](const replication::ReplicaStatus& replica) {
     return replica.group == kCatalogGroup && replica.role == Role::kLeader;
   };
-  const auto leader = std::ranges::find_if(newest_first, [&](const auto& entry) {
-    const server::NodeStatus& store = nodes.at(entry.second)->store;
-    return !store.incomplete.contains(kCatalogGroup) && std::ranges::any_of(store.replicas, leads);
+  // Such nodes may have a leader of their own, but their IDs are the highest.
+  const auto leader = std::ranges::find_if(nodes, [&](const auto& entry) {
+    const Result<node::NodeStatus>& status = entry.second;
+    return status.ok() && !status->store.incomplete.contains(kCatalogGroup) &&
+           std::ranges::any_of(status->store.replicas, leads);
   });
-  if (leader == newest_first.end() || leader->first == newest_first.begin()->first) return;
-  const auto map = connection.ask_each({leader->second}, node::GetKnownMap{}).at(leader->second);
+  if (leader == nodes.end() || leader->second->store.map_version == newest_first.begin()->first)
+    return;
+  const auto map = connection.ask_each({leader->first}, node::GetKnownMap{}).at(leader->first);
   if (!map.ok()) return;
   std::erase_if(newest_first, [&](const auto& entry) {
     return catalog::find_member(*map, entry.second) == nullptr;
@@ -104,6 +107,11 @@ void keep_later_nodes(const Connection& connection, Survey& survey) {
 
 // The file's list of nodes may be out of date.
 void follow_members(Connection& connection, Survey& survey) {
+  for (const auto& [id, status] : survey.nodes) {
+    if (status.ok() && status->store.map_version > survey.map.version &&
+        !status->store.replicas.empty() && catalog::find_member(survey.map, id) == nullptr)
+      survey.rivals.push_back(id);
+  }
   keep_later_nodes(connection, survey);
   connection.set_nodes(node::nodes_of(survey.map));
   for (std::size_t k = 0; k < survey.map.members.size(); ++k) {

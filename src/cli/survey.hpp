@@ -43,6 +43,8 @@ struct Survey {
   std::vector<GroupSurvey> groups;  // The catalog first.
   std::map<ProgramId, ProgramSurvey> programs;
   std::set<NodeId> outsiders;  // The file lists them and they answer, but they are not members.
+  // Forgotten nodes that still serve replicas by a map of a higher version, which programs prefer.
+  std::vector<NodeId> rivals;
 
   bool answers(NodeId node) const;
   // It answers, and its store is not another founding's.
