@@ -15,6 +15,7 @@ extern "C" {
 [[gnu::weak]] int omp_get_max_threads();
 [[gnu::weak]] int omp_get_num_threads();
 [[gnu::weak]] int omp_get_thread_num();
+[[gnu::weak]] int omp_get_thread_limit();
 [[gnu::weak]] int omp_get_level();
 [[gnu::weak]] int omp_get_active_level();
 [[gnu::weak]] int omp_get_max_active_levels();
@@ -66,7 +67,11 @@ class CountingRegions {
 CountingRegions& counting_regions = *new CountingRegions;
 
 bool asks_for_size = false;
-constinit std::atomic<int> default_threads = 1;  // Of a new thread of the caller's.
+// The caller's. Threads that bodies start have no launch to ask.
+constinit std::atomic<int> default_threads = 1;
+constinit std::atomic<int> default_levels = 1;
+constinit std::atomic<int> thread_limit = std::numeric_limits<int>::max();
+constinit std::array<std::atomic<int>, 8> default_inner_threads{};  // 0 where it is inherited.
 constinit std::atomic<bool> main_has_run_region = false;
 
 void allow_teams() {
@@ -76,8 +81,9 @@ void allow_teams() {
 // A thread that a body has started begins with the size that one of main's would.
 void adopt_default_size() {
   [[gnu::tls_model("initial-exec")]] static constinit thread_local bool has_adopted = false;
-  if (ambient::starter() && omp_get_level() == 0 && !std::exchange(has_adopted, true))
-    omp_set_num_threads(default_threads);
+  if (!ambient::starter() || omp_get_level() > 0 || std::exchange(has_adopted, true)) return;
+  omp_set_num_threads(default_threads);
+  omp_set_max_active_levels(default_levels);
 }
 
 int get_max_threads() {
@@ -93,6 +99,8 @@ void set_num_threads(int threads) {
 }
 
 void set_num_threads_in_fortran(const int* threads) { set_num_threads(*threads); }
+
+int get_thread_limit() { return thread_limit; }
 
 int get_num_threads() {
   asked.team_size = true;
@@ -217,7 +225,6 @@ void run_region(Start start, Region region, void* data, unsigned threads, void* 
     Share share{reductions, work};
     start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
-  adopt_default_size();
   if (Fibers::is_on_fiber() || Team::member() != nullptr) {
     const Questions outer = std::exchange(asked, {});
     run_bodys_region(fork, region, data, threads);
@@ -225,6 +232,13 @@ void run_region(Start start, Region region, void* data, unsigned threads, void* 
     if (omp_get_level() == 0 && std::exchange(has_missed_team, false)) run_again_with_team();
     return;
   }
+  if (ambient::starter())
+    return fork([&] {
+      const auto depth = static_cast<std::size_t>(omp_get_level());
+      if (depth <= default_inner_threads.size() && default_inner_threads[depth - 1] > 0)
+        omp_set_num_threads(default_inner_threads[depth - 1]);
+      region(data);
+    });
   const bool is_callers = Ambient::current() == nullptr;
   if (is_callers && !main_has_run_region) main_has_run_region = true;
   if (!is_callers || omp_get_level() > 0 || !has_thread_locals()) return start(region, data);
@@ -240,6 +254,10 @@ unsigned start_region(Region region, void* data, unsigned threads, long a, long 
                       long e) {
   static const auto kReal =
       reinterpret_cast<decltype(&start_region<kWhich>)>(dlsym(RTLD_DEFAULT, kStarters[kWhich]));
+  adopt_default_size();
+  const auto limit = static_cast<unsigned>(thread_limit);
+  if ((threads > 0 ? threads : static_cast<unsigned>(omp_get_max_threads())) > limit)
+    threads = limit;
   unsigned result = 0;
   const auto start = [&](Region chosen, void* given) {
     result = kReal(chosen, given, threads, a, b, c, d, e);
@@ -295,8 +313,11 @@ void hook_own_modules() {
   if (omp_get_level == nullptr) return;
   asks_for_size = may_ask_for_size();
   default_threads = omp_get_max_threads();
+  default_levels = omp_get_max_active_levels();
+  thread_limit = omp_get_thread_limit();
   for (const std::string_view fortran : {"", "_"}) {
     globals::redirect(fmt::format("omp_get_max_threads{}", fortran), get_max_threads);
+    globals::redirect(fmt::format("omp_get_thread_limit{}", fortran), get_thread_limit);
     globals::redirect(fmt::format("omp_get_num_threads{}", fortran), get_num_threads);
     globals::redirect(fmt::format("omp_get_thread_num{}", fortran), get_thread_num);
   }
@@ -315,11 +336,17 @@ void describe_teams(ambient::Settings& settings) {
   settings.team_levels = omp_get_max_active_levels() - omp_get_active_level();
   settings.has_teams = (main_has_run_region || asks_for_size) && settings.team_levels > 0;
   if (check_runtime().ok()) list_inner_threads(settings.inner_threads);
-  settings.openmp_default_threads = default_threads;
+  settings.openmp_defaults = {default_threads, default_levels, thread_limit};
 }
 
 void adopt(const ambient::Settings& settings) {
-  if (settings.openmp_default_threads > 0) default_threads = settings.openmp_default_threads;
+  if (settings.openmp_defaults.threads == 0) return;
+  default_threads = settings.openmp_defaults.threads;
+  default_levels = settings.openmp_defaults.levels;
+  thread_limit = settings.openmp_defaults.thread_limit;
+  for (std::size_t k = 0; k < std::min(settings.inner_threads.size(), default_inner_threads.size());
+       ++k)
+    default_inner_threads[k] = settings.inner_threads[k];
 }
 
 Status check_runtime() {

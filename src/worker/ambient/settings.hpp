@@ -41,18 +41,26 @@ struct ThreadState {
   void install() const;
 };
 
+// What the environment has told OpenMP. It holds for any new thread, all through the program.
+struct OpenMpDefaults {
+  int threads = 0;  // 0 unless the program uses OpenMP.
+  int levels = 0;
+  int thread_limit = 0;
+  TARN_FIELDS(threads, levels, thread_limit)
+};
+
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  int openmp_threads = 0;          // 0 unless the program uses OpenMP.
-  int openmp_default_threads = 0;  // Of a new thread.
-  bool has_teams = false;          // The program may have learnt the size of one.
-  int team_levels = 0;             // How deep teams may nest.
+  int openmp_threads = 0;  // 0 unless the program uses OpenMP.
+  bool has_teams = false;  // The program may have learnt the size of one.
+  int team_levels = 0;     // How deep teams may nest.
   // What OMP_NUM_THREADS makes `openmp_threads` within one region, within two, and so on.
   std::vector<int> inner_threads;
+  OpenMpDefaults openmp_defaults;
   std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
   bool has_threads = false;             // Main has started some, which bodies may wait for.
-  TARN_FIELDS(thread, process, openmp_threads, openmp_default_threads, has_teams, team_levels,
+  TARN_FIELDS(thread, process, openmp_threads, openmp_defaults, has_teams, team_levels,
               inner_threads, openmp_schedule, has_threads)
 
   static Settings capture();

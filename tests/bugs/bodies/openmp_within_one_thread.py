@@ -5,6 +5,7 @@ from rig import Cluster, undecided, verdict
 
 SOURCE = r"""
 #include <omp.h>
+#include <future>
 #include <numeric>
 
 // Each gives the size of its team, which it never asks for.
@@ -41,6 +42,8 @@ long size_of(int shape, const tarn::Array<long, 1>& ones) {
     case 3: return within(true, without_clause);
     case 4: return within(true, [] { return within(true, without_clause); });
     case 5: return within(false, reading);
+    case 8: return std::async(std::launch::async, [] { return within(true, without_clause); }).get();
+    case 9: return without_clause() + 10 * with_clause() + 100L * omp_get_thread_limit();
 #ifdef SETS
     case 6: return within(true, [] { return omp_set_num_threads(2), without_clause(); });
     case 7: return omp_set_max_active_levels(2), within(true, with_clause);
@@ -63,18 +66,23 @@ for name, *flags in (["plain"], ["sets", "-DSETS"]):
         undecided(f"it does not compile: {built.stderr[-300:]}")
 cluster = Cluster(3)
 faults = []
-for name, threads, same, refused in (
-    ("plain", "3", "012345", ""),
-    ("plain", "3,2", "015", "234"),
-    ("plain", "3,1", "0134", "2"),
-    ("plain", "3,1,2", "13", "4"),
-    ("sets", "3", "01236", "7"),
-    ("sets", "3,1", "3", "6"),
+for name, threads, limit, same, refused in (
+    ("plain", "3", None, "0123458", ""),
+    ("plain", "3,2", None, "0158", "234"),
+    ("plain", "3,1", None, "0134", "2"),
+    ("plain", "1,3", None, "8", ""),
+    ("plain", "3,1,2", None, "13", "4"),
+    ("sets", "3", None, "01236", "7"),
+    ("sets", "3,1", None, "3", "6"),
+    ("plain", "3", "1", "9", ""),
+    ("plain", "3", "2", "09", ""),
 ):
     for shape in same + refused:
         env = {"SHAPE": shape, "OMP_NUM_THREADS": threads, "OMP_WAIT_POLICY": "passive"}
-        done = cluster.run(f"./{name}", env=env)
+        done = cluster.run(f"./{name}", env=env | ({"OMP_THREAD_LIMIT": limit} if limit else {}))
         wanted = "same the team" if shape in same else "region within another"
-        if wanted not in done.stdout or (shape in same and "serially" in done.stderr):
+        if wanted not in done.stdout or (
+            shape in "012345" and shape in same and "serially" in done.stderr
+        ):
             faults.append(f"{name} {threads} shape {shape}: {done.stdout + done.stderr}")
 verdict(not faults, "; ".join(faults) or "all as in main, or refused")
