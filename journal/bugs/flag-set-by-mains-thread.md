@@ -14,3 +14,8 @@
 once each in the program's life. That adds at most four thirds of its time.
 
 **Tried.** On paper, refusing it as a serial one is. That would catch a parallel body which naps for another reason.
+
+**Later.** A tester (model) of this fix saw, by reading, that alarms of many threads at once each multiplied the patience, which could overflow. It now stops at a year.
+That has no test, as the alarms must coincide.
+
+**Still open** for an `on` outside any body (`bodies/single_call_awaits_a_flag`), which takes no census and so is not watched.

@@ -1,0 +1,35 @@
+"""An `on` outside any body never ends if it waits for a flag that another thread of the program sets meanwhile.
+
+Promise: docs/program/loops.md, such a call "is a loop of one iteration".
+Cause: globals are captured once, and only a loop's launch is watched for overruns (LoopTry::launch).
+"""
+
+# Open bug: expected to fail.
+
+from _serial import check
+
+check(
+    r"""
+#include <atomic>
+#include <thread>
+
+std::atomic<int> loaded;
+
+void test() {
+  const auto out = fresh<double>("out", Domain(2));
+  std::jthread loader([] {
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    loaded = 7;
+  });
+#ifdef CONTROL
+  loader.join();
+#endif
+  const int seen = tarn::on(out(0), [] {
+    for (volatile long tries = 0; loaded == 0;) tries = tries + 1;
+    return loaded.load();
+  });
+  compare("the flag", seen, 7);
+}
+""",
+    limit=25,
+)
