@@ -22,10 +22,27 @@
 // The linker gives the bounds of this library's code.
 extern "C" [[gnu::visibility("hidden")]] const char __ehdr_start, __etext;
 
+#ifdef __SANITIZE_THREAD__
+extern "C" int __sanitizer_get_ownership(const volatile void* block);  // g++ has no header for it.
+#endif
+
 namespace tarn::ambient {
 namespace {
 
 bool is_tarns(const void* code) { return code >= &__ehdr_start && code < &__etext; }
+
+// ThreadSanitizer reads files to name a race, even one that it then suppresses. Whatever is
+// allocated meanwhile is on a heap of its own, and could not be freed later.
+bool is_sanitizer_reading() {
+#ifdef __SANITIZE_THREAD__
+  void* const volatile block = std::malloc(1);
+  const bool is_foreign = __sanitizer_get_ownership(block) == 0;
+  std::free(block);
+  return is_foreign;
+#else
+  return false;
+#endif
+}
 
 // The runtime, too, calls through the system's libraries, as when it starts a std::thread. So the
 // nearest caller that isn't one of those decides. It is slow.
@@ -129,15 +146,19 @@ void refuse_program(const void* code, const char* name) {
 
 }  // namespace
 
-Ambient* ambient_of(const void* code) { return is_tarns(code) ? nullptr : Ambient::current(); }
+Ambient* ambient_of(const void* code) {
+  Ambient* ambient = is_tarns(code) ? nullptr : Ambient::current();
+  return ambient == nullptr || is_sanitizer_reading() ? nullptr : ambient;
+}
 
 Descriptors* descriptors_of(const void* code) {
-  return is_tarns(code) ? nullptr : Descriptors::current();
+  Descriptors* descriptors = is_tarns(code) ? nullptr : Descriptors::current();
+  return descriptors == nullptr || is_sanitizer_reading() ? nullptr : descriptors;
 }
 
 bool is_bodys(const void* code) {
   return !is_tarns(code) && (Ambient::current() != nullptr || is_bodys_thread()) &&
-         !is_for_tarn(code);
+         !is_sanitizer_reading() && !is_for_tarn(code);
 }
 
 #define TARN_RANDOM(Result, name, parameters, arguments) \

@@ -20,6 +20,10 @@
 
 #include "scenario.hpp"
 
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/common_interface_defs.h>
+#endif
+
 namespace tarn::scenario {
 namespace {
 
@@ -298,6 +302,18 @@ TEST_F(Ambient, TheRuntimesOwnArithmeticRaisesNoFlagInMain) {
     EXPECT_EQ(std::fetestexcept(kWatched), 0);
   });
 }
+
+#ifdef __SANITIZE_THREAD__
+// As it does for each race, to see whether that is suppressed.
+TEST_F(Ambient, TheSanitizerMayLookUpANameInABody) {
+  const auto look_up = [](Index) {
+    std::array<char, 200> name{};
+    __sanitizer_symbolize_pc(__builtin_return_address(0), "%f", name.data(), name.size());
+    return Index{name[0] != 0};
+  };
+  EXPECT_EQ(reduce(tarn::Domain{1}, sum, look_up), 1);
+}
+#endif
 
 TEST_F(Ambient, AThreadMayWriteTheBodysLocals) {
   expect_as_plain([](const auto& a, Index i) {
