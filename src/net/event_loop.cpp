@@ -14,6 +14,8 @@
 #include <thread>
 #include <vector>
 
+#include "net/offloaded_work.hpp"
+
 namespace tarn::net {
 namespace {
 
@@ -93,7 +95,10 @@ struct EventLoop::State {
 
   Task then_on_loop(Task work, Task then) {
     return [this, work = std::move(work), then = std::move(then)]() mutable {
-      work();
+      {
+        const std::shared_lock running(offloaded_work());
+        work();
+      }
       // What the work captured may belong to the loop, so it is released there.
       asio::post(context, [work = std::move(work), then = std::move(then)] { then(); });
     };

@@ -14,6 +14,7 @@
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/saves.hpp"
+#include "net/offloaded_work.hpp"
 #include "tarn/error.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
@@ -30,9 +31,9 @@ bool is_in_main = false;
 bool has_own_executable = false;
 bool is_forked = false;  // From a connected process, whose threads it lacks.
 
-// Halts the event loop as the process ends: after the program's own destructors, which may still
-// use Tarn, and before those of the libraries that were loaded earlier. In Python, those include
-// OpenSSL's, without which a loop that dials a node would crash.
+// Halts the event loop and its helpers as the process ends: after the program's own destructors,
+// which may still use Tarn, and before those of the libraries that were loaded earlier. In Python,
+// those include OpenSSL's, without which a loop that dials a node would crash.
 struct HaltAtExit {
   std::atomic<Scheduler*> loop = nullptr;
 
@@ -45,7 +46,9 @@ struct HaltAtExit {
       while (true) ::pause();
     });
     // It can't halt if this thread was running it when a signal's handler called exit().
-    has_halted.wait_for(std::chrono::seconds(1));
+    const std::chrono::seconds patience(os::is_in_signal_handler() ? 1 : 10);
+    has_halted.wait_for(patience);
+    std::ignore = net::offloaded_work().try_lock_for(patience);
   }
 } halt_at_exit;
 
