@@ -27,6 +27,7 @@ for new, old in ((3, 1), (4, 2), (5, 3)):
     cluster.wait_until(whole)
     if old != 1:
         cluster.kill_node(old)
+cluster.python("import tarn\ntarn.open('a')[...] = 2")
 cluster.kill_node(0)
 shutil.rmtree("node-0")
 os.rename("backup", "node-0")
@@ -34,4 +35,8 @@ cluster.start_node(0)
 end = time.monotonic() + 60
 while not whole(now := cluster.status()) and time.monotonic() < end:
     time.sleep(0.5)
-verdict(whole(now), f"the nodes are {[node['state'] for node in now['nodes']]}")
+if not whole(now):
+    verdict(False, f"the nodes are {[node['state'] for node in now['nodes']]}")
+cluster.kill_node(4)
+total = cluster.python("import tarn\nprint(tarn.open('a')[...].sum())")
+verdict(total.stdout.strip() == str(2 * 64 * 1024), f"the sum is {total.stdout}{total.stderr}")
