@@ -9,7 +9,7 @@
   A tester (model) of this fix found basins' codes, such as 17010101, taken for dates. Digits, and a year with a month, now mark an axis as time only if it is named so.
   Another found days of the year, GrADS's form, nullable integers and years of two digits unread, and series of winters misread. A short year takes the century nearest to the array's date.
 - **Tests:** `tests/python/test_agreement.py`, and `python/ids_that_look_like_dates`.
-- **Cost:** a lone winter that is written `2000-01` is taken for January, and may be refused. `2000Q1` is only held to its year. Text that can't be read as a date, such as a week's number, goes by position.
+- **Cost:** a lone winter that is written `2000-01` is taken for January, and may be refused. Other text has [its own fix](unreadable-dates-went-by-position.md).
 - **Tried:** on paper, `pandas.to_datetime`. It lacks February 30 and the years before 1678, and forgets how fine the text was.
 
 Reading days of the year then transposed tables with IDs such as `2019-001`, which a tester (model) of that fix found. The axis's name now decides

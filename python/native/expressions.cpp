@@ -131,7 +131,8 @@ void define_enums(py::module_& module) {
       .value("lower", kLower)
       .value("higher", kHigher)
       .value("midpoint", kMidpoint)
-      .value("nearest", kNearest);
+      .value("nearest", kNearest)
+      .value("median", kMedian);
   py::enum_<dynamic::Adding>(module, "Adding")
       .value("as_sum", dynamic::Adding::kAsSum)
       .value("in_turn", dynamic::Adding::kInTurn)

@@ -20,6 +20,9 @@ def agree(given: Coordinate, wanted: Coordinate) -> bool:
     if wanted.quantity == "date":
         is_same_time = are_same_times(given, wanted)
         is_same = is_same if is_same_time is None else is_same_time
+    elif wanted.sort == "text" != given.sort and given.quantity == "date":
+        axis = given.values if given.values.size > 1 else None
+        is_same = are_same_times(wanted, given._replace(whole=axis))
     return is_same is not False or (given.is_of_table and _are_bands(given, wanted))
 
 
@@ -68,7 +71,10 @@ def _hold(intervals: Coordinate, points: Coordinate) -> bool:
 
 
 def _are_bands(given: Coordinate, wanted: Coordinate) -> bool:
-    """Whether they are `x // width`, or that times the width, of an axis of cells of that width."""
+    """Whether they are `x // width`, or that times the width, of an axis of cells of that width.
+
+    Beside 10, 20, 30, which need not be cells at all, 1, 2, 3 may as well be other places.
+    """
     whole = wanted.whole
     if whole is None or whole.ndim != 1 or whole.size < 2 or wanted.meaning:
         return False
@@ -82,4 +88,7 @@ def _are_bands(given: Coordinate, wanted: Coordinate) -> bool:
     if not width > 0 or not np.allclose(steps, width, rtol=1e-3, atol=0):
         return False
     bands, labels = np.floor(wanted.values.ravel() / width + 1e-3), given.values.ravel()
-    return np.array_equal(labels, bands) or np.allclose(labels / width, bands, rtol=0, atol=1e-3)
+    is_within_cells = not np.allclose(wanted.values.ravel() / width, bands, rtol=0, atol=1e-3)
+    return (is_within_cells and np.array_equal(labels, bands)) or np.allclose(
+        labels / width, bands, rtol=0, atol=1e-3
+    )

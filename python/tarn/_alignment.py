@@ -183,7 +183,7 @@ def _check_coordinates(
         is_new = target.placing is not None and target.array_dims[0] in wanted.dims
         if not source.is_strict and is_only_ordered(given, wanted):
             if given.values.ndim == wanted.values.ndim == 1 and is_reordered(given, wanted):
-                _refuse(name)
+                _refuse(name, given, wanted)
         elif target.placing is not None:
             is_alike = given.sort == wanted.sort
             if is_alike and not (given.meaning or wanted.meaning):  # Times are compared as dates.
@@ -191,7 +191,7 @@ def _check_coordinates(
             matches = agree if is_new or not source.is_strict else is_nearly_same
             given = given._replace(dims=tuple(dims))
             if name in target.placing and not _can_follow(given, wanted, matches):
-                _refuse(name)
+                _refuse(name, given, wanted)
         # Another coordinate counts where it is all that tells an axis's places apart.
         elif (
             dims and set(dims) == set(wanted.dims) and (name in indexed or indexed.isdisjoint(dims))
@@ -202,7 +202,7 @@ def _check_coordinates(
             if is_repeated:
                 continue
             if not (are_same(given, wanted) if source.is_strict else agree(given, wanted)):
-                _refuse(name)
+                _refuse(name, given, wanted)
 
 
 def _can_follow(given: Coordinate, wanted: Coordinate, matches: Callable[..., bool]) -> bool:
@@ -225,15 +225,21 @@ def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> N
             continue
         own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
         for name, wanted in own.items():
-            are_dates = name == place and wanted.quantity == "date" and given.reads_as_dates
+            may_be_dates = given.sort == "text" or given.reads_as_dates
+            are_dates = name == place and wanted.quantity == "date" and may_be_dates
             if are_dates and given.values.size == wanted.values.size and not agree(given, wanted):
-                _refuse(name)
+                _refuse(name, given, wanted)
             if is_reordered(given, wanted):
-                _refuse(name)
+                _refuse(name, given, wanted)
 
 
-def _refuse(name: Hashable) -> NoReturn:
+def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:
+    are_written = "text" in (given.sort, wanted.sort) and "date" in (
+        given.quantity,
+        wanted.quantity,
+    )
+    form = ", and write dates in a form that can be read, such as 2000-01-31" * are_written
     raise ValueError(
         f"the values or the mask have another coordinate {name!r} than the array's elements. "
-        f"Select or reorder them to match. {BY_POSITION}"
+        f"Select or reorder them to match{form}. {BY_POSITION}"
     )

@@ -80,6 +80,7 @@ class Between(Enum):
     higher = 2
     midpoint = 3
     nearest = 4
+    median = 5
 
 class Adding(Enum):
     as_sum = 0

@@ -9,9 +9,17 @@ from numpy.typing import NDArray
 from tarn import _native
 from tarn._coordinates import MONTHS, Coordinate
 from tarn._errors import Error
-from tarn._written_dates import NO_MONTH, Fields, readings_of
+from tarn._written_dates import (
+    NO_MONTH,
+    SOME_DAYS,
+    SOME_MONTHS,
+    Fields,
+    fields_within,
+    have_years,
+    readings_of,
+)
 
-SECONDS = "seconds since 2000-01-01"
+SECONDS, MONTHS_SINCE = "seconds since 2000-01-01", "months since 2000-01-01"
 UNITS = "years", "months", "days", "hours", "minutes", "seconds"
 REAL_CALENDARS = {"standard", "proleptic_gregorian"}
 CALENDARS_NAMES = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
@@ -32,6 +40,12 @@ def _span_of(date: Fields, calendar: str) -> tuple[float, float]:
         return -1e300, np.inf  # It contradicts nothing.
     if date[1:2] == (NO_MONTH,) and len(date) == 3:
         return _span_of((date[0], 1, 1), calendar)[0] + (date[2] - 1) * DAY, DAY
+    if date[1:2] == (SOME_DAYS,):
+        return _span_of((date[0], NO_MONTH, date[2]), calendar)[0], date[3] * DAY
+    if date[1:2] == (SOME_MONTHS,):
+        months = [12.0 * (date[0] - 2000) + date[2] - 1 + k for k in (0, date[3])]
+        start, end = _native.convert_times(months, MONTHS_SINCE, SECONDS, calendar)
+        return start, end - start
     origin = "{}-{}-{} {}:{}:{}".format(*date, *(1, 1, 1, 0, 0, 0)[len(date) :])
     try:
         units = f"{UNITS[len(date) - 1]} since {origin}"
@@ -122,6 +136,8 @@ def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str
         return True
     if not given.dates or not steps.size or np.any(steps < 28 * DAY):
         return False
+    if any(date[1:2] in ((SOME_DAYS,), (SOME_MONTHS,)) for date in given.dates):
+        return False
     for fields in (2,) if np.any(steps < 360 * DAY) else (2, 1):
         periods = _of_dates([date[:fields] for date in given.dates], calendar)
         theirs, ours = given.starts - periods.starts, wanted.starts - periods.starts
@@ -133,24 +149,45 @@ def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str
     return False
 
 
-def _rough_years(times: Spans) -> list[int]:
-    return [2000 + int(years) for years in np.nan_to_num(times.starts / (365 * DAY))]
+def _years_of(times: Spans, calendar: str) -> list[int]:
+    starts = np.where(abs(times.starts) < 1e300, times.starts, 0)
+    firsts = _span_of((2000,), calendar)[0], _span_of((2400,), calendar)[0]
+    rough = (2000 + starts // ((firsts[1] - firsts[0]) / 400)).astype(int).tolist()
+    spans = _of_dates([(year,) for year in rough], calendar)
+    is_later, is_earlier = starts >= spans.starts + spans.lengths, starts < spans.starts
+    return [int(year) for year in np.add(rough, is_later) - is_earlier]
+
+
+def _fit_as_far_as_read(
+    texts: list[str], ours: list[Spans], axes: list[Spans], calendar: str
+) -> bool:
+    """What can be read of them has to tell the axis's steps apart, as the rest might contradict."""
+    read = _of_dates([fields_within(text) for text in texts], calendar)
+    steps = abs(np.diff(axes[0].starts)) if axes else np.array([DAY])
+    is_fine = bool(np.all(steps >= 0.9 * read.lengths.max()))  # February is that much of January.
+    return is_fine and any(_overlap(read, other) for other in ours)
 
 
 def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
-    """None if either can't be read as dates."""
+    """None if either says nothing of dates."""
     if not given.values.size or given.values.size != wanted.values.size:
         return None
     named = [name for name in map(_calendar_of, (wanted, given)) if name]
     calendar = named[0] if named else "standard"
+    is_text = given.sort == "text"
     try:
         ours = _readings(wanted, calendar)
-        theirs = _readings(given, calendar, _rough_years(ours[0]) if ours else ())
+        theirs = _readings(
+            given, calendar, _years_of(ours[0], calendar) if ours and is_text else ()
+        )
         whole = wanted.whole
         is_axis = whole is not None and whole.ndim == 1
         axes = _readings(wanted._replace(values=np.asarray(whole)), calendar) if is_axis else []
     except Error:
         return None
+    if ours and not theirs and is_text:
+        texts = [str(item) for item in given.values.flat]
+        return _fit_as_far_as_read(texts, ours, axes, calendar) if have_years(texts) else None
     if not theirs or not ours:
         return None
     if len(set(named)) > 1 and not set(named) <= REAL_CALENDARS:

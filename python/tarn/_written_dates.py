@@ -7,6 +7,8 @@ from typing import Any
 
 Fields = tuple[int, ...]  # The year, month, day, hour, minute and second, as far as they are given.
 NO_MONTH = 0  # The day is then that of the year.
+# In the month's place. There follow the first such unit of the year, from 1, and how many there are.
+SOME_DAYS, SOME_MONTHS = -1, -2
 
 YEAR = r"(1[6-9]\d\d|2[0-2]\d\d)"  # Four other digits are more likely an hour or an ID.
 MONTH, DAY = r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
@@ -17,12 +19,19 @@ YEAR_FIRST = [
     re.compile(r"(\d{4})[-/](0?[1-9]|1[0-2])"),
     re.compile(rf"{YEAR}(?:{MONTH}(?:{DAY}(?:[ T_]?{CLOCK})?)?)?"),
     re.compile(rf"{YEAR}{MONTH}{DAY}\.\d*"),
-    re.compile(rf"{YEAR}-?Q[1-4]"),  # A quarter is only held to its year.
+    re.compile(rf"{YEAR}-?Q[1-4]"),
 ]
 DAY_OF_YEAR = re.compile(rf"{YEAR}-?([0-3]\d\d)")
 HOUR_FIRST = re.compile(r"(\d\d)(?::(\d\d))?Z(\d\d?[a-z]{3}\d{4})", re.IGNORECASE)  # Of GrADS.
 SHORT_YEAR = re.compile(r"\d\d?([-/. ])(\d\d?|[a-z]{3})\1\d\d\b", re.IGNORECASE)
 TWO_YEARS = re.compile(rf"{YEAR}[-/](\d\d)")
+LONE_YEAR = re.compile(rf"(?<!\d){YEAR}(?!\d)")
+FROM_THE_YEAR = re.compile(rf"(?<!\d){YEAR}(?:.*\d)?")
+NO_YEAR = re.compile(r"(\d\d?[- ])?[a-z]{3,9}\.?|[a-z]{3,9}\.? \d\d?", re.IGNORECASE)  # 3 Jan.
+# What a label may have beside its year.
+WEEK = re.compile(r"w(?:eek|k)? ?(\d\d?)", re.IGNORECASE)
+QUARTER = re.compile("q([1-4])", re.IGNORECASE)
+INITIALS = "jfmamjjasond"
 
 
 def fields_in(text: str, first: str = "month", near: int | None = None) -> Fields:
@@ -59,8 +68,42 @@ def _parsed(text: str, **order: Any) -> Fields:
     return tuple(one for one, _ in pairs[:known]) if known > 1 else ()
 
 
+def _periods_in(text: str) -> list[Fields]:
+    """A week, a quarter or a season such as DJF, by each of three ways to count them."""
+    if not (match := LONE_YEAR.search(text)):
+        return []
+    year, rest = int(match[1]), LONE_YEAR.sub("", text, 1).strip(" -_/.,").lower()
+    if week := WEEK.fullmatch(rest):
+        weekday = datetime.date(year, 1, 1).weekday()
+        firsts = (3 - weekday) % 7 - 2, -weekday % 7 + 1, (6 - weekday) % 7 + 1  # %V, %W and %U.
+        return [(year, SOME_DAYS, first + 7 * (int(week[1]) - 1), 7) for first in firsts]
+    if quarter := QUARTER.fullmatch(rest):
+        return [(year, SOME_MONTHS, 3 * int(quarter[1]) - 2, 3)] * 3
+    if len(rest) < 3 or not (first := (2 * INITIALS).find(rest) + 1):
+        return []
+    has_two_years = first + len(rest) > 13  # Either may name it.
+    return [(year - k * has_two_years, SOME_MONTHS, first, len(rest)) for k in (0, 1, 1)]
+
+
+def have_years(texts: Sequence[str]) -> bool:
+    return all(map(FROM_THE_YEAR.search, texts))
+
+
+def fields_within(text: str) -> Fields:
+    """As much as can be read of a date among other words, as in a file's name. It has a year."""
+    text = re.sub(r"[年月년월] ?", "-", re.sub("[日일]", " ", text))
+    match = FROM_THE_YEAR.search(text)
+    return fields_in(match[0]) or (int(match[1]),) if match else ()
+
+
 def readings_of(texts: Sequence[str], near: Sequence[int] = ()) -> list[list[Fields]]:
-    """Each way to read them: "01/02/2000" has two. There is none unless most are dates."""
+    """Each way to read them: "01/02/2000" has two. There is none unless most are dates. Those that
+    have a month's name and no year are of the years that they are `near`.
+    """
+    if all(periods := [_periods_in(text) for text in texts]):
+        return [list(reading) for reading in zip(*periods)]
+    if near and all(NO_YEAR.fullmatch(text.strip()) for text in texts):
+        texts = [f"{text} {year:04}" for text, year in zip(texts, near)]
     pairs = [TWO_YEARS.fullmatch(text.strip()) for text in texts]
     winters = [int(one[1]) for one in pairs if one and (int(one[1]) + 1) % 100 == int(one[2])]
     if len(winters) == len(texts) > 1:  # As in 2000-01, 2001-02.

@@ -139,6 +139,49 @@ def test_short_years_and_nullable_integers(growing: Maker) -> None:
     assert not appends(array, dated("03/25/00"), 13) and appends(array, dated("01/14/00"), 13)
 
 
+@pytest.mark.parametrize(
+    "step, form",
+    [
+        ("D", "sst_%Y%m%d.nc"),
+        ("D", "t=%Y-%m-%d (%a)"),
+        ("D", "%Y年%m月%d日"),
+        ("D", "%d %b"),
+        ("D", "%B %d"),
+        ("W", "%G-W%V"),
+        ("W", "%Y week %U"),
+        ("W-WED", "W%W %Y"),
+        ("MS", "%Y年%m月"),
+        ("MS", "%b"),
+        ("365D", "FY%Y"),
+    ],
+)
+@pytest.mark.parametrize("name", ["time", None])
+def test_dates_in_rarer_forms(step: str, form: str, name: str | None) -> None:
+    times = pd.date_range("1959-12-30", periods=5, freq=step)
+    later = slice(2, 5) if "W" in step else slice(1, 4)  # Ways to count weeks differ by one.
+    array, labels = saved(time=times[:3]), times.strftime(form)
+    assert takes(array, series(labels[:3], name))
+    assert not takes(array, series(labels[later], name))
+    assert not takes(array, series(labels[2::-1], name))
+    assert takes(saved(time=list(labels[:3])), series(times[:3]))
+    assert not takes(saved(time=list(labels[:3])), series(times[later]))
+
+
+def test_seasons_and_quarters(growing: Maker) -> None:
+    array = saved(time=pd.to_datetime(["2000-01-15", "2000-04-15"]))
+    for right in ["2000Q1", "2000Q2"], ["DJF 2000", "MAM 2000"], ["1999-DJF", "2000-MAM"]:
+        assert takes(array, series(right)) and not takes(array, series(right[::-1]))
+    array = growing([0.0])
+    assert not appends(array, dated("2000Q3"), 91) and appends(array, dated("2000Q2"), 91)
+
+
+def test_a_date_that_cannot_be_read_is_refused(growing: Maker) -> None:
+    array = saved(time=pd.to_datetime(["2000-01-01", "2000-02-01"]))
+    with pytest.raises(ValueError, match="a form that can be read"):
+        array[...] = series(["février 2000", "janvier 2000"])
+    assert not appends(growing([0.0]), dated("3 janvier 2000"), 1)
+
+
 def test_years_fit_their_middles() -> None:
     array = saved(time=pd.to_datetime(["2000-07-02", "2001-07-02"]))
     for right in ["2000-01-01", "2001-01-01"], ["2000-12-31", "2001-12-31"]:
@@ -182,6 +225,7 @@ def test_bands_that_pandas_has_grouped_by() -> None:
         assert takes(rising, means) and takes(falling, means[::-1])
         assert not takes(falling, means)
     assert not takes(saved(lat=[5.0, 15, 25]), table.groupby(table.lat // 10).v.mean())
+    assert not takes(saved(lat=[10.0, 20, 30]), series([1.0, 2, 3], "lat"))
     assert not takes(saved(station=[10, 20, 30]), series([1, 2, 3], "station"))
     grid = table.groupby([table.lat // 10, table.lon // 10]).v.mean().unstack(fill_value=0)
     assert takes(saved(lat=[-5, 5, 15], lon=[5, 15, 25]), grid)

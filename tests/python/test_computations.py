@@ -280,6 +280,8 @@ def test_a_float32_is_compared_with_a_number_as_in_numpy() -> None:
         lambda a: -999.9 == a,
         lambda a: a.where(a != 1e20),
         lambda a: a.fillna(0) <= 0.3,
+        lambda a: a.isin([-999.9, 1e20, 1e300]),
+        lambda a: a.isin(0.1),
     ]
     for operation in operations:
         check(operation(on_cluster(values)), operation(xr.DataArray(values)))
@@ -288,6 +290,62 @@ def test_a_float32_is_compared_with_a_number_as_in_numpy() -> None:
 def test_a_median_may_be_infinite() -> None:
     values = np.array([[1, np.inf], [-np.inf, 1], [np.inf, np.inf], [-np.inf, np.inf]])
     check(on_cluster(values).median("dim_1"), xr.DataArray(values).median("dim_1"))
+
+
+@pytest.mark.parametrize("method", ["linear", "lower", "higher", "midpoint", "nearest"])
+def test_quantiles_beside_infinities_are_numpys(method: Any) -> None:
+    choices = [-np.inf, -1e308, -0.1, 0.10000001, 3, np.inf, np.nan]
+    values = np.random.default_rng(4).choice(choices, (300, 4))
+    found, plain = on_cluster(values), xr.DataArray(values)
+    for skips in True, False:
+        check(
+            *(a.quantile([0, 0.3, 0.5, 1], "dim_1", method, skipna=skips) for a in (found, plain))
+        )
+
+
+def test_a_median_is_the_mean_of_two() -> None:
+    values = np.array([[-1e308, 1e308], [-0.1, 0.10000001], [-0.3, 0.3 + 1e-15]])
+    check(on_cluster(values).median("dim_1"), xr.DataArray(values).median("dim_1"))
+
+
+def test_long_quantiles_beside_infinities() -> None:
+    values = np.ones((2050, 2050), "f4")
+    values[1025:] = 2
+    values[0, 0] = -np.inf
+    found, plain = on_cluster(values), xr.DataArray(values).astype("f8")
+    check(*(a.quantile([0, 1]) + a.median() for a in (found, plain)))
+
+
+@pytest.mark.parametrize("dtype", ["u1", "i4", "i8"])
+def test_a_rolling_mean_of_integers(dtype: str) -> None:
+    values = np.array([[1, 0], [2, 5], [4, 0], [3, 1], [7, 2]], dtype)
+    both = on_cluster(values), xr.DataArray(values)
+    check(*(a.rolling(dim_0=2).mean() for a in both))
+    check(*((a > 1).sum("dim_1").rolling(dim_0=3, center=True).mean() for a in both))
+    with pytest.raises(tarn.Error, match="integers"):
+        tarn.load(1 / both[0].where(both[0] > 1).astype(int))
+
+
+def test_a_shifted_mask_combines_with_others() -> None:
+    values = np.array([290.0, 301, 302, 295, 303, 304])
+    found, plain = on_cluster(values), xr.DataArray(values)
+    operations: list[Callable[[Any, Any], Any]] = [
+        lambda hot, before: before & hot,
+        lambda hot, before: hot & ~before,
+        lambda hot, before: ~before,
+        lambda hot, before: (hot | before) ^ before[::-1],
+        lambda hot, before: before.shift(dim_0=1).fillna(True) & before & True,
+    ]
+    for operation in operations:
+        results = [
+            operation(a > 300, (a > 300).shift(dim_0=1).fillna(False)) for a in (found, plain)
+        ]
+        check(results[0], results[1].astype(float))
+    for gaps in (found > 300).shift(dim_0=1), (found > 300).shift(dim_0=1).fillna(0.5):
+        with pytest.raises(tarn.Error):
+            tarn.load(gaps & (found > 0))
+    with pytest.raises(TypeError):
+        found & (found > 0)
 
 
 @pytest.mark.parametrize("step", ["24h", "12h", "7min"])

@@ -23,6 +23,7 @@ HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of t
 NEVER_ROUNDING = (
     "maximum minimum fmax fmin absolute fabs negative positive copysign sign floor ceil trunc rint"
 ).split()
+BITWISE = "bitwise_and", "bitwise_or", "bitwise_xor", "invert"
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _FUNCTIONS: dict[Any, Callable[..., Any]] = {}
@@ -59,10 +60,13 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
     """
 
-    def __init__(self, expression: Expression, dtype: DTypeLike) -> None:
+    def __init__(self, expression: Expression, dtype: DTypeLike, of_objects: bool = False) -> None:
         self.expression = expression
         self.dtype: np.dtype[Any] = np.dtype(dtype)
         self.shape = tuple(expression.shape)
+        # Its floats stand for the objects in which xarray holds a mask that may have gaps.
+        self.of_objects = of_objects and self.dtype == float
+        self.made_from: LazyArray | None = None  # The floats that astype() made these integers of.
 
     @property
     def nbytes(self) -> int:
@@ -164,6 +168,10 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(
                 f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
             )
+        if ufunc.__name__ in BITWISE and any(map(_is_of_objects, inputs)):
+            # The objects are Python's, so ~True is -2. NaN or a fraction fails.
+            integers = [_whole(one) if _is_of_objects(one) else one for one in inputs]
+            return LazyArray(ufunc(*integers).astype(float).expression, float, of_objects=True)
         with np.errstate(all="ignore"):
             samples = samples_of(lambda *given: ufunc(*given).dtype, *inputs)
             dtype = ufunc(*samples).dtype
@@ -182,6 +190,10 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         if dtype.kind in "iu" and name in ("floor_divide", "remainder", "fmod"):
             # As in NumPy, an integer that is divided by 0 gives 0.
             return apply("where", float, inputs[1], apply(name, float, *inputs), 0).astype(dtype)
+        if ufunc is np.divide and getattr(inputs[1], "made_from", None) is not None:
+            # NaN over any integer is NaN, so it may be made from NaN, as in xarray's rolling mean.
+            divisor = apply("where", float, np.isnan(lazy(inputs[0])), 1, inputs[1].made_from)
+            inputs = inputs[0], divisor.astype(inputs[1].dtype)
         if dtype.kind == "i" and name == "power":
             # NumPy refuses a negative exponent, and no integer can be made from NaN.
             inputs = inputs[0], apply("where", float, inputs[1] < lazy(0), np.nan, inputs[1])
@@ -203,11 +215,11 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         raise TypeError("a computation's values can't be assigned. Use where(), or tarn.open()")
 
     def viewed(self, shape: Sequence[int], maps: Sequence["_native.AxisMap"]) -> "LazyArray":
-        return LazyArray(self.expression.view(shape, maps), self.dtype)
+        return LazyArray(self.expression.view(shape, maps), self.dtype, self.of_objects)
 
     def laid_out(self, strides: Sequence[int]) -> "LazyArray":
         """Says how NumPy would hold the values, which decides the order in which it adds them."""
-        return LazyArray(self.expression.laid_out(strides), self.dtype)
+        return LazyArray(self.expression.laid_out(strides), self.dtype, self.of_objects)
 
     def copied(self, order: Sequence[int]) -> "LazyArray":
         """The same for a new array, whose axes lie in this order from the outermost."""
@@ -216,11 +228,14 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
         if np.dtype(dtype) == self.dtype:
             return self
-        if self.dtype == bool and np.dtype(dtype) == object:  # So xarray makes room for NaN.
-            return self.astype(float)
+        if np.dtype(dtype) == object and (self.dtype == bool or self.of_objects):
+            return LazyArray(self.astype(float).expression, float, of_objects=True)
         if np.dtype(dtype).kind == "b":
             return apply("not_equal", bool, self, 0)
-        return apply("positive", dtype, self)
+        converted = apply("positive", dtype, self)
+        if self.dtype.kind == "f" != converted.dtype.kind:
+            converted.made_from = self
+        return converted
 
     def transpose(self, *axes: Any) -> "LazyArray":
         return lazy(np.transpose(self, (axes[0] if len(axes) == 1 else axes) or None))
@@ -295,7 +310,15 @@ def still_fitting(dtype: np.dtype[Any], value: Any) -> Any:
     if dtype.kind not in "iu" or not _may_be_narrowed(value) or np.can_cast(value.dtype, dtype):
         return value
     fits = apply("equal", bool, value, value.astype(dtype))
-    return apply("where", dtype, fits, value, np.nan)
+    return apply("where", float, fits, value, np.nan).astype(dtype)
+
+
+def _is_of_objects(value: Any) -> bool:
+    return isinstance(value, LazyArray) and value.of_objects
+
+
+def _whole(value: LazyArray) -> LazyArray:
+    return apply("where", float, np.floor(value) == value, value, np.nan).astype(np.int64)
 
 
 def _number_as(dtype: np.dtype[Any], value: Any) -> Any:
@@ -328,4 +351,5 @@ def apply(operation: str, dtype: DTypeLike, *inputs: Any) -> LazyArray:
     arrays = [lazy(one) for one in inputs]
     shape = np.broadcast_shapes(*(array.shape for array in arrays))
     expressions = [broadcast_to(array, shape).expression for array in arrays]
-    return LazyArray(Expression.apply(operation, stored_type(np.dtype(dtype)), expressions), dtype)
+    result = Expression.apply(operation, stored_type(np.dtype(dtype)), expressions)
+    return LazyArray(result, dtype, any(array.of_objects for array in arrays))

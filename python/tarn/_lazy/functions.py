@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tarn._lazy.array import LazyArray, apply, implements, lazy, samples_of, still_fitting
+from tarn._sources import unmasked
 
 
 @implements(np.where)
@@ -49,7 +50,13 @@ def nan_to_num(array: Any, nan: float = 0, posinf: Any = None, neginf: Any = Non
 
 @implements(np.isin)
 def isin(array: Any, test_elements: Any) -> Any:
-    return np.any(lazy(array)[..., None] == lazy(test_elements).ravel(), axis=-1)
+    array = lazy(array)
+    if not isinstance(test_elements, LazyArray) and array.dtype == np.float32:
+        # NumPy compares with a few elements one by one, and version 1 then rounds each to fit.
+        tests = unmasked(test_elements).ravel()
+        if tests.size < 10 * array.size**0.145:
+            test_elements = [np.result_type(np.empty(0, "f4"), one).type(one) for one in tests]
+    return np.any(array[..., None] == lazy(test_elements).ravel(), axis=-1)
 
 
 @implements(np.isclose)

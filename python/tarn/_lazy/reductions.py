@@ -66,8 +66,9 @@ def std(skips_nan: bool, array: Any, axis: Any = None, dtype: Any = None, **opti
 def quantile(
     skips_nan: bool, array: Any, q: Any, axis: Any = None, method: str = "linear", **options: Any
 ) -> LazyArray:
-    if method not in Between.__members__:
-        raise ValueError(f"the cluster has only the methods {', '.join(Between.__members__)}")
+    methods = [name for name in Between.__members__ if name != "median"]
+    if method not in methods:
+        raise ValueError(f"the cluster has only the methods {', '.join(methods)}")
     between = Between.__members__[method]
     results = [
         reduce(Fold.quantile, skips_nan, array, axis, ddof=one, between=between, **options)
@@ -77,7 +78,9 @@ def quantile(
 
 
 def median(skips_nan: bool, array: Any, axis: Any = None, **options: Any) -> LazyArray:
-    return quantile(skips_nan, array, 0.5, axis, **options)
+    return reduce(
+        Fold.quantile, skips_nan, array, axis, ddof=0.5, between=Between.median, **options
+    )
 
 
 def percentile(skips_nan: bool, array: Any, q: Any, axis: Any = None, **options: Any) -> LazyArray:

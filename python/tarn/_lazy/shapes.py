@@ -73,7 +73,8 @@ def concatenate(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
     parts = [lazy(array) for array in arrays]
     dtype = np.result_type(*{part.dtype for part in parts})
     expressions = [part.astype(dtype).expression for part in parts]
-    return LazyArray(Expression.join(expressions, *axes_of(axis, parts[0].ndim)), dtype)
+    joined = Expression.join(expressions, *axes_of(axis, parts[0].ndim))
+    return LazyArray(joined, dtype, any(part.of_objects for part in parts))
 
 
 @implements(np.stack)

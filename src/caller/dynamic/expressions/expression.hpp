@@ -35,8 +35,9 @@ enum class Fold : std::uint8_t {
   kQuantile
 };
 
-// How a quantile is chosen when it lies between two values. The names are NumPy's.
-enum class Between : std::uint8_t { kLinear, kLower, kHigher, kMidpoint, kNearest };
+// How a quantile is chosen when it lies between two values. The names are NumPy's, whose median
+// is the mean of the two.
+enum class Between : std::uint8_t { kLinear, kLower, kHigher, kMidpoint, kNearest, kMedian };
 
 // The order of a sum. All but the first are those of NumPy's einsum, which takes the terms in
 // row-major order: one after another, or as the two halves of a vector, four vectors at a time.

@@ -238,8 +238,10 @@ double quantile_of(std::span<double> line, const Folding& folding) {
       quantile_place(static_cast<double>(line.size()), folding.parameter, folding.between);
   const auto low = line.begin() + static_cast<Index>(place);
   std::ranges::nth_element(line, low);
-  if (low + 1 == line.end()) return *low;
-  return interpolate(*low, *std::min_element(low + 1, line.end()), place - std::floor(place));
+  if (picks_a_value(folding.between)) return *low;
+  const double high = low + 1 == line.end() ? *low : *std::min_element(low + 1, line.end());
+  const auto mix = folding.between == Between::kMedian ? median_between : interpolate;
+  return mix(*low, high, place - std::floor(place));
 }
 
 [[gnu::noinline]] void quantile(const Node& node, const Lanes& lanes, double* out) {

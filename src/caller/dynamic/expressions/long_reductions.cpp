@@ -4,6 +4,8 @@
 #include <limits>
 #include <numeric>
 
+#include "caller/dynamic/expressions/operations.hpp"
+
 namespace tarn::dynamic {
 namespace {
 
@@ -117,13 +119,17 @@ class Parts {
                                      constant(static_cast<int>(folding.between)));
     const Expression rank = compute("floor", place);
     const Expression low = term_of_rank(rank);
+    const Expression next_rank = compute("minimum", compute("add", rank, constant(1)),
+                                         compute("subtract", number, constant(1)));
     const Expression is_repeated =
-        compute("greater", total(compute("less_equal", terms_, spread(low))),
-                compute("add", rank, constant(1)));
+        compute("greater", total(compute("less_equal", terms_, spread(low))), next_rank);
     const Expression high = compute("where", is_repeated, low, least_above(low));
+    const char* mix = folding.between == Between::kMedian ? "median_between" : "interpolate";
     const Expression fewest = constant(folding.skips_nan ? 1 : static_cast<double>(node_.terms()));
     return compute("where", compute("less", number, fewest), constant(kNan),
-                   compute("interpolate", low, high, compute("subtract", place, rank)));
+                   picks_a_value(folding.between)
+                       ? low
+                       : compute(mix, low, high, compute("subtract", place, rank)));
   }
 
   // The first round reduces one axis, or segments of the only one.

@@ -157,6 +157,8 @@ constexpr std::array kOperations{
     operation("quantile_place", [](double n, double q,
                                    double way) { return quantile_place(n, q, Between(int(way))); }),
     operation("interpolate", [](double a, double b, double t) { return interpolate(a, b, t); }),
+    operation("median_between",
+              [](double a, double b, double t) { return median_between(a, b, t); }),
 };
 
 [[noreturn, gnu::noinline]] void refuse_integer(double value) {
@@ -218,9 +220,15 @@ double quantile_place(double count, double quantile, Between between) {
 }
 
 double interpolate(double low, double high, double share) {
-  if (share == 0) return low;
-  if (std::isinf(low) || std::isinf(high)) return low + high;
   return share < 0.5 ? low + (high - low) * share : high - (high - low) * (1 - share);
+}
+
+double median_between(double low, double high, double share) {
+  return share == 0 ? low : (low + high) / 2;
+}
+
+bool picks_a_value(Between between) {
+  return between == Between::kLower || between == Between::kHigher || between == Between::kNearest;
 }
 
 }  // namespace tarn::dynamic

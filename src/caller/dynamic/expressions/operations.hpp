@@ -23,7 +23,11 @@ void operate(int operation, ElementType type, std::span<double> values, const do
 void convert(ElementType type, std::span<double> values);
 
 // Where a quantile lies among `count` sorted values, and the value `share` of the way between two.
+// The formulas are NumPy's, so `interpolate` may give NaN beside an infinity, whatever the share.
 double quantile_place(double count, double quantile, Between between);
 double interpolate(double low, double high, double share);
+double median_between(double low, double high, double share);
+// Whether the quantile is always one of the values.
+bool picks_a_value(Between between);
 
 }  // namespace tarn::dynamic
