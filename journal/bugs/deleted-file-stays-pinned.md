@@ -1,14 +1,19 @@
-# A deleted file beside the cluster's folder frees no space while a worker lives
-
-This is open, and 0.2.0 has it too.
+# A deleted file beside the cluster's folder freed no space while a worker lived
 
 **Showed.** A file beside `./tarn-data` had filled the disk. After it was deleted, writes still failed as the disk was full, until an idle Python
-session that had run a loop ended (`operate/deleted_file_stays_pinned`, expected to fail).
+session that had run a loop ended. 0.2.0 has it too.
 
 **Found by** a tester (model) of the operator's tools.
 
 **Cause.** Workers must not read the node's folder, and Landlock has no exceptions. So the folders above it are allowed entry by entry, and a rule
 holds its file's inode.
 
-**Fix.** None was tried. A rule can't be taken back, so the worker would have to end. Ending workers whenever such a folder changes would
-restart loops each time an editor saves a file.
+**Fix.** A rule can't be taken back, so the node ends the worker. It notes those files when a worker starts, and looks at them every two seconds.
+It acts once those that have lost their names take 1 MiB, and a tenth as much as their disk has free. A running loop goes on with new workers.
+
+**Tests.** `operate/deleted_file_stays_pinned` and `operate/loop_outlasts_freeing_a_file`.
+
+**Cost.** A worker's start lists those folders once more. A loop runs again if so large a file is deleted or renamed beside it. Smaller files stay
+held until the program ends.
+
+**Tried.** On paper, to end workers whenever such a folder changes. That would restart loops each time an editor saves a file.

@@ -20,6 +20,7 @@ namespace {
 // Silence is counted in ticks, not read from a clock, so that the node's own pauses don't count.
 constexpr Duration kTick = std::chrono::milliseconds(250);
 constexpr int kLapseTicks = 12;
+constexpr int kPinnedTicks = 8;
 
 constexpr std::size_t kMaxWorkers = 256;
 constexpr std::size_t kMaxEndings = 1024;
@@ -250,11 +251,16 @@ std::vector<Supervisor::WorkerHandle> Supervisor::all() const {
 void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable executable) {
   const os::Path scratch = folder_ / fmt::format("{}{}", kScratchPrefix, ++launches_);
   const auto made = std::make_shared<Status>();
-  loop_.offload([scratch, made] { *made = os::make_folder(scratch); },
-                [this, worker, executable = std::move(executable), scratch, made] {
-                  if (!is_current(worker)) return clean_up(scratch);
-                  made->ok() ? spawn(worker, executable, scratch) : end(worker, *made);
-                });
+  worker->pinned = std::make_shared<PinnedFiles>();
+  loop_.offload(
+      [scratch, made, pinned = worker->pinned, options = options_, trusted = is_trusted(*worker)] {
+        *made = os::make_folder(scratch);
+        *pinned = PinnedFiles::find(options, trusted);
+      },
+      [this, worker, executable = std::move(executable), scratch, made] {
+        if (!is_current(worker)) return clean_up(scratch);
+        made->ok() ? spawn(worker, executable, scratch) : end(worker, *made);
+      });
 }
 
 void Supervisor::clean_up(const os::Path& scratch) {
@@ -327,6 +333,7 @@ void Supervisor::tick() {
       end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
     } else {
       enforce_limits(worker);
+      free_deleted_files(worker);
     }
   }
   share_memory();
@@ -348,6 +355,19 @@ void Supervisor::enforce_limits(const WorkerHandle& worker) {
         spdlog::warn("{}", reason.message);
         end(worker, reason);
       });
+}
+
+void Supervisor::free_deleted_files(const WorkerHandle& worker) {
+  if (!worker->pinned || ++worker->ticks_since_pinned < kPinnedTicks) return;
+  const auto pinned = std::exchange(worker->pinned, nullptr);
+  const auto is_needed = std::make_shared<bool>();
+  loop_.offload([pinned, is_needed] { *is_needed = pinned->hold_needed_space(); },
+                [this, worker, pinned, is_needed] {
+                  worker->pinned = pinned;
+                  worker->ticks_since_pinned = 0;
+                  if (*is_needed && is_current(worker))
+                    end(worker, no_worker(*worker, "was stopped, to free a deleted file's space"));
+                });
 }
 
 // Load can delay an answer for any time, but leaves the worker waiting for a core.

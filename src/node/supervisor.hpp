@@ -11,6 +11,7 @@
 #include "node/admin_protocol.hpp"
 #include "node/executable_cache.hpp"
 #include "node/memory_shares.hpp"
+#include "node/pinned_files.hpp"
 #include "node/worker_launcher.hpp"
 #include "node/worker_limits.hpp"
 
@@ -60,6 +61,8 @@ class Supervisor {
     os::Path scratch_as_told;          // Its absolute path when the worker started.
     std::uint64_t harmless_bytes = 0;  // See excess_of().
     bool is_being_measured = false;
+    std::shared_ptr<PinnedFiles> pinned;  // Null while offloaded work has them.
+    int ticks_since_pinned = 0;
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
 
@@ -87,6 +90,7 @@ class Supervisor {
   void tick();
   void ping(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
+  void free_deleted_files(const WorkerHandle& worker);
   void schedule_tick();
   void share_memory();
 

@@ -4,8 +4,6 @@ Promise: a full disk takes writes again once space has been freed.
 Cause: Landlock has no exceptions, so each file beside a hidden folder gets a rule, which holds its inode for the worker's life.
 """
 
-# Open bug: expected to fail.
-
 import shutil
 import tempfile
 import time
