@@ -24,6 +24,7 @@ extern "C" {
 [[gnu::weak]] void omp_set_num_threads(int threads);
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
                                  unsigned flags);
+[[gnu::weak]] void GOMP_teams(unsigned teams, unsigned thread_limit);
 [[gnu::weak]] void GOMP_barrier();
 [[gnu::weak]] void GOMP_critical_start();
 [[gnu::weak]] void GOMP_critical_end();
@@ -36,6 +37,8 @@ namespace {
 
 using ambient::Ambient;
 using Region = void (*)(void*);
+
+constexpr int kNoLimit = std::numeric_limits<int>::max();
 
 // What the region that this thread is running has asked.
 struct Questions {
@@ -68,9 +71,9 @@ CountingRegions& counting_regions = *new CountingRegions;
 
 bool asks_for_size = false;
 // The caller's. Threads that bodies start have no launch to ask.
-constinit std::atomic<int> default_threads = 1;
-constinit std::atomic<int> default_levels = 1;
-constinit std::atomic<int> thread_limit = std::numeric_limits<int>::max();
+constinit std::mutex defaults_mutex;
+constinit ambient::OpenMpSettings default_settings;
+constinit std::atomic<int> thread_limit = kNoLimit;
 constinit std::array<std::atomic<int>, 8> default_inner_threads{};  // 0 where it is inherited.
 constinit std::atomic<bool> main_has_run_region = false;
 
@@ -78,27 +81,58 @@ void allow_teams() {
   if (Ambient* ambient = Ambient::current()) ambient->allow_teams();
 }
 
-// A thread that a body has started begins with the size that one of main's would.
-void adopt_default_size() {
+ambient::OpenMpSettings defaults() {
+  const std::lock_guard lock(defaults_mutex);
+  return default_settings;
+}
+
+// A thread that a body has started begins with the settings that one of main's would.
+void adopt_defaults() {
   [[gnu::tls_model("initial-exec")]] static constinit thread_local bool has_adopted = false;
   if (!ambient::starter() || omp_get_level() > 0 || std::exchange(has_adopted, true)) return;
-  omp_set_num_threads(default_threads);
-  omp_set_max_active_levels(default_levels);
+  defaults().install();
+  // No other call sets the limit, which nested teams share.
+  if (thread_limit != kNoLimit) GOMP_teams(0, thread_limit);
 }
 
-int get_max_threads() {
-  adopt_default_size();
-  allow_teams();
-  return omp_get_max_threads();
+// Each of these reads or changes the OpenMpSettings, and takes up to two whole numbers or pointers.
+constexpr std::array kSettingCalls{
+    "omp_get_max_threads",       "omp_set_num_threads", "omp_get_max_active_levels",
+    "omp_set_max_active_levels", "omp_get_nested",      "omp_set_nested",
+    "omp_get_dynamic",           "omp_set_dynamic",     "omp_get_schedule",
+    "omp_set_schedule"};
+constexpr std::size_t kCallsOfSize = 2;           // The first ones.
+constexpr std::array kSpellings{"", "_", "_8_"};  // C's and Fortran's.
+constexpr std::size_t kSettingNames = kSettingCalls.size() * kSpellings.size();
+using SettingCall = long (*)(long, long);
+constinit std::array<SettingCall, kSettingNames> real_setting_calls{};
+
+long call_setting(std::size_t name, long a, long b) {
+  adopt_defaults();
+  Ambient* const ambient = Ambient::current();
+  if (ambient == nullptr && Team::member() == nullptr) return real_setting_calls[name](a, b);
+  const int told = omp_get_max_active_levels();
+  omp_set_max_active_levels(ambient::bodys_levels);
+  const long result = real_setting_calls[name](a, b);
+  const int before = std::exchange(ambient::bodys_levels, omp_get_max_active_levels());
+  omp_set_max_active_levels(told);
+  if (name / kSpellings.size() < kCallsOfSize || ambient::bodys_levels > before) allow_teams();
+  if (ambient != nullptr) ambient->note_openmp_call();
+  return result;
 }
 
-void set_num_threads(int threads) {
-  adopt_default_size();
-  allow_teams();
-  omp_set_num_threads(threads);
+template <std::size_t... kName>
+void hook_setting_calls(std::index_sequence<kName...> /*all*/) {
+  constexpr std::array<SettingCall, kSettingNames> kHooks{
+      [](long a, long b) { return call_setting(kName, a, b); }...};
+  for (std::size_t k = 0; k < kSettingNames; ++k) {
+    const std::string name =
+        std::string(kSettingCalls[k / kSpellings.size()]) + kSpellings[k % kSpellings.size()];
+    real_setting_calls[k] = reinterpret_cast<SettingCall>(dlsym(RTLD_DEFAULT, name.c_str()));
+    globals::redirect(name, kHooks[k]);
+  }
+  dlerror();  // Some have no third spelling.
 }
-
-void set_num_threads_in_fortran(const int* threads) { set_num_threads(*threads); }
 
 int get_thread_limit() { return thread_limit; }
 
@@ -200,17 +234,19 @@ void run_without_team(Fork fork, Team::Work work, Region region) {
 // On a body's fiber, or on a thread of its team.
 void run_bodys_region(Fork fork, Region region, void* data, unsigned threads) {
   const ambient::Settings& mains = ThreadScheduler::current().launch().message().job.ambient;
+  const int levels = ambient::bodys_levels;
   const auto work = [&] {
     const auto depth = static_cast<std::size_t>(omp_get_level());
     if (depth <= mains.inner_threads.size()) omp_set_num_threads(mains.inner_threads[depth - 1]);
+    ambient::bodys_levels = levels;
     region(data);
+    ambient::bodys_levels = levels;
   };
-  const bool body_lets_nest = omp_get_max_active_levels() > 1;
-  const int levels = body_lets_nest ? omp_get_max_active_levels() : mains.team_levels;
   const int teams_around = omp_get_active_level() + teams_left_out;
-  if (threads == 1 || (threads == 0 && omp_get_max_threads() == 1) || teams_around >= levels)
+  if (threads == 1 || (threads == 0 && omp_get_max_threads() == 1) ||
+      mains.callers_teams + teams_around >= levels)
     return fork(work);
-  if (threads > 1 || body_lets_nest || counting_regions.has(region)) allow_teams();
+  if (threads > 1 || counting_regions.has(region)) allow_teams();
   if (Team::member() == nullptr && !Ambient::current()->has_teams())
     return run_without_team(fork, work, region);
   if (teams_around > 0)
@@ -254,7 +290,7 @@ unsigned start_region(Region region, void* data, unsigned threads, long a, long 
                       long e) {
   static const auto kReal =
       reinterpret_cast<decltype(&start_region<kWhich>)>(dlsym(RTLD_DEFAULT, kStarters[kWhich]));
-  adopt_default_size();
+  adopt_defaults();
   const auto limit = static_cast<unsigned>(thread_limit);
   if ((threads > 0 ? threads : static_cast<unsigned>(omp_get_max_threads())) > limit)
     threads = limit;
@@ -312,18 +348,14 @@ void list_inner_threads(std::vector<int>& sizes) {
 void hook_own_modules() {
   if (omp_get_level == nullptr) return;
   asks_for_size = may_ask_for_size();
-  default_threads = omp_get_max_threads();
-  default_levels = omp_get_max_active_levels();
+  default_settings = ambient::OpenMpSettings::capture();
   thread_limit = omp_get_thread_limit();
   for (const std::string_view fortran : {"", "_"}) {
-    globals::redirect(fmt::format("omp_get_max_threads{}", fortran), get_max_threads);
     globals::redirect(fmt::format("omp_get_thread_limit{}", fortran), get_thread_limit);
     globals::redirect(fmt::format("omp_get_num_threads{}", fortran), get_num_threads);
     globals::redirect(fmt::format("omp_get_thread_num{}", fortran), get_thread_num);
   }
-  globals::redirect("omp_set_num_threads", set_num_threads);
-  for (const char* name : {"omp_set_num_threads_", "omp_set_num_threads_8_"})
-    globals::redirect(name, set_num_threads_in_fortran);
+  hook_setting_calls(std::make_index_sequence<kSettingNames>{});
   hook_starters(std::make_index_sequence<kStarters.size()>{});
   globals::redirect("__cxa_thread_atexit", call_at_thread_exit);
   globals::redirect("GOMP_critical_start", start_critical);
@@ -333,16 +365,17 @@ void hook_own_modules() {
 // Within one of main's regions, another has one thread unless teams may nest.
 void describe_teams(ambient::Settings& settings) {
   if (omp_get_level == nullptr) return;
-  settings.team_levels = omp_get_max_active_levels() - omp_get_active_level();
-  settings.has_teams = (main_has_run_region || asks_for_size) && settings.team_levels > 0;
+  settings.callers_teams = omp_get_active_level();
+  settings.has_teams = (main_has_run_region || asks_for_size) &&
+                       settings.callers_teams < settings.thread.openmp.levels;
   if (check_runtime().ok()) list_inner_threads(settings.inner_threads);
-  settings.openmp_defaults = {default_threads, default_levels, thread_limit};
+  settings.openmp_defaults = {defaults(), thread_limit};
 }
 
 void adopt(const ambient::Settings& settings) {
-  if (settings.openmp_defaults.threads == 0) return;
-  default_threads = settings.openmp_defaults.threads;
-  default_levels = settings.openmp_defaults.levels;
+  if (settings.openmp_defaults.settings.threads == 0) return;
+  const std::lock_guard lock(defaults_mutex);
+  default_settings = settings.openmp_defaults.settings;
   thread_limit = settings.openmp_defaults.thread_limit;
   for (std::size_t k = 0; k < std::min(settings.inner_threads.size(), default_inner_threads.size());
        ++k)

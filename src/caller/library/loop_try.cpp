@@ -32,7 +32,8 @@ Status lost_changes(const char* cause) {
 }
 
 bool have_same_values(const ambient::ThreadState& one, const ambient::ThreadState& other) {
-  return one.thread_locals == other.thread_locals && one.modes == other.modes;
+  return one.thread_locals == other.thread_locals && one.modes == other.modes &&
+         one.openmp == other.openmp;
 }
 
 Status failure_of(const Operation& operation, worker::Failure failure) {

@@ -11,9 +11,6 @@ extern "C" {
 [[gnu::weak]] int omp_get_level();
 [[gnu::weak]] int omp_in_parallel();
 [[gnu::weak]] int omp_pause_resource_all(int kind);
-[[gnu::weak]] void omp_set_max_active_levels(int levels);
-[[gnu::weak]] void omp_set_num_threads(int threads);
-[[gnu::weak]] void omp_set_schedule(int kind, int chunk);
 }
 
 namespace tarn::ambient {
@@ -37,8 +34,7 @@ std::optional<Left> left;
 Ambient::Ambient(const Settings& settings, bool is_serial, std::shared_ptr<FileLog> files)
     : callers_(settings.thread),
       is_serial_(is_serial),
-      openmp_threads_(settings.openmp_threads),
-      openmp_schedule_(settings.openmp_schedule),
+      uses_openmp_(settings.thread.openmp.threads > 0),
       has_teams_(settings.has_teams),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr),
@@ -59,11 +55,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
     Descriptors::of_this_thread().use(ambient.opened_, ambient.files_, ambient.own_files_);
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
-    if (ambient.openmp_threads_ > 0) {
-      omp_set_max_active_levels(0);  // But see worker/openmp.hpp.
-      omp_set_num_threads(ambient.openmp_threads_);
-      omp_set_schedule(ambient.openmp_schedule_.first, ambient.openmp_schedule_.second);
-    }
+    ambient.callers_.openmp.install_for_bodies();
   }
   if (ambient.callers_.modes != Modes::kDefault) set_modes(ambient.callers_.modes);
   if (ambient.watched_flags_ != 0 || ambient.reports_flags_) std::feclearexcept(FE_ALL_EXCEPT);
@@ -83,6 +75,7 @@ Left Ambient::left_so_far() const {
   std::fesetenv(&*left_environment_);
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
+  state.openmp = OpenMpSettings::capture_bodys();
   state.missed_files = missed_files_;
   state.formats = have_formats_changed() ? capture_formats() : callers_.formats;
   std::fesetenv(FE_DFL_ENV);
@@ -153,6 +146,7 @@ void Ambient::end_iteration_watchfully() {
         "Restore them before it ends, or set them in main");
   }
   if (held.environment) look_at_locale();
+  if (held.openmp) look_at_openmp();
   held = {};
   has_news |= thread_locals_.find_change() != nullptr;
   detail::context.attention = looks_at_each_iteration();
@@ -202,6 +196,19 @@ void Ambient::look_at_locale() {
     refuse(
         "an iteration ends with the locale that it gave to uselocale. Put the old one back, or set "
         "it in main");
+}
+
+void Ambient::look_at_openmp() {
+  if (OpenMpSettings::capture_bodys() == callers_.openmp) return;
+  callers_.openmp.install_for_bodies();
+  ask_for_serial(
+      "an iteration leaves a setting of OpenMP's, such as its number of threads, changed for the "
+      "next. Restore it before it ends, or set it in main");
+}
+
+void Ambient::note_openmp_call() {
+  if (is_serial_ || is_in_region() || OpenMpSettings::capture_bodys() == callers_.openmp) return;
+  held.openmp = detail::context.attention = true;
 }
 
 void Ambient::note_flags_cleared(int flags) {

@@ -24,10 +24,11 @@ namespace tarn::ambient {
 struct Held {
   bool environment = false;       // It has called <cfenv> or uselocale.
   bool thread = false;            // It has started one, which may point into its stack.
+  bool openmp = false;            // It has changed its OpenMpSettings.
   std::uint16_t known_flags = 0;  // The exception flags that owe nothing to earlier iterations.
   std::uint16_t locks = 0;        // Of libraries, which the next iteration would wait for.
 
-  bool is_empty() const { return !(environment | thread) && locks == 0; }
+  bool is_empty() const { return !(environment | thread | openmp) && locks == 0; }
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local Held held;
 
@@ -122,7 +123,7 @@ class Ambient {
   // Whether others may run on its thread while it waits. The threads of a team that has ended don't
   // use its stack, but can't be told from those that do.
   bool may_suspend() const {
-    return held.locks == 0 && (openmp_threads_ == 0 || !(held.thread || is_in_region()));
+    return held.locks == 0 && (!uses_openmp_ || !(held.thread || held.openmp || is_in_region()));
   }
   // Its stack is about to be put aside. False if a thread still uses it, and then the fiber must
   // end instead.
@@ -148,7 +149,8 @@ class Ambient {
     globals::heap::is_in_bodys_code = false;
     if (held.environment) uselocale(LC_GLOBAL_LOCALE);
     if (held.thread || (has_teams_ && is_in_team())) leave_threads();
-    if (held.locks != 0 || (openmp_threads_ > 0 && is_in_region())) spoil_worker();
+    if (held.locks != 0 || (uses_openmp_ && is_in_region())) spoil_worker();
+    if (held.openmp) callers_.openmp.install_for_bodies();
     if (!is_serial_) held = {};
   }
 
@@ -163,6 +165,7 @@ class Ambient {
 
   // From the functions that a body calls.
   void hold(Held more);
+  void note_openmp_call();
   void note_flags_cleared(int flags);
   void note_flags_tested(int flags);
   void ask_for_serial(const char* cause);
@@ -190,6 +193,7 @@ class Ambient {
   void object_to_flags();
   void look_for_traps();
   void look_at_locale();
+  void look_at_openmp();
   void object(Objection objection);
   static void look_for_refusals() { has_news |= has_thread_refusal(); }
   bool leave_threads();  // True if that gives the launch up.
@@ -200,8 +204,7 @@ class Ambient {
   const ThreadState& callers_;
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
-  const int openmp_threads_;
-  const std::pair<int, int> openmp_schedule_;
+  const bool uses_openmp_;
   bool has_teams_;
   KeptTeam team_{callers_.team};
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();

@@ -6,9 +6,6 @@
 #include "worker/ambient/exception_flags.hpp"
 #include "worker/ambient/threads.hpp"
 
-extern "C" [[gnu::weak]] int omp_get_max_threads();
-extern "C" [[gnu::weak]] void omp_get_schedule(int* kind, int* chunk);
-
 namespace tarn::ambient {
 
 // Traps are no part of the modes, as the runtime's own arithmetic runs under those too.
@@ -21,6 +18,7 @@ ThreadState ThreadState::capture() {
                     flag_knowledge.cleared,
                     flag_knowledge.unknown};
   state.hidden = HiddenState::capture();
+  state.openmp = OpenMpSettings::capture();
   return state;
 }
 
@@ -32,12 +30,14 @@ void ThreadState::go_on_from(const ThreadState& left) {
   formats = left.formats;
   team = left.team;
   hidden.go_on_from(left.hidden);
+  openmp = left.openmp;
 }
 
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
   team.install();
   hidden.install();
+  openmp.install();
   if (formats) set_formats(*formats);
   const int traps = fegetexcept();
   set_modes(modes);
@@ -50,9 +50,6 @@ void ThreadState::install() const {
 Settings Settings::capture() {
   Settings settings{ThreadState::capture(), capture_process_state()};
   settings.has_threads = has_callers_threads();
-  if (omp_get_max_threads == nullptr) return settings;
-  settings.openmp_threads = omp_get_max_threads();
-  omp_get_schedule(&settings.openmp_schedule.first, &settings.openmp_schedule.second);
   return settings;
 }
 

@@ -1,11 +1,13 @@
 // What a plain loop's first iteration would inherit from the thread that runs it, besides globals.
 #pragma once
 
+#include <limits>
 #include <set>
 #include <string>
 
 #include "worker/ambient/hidden_state.hpp"
 #include "worker/ambient/modes.hpp"
+#include "worker/ambient/openmp_settings.hpp"
 #include "worker/ambient/own_files.hpp"
 #include "worker/ambient/process.hpp"
 #include "worker/ambient/team_values.hpp"
@@ -27,8 +29,9 @@ struct ThreadState {
   std::optional<StreamFormats> formats;  // If a serial launch has changed them.
   TeamValues team;                       // capture() leaves it empty.
   HiddenState hidden;
+  OpenMpSettings openmp;
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, own_files, missed_files, formats, team, hidden)
+              unknown_flags, own_files, missed_files, formats, team, hidden, openmp)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }
@@ -43,25 +46,22 @@ struct ThreadState {
 
 // What the environment has told OpenMP. It holds for any new thread, all through the program.
 struct OpenMpDefaults {
-  int threads = 0;  // 0 unless the program uses OpenMP.
-  int levels = 0;
-  int thread_limit = 0;
-  TARN_FIELDS(threads, levels, thread_limit)
+  OpenMpSettings settings;
+  int thread_limit = std::numeric_limits<int>::max();
+  TARN_FIELDS(settings, thread_limit)
 };
 
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  int openmp_threads = 0;  // 0 unless the program uses OpenMP.
   bool has_teams = false;  // The program may have learnt the size of one.
-  int team_levels = 0;     // How deep teams may nest.
-  // What OMP_NUM_THREADS makes `openmp_threads` within one region, within two, and so on.
+  int callers_teams = 0;   // How many teams the caller is in.
+  // What OMP_NUM_THREADS makes the number of threads within one region, within two, and so on.
   std::vector<int> inner_threads;
   OpenMpDefaults openmp_defaults;
-  std::pair<int, int> openmp_schedule;  // The kind and chunk of schedule(runtime).
-  bool has_threads = false;             // Main has started some, which bodies may wait for.
-  TARN_FIELDS(thread, process, openmp_threads, openmp_defaults, has_teams, team_levels,
-              inner_threads, openmp_schedule, has_threads)
+  bool has_threads = false;  // Main has started some, which bodies may wait for.
+  TARN_FIELDS(thread, process, openmp_defaults, has_teams, callers_teams, inner_threads,
+              has_threads)
 
   static Settings capture();
 

@@ -143,6 +143,7 @@ bool Rehearsal::has_callers_state() const {
   return !thread_.ambient().has_objection() && !left.has_own_files &&
          left.state.modes == callers.modes && left.state.formats == callers.formats &&
          left.state.thread_locals == callers.thread_locals && left.state.hidden == callers.hidden &&
+         left.state.openmp == callers.openmp &&
          (left.state.exception_flags & callers.watched_flags()) == 0;
 }
 
