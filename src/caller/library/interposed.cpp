@@ -240,6 +240,12 @@ TARN_INTERPOSE(int, pthread_create,
                  return real(thread, options, main, given);
                }))
 
+// The C library doesn't call the one above for it. Its function's result only passes through.
+TARN_INTERPOSE(int, thrd_create, (void* thread, ThreadMain start, void* argument),
+               return start_thread(caller, start, argument, [&](ThreadMain main, void* given) {
+                 return real(thread, main, given);
+               }))
+
 // As libgfortran does after an error in reading or writing.
 TARN_INTERPOSE(void, exit, (int code),
                if (is_bodys(caller))

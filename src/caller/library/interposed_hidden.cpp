@@ -63,6 +63,7 @@ std::size_t converted(const void* code, Hider hider, std::mbstate_t* given, Conv
 // time which comes twice. If that call was in another process, it is first led to the same offset.
 std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std::tm*)) {
   static constinit std::atomic<std::time_t> own_offset = 0;
+  note_zone_read();
   const bool is_open = parts->tm_isdst < 0;
   std::tm other = *parts;
   const std::time_t as_utc = timegm(&other);
@@ -83,6 +84,14 @@ std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std:
   return result;
 }
 
+void check_zone_is_read(const void* code, const char* name) {
+  if (!is_zone_unread()) return note_zone_used();
+  if (is_bodys(code))
+    refuse(
+        "the body called {}, but main has changed TZ without calling tzset. Call it after setenv",
+        name);
+}
+
 void refuse_listing(const void* code, const char* name) {
   if (is_bodys(code))
     refuse("the body called {}, whose place in its list stays with main. Call it there", name);
@@ -95,10 +104,14 @@ void refuse_listing(const void* code, const char* name) {
 #define TARN_BUFFERED(Result, name, parameters, arguments)                            \
   TARN_INTERPOSE(Result, name, parameters, ask_for_serial(caller, TARN_SHARES(name)); \
                  return real arguments)
+#define TARN_SPLITS_TIME(Result, name, note_zone)           \
+  TARN_INTERPOSE(Result, name, (const std::time_t* time),   \
+                 ask_for_serial(caller, TARN_SHARES(name)); \
+                 note_zone(); return real(time))
 
-TARN_BUFFERED(std::tm*, gmtime, (const std::time_t* time), (time))
-TARN_BUFFERED(std::tm*, localtime, (const std::time_t* time), (time))
-TARN_BUFFERED(char*, ctime, (const std::time_t* time), (time))
+TARN_SPLITS_TIME(std::tm*, gmtime, note_zone_used)
+TARN_SPLITS_TIME(std::tm*, localtime, note_zone_read)
+TARN_SPLITS_TIME(char*, ctime, note_zone_read)
 TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
 TARN_BUFFERED(char*, ecvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
 TARN_BUFFERED(char*, fcvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
@@ -115,6 +128,13 @@ TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
 TARN_INTERPOSE(char*, strtok, (char* text, const char* separators), static_cast<void>(real);
                return next_word(ask_for_serial(caller, TARN_SHARES(strtok)), text, separators))
 
+TARN_INTERPOSE(void, tzset, (), static_cast<void>(caller); note_zone_read(); real())
+TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
+               check_zone_is_read(caller, "localtime_r");
+               return real(time, parts))
+TARN_INTERPOSE(char*, ctime_r, (const std::time_t* time, char* out),
+               check_zone_is_read(caller, "ctime_r");
+               return real(time, out))
 TARN_INTERPOSE(std::time_t, mktime, (std::tm * parts), return make_time(caller, parts, real))
 TARN_INTERPOSE(std::time_t, timelocal, (std::tm * parts), return make_time(caller, parts, real))
 

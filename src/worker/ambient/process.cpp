@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <climits>
 #include <clocale>
 #include <cstdio>
 #include <cstdlib>
@@ -28,6 +30,11 @@ constexpr std::string_view kZoneFileMagic = "TZif";
 
 std::mutex adopting;
 std::optional<ProcessState> adopted;
+
+constinit std::mutex read_zone_mutex;
+constinit std::array<char, PATH_MAX> read_zone_name{};
+constinit std::atomic<bool> has_read_zone = false;
+constinit std::atomic<bool> callers_zone_is_unread = false;
 
 // Nothing returns them, but a step from 0 gives the one, and a step from 1 their sum.
 std::pair<std::uint64_t, std::uint64_t> rand48_constants() {
@@ -61,14 +68,37 @@ std::string zone_named(std::string name) {
   return name.starts_with('/') ? "" : name;
 }
 
-std::string current_zone() {
-  static std::mutex mutex;
-  static auto& latest = *new std::pair<std::string, std::string>;  // Loops may outlive statics.
+const char* zone_name() {
   const char* variable = std::getenv("TZ");
-  const char* name = variable != nullptr ? variable : "/etc/localtime";
-  const std::lock_guard lock(mutex);
-  if (latest.first != name) latest = {name, zone_named(name)};
-  return latest.second;
+  return variable != nullptr ? variable : "/etc/localtime";
+}
+
+// Remembers the latest, as its file is slow to read.
+class Zones {
+ public:
+  std::string named(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    if (latest_.first != name) latest_ = {name, zone_named(name)};
+    return latest_.second;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::pair<std::string, std::string> latest_;
+};
+
+std::string current_zone() {
+  static Zones& zones = *new Zones;  // Loops may outlive statics.
+  return zones.named(zone_name());
+}
+
+// Whether the one that the C library read last is another.
+bool differs_from_read_zone(const std::string& zone) {
+  static Zones& zones = *new Zones;
+  std::unique_lock lock(read_zone_mutex);
+  const std::string name = read_zone_name.data();
+  lock.unlock();
+  return has_read_zone && name != zone_name() && zones.named(name) != zone;
 }
 
 Status adopt_zone(const std::string& zone) {
@@ -115,6 +145,7 @@ Status adopt_locale(const ProcessState& state) {
 
 ProcessState capture_process_state() {
   ProcessState state{.zone = current_zone()};
+  state.is_zone_unread = differs_from_read_zone(state.zone);
   for (int category = LC_CTYPE; category <= LC_IDENTIFICATION; ++category) {
     // Unlike setlocale, this heeds uselocale.
     const std::string_view name = category == LC_ALL ? "C" : nl_langinfo(_NL_LOCALE_NAME(category));
@@ -133,12 +164,25 @@ ProcessState capture_process_state() {
   return state;
 }
 
+void note_zone_read() {
+  callers_zone_is_unread = false;
+  const char* name = zone_name();
+  const std::lock_guard lock(read_zone_mutex);
+  read_zone_name[std::string_view(name).copy(read_zone_name.data(), PATH_MAX - 1)] = '\0';
+  has_read_zone = true;
+}
+
+void note_zone_used() {
+  if (!has_read_zone) note_zone_read();
+}
+
 Status adopt(const ProcessState& state) {
   const std::lock_guard lock(adopting);
   if (adopted == state) return {};
   const std::optional<ProcessState> before = std::exchange(adopted, std::nullopt);
   Status status;
   if (!before || before->zone != state.zone) status = adopt_zone(state.zone);
+  callers_zone_is_unread = state.is_zone_unread;
   if (status.ok() &&
       (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
     status = adopt_locale(state);
@@ -161,6 +205,8 @@ bool caller_has_fortran_unit(int unit) {
   const std::lock_guard lock(adopting);
   return adopted && adopted->fortran_units.contains(unit);
 }
+
+bool is_zone_unread() { return callers_zone_is_unread; }
 
 bool have_formats_changed() {
   const std::lock_guard lock(adopting);

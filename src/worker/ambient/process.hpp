@@ -18,6 +18,7 @@ namespace tarn::ambient {
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
   std::string zone;
+  bool is_zone_unread = false;                       // The C library still goes by an earlier TZ.
   std::vector<std::pair<int, std::string>> locales;  // By category, unless "C".
   std::string cpp_locale;                            // Likewise.
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
@@ -27,19 +28,25 @@ struct ProcessState {
   FortranOptions fortran;
   std::set<int> fortran_units;                     // That are open.
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
-  TARN_FIELDS(zone, locales, cpp_locale, variables, streams, formats, fortran, fortran_units,
-              rand48)
+  TARN_FIELDS(zone, is_zone_unread, locales, cpp_locale, variables, streams, formats, fortran,
+              fortran_units, rand48)
 
   bool operator==(const ProcessState&) const = default;
 };
 
 ProcessState capture_process_state();
 
+// The program has made a call that always reads TZ, as tzset does.
+void note_zone_read();
+// Or one that reads it only if no other has, as localtime_r does.
+void note_zone_used();
+
 // In a worker, from any thread: takes on the time zone and the locale. The message is for the user.
 Status adopt(const ProcessState& state);
 // Of the state that was adopted last.
 bool caller_has_variable(std::string_view name);
 bool caller_has_fortran_unit(int unit);
+bool is_zone_unread();  // Until a body has read it.
 bool have_formats_changed();
 void restore_formats();
 // Whether anything has read stdin or std::cin since forget_input_reads(). Quick.
@@ -47,7 +54,6 @@ bool has_read_input();
 void forget_input_reads();
 inline constexpr const char* kReadInput =
     "the body read the standard input, which stays with main. Read it there, and pass the values";
-std::string temporary_folder();
 // A body may keep files of its own in its worker's $TMPDIR.
 std::string temporary_folder();
 bool is_in_workers_folder(std::string_view path);

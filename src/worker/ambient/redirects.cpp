@@ -1,6 +1,7 @@
 #include "worker/ambient/redirects.hpp"
 
 #include <pthread.h>
+#include <threads.h>
 
 #include "worker/ambient/ambient.hpp"
 #include "worker/ambient/descriptors.hpp"
@@ -20,12 +21,22 @@ int* errno_location() {
   return &errno;
 }
 
-void* thread_specific(pthread_key_t key) {
+void refuse_thread_specific(const char* name) {
   if (Ambient::current() != nullptr)
     refuse_from_body(
-        "the body called pthread_getspecific, whose values stay with main's thread. Use "
-        "thread_local, or call the library that does this only in main");
+        fmt::format("the body called {}, whose values stay with main's thread. Use "
+                    "thread_local, or call the library that does this only in main",
+                    name));
+}
+
+void* thread_specific(pthread_key_t key) {
+  refuse_thread_specific("pthread_getspecific");
   return pthread_getspecific(key);
+}
+
+void* thread_specific_in_c(tss_t key) {
+  refuse_thread_specific("tss_get");
+  return tss_get(key);
 }
 
 locale_t use_locale(locale_t locale) {
@@ -39,6 +50,7 @@ locale_t use_locale(locale_t locale) {
 void redirect_own_modules() {
   globals::redirect("__errno_location", errno_location);
   globals::redirect("pthread_getspecific", thread_specific);
+  globals::redirect("tss_get", thread_specific_in_c);
   globals::redirect("uselocale", use_locale);
   redirect_descriptor_calls();
   watch_fortran_units();

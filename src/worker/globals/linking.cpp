@@ -1,5 +1,6 @@
 #include "worker/globals/linking.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -220,6 +221,18 @@ void rebind(const Object& object, Address from, Address to) {
     write_unaligned(slot, to);
     protect_tables(object, 0, PROT_READ);
   }
+}
+
+void take_over(const char* name, int& variable) {
+  const auto imports_it = [&](const Object& object) {
+    return std::ranges::count(object.imports(), std::string_view(name)) > 0;
+  };
+  if (std::ranges::none_of(own_objects(), imports_it)) return;
+  const auto* held = static_cast<const int*>(dlsym(RTLD_DEFAULT, name));
+  if (held == nullptr || find_range(start().own_modules, address_of(held)) != nullptr) return;
+  variable = *held;
+  for (const Object& object : loaded_objects())
+    rebind(object, address_of(held), address_of(&variable));
 }
 
 }  // namespace tarn::globals

@@ -34,4 +34,8 @@ void redirect_pointers(const std::map<Address, Address>& functions);
 // Makes the object use the variable at `to` in place of that at `from`.
 void rebind(const Object& object, Address from, Address to);
 
+// Before main: if the program's own modules use the C library's variable of this name and don't
+// hold it, all objects use `variable` in its place.
+void take_over(const char* name, int& variable);
+
 }  // namespace tarn::globals

@@ -1,0 +1,17 @@
+# Four more ways into the C library's state
+
+**Showed** as other numbers than a plain loop's, with no error. **Found by** a tester (model) of the clients, as leads. `optind` and `thrd_create` came from trying their kin.
+
+| a body used | cause | fix | test |
+|---|---|---|---|
+| `tss_get` | only `pthread_getspecific` was refused | it is refused too | `bodies/c_threads` |
+| `thrd_create` | it doesn't call `pthread_create` by name, so the body's stack was moved from under its thread | it is interposed too | the same |
+| `signgam` or `optind`, in code compiled with `-fPIC` | they travelled only if the linker had copied them into the executable | the executable then takes them over before `main` | `bodies/c_library_variables` |
+| `localtime_r`, after `main` had used one zone and set `TZ` to another without `tzset` | `main` kept the old zone, and workers got the new | the caller notes which was read last, and such a call fails the loop unless a body has read the new one | `bodies/zone_without_tzset` |
+
+**Cost.** If a program's own library names `signgam`, a loop that calls `lgamma` is serial, as it already was if the executable did. `mktime` and `tzset` take one more lock.
+
+**Tried.** On paper, sending the old zone. `strftime` and others can read `TZ` unseen, and each one that we missed would be a new wrong answer. And calling `tzset` at each `setenv`, which
+would change what `main` itself computes.
+
+**Not done.** A body's `tzset` does not make `main` read the new zone, and `program_invocation_name` is the worker's.
