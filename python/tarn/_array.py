@@ -19,6 +19,7 @@ from tarn._coordinates import Coordinate
 from tarn._errors import Error
 from tarn._selection import Selection
 from tarn._sources import Source, are_default, unmasked
+from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
 Index: TypeAlias = int | tuple[int, ...]
@@ -156,6 +157,7 @@ class Array(Shaped):
     def __setitem__(self, key: object, value: ArrayLike) -> None:
         selection = self._selection(key)
         given = self._converted(value)
+        check_decoded(self, value, given)
         if not are_default(self.dims) and is_labelled(value):
             if selection.has_names or is_strict(value):
                 given = aligned(value, given, self._target(selection))
@@ -183,7 +185,9 @@ class Array(Shaped):
 
         `coords` has the new values of each coordinate along that axis, in its own units.
         """
-        given, more, meanings = additions(self, values, self._converted(values), coords or {})
+        given = self._converted(values)
+        check_decoded(self, values, given)
+        given, more, meanings = additions(self, values, given, coords or {})
         return Array(self._handle.append(given.shape, np.ascontiguousarray(given), more, meanings))
 
     def fetch_add(self, index: Index, increment: float) -> Any:

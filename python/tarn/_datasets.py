@@ -37,7 +37,7 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
     dataset = merged(members, **options)
     for member in members:
         variable = dataset.variables.get(member.name.rpartition("/")[2])
-        if variable is None:
+        if variable is None or isinstance(variable, xr.IndexVariable):  # An index has been read.
             continue
         values = lazy(member)
         variable.data = values.astype(bool) if variable.dtype == bool else values

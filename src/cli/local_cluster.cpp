@@ -55,6 +55,11 @@ bool reserve(const os::Descriptor& socket, std::uint16_t port) {
          ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0;
 }
 
+bool is_flocked(const os::Path& path) {
+  const auto file = os::open(path, O_RDONLY);
+  return file.ok() && ::flock(file->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const os::Path& folder)
@@ -81,10 +86,9 @@ std::optional<pid_t> LocalCluster::process_of(NodeId node) const {
   if (const auto process = holder_of(pid_file(node))) return process;
   const auto mark = node::find_mark(node_folder(node));
   if (const auto process = mark ? holder_of(*mark) : std::nullopt) return process;
-  const auto store =
-      os::open(node_folder(node) / node::kStoreFolder / storage::Tenancy::kLockName, O_RDONLY);
   const bool is_in_use =
-      store.ok() && ::flock(store->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+      is_flocked(log_file(node)) ||
+      is_flocked(node_folder(node) / node::kStoreFolder / storage::Tenancy::kLockName);
   return is_in_use ? std::optional(0) : std::nullopt;
 }
 
@@ -113,6 +117,8 @@ Result<pid_t> LocalCluster::start(NodeId node) const {
   if (Status made = make_node_folder(node); !made.ok()) return made;
   const auto log = os::open(log_file(node), O_WRONLY | O_CREAT | O_APPEND);
   if (!log.ok()) return log.status();
+  // The node inherits this lock, which shows it until it has taken its own.
+  ::flock(log->get(), LOCK_EX | LOCK_NB);
   std::vector<std::string> arguments = {os::install_prefix() / "bin/tarn-node", "--one-user",
                                         "--own-cores"};
   const auto add = [&](const char* option, std::string value) {
@@ -140,10 +146,15 @@ Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
   all_gone();
   const std::size_t count = running.size();
   for (const auto& [signal, patience] : {std::pair{SIGTERM, 5s}, {SIGKILL, 60s}}) {
-    for (const NodeId node : running) {
-      const pid_t process = process_of(node).value_or(0);
-      if (process > 0 && ::kill(process, signal) == 0) ::kill(process, SIGCONT);
-    }
+    std::set<pid_t> told;
+    const auto tell = [&, number = signal] {  // One that is starting gets its name later.
+      for (const NodeId node : running) {
+        const pid_t process = process_of(node).value_or(0);
+        if (process > 0 && told.insert(process).second && ::kill(process, number) == 0)
+          ::kill(process, SIGCONT);
+      }
+    };
+    tell();
     // A process that has no name got no signal, and is awaited only in case it was ending.
     const bool is_hopeless = signal == SIGKILL && std::ranges::all_of(running, [&](NodeId node) {
                                return process_of(node) == 0;
@@ -151,6 +162,7 @@ Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
     const auto deadline = std::chrono::steady_clock::now() + (is_hopeless ? 5s : patience);
     while (!all_gone() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(5ms);
+      tell();
     }
   }
   if (!running.empty()) {

@@ -303,6 +303,15 @@ def test_quantiles_beside_infinities_are_numpys(method: Any) -> None:
         )
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_roots_and_bounds_that_are_not_finite() -> None:
+    values = np.array([-np.inf, -1, 4, np.inf])
+    both = on_cluster(values), xr.DataArray(values)
+    check(*(a**0.5 for a in both))
+    check(*(a.clip(0, a.mean()) for a in both))
+    check(*(a.clip(np.nan, 3) for a in both))
+
+
 def test_a_median_is_the_mean_of_two() -> None:
     values = np.array([[-1e308, 1e308], [-0.1, 0.10000001], [-0.3, 0.3 + 1e-15]])
     check(on_cluster(values).median("dim_1"), xr.DataArray(values).median("dim_1"))

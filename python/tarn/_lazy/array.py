@@ -129,6 +129,11 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
                 f"values there with tarn.save(), or if you do want them all, call tarn.load() first"
             )
 
+    def __pow__(self, exponent: Any) -> Any:
+        """NumPy takes a square root for `** 0.5`, and that of minus infinity is NaN."""
+        is_root = self.dtype.kind == "f" and np.isscalar(exponent) and exponent == 0.5
+        return np.sqrt(self) if is_root else super().__pow__(exponent)
+
     def __bool__(self) -> bool:
         return bool(self.item())
 

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import LazyArray, apply, implements, lazy, samples_of, still_fitting
+from tarn._lazy.array import NUMPY, LazyArray, apply, implements, lazy, samples_of, still_fitting
 from tarn._sources import unmasked
 
 
@@ -21,8 +21,14 @@ def where(condition: Any, x: Any, y: Any) -> Any:
 
 @implements(np.clip)
 def clip(array: Any, min: Any = None, max: Any = None) -> Any:
-    array = array if min is None else np.maximum(array, min)
-    return array if max is None else np.minimum(array, max)
+    limits: list[tuple[Any, Any]] = [(min, np.maximum), (max, np.minimum)]
+    for bound, limited in limits:
+        if bound is None:
+            continue
+        result = limited(array, bound)
+        may_be_ignored = NUMPY < "1.25.0" and np.ndim(bound) == 0 and result.dtype.kind == "f"
+        array = where(np.isnan(bound), array, result) if may_be_ignored else result
+    return array
 
 
 @implements(np.around, np.round)

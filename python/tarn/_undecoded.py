@@ -1,0 +1,58 @@
+"""Refuses values that are still as a file stores them: packed, or with codes for missing."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tarn._alignment import is_labelled
+from tarn._sources import source_of
+
+if TYPE_CHECKING:
+    from tarn._array import Array
+
+
+def check_decoded(array: "Array", value: Any, values: NDArray[Any]) -> None:
+    """An array may be meant for the codes if it has the attribute too, or integers and no units."""
+    for key in _unapplied(value, values):
+        if key not in array.attrs and (array.dtype.kind == "f" or "units" in array.attrs):
+            raise ValueError(
+                f"the values still have the attribute {key}, and {array.name!r} holds decoded "
+                f"values. Apply it, as xarray.open_dataset() does. To store them as they are, give "
+                f"np.asarray(values)"
+            )
+
+
+def _unapplied(value: Any, values: NDArray[Any]) -> Iterator[str]:
+    """The attributes of `value` that would change its `values`."""
+    if not is_labelled(value):
+        return
+    if isinstance(value, list | tuple):
+        for k, item in enumerate(value):
+            yield from _unapplied(item, values[k, ...])
+        return
+    attributes = dict(source_of(value).attributes)
+    fill = getattr(value, "fill_value", None) if "_ARRAY_DIMENSIONS" in attributes else None
+    if fill:  # 0 is Zarr's default.
+        attributes.setdefault("_FillValue", fill)
+    is_of_netcdf4 = hasattr(type(value), "set_auto_scale")
+    if not (is_of_netcdf4 and value.scale):
+        for key, neutral in ("scale_factor", 1), ("add_offset", 0):
+            if (_numbers(attributes.get(key)) != neutral).any():
+                yield key
+        if str(attributes.get("_Unsigned")).lower() == "true" and (values < 0).any():
+            yield "_Unsigned"
+    if not (is_of_netcdf4 and value.mask):
+        for key in "_FillValue", "missing_value":
+            codes = _numbers(attributes.get(key))
+            if values.dtype.kind == "f":
+                with np.errstate(over="ignore"):
+                    codes = codes.astype(values.dtype)
+            if any((values == code).any() for code in codes):
+                yield key
+
+
+def _numbers(attribute: Any) -> NDArray[Any]:
+    items = np.ravel(attribute)
+    return items if items.dtype.kind in "iuf" else np.empty(0)
