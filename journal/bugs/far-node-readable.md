@@ -17,3 +17,4 @@ What the search can't list is still missed: `operate/unlisted_node_readable`.
 
 **Tried.** These were reasoned about. Holding workers until the search ends would close the last gap, but stop all loops for hours where an archive is
 readable. A list of an account's nodes has no place that systemd's unit can write and all nodes share. File modes can't tell a worker from its node.
+Hiding each folder that can't be listed, but for the folders in a program's rpath, fails too: the user chooses the rpath, and bodies read data there.

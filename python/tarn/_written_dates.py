@@ -98,12 +98,12 @@ def fields_within(text: str) -> Fields:
 
 def readings_of(texts: Sequence[str], near: Sequence[int] = ()) -> list[list[Fields]]:
     """Each way to read them: "01/02/2000" has two. There is none unless most are dates. Those that
-    have a month's name and no year are of the years that they are `near`.
+    name a month or season and no year are of the years that they are `near`.
     """
-    if all(periods := [_periods_in(text) for text in texts]):
-        return [list(reading) for reading in zip(*periods)]
     if near and all(NO_YEAR.fullmatch(text.strip()) for text in texts):
         texts = [f"{text} {year:04}" for text, year in zip(texts, near)]
+    if all(periods := [_periods_in(text) for text in texts]):
+        return [list(reading) for reading in zip(*periods)]
     pairs = [TWO_YEARS.fullmatch(text.strip()) for text in texts]
     winters = [int(one[1]) for one in pairs if one and (int(one[1]) + 1) % 100 == int(one[2])]
     if len(winters) == len(texts) > 1:  # As in 2000-01, 2001-02.

@@ -169,7 +169,12 @@ def test_dates_in_rarer_forms(step: str, form: str, name: str | None) -> None:
 
 def test_seasons_and_quarters(growing: Maker) -> None:
     array = saved(time=pd.to_datetime(["2000-01-15", "2000-04-15"]))
-    for right in ["2000Q1", "2000Q2"], ["DJF 2000", "MAM 2000"], ["1999-DJF", "2000-MAM"]:
+    for right in (
+        ["2000Q1", "2000Q2"],
+        ["DJF 2000", "MAM 2000"],
+        ["1999-DJF", "2000-MAM"],
+        ["DJF", "MAM"],
+    ):
         assert takes(array, series(right)) and not takes(array, series(right[::-1]))
     array = growing([0.0])
     assert not appends(array, dated("2000Q3"), 91) and appends(array, dated("2000Q2"), 91)
