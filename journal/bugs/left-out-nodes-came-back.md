@@ -13,16 +13,4 @@ taught it their history, and later writes were gone, with no error. In the other
 
 **Cost.** One empty file. If all the other nodes' data is lost, the operator must delete it to use such a node.
 
-**Still open.** Added nodes that nobody has refused yet can do the same. No rule in the nodes can prevent that and keep the promises. Say that nodes 3 and 4 replaced 0 and 1, and
-that 0 to 2 are restored. Until 0 or 1 starts, the others see only their own three disks.
-
-| node 2's disk | is just as if | and then it must | case |
-|---|---|---|---|
-| is emptied | nothing was restored, and one disk was lost | copy from 3 and 4, and serve | `store/added_nodes_meet_an_emptied_one` |
-| has the backup | it alone was given an old disk | catch up from them | `store/restore_undone_by_start_order` |
-
-Waiting for 0 and 1 would stop every cluster whose replaced machines are gone. The same holds after a plain `tarn add` while the restored nodes are down, where the result can be a mixture of the two
-histories. So the manual now says to stop the added nodes and delete their folders before a restore.
-
-`store/later_backup_with_other_members` is open too. It loses nothing, and emptying the node cures it. A replica gives up its log when most of that log's own voters contradict it, and those may not exist.
-Counting another log's voters was not tried: it would also let a stray majority erase a true log.
+Added nodes that nobody has refused yet are [another matter](restored-nodes-started-late.md).

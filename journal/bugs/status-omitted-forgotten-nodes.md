@@ -8,7 +8,7 @@
 
 **Fix.** It takes no map from a node that the catalog's leader doesn't list. It names those that are no members and answer, or run on a folder beside `cluster.toml`.
 
-**Tests.** That case.
+**Tests.** That case, and `store/up_waits_for_a_forgotten_node` for the wait below.
 
 **Cost.** One more request, while some node's map is ahead of the leader's. A node on another machine that `cluster.toml` no longer lists can't be found.
 

@@ -269,6 +269,11 @@ std::string describe_outage(const Survey& survey) {
   }
   if (stalled == 0) return {};
   const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
+  for (const auto& [id, status] : survey.nodes) {
+    if (status.ok() && !status->store.hesitation.ok() &&
+        std::ranges::count(silent, id) == std::ssize(silent))
+      return fmt::format("{} don't serve: {}", count, status->store.hesitation.message);
+  }
   if (silent.empty()) {
     return count +
            " have no leader. If that lasts, most of their replicas are damaged or empty: see `tarn "

@@ -207,6 +207,10 @@ class Node {
       return health_ && health_->is_faulty(node);
     };
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
+    settings.on_end = [this](const Status& why) {
+      failure_ = why;
+      loop_.stop();
+    };
     server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
     check_keys();
     server_->start([this](Result<Nothing> started) {

@@ -13,6 +13,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
+#include "store/server/namesake.hpp"
 #include "store/server/newcomers.hpp"
 
 namespace tarn::node {
@@ -43,7 +44,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
-      server::Introduce{}, server::Vouch{}, health::Report{});
+      server::Introduce{}, server::Vouch{}, server::ReadAdmission{}, health::Report{});
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});
   return all;

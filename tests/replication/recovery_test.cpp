@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/cluster.hpp"
+#include "store/replication/entries.hpp"
 #include "store/replication/survey.hpp"
 
 namespace tarn::replication {
@@ -215,6 +216,26 @@ TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
   ASSERT_TRUE(cluster.host(0).caught_up(kGroup));
   cluster.kill(3);
   EXPECT_TRUE(cluster.write_within(seconds(2)));
+}
+
+// Only what is known to be committed tells a log from one of another history that has no place in
+// common with it.
+TEST(Recovery, AnIdleGroupRemembersThatItsEraIsCommitted) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  ASSERT_EQ(cluster.write_at(0), Code::kOk);
+  cut_all_power(cluster, 3);
+  for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+  ASSERT_TRUE(cluster.settle());
+  cluster.world().run_for(seconds(1));
+  const LogIndex era = cluster.host(0).entries(kGroup)->lineage().eras.rbegin()->first;
+  cut_all_power(cluster, 3);
+  for (const std::uint32_t node : {0, 1, 2}) {
+    cluster.start(node);
+    cluster.world().run_for(seconds(1));
+    EXPECT_GE(cluster.status(node).value_or(ReplicaStatus{}).commit_index, era);
+    cluster.cut_power(node);
+  }
 }
 
 TEST(Recovery, ACorruptLogIsRepairedFromPeers) {

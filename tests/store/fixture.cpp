@@ -58,7 +58,7 @@ catalog::Member StoreTest::start_new_node(int machine,
 
 void StoreTest::start_node(NodeId node) {
   sim::Process& process = world.start_node(node);
-  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter}};
+  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter}, .nodes = listed};
   auto& server = process.make<server::Server>(node, process, *disks_[number(node)], first, options);
   ASSERT_THAT(world.await([&](Done<> done) { server.start(std::move(done)); }), IsOk());
   servers[node] = &server;

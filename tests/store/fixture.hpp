@@ -89,6 +89,7 @@ class StoreTest : public testing::Test {
 
   sim::World world{1};
   catalog::ClusterMap first;
+  std::vector<NodeId> listed;  // In the file of each node that starts. By default, the founders.
   std::map<NodeId, server::Server*> servers;  // Those that are up.
 
  private:

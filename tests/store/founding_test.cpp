@@ -302,6 +302,153 @@ TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
 
+// Node 2 has the first cluster.toml, and its peers of then have been replaced.
+class Heirs : public Founding, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    found({0, 1, 2});
+    array = create(connect(""), "a");
+    world.run_for(1s);
+    for (const NodeId node : three) backup[node] = disk(node).image();
+    for (const int old : {0, 1}) {
+      const auto replaced = static_cast<NodeId>(old);
+      ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(3 + old), replaced),
+                  IsOk());
+      world.run_for(20s);
+      crash(replaced);
+    }
+    ASSERT_THAT(add(connect(""), array, kGroup, 200), IsOk());
+    crash(second);
+    bad_disk = GetParam() ? backup.at(second) : sim::Disk::Image{};
+  }
+
+  void start_on_bad_disk() {
+    disk(second).restore(bad_disk);
+    start_node(second);
+  }
+
+  void restart_heirs() {
+    for (const NodeId node : heirs) crash(node);
+    for (const NodeId node : heirs) start_node(node);
+  }
+
+  const NodeId second{2};
+  const std::vector<NodeId> heirs{NodeId{3}, NodeId{4}};
+  ArrayId array{};
+  Images backup;
+  sim::Disk::Image bad_disk;
+};
+
+TEST_P(Heirs, ThatServeAreHeardAtOnce) {
+  start_on_bad_disk();
+  world.run_for(kRepairAfter / 2);
+  EXPECT_THAT(servers.at(second)->status().incomplete, testing::IsEmpty());
+}
+
+TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
+  listed = {second, heirs[0], heirs[1]};
+  restart_heirs();
+  start_on_bad_disk();
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
+}
+
+TEST_P(Heirs, ThatRestartedAreHeardOnceTheOlderNodesCountAsGone) {
+  restart_heirs();
+  start_on_bad_disk();
+  world.run_for(kRepairAfter / 2);
+  EXPECT_THAT(servers.at(second)->status().hesitation.message, testing::HasSubstr("restore"));
+  world.run_for(kRepairAfter / 2 + 3s);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
+  EXPECT_THAT(servers.at(second)->status().hesitation, IsOk());
+}
+
+TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
+  for (const NodeId node : heirs) crash(node);
+  for (const NodeId node : three) {
+    disk(node).restore(backup.at(node));
+    start_node(node);
+  }
+  ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
+  for (const NodeId node : three) crash(node);
+  for (const NodeId node : heirs) start_node(node);
+  start_on_bad_disk();
+  world.run_for(kRepairAfter / 2);
+  for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
+  world.run_for(10s);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
+}
+
+INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
+
+TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
+  found({0, 1, 2});
+  const ArrayId array = create(connect(""), "a");
+  const auto add_node = [&](int machine, std::optional<NodeId> replaced) {
+    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), replaced),
+                IsOk());
+    world.run_for(30s);
+    if (replaced) crash(*replaced);
+  };
+  for (const NodeId founder : three) add_node(3 + static_cast<int>(number(founder)), founder);
+  listed = {NodeId{3}, NodeId{4}, NodeId{5}, NodeId{6}, NodeId{7}};
+  add_node(6, NodeId{4});
+  add_node(7, std::nullopt);
+  const auto add_everywhere = [&](blocks::Bits amount, blocks::Bits expected) {
+    const Caller caller = connect("");
+    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+      EXPECT_THAT(add(caller, array, GroupId{group}, amount), Gives(expected)) << group;
+  };
+  add_everywhere(200, 0);
+  for (const std::uint32_t node : {3, 5, 6, 7}) crash(NodeId{node});
+  disk(NodeId{5}).wipe();
+
+  for (const std::uint32_t node : {5, 6, 7}) start_node(NodeId{node});
+  world.run_for(kRepairAfter / 2);
+  EXPECT_TRUE(servers.at(NodeId{5})->host().is_blank());
+  start_node(NodeId{3});
+  world.run_for(4s);
+  add_everywhere(0, 200);
+}
+
+TEST_F(Founding, ALaterBackupWithOtherMembersIsCopiedAnew) {
+  found({0, 1, 2});
+  const ArrayId array = create(connect(""), "a");
+  const auto images = [&] {
+    world.run_for(1s);
+    Images all;
+    for (const NodeId node : three) all[node] = disk(node).image();
+    return all;
+  };
+  const auto add_everywhere = [&](blocks::Bits amount, blocks::Bits expected) {
+    const Caller caller = connect("");
+    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+      EXPECT_THAT(add(caller, array, GroupId{group}, amount), Gives(expected)) << group;
+  };
+  const Images monday = images();
+  for (const int machine : {3, 4})
+    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
+                IsOk());
+  world.run_for(30s);
+  for (blocks::Bits sum = 0; sum < 1000; sum += 100) add_everywhere(100, sum);
+  const Images tuesday = images();
+  for (const std::uint32_t node : {3, 4}) crash(NodeId{node});
+
+  for (const bool all_restart : {false, true}) {
+    for (const NodeId node : three) {
+      SCOPED_TRACE(testing::Message() << number(node) << (all_restart ? " and all others" : ""));
+      restart_on(monday);
+      Images folders = images();
+      if (!all_restart) folders.clear();
+      folders[node] = tuesday.at(node);
+      restart_on(folders);
+      world.run_for(5s);
+      EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
+      restart_on(images());
+      add_everywhere(1, 0);
+    }
+  }
+}
+
 TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {
   found({0, 1, 2});
   for (const NodeId node : three) crash(node);

@@ -33,6 +33,15 @@ struct User {
   TARN_FIELDS(number, generation, revoked, quota_bytes)
 };
 
+// A random number for each member that was added. It tells two nodes apart that were given one ID,
+// before and after a restore. Earlier releases drew none.
+struct Admissions {
+  static constexpr std::uint32_t kSinceFormat = 4;
+
+  std::map<NodeId, std::uint64_t> numbers;
+  TARN_FIELDS(numbers)
+};
+
 struct ClusterMap {
   std::uint64_t version = 0;
   std::vector<Member> members;  // In order of ID.
@@ -46,8 +55,16 @@ struct ClusterMap {
   std::set<NodeId> leaving;  // Members that are being drained.
   std::map<std::string, User> users;
   std::uint64_t unshared_at = 0;  // The last version in which a right to some array was taken away.
+  Admissions admissions;
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
-              unshared_at)
+              unshared_at, admissions)
+
+  // Nothing for a node that is not a member, and 0 for one that has no number.
+  std::optional<std::uint64_t> admission_of(NodeId node) const {
+    if (std::ranges::count(members, node, &Member::id) == 0) return std::nullopt;
+    const auto found = admissions.numbers.find(node);
+    return found != admissions.numbers.end() ? found->second : 0;
+  }
 
   std::uint32_t share_count() const { return groups.size() / groups_per_share; }
 

@@ -287,7 +287,8 @@ class NodeHost final : public Host {
       replica->receive(from, std::move(message));
       if (replica->raft().is_astray()) empty(group);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
-      enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = tombstone(group).last}}});
+      const Position dropped = tombstone(group).last_for(query->log);
+      enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = dropped}}});
       advance_soon();
     }
   }

@@ -144,6 +144,8 @@ struct HostOptions {
   std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
   std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted or unsaved, in each group.
   std::size_t segment_bytes = std::size_t{8} << 20;   // Of the shared log.
+  // Whether the node is known to be, or to have been, a member of the cluster.
+  std::function<bool(NodeId)> knows = [](NodeId) { return true; };
 };
 
 // All members are called on the scheduler's loop, and no callback runs before its call returns.

@@ -151,7 +151,8 @@ struct Query {
   Incarnation asker = 0;
   bool to_voter = false;  // The receiver is one, as far as the asker knows.
   Excerpt log;
-  TARN_FIELDS(asker, to_voter, log)
+  std::vector<NodeId> voters;  // By that log.
+  TARN_FIELDS(asker, to_voter, log, voters)
 };
 
 enum class Condition : std::uint8_t {
@@ -168,8 +169,9 @@ struct Report {
   Membership members;
   Position dropped;  // The end of the log that it had when it left the group, if it did.
   Excerpt log;
-  bool contradicts = false;  // The asker's log, as the query showed it.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)
+  bool contradicts = false;       // The asker's log, as the query showed it.
+  std::vector<NodeId> strangers;  // The query's voters that the reporter's node has never heard of.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, strangers)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.

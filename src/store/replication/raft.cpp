@@ -14,7 +14,7 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       condition_(stored.condition),
       tombstone_(stored.tombstone),
       saved_term_(stored.term),
-      written_epoch_(epoch_of_commit()),
+      written_era_(era_of_commit()),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
       recovery_(Recovery{}) {
@@ -302,7 +302,7 @@ Snapshot Raft::snapshot_of(Buffer state) const {
 
 Update Raft::begin_write(LogIndex kept) {
   written_ = local_.entries.last().index;
-  written_epoch_ = epoch_of_commit();
+  written_era_ = era_of_commit();
   update_due_ = false;
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
   return {local_.term, condition_ >= Condition::kIntact, local_.commit, kept,
@@ -330,9 +330,9 @@ void Raft::hurry() {
 }
 
 std::optional<Update> Raft::take_update() {
-  // Lost disks that return take only a snapshot of the new epoch, so no restart may forget that one
-  // can be made.
-  update_due_ |= written_epoch_ < epoch_of_commit();
+  // No restart may forget that an era is committed. That tells its history from others, and lost
+  // disks that return take only a snapshot of the new epoch.
+  update_due_ |= written_era_ != era_of_commit();
   if (!update_due_ && (written_ == local_.entries.last().index || holds_update()))
     return std::nullopt;
   return begin_write(written_);

@@ -95,6 +95,7 @@ class Raft {
     // The last message that came too early. Keeping it saves waiting a tick for the next.
     std::optional<std::pair<NodeId, Message>> held;
     std::set<NodeId> against;  // The voters whose whole logs can't be of one history with this one.
+    std::map<NodeId, Report> rivals;  // Those among them that contradict it outright.
   };
 
   struct Campaign {
@@ -131,6 +132,7 @@ class Raft {
   void reply_to_leader(NodeId leader, std::optional<Rejection> rejection = {});
   bool is_of_earlier_epoch() const;
   std::uint64_t epoch_of_commit() const;
+  std::uint64_t era_of_commit() const { return local_.entries.lineage().token_at(local_.commit); }
   void truncate_after(LogIndex index);
   void forget_saved_after(LogIndex index);
   void settle();
@@ -168,6 +170,7 @@ class Raft {
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
   bool weigh_against_log(NodeId from, const Report& report);
+  bool is_overruled_by(const Membership& members) const;
   void hold_back(NodeId from, Message message);
   void review_survey();
   void check_floor();
@@ -188,8 +191,8 @@ class Raft {
   Condition condition_;
   std::optional<Tombstone> tombstone_;
   Term saved_term_;
-  std::uint64_t written_epoch_;  // Of the last commit that was taken for the log.
-  LogIndex written_;             // The entries after this have not been taken for the log.
+  std::uint64_t written_era_;  // Of the last commit that was taken for the log.
+  LogIndex written_;           // The entries after this have not been taken for the log.
   bool update_due_ = false;
   bool needs_checkpoint_;
   std::deque<Write> writes_;

@@ -14,11 +14,15 @@ Report Raft::report(Incarnation asker) const {
           condition_,
           entries.position(last),
           entries.members_at(last),
-          tombstone_.value_or(Tombstone{}).last};
+          tombstone_ ? tombstone_->last : Position{}};
 }
 
 Tombstone Raft::tombstone() const {
-  return {std::max(local_.entries.last(), tombstone_.value_or(Tombstone{}).last)};
+  const Entries& entries = local_.entries;
+  if (tombstone_ && tombstone_->last_for(excerpt_of(entries, local_.commit)) > entries.last())
+    return *tombstone_;
+  return {entries.last(),
+          {entries.position(local_.commit), entries.lineage().through(local_.commit)}};
 }
 
 void Raft::tick_recovery() {
@@ -37,7 +41,7 @@ void Raft::ask_for_reports() {
 
 void Raft::ask_for_report(NodeId node) {
   send(node, Query{incarnation_, contains(recovery_->survey.members().voters, node),
-                   excerpt_of(local_.entries, local_.commit)});
+                   excerpt_of(local_.entries, local_.commit), local_.entries.members().voters});
 }
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
@@ -80,6 +84,8 @@ void Raft::on(NodeId from, const Query& query) {
   answer.log = excerpt_of(local_.entries, local_.commit);
   answer.contradicts =
       compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
+  if (tombstone_) answer.dropped = tombstone_->last_for(query.log);
+  std::ranges::remove_copy_if(query.voters, std::back_inserter(answer.strangers), options_.knows);
   send(from, std::move(answer));
   if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
@@ -114,13 +120,46 @@ bool Raft::weigh_against_log(NodeId from, const Report& report) {
   if (!recovery_->verdict && report.condition >= Condition::kIntact &&
       (contradicts || lacks_commit))
     recovery_->against.insert(from);
+  recovery_->rivals.erase(from);
+  if (contradicts && report.condition >= Condition::kIntact) {
+    recovery_->rivals[from] = report;
+    for (const NodeId voter : report.members.voters) recovery_->survey.include(voter);
+  }
   return contradicts || is_astray();
 }
 
 bool Raft::is_astray() const {
-  return recovery_ && !recovery_->verdict && !recovery_->against.empty() &&
-         most_voters(local_.entries.members(),
-                     [this](NodeId node) { return recovery_->against.contains(node); });
+  if (!recovery_ || recovery_->verdict || recovery_->against.empty()) return false;
+  return most_voters(local_.entries.members(),
+                     [this](NodeId node) { return recovery_->against.contains(node); }) ||
+         std::ranges::any_of(recovery_->rivals, [this](const auto& rival) {
+           return is_overruled_by(rival.second.members);
+         });
+}
+
+// The voters of a history that was left behind may have no log, or not exist. So a majority of
+// other members prevails too, if this replica is one of them. Unless those have caught up, they may
+// be the ones that are astray, and no voter must be left that could bear this log out.
+bool Raft::is_overruled_by(const Membership& members) const {
+  if (!contains(members.voters, local_.self) && !contains(members.learners, local_.self))
+    return false;
+  const auto& rivals = recovery_->rivals;
+  const auto most_rivals = [&](auto predicate) {
+    return most_voters(members, [&](NodeId node) {
+      const auto rival = rivals.find(node);
+      return rival != rivals.end() && rival->second.members == members && predicate(rival->second);
+    });
+  };
+  if (most_rivals([](const Report& report) { return report.condition == Condition::kTrusted; }))
+    return true;
+  const auto is_no_witness = [&](NodeId voter) {
+    if (voter == local_.self || rivals.contains(voter)) return true;
+    if (const Report* report = recovery_->survey.report_of(voter))
+      return report->last == Position{};
+    return most_rivals([voter](const Report& report) { return contains(report.strangers, voter); });
+  };
+  return most_rivals([](const Report&) { return true; }) &&
+         std::ranges::all_of(local_.entries.members().voters, is_no_witness);
 }
 
 void Raft::hold_back(NodeId from, Message message) {

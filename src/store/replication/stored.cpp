@@ -1,5 +1,7 @@
 #include "store/replication/stored.hpp"
 
+#include "store/replication/excerpt.hpp"
+
 namespace tarn::replication {
 namespace {
 
@@ -39,6 +41,14 @@ bool replay_record(Record record, Stored& stored) {
 }
 
 }  // namespace
+
+Position Tombstone::last_for(const Excerpt& other) const {
+  if (epoch_of(history.commit.term) != epoch_of(other.commit.term)) return last;
+  Entries entries;
+  entries.reset(history.commit, {}, history.lineage);
+  const Likeness likeness = compare(entries, history.commit.index, other);
+  return likeness == Likeness::kContradictory ? Position{} : last;
+}
 
 storage::LogRecord encode_record(GroupId group, const Record& record) {
   return {group, !std::holds_alternative<Update>(record),

@@ -24,8 +24,21 @@ struct Checkpoint {
 
 // The replica was dropped.
 struct Tombstone {
+  // What its log had committed, which tells the history that it was of.
+  struct History {
+    static constexpr std::uint32_t kSinceFormat = 3;
+
+    Position commit;
+    Lineage lineage;
+    TARN_FIELDS(commit, lineage)
+  };
+
   Position last;  // Of its log.
-  TARN_FIELDS(last)
+  History history;
+  TARN_FIELDS(last, history)
+
+  // `last`, or nothing if it was left in a history that the other log has no part in.
+  Position last_for(const Excerpt& other) const;
 };
 
 // The checkpoint of a replica that was dropped once and has been added again. Its new log may be

@@ -17,6 +17,10 @@ void Survey::age_reports() {
   for (auto& [node, answer] : answers_) answer.ticks = std::min(answer.ticks + 1, kSilentTicks);
 }
 
+const Report* Survey::report_of(NodeId node) const {
+  return heard_from(node) ? &answers_.at(node).report : nullptr;
+}
+
 const Report& Survey::best_report() const {
   TARN_CHECK(!answers_.empty());
   const auto merit = [](const auto& item) {

@@ -29,6 +29,8 @@ class Survey {
   // Call it at each tick.
   void age_reports();
 
+  // Null if there is none.
+  const Report* report_of(NodeId node) const;
   const Membership& members() const { return best_report().members; }
   std::set<NodeId> nodes_to_ask() const;
   // The voters that have not reported lately or, if all have, those that are damaged.

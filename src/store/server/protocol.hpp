@@ -25,8 +25,9 @@ struct NodeStatus {
   std::set<GroupId> incomplete;
   Status refusal;        // Why its store takes no part in the cluster, if it does not.
   bool is_full = false;  // It has lately refused a block for lack of room.
+  Status hesitation;     // Why it does not hear some other nodes yet, if it does not.
   TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
-              is_full)
+              is_full, hesitation)
 };
 
 // kBusy while the node is still reading its disk.

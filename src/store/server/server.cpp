@@ -12,6 +12,7 @@
 #include "store/server/door.hpp"
 #include "store/server/founding.hpp"
 #include "store/server/gate.hpp"
+#include "store/server/namesake.hpp"
 #include "store/server/newcomers.hpp"
 #include "store/server/readiness.hpp"
 
@@ -31,9 +32,8 @@ struct Server::Parts {
             with_recovery(std::move(options.blobs))),
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
-            options.replication)),
-        catalog(transport, *host, self, first,
-                with_hooks(std::move(options.catalog), options.nodes)),
+            with_screen(options.replication))),
+        catalog(transport, *host, self, first, with_hooks(options.catalog, options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
             options.blocks,
@@ -42,9 +42,17 @@ struct Server::Parts {
             }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
                  {options.nodes, options.objection, [this] { return is_used(); }}),
-        newcomers(self, unguarded, door, *host, catalog, founding, disk) {}
+        newcomers(self, unguarded, door, *host, catalog, founding, disk,
+                  {options.nodes, options.catalog.repair_after,
+                   [this] { return readiness.knows_map(); }, [this] { namesake.look_out(); }}),
+        namesake(self, unguarded, catalog, founding, disk, std::move(options.on_end)) {}
 
   bool is_used() const { return catalog.has_had_arrays() || blocks.holds_blocks(); }
+
+  replication::HostOptions with_screen(replication::HostOptions options) {
+    options.knows = [this](NodeId node) { return newcomers.knows(node); };
+    return options;
+  }
 
   blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
     options.caught_up = [this](GroupId group) { return host->caught_up(group); };
@@ -120,6 +128,7 @@ struct Server::Parts {
   Readiness readiness{self, transport.scheduler(), *host, catalog, blocks};
   Founding founding;
   Newcomers newcomers;
+  Namesake namesake;
   bool started = false;
 };
 
@@ -150,6 +159,7 @@ void Server::start(Done<> done) {
   }
   parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
     parts.catalog.read_last_map();
+    if (started.ok()) started = catalog::result_of(parts.namesake.start());
     if (started.ok()) started = catalog::result_of(parts.newcomers.start());
     if (started.ok())
       started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
@@ -180,6 +190,7 @@ NodeStatus Server::status() {
                     parts_->blocks.hot_blocks(),
                     parts_->readiness.incomplete()};
   status.is_full = parts_->blobs.was_full_lately();
+  status.hesitation = parts_->newcomers.hesitation();
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {

@@ -25,8 +25,8 @@ def restored() -> Cluster:
     return cluster
 
 
-def start_added(cluster: Cluster) -> None:
-    for node in (3, 4):
+def start_added(cluster: Cluster, nodes: tuple[int, ...] = (3, 4)) -> None:
+    for node in nodes:
         file, folder = cluster.dir / "later.toml", cluster.dir / f"node-{node}"
         cluster.start(TARN, "node", "--cluster", file, "--id", node, "--dir", folder, "--one-user")
 

@@ -1,10 +1,4 @@
-"""Nodes that were added after the backup, and were down at its restore, undo no later write when one disk is lost.
-
-Cause: while nodes 0 and 1 are silent, nodes 2 to 4 are exactly as if nothing had been restored and node 2 had lost its disk.
-They must resume then. See journal/bugs/left-out-nodes-came-back.md.
-"""
-
-# Open bug: expected to fail.
+"""Nodes that were added after the backup, and were down at its restore, undo no later write when one disk is lost."""
 
 import shutil
 import time

@@ -1,9 +1,4 @@
-"""After a restore, a node that is given a later backup copies its data anew, also if a node was added between the backups.
-
-Cause: `Raft::is_astray` counts those that contradict a log among that log's own voters, of which only one can answer.
-"""
-
-# Open bug: expected to fail.
+"""After a restore, a node that is given a later backup copies its data anew, also if a node was added between the backups."""
 
 import shutil
 

@@ -1,53 +1,44 @@
-"""A node that a restore left out comes back if it starts after its ID has been given to another.
+"""A node that a restore left out ends, and does not start again, once its ID has been given to another.
 
-Cause: the others vouch for any node with a member's ID.
+Node 3 had been refused before that, and node 4 had not.
 """
-
-# Open bug: expected to fail.
 
 import shutil
 
-from _nodes import prepare, settle, until
+from _nodes import is_healthy, prepare, settle, until
 from _restores import restored, values
-from rig import SCRATCH, TARN, must, verdict
+from rig import SCRATCH, TARN, must, undecided, verdict
 
-c = restored()
-for n in (3, 4):
-    shutil.move(c.dir / f"node-{n}", SCRATCH / f"old-{n}")
-
-
-def start_old():
-    return [
-        c.start(
-            TARN,
-            "node",
-            "--cluster",
-            c.dir / "later.toml",
-            "--id",
-            n,
-            "--dir",
-            SCRATCH / f"old-{n}",
-            "--one-user",
-            "--log",
-            SCRATCH / f"old-{n}.log",
-        )
-        for n in (3, 4)
-    ]
+cluster = restored()
+for node in (3, 4):
+    shutil.move(cluster.dir / f"node-{node}", SCRATCH / f"old-{node}")
 
 
-def marks():
-    return len(list(SCRATCH.glob("old-*/store/left-out")))
+def start_old(node):
+    file, folder = cluster.dir / "later.toml", SCRATCH / f"old-{node}"
+    return cluster.start(
+        TARN, "node", "--cluster", file, "--id", node, "--dir", folder, "--one-user"
+    )
 
 
-c.up()
-old = start_old()
-print("marked", until(lambda: marks() == 2, 20), values(c))
-for p in old:
-    p.terminate()
-    p.wait()
+cluster.up()
+mark = SCRATCH / "old-3/store/left-out"
+first = start_old(3)
+if not until(mark.exists, 60):
+    undecided("node 3 was not refused")
+first.terminate()
+first.wait()
 for node in (0, 1):
-    must(TARN, "add", "--replace", node, env=c.env)
-settle(c)
-prepare(c, "tarn.open('a')[...] = 3")
-old = start_old()
-verdict(not until(lambda: marks() < 2, 20), f"{marks()} of 2 are still left out")
+    must(TARN, "add", "--replace", node, env=cluster.env)
+settle(cluster)
+prepare(cluster, "tarn.open('a')[...] = 3")
+
+for start in ("first", "second"):
+    old = [start_old(node) for node in (3, 4)]
+    if not until(lambda: all(process.poll() is not None for process in old), 60):
+        verdict(False, f"after their {start} start, the old nodes run beside the new ones")
+    for process in old:
+        if process.returncode == 0 or "to a new node" not in process.stderr.read():
+            verdict(False, f"an old node ended with {process.returncode}")
+found = values(cluster) if until(lambda: is_healthy(cluster), 60) else "nothing"
+verdict(mark.exists() and found == "[3]", f"the old nodes ended, and the cluster reads {found}")

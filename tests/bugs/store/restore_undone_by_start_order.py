@@ -1,10 +1,4 @@
-"""A restore holds in whatever order the nodes start, though those that were added after the backup still run.
-
-Cause: while nodes 0 and 1 are silent, nodes 2 to 4 are exactly as if only node 2 had been given an old disk.
-It must catch up then. See journal/bugs/left-out-nodes-came-back.md.
-"""
-
-# Open bug: expected to fail.
+"""A restore holds in whatever order the nodes start, though those that were added after the backup still run."""
 
 import time
 

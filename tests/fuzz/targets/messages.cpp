@@ -13,6 +13,7 @@
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
 #include "store/server/kinship.hpp"
+#include "store/server/namesake.hpp"
 #include "store/server/newcomers.hpp"
 #include "store/server/protocol.hpp"
 
@@ -52,16 +53,16 @@ using Messages =
           health::Announce, health::AwaitHealth, net::DoubtRelay, net::OpenShortcut,
           net::ShortcutClosed, net::CloseShortcuts, net::ShortcutTraffic, server::GetStatus,
           server::ForceRecovery, server::Greet, server::CompareLogs, server::Doubt,
-          server::Introduce, server::Vouch, catalog::HasLeft, catalog::GetMap, catalog::ReadMap,
-          catalog::Open, catalog::List, catalog::NamesOf, catalog::Pause, catalog::Change,
-          catalog::Settle, catalog::FinishRemoval, catalog::Probe, catalog::ReadGrants,
-          catalog::ReadLengths, catalog::Reshape, catalog::CheckReplica, blocks::Element,
-          blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate, blocks::Stage,
-          blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve, blocks::Forget,
-          blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle, blocks::WasApplied,
-          blocks::HasWrites, blocks::DropArray, blocks::Renew, blocks::Abandon, node::GetStatus,
-          node::GetKnownMap, node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply,
-          catalog::ClusterMap, catalog::ArrayInfo, Status>;
+          server::Introduce, server::Vouch, server::ReadAdmission, catalog::HasLeft,
+          catalog::GetMap, catalog::ReadMap, catalog::Open, catalog::List, catalog::NamesOf,
+          catalog::Pause, catalog::Change, catalog::Settle, catalog::FinishRemoval, catalog::Probe,
+          catalog::ReadGrants, catalog::ReadLengths, catalog::Reshape, catalog::CheckReplica,
+          blocks::Element, blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate,
+          blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve,
+          blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle,
+          blocks::WasApplied, blocks::HasWrites, blocks::DropArray, blocks::Renew, blocks::Abandon,
+          node::GetStatus, node::GetKnownMap, node::CancelProgram, node::WorkerSetup,
+          node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
 
 }  // namespace
 

@@ -1,0 +1,21 @@
+# A node on a later backup never caught up if its groups had other voters then
+
+**Showed** as `store/later_backup_with_other_members`. If the other nodes restarted too, its groups stopped.
+
+**Found by** a tester (model) of the operator's commands, and the last two causes by reading.
+
+**Cause.** There were three.
+
+- A replica gave up its log only when most of that log's own voters contradicted it, and those may not exist.
+- The tombstone of a group that had moved away in the lost history told the real voters that their group had moved on.
+- An idle group never logged that its era was committed, so after a restart it might not see the contradiction at all.
+
+**Fix.** A majority of other members prevails too, if the replica is one of them. They must have caught up, or else each of the log's own voters must contradict it, have no log,
+or be silent and unknown to them. A tombstone keeps its lineage, and is not reported to a log of another history. The commit of an era is logged.
+
+**Tests.** That case, `store.Founding.ALaterBackupWithOtherMembers...`, which also restarts all nodes, and `replication.Recovery.AnIdleGroupRemembers...`.
+
+**Cost.** One more record for each replica after a restart. Tombstones in log records 3 gain 40 bytes for each era. Queries name their voters.
+
+**Tried.** Counting only those that have caught up left the groups stopped after a power cut. Counting every intact majority would let two stray disks erase a true log before its own voters had answered.
+Those that merely lack a commit don't count, as two former members may rightly do so.

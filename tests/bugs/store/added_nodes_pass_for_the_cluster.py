@@ -1,0 +1,25 @@
+"""Nodes that were added after the backup undo no later write, though the emptied node's cluster.toml lists only them.
+
+Cause: nodes 2 to 4 are then exactly as if nothing had been restored, and a power cut had cost node 2 its disk. They must resume.
+journal/bugs/restored-nodes-started-late.md proves that this can't be fixed.
+"""
+
+# Open bug: expected to fail.
+
+import shutil
+import time
+
+from _nodes import prepare, start
+from _restores import restored, start_added, values
+from rig import verdict
+
+cluster = restored()
+cluster.up()
+prepare(cluster, "tarn.open('a')[...] = 3")
+cluster.down()
+shutil.rmtree(cluster.dir / "node-2")
+start_added(cluster, (2, 3, 4))
+time.sleep(3)
+start(cluster, 0, 1)
+found = values(cluster)
+verdict(found == "[3]", f"threes were saved after the restore, and the array holds {found}")
