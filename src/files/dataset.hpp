@@ -20,6 +20,9 @@ using labels::Shape;
 using labels::TypedAttributes;
 using labels::Values;
 using labels::Variable;
+
+// NumPy's NaT. xarray writes it among times of int64, with no attribute to mark it.
+inline constexpr std::int64_t kNotATime = INT64_MIN;
 using Path = std::filesystem::path;
 
 // What a format puts in cells that were never written, where no attribute gives that value.

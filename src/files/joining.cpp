@@ -138,6 +138,11 @@ Label joined_label(const std::vector<const Field*>& parts, const std::string& na
                          dynamic::strides_of(region.extents), values.bytes.data(),
                          dynamic::whole(variable.extents), size_of(values.type));
   }
+  if (is_float(values.type) && has_origin(units_and_calendar(model, variable).first)) {
+    std::vector<Number> times = values.numbers();
+    std::ranges::replace(times, Number{kNotATime}, Number{NAN});
+    values = Values::of(values.type, times);
+  }
   return {variable, std::move(values)};
 }
 

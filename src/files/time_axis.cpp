@@ -48,7 +48,8 @@ Values in_units_of(const Field& model, const Field& field, const std::string& na
   const TimeUnits from(own.first, own.second);
   const TimeUnits to(wanted.first, wanted.second);
   std::vector<Number> times = label.values.numbers();
-  for (Number& time : times) time = from.convert(time, to);
+  for (Number& time : times)
+    if (time != kNotATime) time = from.convert(time, to);
   const bool stay_integers = !is_float(label.values.type) &&
                              !is_float(model.labels.at(name).values.type) &&
                              std::ranges::all_of(times, can_hold<std::int64_t>);

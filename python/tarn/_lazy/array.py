@@ -274,9 +274,9 @@ for _name in (
 
 def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     """Computes them all from one snapshot."""
-    results = [np.empty(array.shape, array.dtype) for array in arrays]
+    results = [np.empty(array.shape, array.dtype.newbyteorder("=")) for array in arrays]
     _native.read([(array.expression, out) for array, out in zip(arrays, results)])
-    return results
+    return [out.astype(array.dtype, copy=False) for array, out in zip(arrays, results)]
 
 
 def samples_of(type_of: Callable[..., np.dtype[Any]], *values: Any) -> list[Any]:

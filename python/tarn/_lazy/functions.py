@@ -15,6 +15,8 @@ def where(condition: Any, x: Any, y: Any) -> Any:
     dtype = np.result_type(*samples_of(np.result_type, x, y))
     if dtype.kind not in "biuf":  # Such as the times that idxmax() has picked.
         return np.where(*map(np.asarray, (condition, x, y)))
+    if np.ma.isMaskedArray(condition):  # NumPy goes by what lies under the mask.
+        condition = np.ma.getdata(condition)
     x, y = still_fitting(dtype, x), still_fitting(dtype, y)
     return apply("where", dtype, condition, lazy(x).astype(dtype), lazy(y).astype(dtype))
 
@@ -57,7 +59,7 @@ def nan_to_num(array: Any, nan: float = 0, posinf: Any = None, neginf: Any = Non
 @implements(np.isin)
 def isin(array: Any, test_elements: Any) -> Any:
     array = lazy(array)
-    if not isinstance(test_elements, LazyArray) and array.dtype == np.float32:
+    if not isinstance(test_elements, LazyArray) and array.dtype.type is np.float32:
         # NumPy compares with a few elements one by one, and version 1 then rounds each to fit.
         tests = unmasked(test_elements).ravel()
         if tests.size < 10 * array.size**0.145:

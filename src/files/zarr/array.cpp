@@ -14,7 +14,6 @@ namespace {
 
 constexpr const char* kDimensionsKey = "_ARRAY_DIMENSIONS";
 constexpr Index kMostChunkBytes = INT32_MAX;
-constexpr std::int64_t kNotATime = INT64_MIN;
 
 // From a type of Zarr 2, such as "U8", without its byte order.
 std::optional<TextType> text_type_named(const std::string& name) {
