@@ -410,6 +410,22 @@ TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
   add_everywhere(0, 200);
 }
 
+TEST_F(Founding, AnEmptiedNodeRejoinsThoughItsFileListsNoOtherMember) {
+  found({0, 1, 2, 3, 4, 5});
+  const NodeId last{5};
+  for (const int machine : {6, 7})
+    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
+                IsOk());
+  for (std::uint32_t node = 0; node < 5; ++node) {
+    ASSERT_THAT(run(connect(""), &Client::change_members, std::nullopt, NodeId{node}), IsOk());
+    world.run_for(20s);
+    crash(NodeId{node});
+  }
+  restart_on(empty({last}));
+  world.run_for(10s);
+  EXPECT_THAT(servers.at(last)->status().incomplete, testing::IsEmpty());
+}
+
 TEST_F(Founding, ALaterBackupWithOtherMembersIsCopiedAnew) {
   found({0, 1, 2});
   const ArrayId array = create(connect(""), "a");
@@ -533,6 +549,25 @@ TEST_F(Founding, TheOperatorsArraysAreServedWhileTheCatalogIsNot) {
   const ArrayId array = create(caller, "a");
   for (const NodeId node : first.catalog) crash(node);
   EXPECT_THAT(add(caller, array, GroupId{6}, 7), Gives(0));
+}
+
+TEST_F(Founding, AReadThatNeedsTheCatalogNamesItAndNotItsOwnGroup) {
+  found({0, 1, 2, 3, 4, 5});
+  const GroupId group{6};
+  const Caller caller = connect("");
+  blocks::ElementOp read = op(blocks::ElementOp::Kind::kRead, create(caller, "a"), group);
+  read.handle.length = 1;
+  for (const NodeId node : first.catalog) crash(node);
+  EXPECT_THAT(run(caller, &Client::element, group, read), Gives(0));
+  for (const NodeId node : first.catalog) start_node(node);
+  world.run_for(8s);
+  for (const NodeId node : first.catalog) crash(node);
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    EXPECT_THAT(run(caller, &Client::element, group, read).status().message,
+                testing::HasSubstr("the catalog"));
+  }
+  for (const NodeId node : first.catalog) start_node(node);
+  EXPECT_THAT(run(caller, &Client::element, group, read), Gives(0));
 }
 
 TEST_F(Founding, TheLogRestoresMarksThatWereLost) {

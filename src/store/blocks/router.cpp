@@ -30,9 +30,11 @@ struct Router::Call {
   int failures = 0;
   std::set<std::uint32_t> silent{};
   Status last_fault{};
+  Status outage{};  // The last kNoMajority, as from a leader that needs the catalog.
 
   Status no_majority() const {
     if (last_fault.code == Code::kNoMajority) return last_fault;
+    if (silent.empty() && !outage.ok()) return outage;
     if (silent.empty()) {
       return fault(Code::kNoMajority,
                    "{} has no leader: fewer than two of its replicas are caught up and in "
@@ -107,6 +109,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
     return call->done(std::move(reply));
   }
   call->last_fault = reply.status();
+  if (reply.code() == Code::kNoMajority) call->outage = reply.status();
   // The group may have moved, and the map that this refusal makes its owner fetch is near.
   const bool awaits_map =
       call->failures == 0 && reply.code() == Code::kNotLeader && !leader_in(reply.status());

@@ -38,7 +38,9 @@ Status Rights::check_key(const std::string& user, std::uint32_t generation) {
     return revoked();
   if (was_issued && has_fresh_map_) return {};
   ask_catalog();
-  return fault(Code::kBusy, "it has not heard from the catalog that this key is valid");
+  return fault(Code::kBusy,
+               "it has not heard from the catalog that this key is valid. If the cluster was "
+               "restored from a backup of before the key, ask for a new one");
 }
 
 bool Rights::was_refused(const std::string& user, ArrayId array, Right right) const {

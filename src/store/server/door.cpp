@@ -20,6 +20,7 @@ void Door::serve(net::Method method, net::Handler handler) {
       return respond(
           fault(Code::kUnreachable, "the node has not heard that the sender is a member"));
     if (open_) return handler(caller, std::move(bytes), std::move(respond));
+    if (caller.role == net::Caller::Role::kNode) knocked_(caller.address.node);
     if (passes_for_empty_ && method == replication::Bundle::kMethod &&
         caller.role == net::Caller::Role::kNode)
       report_no_replicas(caller.address.node, std::move(bytes));

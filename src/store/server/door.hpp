@@ -20,6 +20,9 @@ class Door final : public net::Transport {
   // From now on, an open door takes from other nodes only what `hears` allows.
   void screen(std::function<bool(NodeId)> hears) { hears_ = std::move(hears); }
 
+  // `knocked` is told of each node whose message finds the door shut.
+  void on_knock(std::function<void(NodeId)> knocked) { knocked_ = std::move(knocked); }
+
   void serve(net::Method method, net::Handler handler) override;
   void call(net::Request request, net::CallOptions options, Done<Buffer> done) override;
   void call_each(std::vector<net::Request> requests, net::CallOptions options,
@@ -34,6 +37,7 @@ class Door final : public net::Transport {
 
   net::Transport& transport_;
   std::function<bool(NodeId)> hears_ = [](NodeId) { return true; };
+  std::function<void(NodeId)> knocked_ = [](NodeId) {};
   bool open_ = false;
   bool passes_for_empty_ = false;
 };

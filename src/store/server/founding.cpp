@@ -40,6 +40,10 @@ Founding::Founding(NodeId self, net::Transport& transport, Door& door, replicati
   listed_.erase(self_);
   untold_ = is_witness(self_) ? listed_ : std::set(witnesses_.begin(), witnesses_.end());
 
+  // The other nodes of its cluster.toml may all have left.
+  door_.on_knock([this](NodeId node) {
+    if (started_ && !own_.is_bound() && !others_.contains(node)) greet({node});
+  });
   net::serve<Greet>(transport_, [this](const net::Caller& caller, Greet greeting, auto done) {
     if (caller.role != net::Caller::Role::kNode)
       return done(fault(Code::kDenied, "only nodes may send method {}", Greet::kMethod));
