@@ -92,8 +92,12 @@ def have_years(texts: Sequence[str]) -> bool:
 def fields_within(text: str) -> Fields:
     """As much as can be read of a date among other words, as in a file's name. It has a year."""
     text = re.sub(r"[年月년월] ?", "-", re.sub("[日일]", " ", text))
-    match = FROM_THE_YEAR.search(text)
-    return fields_in(match[0]) or (int(match[1]),) if match else ()
+    if not (match := FROM_THE_YEAR.search(text)):
+        return ()
+    text = re.sub(r"^(\d{4})[_. mM](\d\d?)(?![_.]?\d)", r"\1-\2", match[0])
+    # What follows the date may have digits too, as a version has.
+    ends = [digits.end() for digits in re.finditer(r"\d+", text)]
+    return next(filter(None, (fields_in(text[:end]) for end in reversed(ends))), (int(match[1]),))
 
 
 def readings_of(texts: Sequence[str], near: Sequence[int] = ()) -> list[list[Fields]]:

@@ -152,6 +152,11 @@ def test_short_years_and_nullable_integers(growing: Maker) -> None:
         ("W-WED", "W%W %Y"),
         ("MS", "%Y年%m月"),
         ("MS", "%b"),
+        ("D", "tas_%Y%m%d_v2.nc"),
+        ("D", "tas_%Y_%m_%d_r1i1.nc"),
+        ("MS", "%Y_%m"),
+        ("MS", "%YM%m"),
+        ("MS", "tas.%Y.%m.v2.nc"),
         ("365D", "FY%Y"),
     ],
 )

@@ -282,6 +282,7 @@ def test_a_float32_is_compared_with_a_number_as_in_numpy() -> None:
         lambda a: a.fillna(0) <= 0.3,
         lambda a: a.isin([-999.9, 1e20, 1e300]),
         lambda a: a.isin(0.1),
+        lambda a: a.isin(a.notnull()[:1] * 0.1),
     ]
     for operation in operations:
         check(operation(on_cluster(values)), operation(xr.DataArray(values)))

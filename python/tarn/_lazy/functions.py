@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 
 from tarn._lazy.array import NUMPY, LazyArray, apply, implements, lazy, samples_of, still_fitting
-from tarn._sources import unmasked
 
 
 @implements(np.where)
@@ -59,12 +58,12 @@ def nan_to_num(array: Any, nan: float = 0, posinf: Any = None, neginf: Any = Non
 @implements(np.isin)
 def isin(array: Any, test_elements: Any) -> Any:
     array = lazy(array)
-    if not isinstance(test_elements, LazyArray) and array.dtype.type is np.float32:
-        # NumPy compares with a few elements one by one, and version 1 then rounds each to fit.
-        tests = unmasked(test_elements).ravel()
-        if tests.size < 10 * array.size**0.145:
-            test_elements = [np.result_type(np.empty(0, "f4"), one).type(one) for one in tests]
-    return np.any(array[..., None] == lazy(test_elements).ravel(), axis=-1)
+    tests = lazy(test_elements).ravel()
+    # NumPy compares with a few elements one by one, and version 1 then rounds each that fits.
+    if NUMPY < "2.0.0" and array.dtype.type is np.float32 and tests.size < 10 * array.size**0.145:
+        rounded = tests.astype(np.float32)
+        tests = where(np.isinf(rounded), tests, rounded)
+    return np.any(array[..., None] == tests, axis=-1)
 
 
 @implements(np.isclose)
