@@ -1,5 +1,7 @@
 #include "caller/dynamic/array.hpp"
 
+#include <atomic>
+#include <chrono>
 #include <mutex>
 #include <random>
 #include <set>
@@ -123,16 +125,27 @@ class Leases {
 
 }  // namespace
 
+void tidy_up(const std::function<void()>& removal) {
+  using Clock = std::chrono::steady_clock;
+  constexpr auto kLongWait = std::chrono::seconds(10);  // A refusal comes sooner.
+  constexpr auto kRest = std::chrono::seconds(2);
+  static std::atomic<Clock::time_point> resting_until{Clock::time_point::min()};
+  const Clock::time_point began = Clock::now();
+  if (began < resting_until.load()) return;
+  try {
+    removal();
+  } catch (const Error&) {
+    if (Clock::now() - began > kLongWait) resting_until = Clock::now() + kRest;
+  }
+}
+
 PendingName::PendingName() : text_(library::hidden_name(catalog::kLeasedPrefix)) {
   Leases::all().add(text_);
 }
 
 PendingName::~PendingName() {
   Leases::all().drop(text_);
-  try {
-    if (is_held_) remove(text_);
-  } catch (const Error&) {  // The cluster removes it later.
-  }
+  if (is_held_) tidy_up([&] { remove(text_); });
 }
 
 }  // namespace tarn::dynamic

@@ -67,6 +67,10 @@ void in_one_snapshot(const std::function<void()>& work);
 // Text that no other call, in any process, returns.
 std::string unique_token();
 
+// Runs `removal`, of something that the cluster would remove in time, and ignores its errors. It is
+// skipped if one has just waited for the cluster in vain, as each would wait again.
+void tidy_up(const std::function<void()>& removal);
+
 // Owns a name that listings hide. An array that still has this name is removed on destruction, or
 // else by the cluster, once it has heard nothing from this program for ten minutes.
 class PendingName {

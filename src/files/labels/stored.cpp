@@ -57,10 +57,8 @@ class Keeper {
   Keeper(const Keeper&) = delete;
   // Were it only removed, they would last another day.
   ~Keeper() {
-    try {
-      if (record_) library::relabel(*record_, {{{kFieldKey, std::nullopt}}});
-    } catch (const Error&) {  // The cluster removes both in time.
-    }
+    if (record_)
+      dynamic::tidy_up([&] { library::relabel(*record_, {{{kFieldKey, std::nullopt}}}); });
   }
 
   bool has_failed() const { return has_failed_; }
@@ -88,11 +86,9 @@ View view_of(const Labelled& array, Axes axes) {
   return {array.packed ? unpack(name, *array.packed) : StoredField{}, array.description(), axes};
 }
 
+// It may be in use, or another user's.
 void release(const std::string& reference) {
-  try {
-    if (is_stored_field(reference)) remove(reference);
-  } catch (const Error&) {  // It is in use, or another user's. The cluster removes it in time.
-  }
+  if (is_stored_field(reference)) dynamic::tidy_up([&] { remove(reference); });
 }
 
 }  // namespace
