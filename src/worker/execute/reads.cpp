@@ -17,6 +17,8 @@ constexpr double kProjectionOfLikeBlocks = 64;
 constexpr std::uint32_t kNearElements = 64;
 // A copy that has left memory once will probably do so again.
 constexpr double kCopyOverFetches = 8;
+constexpr std::size_t kLeastUnsharedReads = 4;
+constexpr std::size_t kBytesWorthARoundTrip = std::size_t{16} << 10;
 constexpr std::size_t kMostSparseRoutes = 1 << 14;
 constexpr std::size_t kMostUnreported = 1 << 12;
 constexpr auto kLookForFaults = std::chrono::milliseconds(20);
@@ -136,7 +138,7 @@ Bits Reads::await(Batch& batch, layout::Place place) {
   if (!thread_.fibers().may_suspend()) [[unlikely]] {
     if (thread_.fibers().state().kind == FiberState::Kind::kRecords)
       thread_.fibers().detach_iteration();
-    return fetch_alone(*thread_.launch().view(batch.slot), place);
+    return read_unshared(*thread_.launch().view(batch.slot), place);
   }
   batch.addresses.push_back(address_of(place));
   ++awaited_;
@@ -144,6 +146,17 @@ Bits Reads::await(Batch& batch, layout::Place place) {
   if (batch.addresses.size() == kBatchReads) full_ = &batch;
   const auto* value = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
   return detail::unpack<Bits>(value);
+}
+
+// Such a read has a round trip to itself, and stops the thread, so it soon earns a copy. No
+// measured time has a say, as overload is what brings a thread here, and also what makes those
+// false.
+Bits Reads::read_unshared(const View& view, layout::Place place) {
+  std::uint32_t& reads = route(view, place.block).unshared_reads;
+  if (++reads <= kLeastUnsharedReads + view.array->shape.bytes() / kBytesWorthARoundTrip)
+    return fetch_alone(view, place);
+  reads = 0;
+  return read_whole(view, place);
 }
 
 void Reads::note(const workspace::BlockKey& key, bool logs) {

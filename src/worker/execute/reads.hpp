@@ -30,9 +30,10 @@ class Reads {
     float spent_ns;  // On reading single elements of it.
     placement::BlockUse use;
     std::uint32_t misses;
-    std::uint32_t shift;        // The low bits of Layout::shift_of().
-    std::uint32_t last_offset;  // That was missed,
-    std::uint32_t hint;         // and where it was in the array's Prefetch.
+    std::uint32_t unshared_reads;  // Since they last earned a copy.
+    std::uint32_t shift;           // The low bits of Layout::shift_of().
+    std::uint32_t last_offset;     // That was missed,
+    std::uint32_t hint;            // and where it was in the array's Prefetch.
     NodeId home;
     bool located;
     bool kept;    // An earlier launch left a copy.
@@ -114,6 +115,7 @@ class Reads {
   Bits read_whole(const View& view, layout::Place place);
   bool is_cheaper_alone(const View& view, BlockNumber block);
   Bits fetch_alone(const View& view, layout::Place place);
+  Bits read_unshared(const View& view, layout::Place place);  // By one that can't be suspended.
   Bits await(Batch& batch, layout::Place place);
   const std::byte* read_from_part(const View& view, const Point4& index);
   Route& locate(const View& view, BlockNumber block);
