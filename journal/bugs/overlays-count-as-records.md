@@ -1,11 +1,10 @@
-# A step is refused at a third of the blocks that it may write
+# A step was refused at a third of the blocks that it may write
 
-**Open.** It **showed** as a refusal at one block for each 2.8 KiB of `--memory`, where 0.2.0's manual said one for each KiB
-(`loops/step_refused_below_block_limit`). The step writes nothing. The manual's table of limits now admits it, which is no fix.
-
-**Found by** the review of 0.2.0.
-
-**Cause.** Up to 128 changes that an earlier loop has left in a block stay in memory, at 64 bytes each, and count as part of its record.
-
-**Tried.** On paper, keeping blocks whole once overlays take much of the limit. The step doesn't know how many blocks are still to come, so that must begin early. A step
-that fits today would then put whole blocks on disk for a few elements each, and might not fit there.
+- **Showed:** as a refusal at one block for each 2.8 KiB of `--memory`, where the manual said one for each KiB. The step wrote nothing.
+- **Found by:** the review of 0.2.0.
+- **Cause:** up to 128 changes that an earlier loop had left in a block stayed in memory, at 64 bytes each, and counted as part of its record. And a block that a second loop wrote had its
+  whole record counted twice.
+- **Fix:** overlays that don't fit beside the records are packed into pages, as lists of writes are, and come back when their block is next used. A second loop adds only its own part to the record.
+- **Test:** `loops/step_refused_below_block_limit`, now at 11,000 blocks for 16 MiB, and with a step that is saved and checked.
+- **Cost:** such a step packs and unpacks its overlays in each loop, and may put them on disk. One whose overlays fit does neither.
+- **Tried:** on paper, keeping such blocks whole. That puts a block on disk for a few elements, and might not fit there.

@@ -5,13 +5,17 @@
 namespace tarn::workspace {
 namespace {
 
-constexpr std::size_t kBlockRecordBytes = 768;
+// A written block has a record, and a part of it for what is pending and for what has been applied.
+constexpr std::size_t kBlockRecordBytes = 512;
+constexpr std::size_t kRecordPartBytes = 256;
 constexpr std::size_t kOverlayEntryBytes = 32;
 constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
 constexpr std::size_t kMemoryPerOwnWrite = 512;
 constexpr std::size_t kMostWritesAtOnce = 256;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 constexpr std::size_t kMostSavedPerMemory = 8;
+
+std::size_t most_record_bytes(std::size_t memory) { return memory / 4 * 3; }
 
 std::vector<BlockKey> sorted(const absl::flat_hash_set<BlockKey>& set) {
   std::vector<BlockKey> keys(set.begin(), set.end());
@@ -26,6 +30,35 @@ Result<Buffer> hold_contents(const Page& contents) {
   return fault(Code::kLimit, "a worker's disk had no room for the steps that it has saved");
 }
 
+// Neighbouring blocks' changes share a page. Applying the blocks in order then reads each page
+// once, as in merging the runs of a sort.
+class Packer {
+ public:
+  explicit Packer(Pager& pager) : pager_(pager) {}
+
+  WriteSet::Packed put(const Payload& pieces) {
+    const std::size_t size = size_of(pieces);
+    if (!pack_ || used_ + size > pack_->page.size()) {
+      pack_ = pager_.allocate(size > kPackBytes / 4 ? size : kPackBytes);
+      used_ = 0;
+    }
+    WriteSet::Packed packed{pack_->page, used_, size};
+    for (const Buffer& piece : pieces) {
+      std::copy_n(piece.data(), piece.size(), pack_->memory.data() + used_);
+      used_ += piece.size();
+    }
+    return packed;
+  }
+
+ private:
+  Pager& pager_;
+  std::optional<Pager::Fresh> pack_;
+  std::size_t used_ = 0;
+};
+
+// A block's own, and then that of each unsaved step.
+using Overlays = std::vector<Overlay>;
+
 }  // namespace
 
 std::size_t Workspace::most_own_writes() const {
@@ -34,6 +67,7 @@ std::size_t Workspace::most_own_writes() const {
 }
 
 Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
+  if (Status status = pack_overlays(); !status.ok()) return status;
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
@@ -45,7 +79,7 @@ Result<Buffer> Workspace::read(const BlockKey& key, std::uint32_t launch) {
   held.contents = held.unsaved.empty() ? contents->expendable() : *contents;
   held.is_private = true;
   held.overlay = Overlay();
-  recount(held);
+  recount(key, held);
   return contents->hold();
 }
 
@@ -87,7 +121,7 @@ Status Workspace::add_writes(BlockWrites writes, Turn turn) {
 }
 
 bool Workspace::takes_writes_at_once(const BlockKey& key, std::uint32_t launch) {
-  if (pager_.is_paging() || has_many_lists()) return false;
+  if (pager_.is_paging() || has_many_lists() || has_many_overlays()) return false;
   Block& held = block(key);
   if (!held.has_writes_before(launch)) return true;
   const std::unique_lock lock(held.contents_mutex, std::try_to_lock);
@@ -111,12 +145,13 @@ std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
 
 Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
                                     const blocks::Stamp& stamp) {
+  if (Status status = pack_overlays(); !status.ok()) return status;
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
   Edit edit = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
-  recount(held);
+  recount(key, held);
   if (held.unsaved.empty()) {
     saved_bytes_ += held.contents.size() - std::exchange(held.saved_bytes, held.contents.size());
     held.contents = held.contents.expendable();
@@ -155,6 +190,7 @@ Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn 
   const std::uint32_t launch = turn.launch;
   Status status = check_limits(turn.step);
   if (status.ok() && has_many_lists()) status = pack_lists();
+  if (status.ok()) status = pack_overlays();
   if (status.ok() && pager_.is_paging()) status = pager_.make_room(0);
   if (!status.ok()) return status;
   Block& held = block(key);
@@ -167,7 +203,8 @@ Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn 
 WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
   if (block.pending.empty() || block.pending.back().first.launch != turn.launch) {
     block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_));
-    record_bytes_ += kBlockRecordBytes;
+    record_bytes_ +=
+        kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
     const std::lock_guard lock(mutex_);
     written_[turn.step].insert(key);
   }
@@ -176,6 +213,7 @@ WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
 
 Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
                                bool at_once) {
+  if (Status status = unpack_overlays(key, block, at_once); !status.ok()) return status;
   while (block.fault.ok()) {
     decltype(block.pending) oldest;
     Buffer beneath;
@@ -190,9 +228,9 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
     }
     auto& [turn, writes] = oldest.front();
     listed_bytes_ -= writes.listed_bytes();
-    record_bytes_ -= kBlockRecordBytes;
+    if (std::exchange(block.is_changed, true)) record_bytes_ -= kRecordPartBytes;
     block.fault = apply(key, block, turn.step, writes, std::move(beneath));
-    recount(block);
+    recount(key, block);
   }
   return block.fault;
 }
@@ -207,10 +245,10 @@ Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
   return cache_.read_at_once(*array(key.first), key.second, index_of(key));
 }
 
-// An overlay can't leave memory, and a whole block can.
+// A whole block leaves memory more readily than an overlay does.
 std::size_t Workspace::overlay_room(const BlockKey& key, const Block& block,
                                     std::uint32_t step) const {
-  const bool is_cramped = record_bytes_ > pager_.share() / 8;
+  const bool is_cramped = record_bytes_ + overlay_bytes_ > pager_.share() / 8;
   const std::size_t limit = overlay_limit(*array(key.first)) / (is_cramped ? 16 : 1);
   const auto edit = block.unsaved.find(step);
   return limit - std::min(limit, edit == block.unsaved.end() ? 0 : edit->second.overlay.size());
@@ -221,7 +259,7 @@ bool Workspace::merge_in_place(const BlockKey& key, Block& block) {
   const auto memory = block.is_private ? block.contents.hold_alone() : std::nullopt;
   if (!memory) return false;
   store_overlay(*array(key.first), std::exchange(block.overlay, {}), *memory);
-  recount(block);
+  recount(key, block);
   return true;
 }
 
@@ -280,10 +318,19 @@ Result<Page> Workspace::merged(const BlockKey& key, const Buffer& beneath, const
   return fresh.page;
 }
 
-void Workspace::recount(Block& block) {
-  std::size_t bytes = kBlockRecordBytes + block.overlay.size() * kOverlayEntryBytes;
+void Workspace::recount(const BlockKey& key, Block& block) {
+  std::size_t bytes = block.overlay.size() * kOverlayEntryBytes;
   for (const auto& [step, edit] : block.unsaved) bytes += edit.overlay.size() * kOverlayEntryBytes;
-  record_bytes_ += bytes - std::exchange(block.counted_bytes, bytes);
+  const std::size_t before = std::exchange(block.overlay_bytes, bytes);
+  overlay_bytes_ += bytes - before;
+  if ((before == 0) != (bytes == 0)) {
+    const std::lock_guard lock(mutex_);
+    if (bytes == 0) {
+      overlaid_.erase(key);
+    } else {
+      overlaid_.insert(key);
+    }
+  }
   if (!block.unsaved.empty()) saved_bytes_ -= std::exchange(block.saved_bytes, 0);
 }
 
@@ -297,11 +344,11 @@ Status Workspace::check_limits(std::uint32_t step) {
 }
 
 Status Workspace::check_room_for(std::uint64_t blocks) const {
-  return check_records(blocks * kBlockRecordBytes);
+  return check_records(blocks * (kBlockRecordBytes + kRecordPartBytes));
 }
 
 Status Workspace::check_records(std::size_t bytes) const {
-  const std::size_t limit = cache_.memory_bytes() / 4 * 3;
+  const std::size_t limit = most_record_bytes(cache_.memory_bytes());
   if (limit == 0 || bytes <= limit) return {};
   return fault(Code::kLimit,
                "it writes so many blocks that their records would take more than the {} MiB that a "
@@ -312,8 +359,6 @@ Status Workspace::check_records(std::size_t bytes) const {
 
 bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.share() / 16; }
 
-// Neighbouring blocks' lists share a page. Applying the blocks in order then reads each page once,
-// as in merging the runs of a sort.
 Status Workspace::pack_lists() {
   const std::lock_guard packing(packing_);
   if (!has_many_lists()) return {};
@@ -321,8 +366,7 @@ Status Workspace::pack_lists() {
   const absl::flat_hash_set<BlockKey> keys = std::exchange(listed_, {});
   lock.unlock();
 
-  std::optional<Pager::Fresh> pack;
-  std::size_t used = 0;
+  Packer packer(pager_);
   for (const BlockKey& key : sorted(keys)) {
     if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
     Block& held = block(key);
@@ -330,19 +374,55 @@ Status Workspace::pack_lists() {
     for (auto& [turn, writes] : held.pending) {
       if (writes.listed_bytes() == 0) continue;
       listed_bytes_ -= writes.listed_bytes();
-      const Payload pieces = writes.pack();
-      const std::size_t size = size_of(pieces);
-      if (!pack || used + size > pack->page.size()) {
-        pack = pager_.allocate(size > kPackBytes / 4 ? size : kPackBytes);
-        used = 0;
-      }
-      writes.add({pack->page, used, size});
-      for (const Buffer& piece : pieces) {
-        std::copy_n(piece.data(), piece.size(), pack->memory.data() + used);
-        used += piece.size();
-      }
+      writes.add(packer.put(writes.pack()));
     }
   }
+  return {};
+}
+
+// They are worth keeping at hand for as long as they fit beside the records.
+bool Workspace::has_many_overlays() const {
+  const std::size_t memory = cache_.memory_bytes();
+  return memory != 0 && overlay_bytes_ > memory / 16 &&
+         record_bytes_ + overlay_bytes_ > most_record_bytes(memory);
+}
+
+Status Workspace::pack_overlays() {
+  if (!has_many_overlays()) return {};
+  const std::lock_guard packing(packing_);
+  if (!has_many_overlays()) return {};
+  std::unique_lock lock(mutex_);
+  const absl::flat_hash_set<BlockKey> keys = overlaid_;
+  lock.unlock();
+
+  Packer packer(pager_);
+  for (const BlockKey& key : sorted(keys)) {
+    if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
+    Block& held = block(key);
+    const std::lock_guard contents(held.contents_mutex);
+    if (held.overlay_bytes == 0) continue;
+    Overlays overlays;
+    overlays.push_back(std::exchange(held.overlay, {}));
+    for (auto& [step, edit] : held.unsaved) overlays.push_back(std::exchange(edit.overlay, {}));
+    held.packed_overlays = packer.put(wire::encode(overlays));
+    recount(key, held);
+  }
+  return {};
+}
+
+Status Workspace::unpack_overlays(const BlockKey& key, Block& block, bool at_once) {
+  if (!block.packed_overlays) return {};
+  if (at_once) return {Code::kBusy};
+  const auto& [page, offset, size] = *block.packed_overlays;
+  const Result<Buffer> bytes = page.hold();
+  if (!bytes.ok()) return bytes.status();
+  std::optional<Overlays> overlays = wire::decode<Overlays>(bytes->slice(offset, size));
+  TARN_CHECK(overlays && overlays->size() == block.unsaved.size() + 1);
+  auto next = overlays->begin();
+  block.overlay = std::move(*next++);
+  for (auto& [step, edit] : block.unsaved) edit.overlay = std::move(*next++);
+  block.packed_overlays.reset();
+  recount(key, block);
   return {};
 }
 

@@ -73,12 +73,16 @@ class Workspace : public Snapshot {
     bool is_private = false;    // No edit or cache has `contents`, so they may be changed in place.
     Overlay overlay;            // On top of `contents`.
     std::map<std::uint32_t, Edit> unsaved;  // By step.
+    // The overlays of both, if they have left memory. apply_before() brings them back.
+    std::optional<WriteSet::Packed> packed_overlays;
     Status fault;  // Set if writes were lost because the contents beneath them could not be read.
-    std::size_t counted_bytes = 0;  // Of the above, in record_bytes_.
+    bool is_changed = false;        // Whether any writes have been applied.
+    std::size_t overlay_bytes = 0;  // Its part of overlay_bytes_.
     std::size_t saved_bytes = 0;
 
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
+    bool is_written = false;  // Whether there have ever been any.
 
     bool has_writes_before(std::uint32_t launch) {
       const std::lock_guard lock(pending_mutex);
@@ -107,18 +111,22 @@ class Workspace : public Snapshot {
   // Empties the overlay into the contents, if that needs no copy of them.
   bool merge_in_place(const BlockKey& key, Block& block);
   Result<Page> merged(const BlockKey& key, const Buffer& beneath, const Overlay& overlay);
-  void recount(Block& block);
+  void recount(const BlockKey& key, Block& block);
+  Status unpack_overlays(const BlockKey& key, Block& block, bool at_once);
 
   Status check_records(std::size_t bytes) const;
   Status check_limits(std::uint32_t step);
   bool has_many_lists() const;
   Status pack_lists();
+  bool has_many_overlays() const;
+  Status pack_overlays();
 
   BlockCache& cache_;
   Pager& pager_;
   const Pager::Sharer sharer_{pager_};
-  std::atomic<std::size_t> record_bytes_ = 0;  // What can't leave memory.
-  std::atomic<std::size_t> listed_bytes_ = 0;  // In write sets, and not yet packed.
+  std::atomic<std::size_t> record_bytes_ = 0;   // What can't leave memory.
+  std::atomic<std::size_t> overlay_bytes_ = 0;  // Not yet packed.
+  std::atomic<std::size_t> listed_bytes_ = 0;   // In write sets, and not yet packed.
   // Of contents that have been taken to be saved. They are kept, as the snapshot is older.
   std::atomic<std::size_t> saved_bytes_ = 0;
   std::atomic<std::uint32_t> newest_step_ = 0;
@@ -127,7 +135,8 @@ class Workspace : public Snapshot {
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
   std::map<std::uint32_t, absl::flat_hash_set<BlockKey>> written_;  // By step.
-  absl::flat_hash_set<BlockKey> listed_;  // Blocks that may have lists to pack.
+  absl::flat_hash_set<BlockKey> listed_;    // Blocks that may have lists to pack.
+  absl::flat_hash_set<BlockKey> overlaid_;  // Likewise for overlays.
 };
 
 }  // namespace tarn::workspace
