@@ -10,6 +10,6 @@
 
 **Tests.** That case, and `store/hung_disk_passes_for_up`.
 
-**Cost.** None. A worker's writes to its spill file are still not timed. A cluster on one machine sets no node aside, so there the loop waits for the disk (`store/hung_disk_on_one_machine`, expected to fail).
+**Cost.** None. [Other ways](hung-disk-held-other-loops.md) remained.
 
 **Tried.** At first the write was not timed on nodes that `tarn up` starts, as a tester (model) of the fix found.

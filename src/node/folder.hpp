@@ -12,6 +12,7 @@ inline constexpr const char* kWorkersFolder = "workers";
 // In the workers' folder. Each is followed by a number.
 inline constexpr std::string_view kExecutablePrefix = "program-";
 inline constexpr std::string_view kScratchPrefix = "scratch-";
+inline constexpr std::string_view kPulsePrefix = "pulse-";
 
 // An empty file, whose name says whose the folder is. A running node holds a lock on it.
 inline constexpr std::string_view kMarkPrefix = "i-am-";

@@ -65,7 +65,8 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       options_(std::move(options)),
       launches_(used),
       key_of_(std::move(key_of)),
-      executables_(loop, folder, kExecutableCacheBytes, used) {
+      executables_(loop, folder, kExecutableCacheBytes, used),
+      pulse_(loop, folder) {
   using net::Caller;
   net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
     start(caller, std::move(message), std::move(done));
@@ -253,8 +254,12 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
   const auto made = std::make_shared<Status>();
   worker->pinned = std::make_shared<PinnedFiles>();
   loop_.offload(
-      [scratch, made, pinned = worker->pinned, options = options_, trusted = is_trusted(*worker)] {
-        *made = os::make_folder(scratch);
+      [scratch, made, pinned = worker->pinned, options = options_, trusted = is_trusted(*worker),
+       watch = watch_] {
+        {
+          const storage::Stopwatch::Lap lap(*watch);
+          *made = os::make_folder(scratch);
+        }
         *pinned = PinnedFiles::find(options, trusted);
       },
       [this, worker, executable = std::move(executable), scratch, made] {
@@ -337,6 +342,7 @@ void Supervisor::tick() {
     }
   }
   share_memory();
+  pulse_.tick(watch_);
   ticking_ = false;
   schedule_tick();
 }

@@ -9,6 +9,7 @@
 
 #include "net/sockets.hpp"
 #include "node/admin_protocol.hpp"
+#include "node/disk_pulse.hpp"
 #include "node/executable_cache.hpp"
 #include "node/memory_shares.hpp"
 #include "node/pinned_files.hpp"
@@ -41,7 +42,8 @@ class Supervisor {
   // Runs `task`, which may hide more, before each user's worker starts.
   void before_launch(Task task) { before_launch_ = std::move(task); }
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
-    executables_.time_with(std::move(watch));
+    executables_.time_with(watch);
+    watch_ = std::move(watch);
   }
 
  private:
@@ -108,6 +110,8 @@ class Supervisor {
   KeyOf key_of_;
   Task before_launch_;
   ExecutableCache executables_;
+  DiskPulse pulse_;
+  std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();
   std::map<ProgramId, WorkerHandle> workers_;
   // The most recent, newest first. Other programs' endings don't push a cancellation out.
   std::deque<std::pair<ProgramId, Status>> endings_;

@@ -16,7 +16,7 @@ namespace tarn::node {
 namespace {
 
 std::optional<std::uint64_t> number_in(const std::string& name) {
-  for (const std::string_view prefix : {kExecutablePrefix, kScratchPrefix}) {
+  for (const std::string_view prefix : {kExecutablePrefix, kScratchPrefix, kPulsePrefix}) {
     std::uint64_t number = 0;
     if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &number))
       return number;

@@ -17,7 +17,6 @@ constexpr Duration kPauseAfterFault = 1s;
 HealthWatch::HealthWatch(Connection& connection,
                          std::function<void(const placement::Health&)> on_change)
     : connection_(connection), on_change_(std::move(on_change)) {
-  if (catalog::on_one_machine(*connection.map())) return;
   for (std::size_t replica = 0; replica < catalog::kReplicas; ++replica)
     connection.loop().post([this, replica] { await_news(replica); });
 }

@@ -23,8 +23,21 @@ constexpr Duration kLongestPause = 200ms;
 // For a node that has refused a write to collect the snapshots of programs that have gone silent.
 constexpr Duration kTimeToMakeRoom = 1s;
 
+std::size_t few_of(std::size_t all) { return std::min(kMostPassedOver, (all - 1) / 2); }
+
 std::size_t most_passed_over(const Program& program) {
-  return std::min(kMostPassedOver, (program.connection->map()->members.size() - 1) / 2);
+  return few_of(program.connection->map()->members.size());
+}
+
+// However many nodes a machine has, they may share one disk.
+bool have_few_disks(const std::set<NodeId>& nodes, const catalog::ClusterMap& map) {
+  std::set<std::string_view> all;
+  std::set<std::string_view> theirs;
+  for (const catalog::Member& member : map.members) {
+    all.insert(member.machine);
+    if (nodes.contains(member.id)) theirs.insert(member.machine);
+  }
+  return nodes.size() <= few_of(map.members.size()) || theirs.size() <= few_of(all.size());
 }
 
 }  // namespace
@@ -106,7 +119,7 @@ Status Setbacks::after_no_space(const Status& status) {
 // If more than a few disks are too small, it is the step that is too large.
 Status Setbacks::after_bad_disk(const worker::Outcome& outcome) {
   if (!outcome.suspect || !bad_disks_.insert(*outcome.suspect).second ||
-      bad_disks_.size() > most_passed_over(program_)) {
+      !have_few_disks(bad_disks_, *program_.connection->map())) {
     program_.workers.stop_passing_over();
     return outcome.status;
   }

@@ -1,4 +1,4 @@
-// How the view of slow nodes is made and spread. Only a cluster of several machines has one.
+// How the view of slow nodes is made and spread.
 #pragma once
 
 #include "net/transport.hpp"
@@ -6,7 +6,7 @@
 
 namespace tarn::health {
 
-// From each node to the catalog's leader, twice a second.
+// From each node to the catalog's leader, twice a second, or less often on one machine.
 struct Report {
   static constexpr net::Method kMethod = 570;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -12,6 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 250ms;
+constexpr std::uint64_t kTicksPerReport = 2;
+// It may have a thousand nodes, which have only to say that their disks answer.
+constexpr std::uint64_t kTicksPerReportOnOneMachine = 10;
 constexpr Duration kReportDeadline = 1s;
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kMostWaiting = 4096;
@@ -47,6 +50,7 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
       router_(
           transport, [&server](GroupId group) { return catalog::holders_of(server.map(), group); },
           kReportDeadline),
+      is_on_one_machine_(catalog::on_one_machine(server.map())),
       link_(transport),
       disk_(transport.scheduler(), disk, processes),
       processors_(threads, processes) {
@@ -59,12 +63,11 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
   });
   net::serve<AwaitHealth>(transport, [this](const net::Caller&, AwaitHealth request, auto done) {
     if (health_.version > request.known) return done(health_);
-    if (catalog::on_one_machine(server_.map()) || waiting_.size() == kMostWaiting)
+    if (waiting_.size() == kMostWaiting)
       return done(fault(Code::kLimit, "node {} will tell no more of its view", number(self_)));
     waiting_.emplace_back(transport_.scheduler().now() + kLongestWait, std::move(done));
   });
-  if (!catalog::on_one_machine(server.map()))
-    transport.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+  transport.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
 placement::Measurements Service::measurements() const {
@@ -76,21 +79,27 @@ void Service::tick() {
   Scheduler& loop = transport_.scheduler();
   loop.after(kTick, lifetime_.guard([this] { tick(); }));
   follow_map();
-  const auto is_slow = [&](placement::Resource resource) {
-    return health_.slow.contains(self_) && health_.slow.at(self_).resource == resource;
-  };
-  link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
-  disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
-  processors_.tick(loop.now());
-  if (++ticks_ % 2 == 0 || has_bad_news()) report();
+  if (!is_on_one_machine_) measure();
+  if (++ticks_ % (is_on_one_machine_ ? kTicksPerReportOnOneMachine : kTicksPerReport) == 0 ||
+      has_bad_news())
+    report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
     waiting_.front().second(health_);
 }
 
+void Service::measure() {
+  const auto is_slow = [&](placement::Resource resource) {
+    return health_.slow.contains(self_) && health_.slow.at(self_).resource == resource;
+  };
+  link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
+  disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
+  processors_.tick(transport_.scheduler().now());
+}
+
 bool Service::has_bad_news() const {
   const auto processors = processors_.use();
-  return placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
+  return disk_.hangs() || placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
          placement::is_behind(disk_.rate().value_or(usual_.disk), usual_.disk) ||
          (processors && processors->part_left() < kFewProcessors);
 }

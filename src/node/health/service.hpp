@@ -11,8 +11,8 @@
 
 namespace tarn::health {
 
-// It lives on the transport's loop. The nodes of one machine are all alike, so there it does
-// nothing.
+// It lives on the transport's loop. The nodes of one machine are all alike, so there it looks
+// only for a disk that hangs.
 class Service {
  public:
   // `device` holds `disk`. `processes` are the node and its workers.
@@ -27,6 +27,7 @@ class Service {
 
  private:
   void tick();
+  void measure();
   bool has_bad_news() const;  // Which is reported at once.
   void follow_map();
   void report();
@@ -39,6 +40,7 @@ class Service {
   net::NodeTransport& transport_;
   const server::Server& server_;
   blocks::Router router_;
+  const bool is_on_one_machine_;
   LinkMeter link_;
   DiskMeter disk_;
   ProcessorMeter processors_;

@@ -109,7 +109,13 @@ class Machines(rig.Cluster):
     """`before` runs once the network is there, and before any node starts."""
 
     def __init__(
-        self, count: int, *flags: object, each: int = 1, host=address, before=lambda cluster: None
+        self,
+        count: int,
+        *flags: object,
+        each: int = 1,
+        memory: str = "1G",
+        host=address,
+        before=lambda cluster: None,
     ) -> None:
         self.each = each
         self.dir, self.spaces, self.nodes, self.round_trips = rig.SCRATCH / "setup", {}, {}, {}
@@ -135,7 +141,7 @@ class Machines(rig.Cluster):
             "--threads",
             1,
             "--memory",
-            "1G",
+            memory,
             "--nodes-per-host",
             each,
             *flags,

@@ -135,6 +135,40 @@ int fdatasync(int file) { usleep(300000); return syscall(SYS_fdatasync, file); }
     return {"LD_PRELOAD": str(SCRATCH / "slow.so")}
 
 
+def hanging_writes(part_of_path: str, flag: Path) -> dict[str, str]:
+    """An environment in which writes to some files, and new folders among them, don't return while `flag` exists."""
+    (SCRATCH / "hang.c").write_text(
+        r"""
+#include <linux/fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void hang_at(const char* path) {
+  while (strstr(path, PART) && !access(FLAG, F_OK)) usleep(100000);
+}
+static void hang(int f) {
+  char link[40], path[400] = {0};
+  sprintf(link, "/proc/self/fd/%d", f);
+  readlink(link, path, 399);
+  hang_at(path);
+}
+int mkdir(const char* path, int mode) {
+  char whole[4096] = {0};
+  getcwd(whole, 2000);
+  strncat(strcat(whole, "/"), path, 2000);
+  hang_at(whole);
+  return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+long pwritev(int f, const void* v, int n, long at) { hang(f); return syscall(SYS_pwritev, f, v, n, at, 0); }
+long write(int f, const void* v, size_t n) { hang(f); return syscall(SYS_write, f, v, n); }
+"""
+    )
+    names = (f'-DPART="{part_of_path}"', f'-DFLAG="{flag}"')
+    must("cc", "-shared", "-fPIC", *names, SCRATCH / "hang.c", "-o", SCRATCH / "hang.so")
+    return {"LD_PRELOAD": str(SCRATCH / "hang.so")}
+
+
 def on_machines(names: str) -> Cluster:
     """A new cluster that is not running, with a node for each letter, which names its machine."""
     cluster = Cluster(len(names))
