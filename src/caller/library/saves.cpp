@@ -36,6 +36,8 @@ struct Save {
 // Of one thread, oldest first. If one fails, so do the rest.
 using Saves = std::vector<std::shared_ptr<Save>>;
 
+thread_local std::uint64_t news_taken = 0;
+
 // The first failure that is news. It speaks for the later ones too, which it has caused.
 Status take_news(const Saves& saves) {
   Status news;
@@ -43,6 +45,7 @@ Status take_news(const Saves& saves) {
   for (const std::shared_ptr<Save>& save : saves) {
     if (!save->has_failed() || save->told.exchange(true) || !news.ok()) continue;
     news = save->status.get();
+    ++news_taken;
     if (save != saves.back()) news.message += ". The steps that began on top of it wrote nothing";
   }
   return news;
@@ -189,6 +192,8 @@ void finish_saves() {
   own.saves.clear();
   check("an earlier step", news);
 }
+
+std::uint64_t failures_told() { return news_taken; }
 
 bool finish_all_saves() {
   print_news(Unheard::all().close());

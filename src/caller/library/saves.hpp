@@ -31,6 +31,8 @@ void await_saves();
 // The same, and then throws the first failure that the program has not been told of. Call it before
 // anything that catches errors in order to try again, which would otherwise swallow that one.
 void finish_saves();
+// How many failed saves this thread has been told of.
+std::uint64_t failures_told();
 
 // As the process ends. Waits for all threads' saves, and prints the failures that nobody has heard
 // of. False if that or an earlier thread's end has found one.

@@ -48,6 +48,22 @@ Begun begin_step(loops::Program& program, const StepOptions& options, const loop
   return {chain, checked(kStep, chain->begin(step))};
 }
 
+// A rival that saves the same step makes this one conflict, and those that began on top of it.
+bool is_saved_by_now(loops::Program& program, const std::string& name) {
+  try {
+    return !name.empty() && NamedTry(program, name).is_skipped();
+  } catch (const Error&) {
+    return false;  // The conflict is true too, and the next try will meet this.
+  }
+}
+
+Status save(loops::Program& program, const Begun& ran) {
+  Status status = ran.chain->save(*ran.step);
+  if (status.code == Code::kConflict && is_saved_by_now(program, ran.step->name))
+    return {Code::kExists};
+  return status;
+}
+
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure) {
   std::optional<NamedTry> named;
@@ -62,14 +78,18 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   current_step = &open;
   current_begun = &begun;
   std::optional<store::Naming> naming = store::Naming{};
+  const std::uint64_t told_before = failures_told();
   try {
     closure();
     check(kStep, open.flush());
     if (named)
       naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
-  } catch (const Error&) {
+  } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
     if (give_up()) finish_saves();
+    const bool is_own_conflict =
+        dynamic_cast<const Conflict*>(&error) != nullptr && failures_told() == told_before;
+    if (is_own_conflict && is_saved_by_now(program, options.name)) return {};
     throw;
   } catch (...) {
     give_up();
@@ -136,7 +156,7 @@ bool step(const StepOptions& options, const std::function<void()>& closure) {
   }
   const library::Begun ran = library::run_closure(program, options, false, closure);
   library::finish_saves();
-  return ran.chain && library::was_saved(ran.chain->save(*ran.step));
+  return ran.chain && library::was_saved(library::save(program, ran));
 }
 
 Saving step_async(const StepOptions& options, const std::function<void()>& closure) {
@@ -146,7 +166,7 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   if (!ran.chain) return library::skipped_save();
   const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
   if (!library::has_thread_ended) library::this_thread.chain = may_grow ? ran.chain : nullptr;
-  return library::start_save([ran = std::move(ran)] { return ran.chain->save(*ran.step); });
+  return library::start_save([&program, ran = std::move(ran)] { return library::save(program, ran); });
 }
 
 }  // namespace tarn
