@@ -133,7 +133,7 @@ Status force_until_serving(Connection& connection, const std::vector<NodeId>& no
       if (!reply.ok())
         return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
     }
-    request.stranded_groups.clear();  // They may have moved on by the next time.
+    request.is_repeated = true;
     connection.sleep(200ms);
     const auto state = survey(connection);
     if (!state.ok()) return state.status();

@@ -84,6 +84,12 @@ class NodeHost final : public Host {
     if (Replica* replica = touch(group)) replica->raft().replace_voters(std::move(voters));
   }
 
+  void expect_voters(const std::map<GroupId, std::vector<NodeId>>& groups) override {
+    for (const auto& [group, replica] : replicas_)
+      replica->raft().expect_voters(groups.contains(group) ? groups.at(group)
+                                                           : std::vector<NodeId>{});
+  }
+
   bool has_saved(GroupId group) const override { return saved_.contains(group); }
 
   bool is_blank() const override {

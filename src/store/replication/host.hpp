@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -232,6 +233,10 @@ class Host {
   // For a group whose best log, the one here, has voters that will never vote again: gives it these
   // in their place. Once all have a replica, force_recovery(true) resumes the group from that log.
   virtual void replace_voters(GroupId group, std::vector<NodeId> voters) = 0;
+  // Names the groups whose voters are being replaced so, in place of any that were named before.
+  // Their replicas here accept a loss only once they have heard of that from the first voter. They
+  // may know nothing of it, and would resume from a worse log.
+  virtual void expect_voters(const std::map<GroupId, std::vector<NodeId>>& groups) = 0;
 
   // Destroys the replica and its state machine. Call it only once the removal is committed.
   // The disk remembers, so bootstrap() does not bring it back. Being added again does.

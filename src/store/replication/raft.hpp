@@ -38,6 +38,10 @@ class Raft {
   void assume_voters(std::vector<NodeId> voters, bool whole);
   // See Host::replace_voters.
   void replace_voters(std::vector<NodeId> voters);
+  // See Host::expect_voters.
+  void expect_voters(std::vector<NodeId> voters) {
+    if (recovery_) recovery_->survey.expect_voters(std::move(voters));
+  }
   // See Host::force_recovery. False if it changes nothing.
   bool force_recovery(bool accept_loss);
 

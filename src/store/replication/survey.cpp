@@ -13,6 +13,11 @@ void Survey::record(NodeId from, Term term, Report report) {
   answers_[from] = {term, std::move(report)};
 }
 
+void Survey::expect_voters(std::vector<NodeId> voters) {
+  if (!voters.empty()) include(voters.front());
+  expected_voters_ = std::move(voters);
+}
+
 void Survey::age_reports() {
   for (auto& [node, answer] : answers_) answer.ticks = std::min(answer.ticks + 1, kSilentTicks);
 }
@@ -94,7 +99,8 @@ bool Survey::best_of_all_suffices() const {
 std::optional<Survey::Verdict> Survey::verdict() const {
   const std::optional<Position> floor = trusted_floor();
   const bool after_loss = !floor && !best_of_all_suffices();
-  if (after_loss && !(accepts_loss_ && all_have_reported())) return std::nullopt;
+  const bool is_expected = expected_voters_.empty() || members().voters == expected_voters_;
+  if (after_loss && !(accepts_loss_ && is_expected && all_have_reported())) return std::nullopt;
   const Report& best = best_report();
   Verdict verdict{.floor = floor.value_or(best.last), .after_loss = after_loss};
   // After a loss is accepted, the new log must soon pass every tombstone, which is kept for good.

@@ -24,6 +24,10 @@ class Survey {
   // The operator's word that the best of all reports will do, however many are damaged.
   void accept_loss() { accepts_loss_ = true; }
 
+  // That word then holds only for a best log with these voters, which the first of them has. With
+  // none, it holds for any.
+  void expect_voters(std::vector<NodeId> voters);
+
   bool accepts_loss() const { return accepts_loss_; }
 
   // Call it at each tick.
@@ -55,6 +59,7 @@ class Survey {
 
   std::map<NodeId, Answer> answers_;
   std::set<NodeId> others_;
+  std::vector<NodeId> expected_voters_;
   bool accepts_loss_ = false;
 };
 

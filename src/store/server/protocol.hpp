@@ -54,7 +54,8 @@ struct ForceRecovery {
   std::map<GroupId, std::vector<NodeId>> stranded_groups;
   // In place of all that, it only has the node recall its last map: see catalog::Service.
   bool only_recall_map = false;
-  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map)
+  bool is_repeated = false;  // The stranded groups have their new voters, and may have moved on.
+  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, is_repeated)
 };
 
 }  // namespace tarn::server

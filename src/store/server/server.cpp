@@ -100,9 +100,10 @@ struct Server::Parts {
         host->begin_again(group, voters);
     }
     for (const auto& [group, voters] : request.stranded_groups) {
-      if (request.accept_loss && !voters.empty() && voters.front() == self)
+      if (request.accept_loss && !request.is_repeated && !voters.empty() && voters.front() == self)
         host->replace_voters(group, voters);
     }
+    host->expect_voters(request.stranded_groups);
     return host->force_recovery(request.accept_loss);
   }
 
