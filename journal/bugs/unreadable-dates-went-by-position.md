@@ -3,8 +3,8 @@
 - **Showed:** a table dated `sst_20000103.nc`, `2000-W03`, `DJF 2000` or `Mar` was assigned or appended to other dates, or backwards. So were dates to an array whose own are such text. Quarters could be swapped within a year.
 - **Found by:** reading the limits of [the first fix](dates-as-text-were-not-compared.md).
 - **Cause:** text that could not be read contradicted nothing.
-- **Fix:** weeks, quarters, seasons, months' names and dates among other words are read. What is left, if it has a year, must tell the axis's steps apart by as much as can be read of it, or is refused with a message that says so.
-  A tester (model) of this fix found `2000_01`, `2000M01` and names with a version refused, which are now read.
-- **Tests:** `tests/python/test_agreement.py`.
+- **Fix:** weeks, quarters and seasons are read. Other text that has a year or a month's name is searched for the date that is expected of it (`_mentions.py`), finely enough to tell the axis's steps apart, or is refused.
+  Months' names are also compared with an axis of the months 1 to 12.
+- **Tests:** `tests/python/test_agreement.py`, `python/months_sorted_by_name` and `python/right_labels_are_refused`.
 - **Cost:** months in French are refused even if they are right. The three ways to count weeks differ by one, so a table that is a week off may pass. Text with neither a year nor a month's or season's name, such as `day 3`, names no date and still goes by position.
-- **Tried:** on paper, to refuse all text that can't be read. That would catch hours and lead times, which pandas names `time`.
+- **Tried:** to cut the date out of a label and read it. Testers (models) found over a dozen right forms that this refused. On paper, to refuse all text that can't be read. That would catch hours and lead times, which pandas names `time`.

@@ -6,6 +6,7 @@ import numpy as np
 
 from tarn._coordinates import Coordinate, are_same
 from tarn._errors import Error
+from tarn._mentions import month_in
 from tarn._spans import are_same_times
 
 # A new time is often computed from the date that its values have, and so rounded.
@@ -23,6 +24,11 @@ def agree(given: Coordinate, wanted: Coordinate) -> bool:
     elif wanted.sort == "text" != given.sort and given.quantity == "date":
         axis = given.values if given.values.size > 1 else None
         is_same = are_same_times(wanted, given._replace(whole=axis))
+    elif (
+        given.sort == "text" and _numbers_months(wanted) and given.values.size == wanted.values.size
+    ):
+        months = [month_in(str(text)) for text in given.values.flat]
+        is_same = months == wanted.values.ravel().tolist() if all(months) else None
     return is_same is not False or (given.is_of_table and _are_bands(given, wanted))
 
 
@@ -47,6 +53,12 @@ def is_only_ordered(given: Coordinate, wanted: Coordinate) -> bool:
     """Whether its labels may be anything, such as the years by which pandas has grouped."""
     is_count = given.sort == "numbers" and not given.meaning and given.quantity != "date"
     return (is_count and wanted.quantity == "date") or _are_intervals(given)
+
+
+def _numbers_months(one: Coordinate) -> bool:
+    whole = one.values if one.whole is None else one.whole
+    is_named = one.sort == "numbers" and not one.meaning and "month" in str(one.dims).lower()
+    return is_named and np.array_equal(np.sort(whole, None), np.arange(1, 13))
 
 
 def _are_comparable(given: Coordinate, wanted: Coordinate) -> bool:

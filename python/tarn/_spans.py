@@ -9,15 +9,8 @@ from numpy.typing import NDArray
 from tarn import _native
 from tarn._coordinates import MONTHS, Coordinate
 from tarn._errors import Error
-from tarn._written_dates import (
-    NO_MONTH,
-    SOME_DAYS,
-    SOME_MONTHS,
-    Fields,
-    fields_within,
-    have_years,
-    readings_of,
-)
+from tarn._mentions import Date, mention, say_something_of_dates
+from tarn._written_dates import NO_MONTH, SOME_DAYS, SOME_MONTHS, Fields, readings_of
 
 SECONDS, MONTHS_SINCE = "seconds since 2000-01-01", "months since 2000-01-01"
 UNITS = "years", "months", "days", "hours", "minutes", "seconds"
@@ -158,14 +151,21 @@ def _years_of(times: Spans, calendar: str) -> list[int]:
     return [int(year) for year in np.add(rough, is_later) - is_earlier]
 
 
-def _fit_as_far_as_read(
-    texts: list[str], ours: list[Spans], axes: list[Spans], calendar: str
-) -> bool:
-    """What can be read of them has to tell the axis's steps apart, as the rest might contradict."""
-    read = _of_dates([fields_within(text) for text in texts], calendar)
-    steps = abs(np.diff(axes[0].starts)) if axes else np.array([DAY])
-    is_fine = bool(np.all(steps >= 0.9 * read.lengths.max()))  # February is that much of January.
-    return is_fine and any(_overlap(read, other) for other in ours)
+def _dates_of(times: Spans, calendar: str) -> list[Date]:
+    years = _years_of(times, calendar)
+    months = {
+        year: _of_dates([(year, month) for month in range(1, 13)], calendar).starts
+        for year in set(years)
+    }
+    dates = []
+    for year, start in zip(years, times.starts + times.rounding + 1e-3):
+        firsts = months[year]
+        month = max(int(np.sum(firsts <= start)), 1)
+        day, of_year = np.nan_to_num((start - firsts[[month - 1, 0]]) // DAY + 1).tolist()
+        dates.append(
+            Date(year, month, int(day), int(of_year), int(np.nan_to_num(start) % DAY // 60))
+        )
+    return dates
 
 
 def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
@@ -185,9 +185,18 @@ def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
         axes = _readings(wanted._replace(values=np.asarray(whole)), calendar) if is_axis else []
     except Error:
         return None
-    if ours and not theirs and is_text:
+    steps = abs(np.diff(axes[0].starts)) if axes else np.array([DAY])
+    step_days = np.nan_to_num(steps, nan=np.inf).min(initial=366 * DAY) / DAY
+    # A step of a year may be stamped anywhere in it, and yet stand for one season.
+    are_seasons = bool(theirs) and all(date[1:2] == (SOME_MONTHS,) for date in theirs[0].dates)
+    if ours and is_text and (not theirs or are_seasons and step_days >= 360):
         texts = [str(item) for item in given.values.flat]
-        return _fit_as_far_as_read(texts, ours, axes, calendar) if have_years(texts) else None
+        if not say_something_of_dates(texts):
+            return None
+        if any(mention(texts, _dates_of(one, calendar), step_days) for one in ours):
+            return True
+        if not theirs:
+            return False
     if not theirs or not ours:
         return None
     if len(set(named)) > 1 and not set(named) <= REAL_CALENDARS:

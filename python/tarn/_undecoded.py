@@ -12,14 +12,16 @@ from tarn._sources import source_of
 if TYPE_CHECKING:
     from tarn._array import Array
 
+DEFAULT_FILL = 9.969209968386869e36  # What NetCDF has in floats that were never written.
+
 
 def check_decoded(array: "Array", value: Any, values: NDArray[Any]) -> None:
     """An array may be meant for the codes if it has the attribute too, or integers and no units."""
     for key in _unapplied(value, values):
         if key not in array.attrs and (array.dtype.kind == "f" or "units" in array.attrs):
             raise ValueError(
-                f"the values still have the attribute {key}, and {array.name!r} holds decoded "
-                f"values. Apply it, as xarray.open_dataset() does. To store them as they are, give "
+                f"the values' {key} has yet to be applied, and {array.name!r} holds decoded "
+                f"values. Read them with netCDF4 or xarray. To store them as they are, give "
                 f"np.asarray(values)"
             )
 
@@ -32,7 +34,8 @@ def _unapplied(value: Any, values: NDArray[Any]) -> Iterator[str]:
         for k, item in enumerate(value):
             yield from _unapplied(item, values[k, ...])
         return
-    attributes = dict(source_of(value).attributes)
+    source = source_of(value)
+    attributes = dict(source.attributes)
     fill = getattr(value, "fill_value", None) if "_ARRAY_DIMENSIONS" in attributes else None
     if fill:  # 0 is Zarr's default.
         attributes.setdefault("_FillValue", fill)
@@ -44,6 +47,11 @@ def _unapplied(value: Any, values: NDArray[Any]) -> Iterator[str]:
         if str(attributes.get("_Unsigned")).lower() == "true" and (values < 0).any():
             yield "_Unsigned"
     if not (is_of_netcdf4 and value.mask):
+        if (
+            not source.is_strict
+        ):  # xarray leaves these alone, and keeps limits that it has unpacked.
+            attributes.setdefault("_FillValue", DEFAULT_FILL)
+            yield from _limits_passed(attributes, values)
         for key in "_FillValue", "missing_value":
             codes = _numbers(attributes.get(key))
             if values.dtype.kind == "f":
@@ -51,6 +59,15 @@ def _unapplied(value: Any, values: NDArray[Any]) -> Iterator[str]:
                     codes = codes.astype(values.dtype)
             if any((values == code).any() for code in codes):
                 yield key
+
+
+def _limits_passed(attributes: dict[str, Any], values: NDArray[Any]) -> Iterator[str]:
+    for key in "valid_range", "valid_min", "valid_max":
+        limits = _numbers(attributes.get(key))
+        if limits.size and key != "valid_max" and (values < limits[0]).any():
+            yield key
+        if limits.size and key != "valid_min" and (values > limits[-1]).any():
+            yield key
 
 
 def _numbers(attribute: Any) -> NDArray[Any]:

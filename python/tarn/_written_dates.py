@@ -26,8 +26,6 @@ HOUR_FIRST = re.compile(r"(\d\d)(?::(\d\d))?Z(\d\d?[a-z]{3}\d{4})", re.IGNORECAS
 SHORT_YEAR = re.compile(r"\d\d?([-/. ])(\d\d?|[a-z]{3})\1\d\d\b", re.IGNORECASE)
 TWO_YEARS = re.compile(rf"{YEAR}[-/](\d\d)")
 LONE_YEAR = re.compile(rf"(?<!\d){YEAR}(?!\d)")
-FROM_THE_YEAR = re.compile(rf"(?<!\d){YEAR}(?:.*\d)?")
-NO_YEAR = re.compile(r"(\d\d?[- ])?[a-z]{3,9}\.?|[a-z]{3,9}\.? \d\d?", re.IGNORECASE)  # 3 Jan.
 # What a label may have beside its year.
 WEEK = re.compile(r"w(?:eek|k)? ?(\d\d?)", re.IGNORECASE)
 QUARTER = re.compile("q([1-4])", re.IGNORECASE)
@@ -85,28 +83,15 @@ def _periods_in(text: str) -> list[Fields]:
     return [(year - k * has_two_years, SOME_MONTHS, first, len(rest)) for k in (0, 1, 1)]
 
 
-def have_years(texts: Sequence[str]) -> bool:
-    return all(map(FROM_THE_YEAR.search, texts))
-
-
-def fields_within(text: str) -> Fields:
-    """As much as can be read of a date among other words, as in a file's name. It has a year."""
-    text = re.sub(r"[年月년월] ?", "-", re.sub("[日일]", " ", text))
-    if not (match := FROM_THE_YEAR.search(text)):
-        return ()
-    text = re.sub(r"^(\d{4})[_. mM](\d\d?)(?![_.]?\d)", r"\1-\2", match[0])
-    # What follows the date may have digits too, as a version has.
-    ends = [digits.end() for digits in re.finditer(r"\d+", text)]
-    return next(filter(None, (fields_in(text[:end]) for end in reversed(ends))), (int(match[1]),))
-
-
 def readings_of(texts: Sequence[str], near: Sequence[int] = ()) -> list[list[Fields]]:
-    """Each way to read them: "01/02/2000" has two. There is none unless most are dates. Those that
-    name a month or season and no year are of the years that they are `near`.
+    """Each way to read them: "01/02/2000" has two. There is none unless most are dates. Seasons that
+    have no year are of the years that they are `near`.
     """
-    if near and all(NO_YEAR.fullmatch(text.strip()) for text in texts):
-        texts = [f"{text} {year:04}" for text, year in zip(texts, near)]
-    if all(periods := [_periods_in(text) for text in texts]):
+    dated = [
+        f"{text} {near[k]:04}" if near and text.strip().isalpha() else text
+        for k, text in enumerate(texts)
+    ]
+    if all(periods := [_periods_in(text) for text in dated]):
         return [list(reading) for reading in zip(*periods)]
     pairs = [TWO_YEARS.fullmatch(text.strip()) for text in texts]
     winters = [int(one[1]) for one in pairs if one and (int(one[1]) + 1) % 100 == int(one[2])]
