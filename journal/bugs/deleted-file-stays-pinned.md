@@ -9,11 +9,12 @@ session that had run a loop ended. 0.2.0 has it too.
 holds its file's inode.
 
 **Fix.** A rule can't be taken back, so the node ends the worker. It notes those files when a worker starts, and looks at them every two seconds.
-It acts once those that have lost their names take 1 MiB, and a tenth as much as their disk has free. A running loop goes on with new workers.
+It acts once those that have lost their names take 1 MiB, and half as much as their disk has free. A running loop goes on with new workers.
+A tester (model) of the fix found that a checkpoint, replaced every five seconds, restarted a loop for ever. So workers that start within 30 s of such an ending are spared.
 
-**Tests.** `operate/deleted_file_stays_pinned` and `operate/loop_outlasts_freeing_a_file`.
+**Tests.** `operate/deleted_file_stays_pinned`, `operate/loop_outlasts_freeing_a_file` and `operate/replaced_file_restarts_a_loop`.
 
-**Cost.** A worker's start lists those folders once more. A loop runs again if so large a file is deleted or renamed beside it. Smaller files stay
+**Cost.** A worker's start lists those folders once more. A loop runs again if so large a file is deleted or renamed beside it. Smaller files, and those that a spared worker holds, stay
 held until the program ends.
 
 **Tried.** On paper, to end workers whenever such a folder changes. That would restart loops each time an editor saves a file.

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 // Less than either is not worth running a loop's iterations again.
 constexpr std::uint64_t kLeastBytes = std::uint64_t{1} << 20;
-constexpr std::uint64_t kShareOfFree = 10;
+constexpr std::uint64_t kShareOfFree = 2;
 
 std::uint64_t bytes_of(const struct stat& file) { return file.st_blocks * S_BLKSIZE; }
 

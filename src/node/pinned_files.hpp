@@ -16,7 +16,7 @@ class PinnedFiles {
   // Those of a worker that starts now.
   static PinnedFiles find(const WorkerOptions& options, bool trusted);
 
-  // Whether those that have lost their names take a tenth as much as their disk has free.
+  // Whether those that have lost their names take half as much as their disk has free.
   bool hold_needed_space();
 
  private:

@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kTick = std::chrono::milliseconds(250);
 constexpr int kLapseTicks = 12;
 constexpr int kPinnedTicks = 8;
+constexpr auto kTimeToReplace = std::chrono::seconds(30);
 
 constexpr std::size_t kMaxWorkers = 256;
 constexpr std::size_t kMaxEndings = 1024;
@@ -252,7 +253,8 @@ std::vector<Supervisor::WorkerHandle> Supervisor::all() const {
 void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable executable) {
   const os::Path scratch = folder_ / fmt::format("{}{}", kScratchPrefix, ++launches_);
   const auto made = std::make_shared<Status>();
-  worker->pinned = std::make_shared<PinnedFiles>();
+  if (std::chrono::steady_clock::now() >= spares_until_)
+    worker->pinned = std::make_shared<PinnedFiles>();
   loop_.offload(
       [scratch, made, pinned = worker->pinned, options = options_, trusted = is_trusted(*worker),
        watch = watch_] {
@@ -260,7 +262,7 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
           const storage::Stopwatch::Lap lap(*watch);
           *made = os::make_folder(scratch);
         }
-        *pinned = PinnedFiles::find(options, trusted);
+        if (pinned) *pinned = PinnedFiles::find(options, trusted);
       },
       [this, worker, executable = std::move(executable), scratch, made] {
         if (!is_current(worker)) return clean_up(scratch);
@@ -363,6 +365,8 @@ void Supervisor::enforce_limits(const WorkerHandle& worker) {
       });
 }
 
+// The workers that replace those it ends are spared, or a loop might start again for ever beside a
+// file that keeps being replaced.
 void Supervisor::free_deleted_files(const WorkerHandle& worker) {
   if (!worker->pinned || ++worker->ticks_since_pinned < kPinnedTicks) return;
   const auto pinned = std::exchange(worker->pinned, nullptr);
@@ -371,8 +375,9 @@ void Supervisor::free_deleted_files(const WorkerHandle& worker) {
                 [this, worker, pinned, is_needed] {
                   worker->pinned = pinned;
                   worker->ticks_since_pinned = 0;
-                  if (*is_needed && is_current(worker))
-                    end(worker, no_worker(*worker, "was stopped, to free a deleted file's space"));
+                  if (!*is_needed || !is_current(worker)) return;
+                  spares_until_ = std::chrono::steady_clock::now() + kTimeToReplace;
+                  end(worker, no_worker(*worker, "was stopped, to free a deleted file's space"));
                 });
 }
 

@@ -63,7 +63,7 @@ class Supervisor {
     os::Path scratch_as_told;          // Its absolute path when the worker started.
     std::uint64_t harmless_bytes = 0;  // See excess_of().
     bool is_being_measured = false;
-    std::shared_ptr<PinnedFiles> pinned;  // Null while offloaded work has them.
+    std::shared_ptr<PinnedFiles> pinned;  // Null if it is spared, or offloaded work has them.
     int ticks_since_pinned = 0;
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
@@ -116,7 +116,8 @@ class Supervisor {
   // The most recent, newest first. Other programs' endings don't push a cancellation out.
   std::deque<std::pair<ProgramId, Status>> endings_;
   std::deque<std::pair<ProgramId, Status>> cancellations_;
-  std::uint64_t own_memory_ = 0;  // The node's recent peak.
+  std::uint64_t own_memory_ = 0;                        // The node's recent peak.
+  std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().
   bool ticking_ = false;
 };
 

@@ -32,7 +32,7 @@ int main(int, char** argv) {
 tempfile.tempdir, rig.SCRATCH = None, disk
 big, go = disk / "era5.nc", disk / "go"
 go.touch()
-must("fallocate", "-l", "300M", big)
+must("fallocate", "-l", "400M", big)
 running = rig.Cluster(3).start(looper, go)
 running.stdout.readline()
 before = shutil.disk_usage(disk).free
