@@ -93,6 +93,13 @@ TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
 }
 
 // It looks like this cluster's from long ago, and is replaced like that.
+TEST_F(Release, ItOpensThoughTheNodesFilesListNoneOfTheirPeers) {
+  listed = {NodeId{7}, NodeId{8}};
+  start();
+  world.run_for(5s);
+  expect_everything();
+}
+
 TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
   start("e267bbe/3-1");
   world.run_for(5s);

@@ -13,15 +13,6 @@ Excerpt excerpt_of(const replication::Host& host, const ReplicaStatus& replica) 
   return replication::excerpt_of(*host.entries(replica.group), replica.commit_index);
 }
 
-// Its voters, unless none of the others is a member: it may be of a cluster with other nodes.
-std::vector<NodeId> judges_of(const ReplicaStatus& replica, const std::set<NodeId>& members) {
-  const std::vector<NodeId>& voters = replica.members.voters;
-  const bool has_peer = voters.empty() || std::ranges::any_of(voters, [&](NodeId voter) {
-                          return members.contains(voter);
-                        });
-  return has_peer ? voters : std::vector(members.begin(), members.end());
-}
-
 }  // namespace
 
 CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity,
@@ -39,12 +30,27 @@ CompareLogs::Reply compare_logs(const replication::Host& host, bool has_identity
   return reply;
 }
 
+// Its voters, unless none of the others is a member: it may be of a cluster with other nodes. One
+// that answers with a log is a member, however old this node's cluster.toml is.
+std::vector<NodeId> Kinship::judges_of(const ReplicaStatus& replica,
+                                       const std::set<NodeId>& members) const {
+  const std::vector<NodeId>& voters = replica.members.voters;
+  const auto is_member = [&](NodeId voter) {
+    const auto answer = answers_.find(voter);
+    return members.contains(voter) ||
+           (answer != answers_.end() && answer->second.contains(replica.group));
+  };
+  const bool has_peer = voters.empty() || std::ranges::any_of(voters, is_member);
+  return has_peer ? voters : std::vector(members.begin(), members.end());
+}
+
 void Kinship::ask(const std::set<NodeId>& members, const Task& heard) {
   CompareLogs request;
   std::set<NodeId> voters;
   for (const ReplicaStatus& replica : host_.status()) {
     request.logs[replica.group] = excerpt_of(host_, replica);
     for (const NodeId judge : judges_of(replica, members)) voters.insert(judge);
+    voters.insert(replica.members.voters.begin(), replica.members.voters.end());
   }
   for (const NodeId node : voters) {
     if (node == self_ || !asking_.insert(node).second) continue;

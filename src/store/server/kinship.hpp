@@ -48,6 +48,8 @@ class Kinship {
   Verdict verdict(const std::set<NodeId>& members) const;
 
  private:
+  std::vector<NodeId> judges_of(const replication::ReplicaStatus& replica,
+                                const std::set<NodeId>& members) const;
   Verdict verdict_on(const replication::ReplicaStatus& replica,
                      const std::set<NodeId>& members) const;
 
