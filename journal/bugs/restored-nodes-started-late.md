@@ -24,7 +24,7 @@ an older node vouches for it, or its own `cluster.toml` bears the story out. Fai
 ## What is left can't be fixed
 
 The old history still comes back if nodes 0 and 1 are later than that, or node 2 is given the later `cluster.toml` (`store/added_nodes_pass_for_the_cluster`), or
-the added nodes hold all of the catalog. No protocol prevents this and keeps these two promises of [the guarantees](../../docs/guarantees.md):
+the added nodes hold all of the catalog or never stopped. No protocol prevents this and keeps these two promises of [the guarantees](../../docs/guarantees.md):
 
 - after a power cut of all nodes, the cluster resumes by itself;
 - a node with an empty or old disk catches up by itself.

@@ -1,6 +1,7 @@
 // Nodes that start on empty folders, on another's, or on ones that were given up for lost.
 #include "store/catalog/placement.hpp"
 #include "store/fixture.hpp"
+#include "store/replication/entries.hpp"
 
 namespace tarn::store {
 namespace {
@@ -378,6 +379,24 @@ TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
+TEST_P(Heirs, ThatWereCutOffAtARestoreEraseNoWholeLog) {
+  for (const NodeId node : heirs) world.network().isolate(sim::site_of(node));
+  for (const NodeId node : three) {
+    disk(node).restore(backup.at(node));
+    start_node(node);
+  }
+  world.run_for(3s);
+  const auto era = [&] {
+    return servers.at(second)->host().entries(kGroup)->lineage().token_at(UINT64_MAX);
+  };
+  const std::uint64_t restored = era();
+  for (const NodeId node : three) crash(node);
+  world.network().heal();
+  start_node(second);
+  world.run_for(10s);
+  EXPECT_EQ(era(), restored);
+}
+
 INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
 
 TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
@@ -408,6 +427,40 @@ TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
   start_node(NodeId{3});
   world.run_for(4s);
   add_everywhere(0, 200);
+}
+
+TEST_F(Founding, NodesThatHaveForgottenThoseTheyReplacedEraseNoWholeLog) {
+  found({0, 1, 2});
+  const NodeId kept{2};
+  const auto replace = [&](std::uint32_t old, int machine) {
+    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), NodeId{old}),
+                IsOk());
+    world.run_for(20s);
+    crash(NodeId{old});
+  };
+  replace(0, 3);
+  replace(1, 4);
+  Images backup;
+  for (const std::uint32_t node : {2, 3, 4}) backup[NodeId{node}] = disk(NodeId{node}).image();
+  replace(3, 5);
+  replace(4, 6);
+  for (const char* name : {"so that the logs", "know that to be committed"})
+    create(connect(""), name);
+  listed = {kept, NodeId{5}, NodeId{6}};
+  for (const NodeId node : listed) crash(node);
+  for (const auto& [node, folder] : backup) {
+    disk(node).restore(folder);
+    start_node(node);
+  }
+  world.run_for(5s);
+  const auto era = [&] {
+    return servers.at(kept)->host().entries(kGroup)->lineage().token_at(UINT64_MAX);
+  };
+  const std::uint64_t restored = era();
+  for (const auto& [node, folder] : backup) crash(node);
+  for (const NodeId node : listed) start_node(node);
+  world.run_for(10s);
+  EXPECT_EQ(era(), restored);
 }
 
 TEST_F(Founding, AnEmptiedNodeRejoinsThoughItsFileListsNoOtherMember) {

@@ -138,27 +138,27 @@ bool Raft::is_astray() const {
 }
 
 // The voters of a history that was left behind may have no log, or not exist. So a majority of
-// other members prevails too, if this replica is one of them. Unless those have caught up, they may
-// be the ones that are astray, and no voter must be left that could bear this log out.
+// other members prevails too, if this replica is one of them. Those may be the ones that are
+// astray, so no voter must be left that could bear this log out. Nodes that a restore left in place
+// don't know the restored ones that they replaced, but they are the newer.
 bool Raft::is_overruled_by(const Membership& members) const {
   if (!contains(members.voters, local_.self) && !contains(members.learners, local_.self))
     return false;
   const auto& rivals = recovery_->rivals;
-  const auto most_rivals = [&](auto predicate) {
-    return most_voters(members, [&](NodeId node) {
-      const auto rival = rivals.find(node);
-      return rival != rivals.end() && rival->second.members == members && predicate(rival->second);
-    });
+  const auto is_rival = [&](NodeId node) {
+    return rivals.contains(node) && rivals.at(node).members == members;
   };
-  if (most_rivals([](const Report& report) { return report.condition == Condition::kTrusted; }))
-    return true;
   const auto is_no_witness = [&](NodeId voter) {
     if (voter == local_.self || rivals.contains(voter)) return true;
     if (const Report* report = recovery_->survey.report_of(voter))
       return report->last == Position{};
-    return most_rivals([voter](const Report& report) { return contains(report.strangers, voter); });
+    const auto denies = [&](NodeId node) {
+      return is_rival(node) && contains(rivals.at(node).strangers, voter);
+    };
+    return most_voters(members, denies) &&
+           count_voters(members, [&](NodeId node) { return node < voter && denies(node); }) > 0;
   };
-  return most_rivals([](const Report&) { return true; }) &&
+  return most_voters(members, is_rival) &&
          std::ranges::all_of(local_.entries.members().voters, is_no_witness);
 }
 
