@@ -50,7 +50,8 @@ def _mentions(text: str, date: Date, form: str) -> bool:
         "M": _number(date.minute_of_day % 60),
     }
     pattern = r"\D{0,3}".join(fields[field] for field in form)
-    return bool(re.search(rf"(?<!\d){pattern}", text, re.IGNORECASE))
+    end = r"(?!\d)" * form.endswith("j")  # Other fields may be followed by finer ones.
+    return bool(re.search(rf"(?<!\d){pattern}{end}", text, re.IGNORECASE))
 
 
 def say_something_of_dates(texts: Sequence[str]) -> bool:

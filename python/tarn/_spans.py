@@ -185,7 +185,7 @@ def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
         axes = _readings(wanted._replace(values=np.asarray(whole)), calendar) if is_axis else []
     except Error:
         return None
-    steps = abs(np.diff(axes[0].starts)) if axes else np.array([DAY])
+    steps = abs(np.diff(axes[0].starts)) if axes and axes[0].starts.size > 1 else np.array([DAY])
     step_days = np.nan_to_num(steps, nan=np.inf).min(initial=366 * DAY) / DAY
     # A step of a year may be stamped anywhere in it, and yet stand for one season.
     are_seasons = bool(theirs) and all(date[1:2] == (SOME_MONTHS,) for date in theirs[0].dates)

@@ -189,6 +189,9 @@ def test_a_date_that_cannot_be_read_is_refused(growing: Maker) -> None:
     array = saved(time=pd.to_datetime(["2000-01-01", "2000-02-01"]))
     with pytest.raises(ValueError, match="a form that can be read"):
         array[...] = series(["février 2000", "janvier 2000"])
+    assert not appends(growing([9.0]), dated("sst_20000112.nc"), 10)  # Not day 011.
+    for wrong in "sst_20000915.nc", "Sep":
+        assert not takes(saved(time=pd.to_datetime(["2000-01-01"])), series([wrong]))
     assert not appends(growing([0.0]), dated("3 janvier 2000"), 1)
 
 
