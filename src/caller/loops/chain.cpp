@@ -75,6 +75,13 @@ KeptGlobals latest_globals(const Step& step) {
   return found != step.operations.rend() ? found->kept_globals : KeptGlobals();
 }
 
+blocks::BlockSets all_blocks(const Arrays::Census& arrays) {
+  blocks::BlockSets blocks;
+  for (const auto& [slot, array] : arrays.live)
+    if (array->layout.block_count() > 0) blocks[array->spec.id].add(0, array->layout.block_count());
+  return blocks;
+}
+
 Outcome writes_in(const Outcome& outcome) {
   return {.overwritten = outcome.overwritten,
           .groups_written = outcome.groups_written,
@@ -148,6 +155,9 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
     return ran;
   });
+  // The closure may go on from such an error, which says something of data that nobody reported.
+  if (outcome.status().message.starts_with(kWorkersKeepEnding) || is_full(outcome.status()))
+    record(step, {.read = all_blocks(basis_->arrays)});
   if (!outcome.ok()) return outcome;
   if (outcome->failure) {
     record(step, {.read = outcome->read});
