@@ -1,6 +1,7 @@
 #include "net/reachability.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tarn::net {
 namespace {
@@ -20,6 +21,9 @@ constexpr int kTicksToCalm = 100;
 constexpr Duration kLeastMargin = 100ms;
 constexpr int kMarginInRoundTrips = 4;
 constexpr std::size_t kThirdNodesTried = 2;
+// If those fail, there may be only one that reaches both ends. These searches try most of 64 nodes.
+constexpr std::size_t kThirdNodesSwept = 6;
+constexpr int kSweeps = 10;
 constexpr std::uint64_t kSearchesPerWideOne = 8;
 constexpr int kMostSearchesInTick = 8;
 
@@ -66,6 +70,8 @@ void Reachability::note_answer(NodeId node) {
   peer.answered = now_;
   peer.called_since.reset();
   peer.detour.reset();
+  peer.searches = 0;
+  peer.tries.clear();
   const std::optional<Time> since = std::exchange(peer.silent_since, std::nullopt);
   if (since && now_ - *since < kFalseAlarmTime)
     patience_ = std::min(2 * patience_, kMostPatience * kLeastPatience);
@@ -144,7 +150,13 @@ void Reachability::search(NodeId node) {
   peer.searched = now_;
   if (peer.detour) return check_detour(node, *peer.detour);
   const std::uint64_t answers = peer.answers;
-  for (const NodeId through : third_nodes(node)) {
+  const std::vector<NodeId> thirds = third_nodes(node);
+  // A client has no grid to bound its connections, and so keeps to the nodes that it knows.
+  if (std::ranges::binary_search(owner_.members(), self_, {}, &config::Node::id)) {
+    ++peer.searches;
+    for (const NodeId through : thirds) ++peer.tries[through];
+  }
+  for (const NodeId through : thirds) {
     owner_.ping_through(through, node, kDirectPing, patience_,
                         [=, this, began = loop_.now()](const Result<Buffer>& reply) {
                           if (!reply.ok()) return;
@@ -161,6 +173,8 @@ void Reachability::take_detour(NodeId node, NodeId through, std::uint64_t answer
   Peer& peer = need(node);
   if (peer.answers != answers || !peer.silent_since || peer.detour) return;
   peer.detour = through;
+  peer.searches = 0;
+  peer.tries.clear();
   owner_.abandon_links(node);
   check_detour(node, through);
 }
@@ -175,11 +189,19 @@ void Reachability::check_detour(NodeId node, NodeId through) {
                       });
 }
 
-// Those that this node has just heard are best, and those on a machine of either end are worst.
-// None needs a connection outside the grid from this end, and seldom from the other, which all its
-// neighbours may be searching for at once.
+// Those that it has tried least are best, where another peer's detour has one try in hand, and then
+// those that it has just heard. Those on a machine of either end are worst. None needs a connection
+// outside the grid from this end, and seldom from the other, which all its neighbours may be
+// searching for at once.
 std::vector<NodeId> Reachability::third_nodes(NodeId node) {
-  std::vector<std::pair<std::tuple<bool, bool, bool, std::uint64_t>, NodeId>> ranked;
+  std::vector<std::pair<std::tuple<bool, bool, int, bool, std::uint64_t>, NodeId>> ranked;
+  const auto found = peers_.find(node);
+  const Peer unknown;
+  const Peer& peer = found != peers_.end() ? found->second : unknown;
+  absl::flat_hash_map<NodeId, int> tries = peer.tries;
+  std::set<NodeId> detours;
+  for (const auto& [other, state] : peers_)
+    if (state.detour && detours.insert(*state.detour).second) --tries[*state.detour];
   const bool is_wide = loop_.random() % kSearchesPerWideOne == 0;
   for (const config::Node& member : owner_.members()) {
     const auto known = peers_.find(member.id);
@@ -188,11 +210,14 @@ std::vector<NodeId> Reachability::third_nodes(NodeId node) {
                               : known->second.silent_since.has_value())
       continue;
     ranked.push_back({{share_machine(member.id, self_) || share_machine(member.id, node),
-                       !is_wide && !owner_.are_neighbours(member.id, node), known == peers_.end(),
-                       loop_.random()},
+                       !is_wide && !owner_.are_neighbours(member.id, node), tries[member.id],
+                       known == peers_.end(), loop_.random()},
                       member.id});
   }
-  const auto end = ranked.begin() + std::min<std::ptrdiff_t>(std::ssize(ranked), kThirdNodesTried);
+  const bool sweeps = peer.searches > 0 && peer.searches <= kSweeps;
+  const auto end =
+      ranked.begin() +
+      std::min<std::ptrdiff_t>(std::ssize(ranked), sweeps ? kThirdNodesSwept : kThirdNodesTried);
   std::partial_sort(ranked.begin(), end, ranked.end());
   std::vector<NodeId> nodes;
   for (auto next = ranked.begin(); next != end; ++next) nodes.push_back(next->second);

@@ -69,6 +69,9 @@ class Reachability {
     bool is_pinged = false;
     std::uint64_t answers = 0;
     std::optional<NodeId> detour;
+    // Since it last answered or got a detour: the searches for one, and through whom they went.
+    int searches = 0;
+    absl::flat_hash_map<NodeId, int> tries;
   };
 
   Peer& need(NodeId node);

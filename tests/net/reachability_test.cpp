@@ -48,5 +48,49 @@ TEST(Reachability, ANodeIsCutOffThoughItReachesOneThatIsNoMember) {
   EXPECT_FALSE(reachability.is_cut_off());
 }
 
+// Node 0's side has the lower half of 24 nodes. Only `bridge` reaches the upper half too.
+class TwoSides final : public Reachability::Owner {
+ public:
+  static constexpr std::uint32_t kNodes = 24;
+
+  explicit TwoSides(NodeId bridge) : bridge_(bridge) {
+    for (std::uint32_t node = 0; node < kNodes; ++node)
+      members_.push_back({.id = NodeId{node}, .machine = std::to_string(node)});
+  }
+
+  sim::World world{1};
+  Scheduler& loop = world.start_client();
+  Reachability reachability{loop, *this, NodeId{0}};
+
+ private:
+  void ping_through(NodeId first, NodeId to, Method /*method*/, Duration patience,
+                    Done<Buffer> done) override {
+    const bool arrives = first == bridge_ || number(std::max(first, to)) < kNodes / 2;
+    loop.after(arrives ? milliseconds(1) : patience, [=, this] {
+      if (arrives && first == to) reachability.heard(to, true);
+      arrives ? done(Buffer()) : done(Status{Code::kUnreachable});
+    });
+  }
+  void abandon_links(NodeId /*node*/) override {}
+  const std::vector<config::Node>& members() const override { return members_; }
+  bool has_several_machines() const override { return true; }
+  bool are_neighbours(NodeId /*one*/, NodeId /*other*/) const override { return true; }
+
+  const NodeId bridge_;
+  std::vector<config::Node> members_;
+};
+
+TEST(Reachability, FindsTheOneWayRoundThoughItIsAStranger) {
+  for (std::uint32_t bridge = 3; bridge < TwoSides::kNodes / 2; ++bridge) {
+    TwoSides sides(NodeId{bridge});
+    for (int round = 0; round < 70; ++round) {
+      for (const std::uint32_t node : {1, 2, 20}) sides.reachability.sent(NodeId{node}, true);
+      for (const std::uint32_t node : {1, 2}) sides.reachability.heard(NodeId{node}, true);
+      sides.world.run_for(milliseconds(100));
+    }
+    EXPECT_EQ(sides.reachability.detour_to(NodeId{20}), NodeId{bridge});
+  }
+}
+
 }  // namespace
 }  // namespace tarn::net
