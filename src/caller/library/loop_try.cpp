@@ -153,9 +153,7 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       // The iterations before it have written no static. It is just long, or else it waits for what
       // another thread of the program has set by now.
       job.watched_after = result->failure->iteration;
-      program_.longest_iteration =  // Many threads' alarms would make it overflow.
-          std::min<Duration>(loops::kPatienceGrowth * program_.longest_iteration.load(),
-                             std::chrono::years(1));
+      program_.longest_iteration = loops::more_patient(program_.longest_iteration);
       more = job.ambient.has_threads ? capture_globals(roots) : captured;
     } else if (result.ok() && result->failure) {
       more = globals::capture_more_after(result->failure->cause, captured, roots);

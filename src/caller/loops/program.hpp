@@ -16,7 +16,11 @@
 
 namespace tarn::loops {
 
-inline constexpr int kPatienceGrowth = 4;  // Of Program::longest_iteration.
+// The next value of Program::longest_iteration. Without a limit, many threads' alarms would overflow it.
+inline Duration more_patient(Duration patience) {
+  constexpr int kGrowth = 4;
+  return std::min<Duration>(kGrowth * patience, std::chrono::years(1));
+}
 
 struct Program {
   Program(std::unique_ptr<Connection> opened, placement::Policy chosen, bool own_executable)

@@ -401,7 +401,7 @@ bool WorkerGroup::is_suspicious(const std::optional<worker::Overrun>& overrun,
   // No lower iteration has a global to set for this one, but a thread of the program may.
   if (overrun->iteration <= *job.watched_after) {
     if (!job.ambient.has_threads) return false;
-    patience *= kPatienceGrowth;
+    patience = more_patient(patience);
   }
   const Duration lasted(overrun->ns);
   const Duration before = program_.connection->loop().now() - began - lasted + stake_.load();
