@@ -1,13 +1,19 @@
-# A node passes `--memory` for a moment
+# A node passes `--memory`
 
-**Open.** It **showed** as 264 MiB for 260 in a run that lost a machine. `stress/memory_cap_is_passed` shows it when programs start beside one that has
-its whole allowance: 405, 397 and 440 MiB for 400 in three runs. The review's `stress/many_small_blocks`, which allows twice the cap, took 366 MiB for 256.
+**Found by** the benchmarks, and the review of 0.2.0. `stress/memory_cap_is_passed` has both forms, and is expected to fail for the second.
 
-**Found by** the benchmarks, and the review of 0.2.0.
+## When programs start beside one that has filled it: fixed
 
-**Cause.** Memory is taken first and made up for afterwards. Shares are set four times a second, and a worker must write its blocks out before it can give way.
-The node grows too. In a nightly run on four nodes of 200M it went from 12 to 35 MiB once one was paused, which the 48 MiB that it keeps back covered.
-That a larger cluster passes those is inferred.
+- **Showed:** as 397 to 441 MiB for 400.
+- **Cause:** a newcomer got its share at once, while the worker that lost it was still writing its blocks out.
+- **Fix:** what a worker has yet to give back is withheld from the others. One that gives nothing back for 2 s is not waited for, or a body that hoards would hold all others to their least share, where they
+  [thrash](reads-and-chunks-fill-memory.md). The case then took 362 to 382 MiB in four runs.
+- **Tests:** `node.MemoryShares.AreGivenOnlyAsOthersFreeThem` and `AreNotHeldBackByAHoarder`.
+- **Cost:** a loop that starts on a full node starts with less memory, and may keep to fewer threads until it ends.
+- **Tried:** on paper, delaying the new worker's start. With much memory that would take minutes.
 
-**Tried.** On paper, giving a worker only what the others have already freed. A body that hoards would then hold all others to their least share, where they
-[thrash](reads-and-chunks-fill-memory.md), and the node's own growth would remain.
+## In a save of very many tiny blocks: open
+
+- **Showed:** as 365 MiB for 256, with 87,000 blocks of 1 KiB on each node.
+- **Cause:** the worker took about 2.3 KiB for each block before the save and 2.9 at its end, and the node grew from 4 to over 80 MiB. Neither could give that back, so no division of the memory would help.
+- **Tried:** nothing. A lower limit on blocks would refuse loops that are saved today.

@@ -11,8 +11,26 @@ constexpr std::uint64_t kLeastNodeBytes = std::uint64_t{48} << 20;
 // With less, a worker would hardly get on.
 constexpr std::uint64_t kLeastShareBytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t kRoomToGrowBytes = std::uint64_t{32} << 20;
+constexpr int kLooksToHoard = 8;
+constexpr std::uint64_t kLeastGivenBytes = std::uint64_t{1} << 20;
+
+std::uint64_t least_share(std::uint64_t total) {
+  return std::min(kLeastShareBytes, total - total / 2);
+}
 
 }  // namespace
+
+void MemoryUse::look(std::uint64_t resident_now) {
+  resident = resident_now;
+  if (least_above != 0 && resident > allowance && resident + kLeastGivenBytes > least_above) {
+    ++looks_without_giving;
+    return;
+  }
+  least_above = resident > allowance ? resident : 0;
+  looks_without_giving = 0;
+}
+
+bool MemoryUse::hoards() const { return looks_without_giving >= kLooksToHoard; }
 
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers) {
@@ -32,7 +50,26 @@ std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node
     left -= shares[order[k]];
   }
   for (std::uint64_t& share : shares)
-    share = std::max(share + left / shares.size(), std::min(kLeastShareBytes, total - total / 2));
+    share = std::max(share + left / shares.size(), least_share(total));
+  return shares;
+}
+
+std::vector<std::uint64_t> memory_allowances(std::uint64_t total, std::uint64_t node_bytes,
+                                             const std::vector<MemoryUse>& workers) {
+  std::vector<std::uint64_t> shares = memory_shares(total, node_bytes, workers);
+  const auto unused = [&](std::size_t k) {
+    return shares[k] - std::min(shares[k], std::max(workers[k].resident, least_share(total)));
+  };
+  double owed = 0;
+  double all_unused = 0;
+  for (std::size_t k = 0; k < workers.size(); ++k) {
+    if (!workers[k].hoards() && workers[k].resident > shares[k])
+      owed += static_cast<double>(workers[k].resident - shares[k]);
+    all_unused += static_cast<double>(unused(k));
+  }
+  const double part = owed < all_unused ? owed / all_unused : 1;
+  for (std::size_t k = 0; k < workers.size(); ++k)
+    shares[k] -= static_cast<std::uint64_t>(part * static_cast<double>(unused(k)));
   return shares;
 }
 

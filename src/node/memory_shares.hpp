@@ -9,12 +9,24 @@ namespace tarn::node {
 struct MemoryUse {
   std::uint64_t resident = 0;
   std::uint64_t allowance = 0;  // 0 for a worker that has none yet.
+  // While it is above its allowance: the least that it has had, and for how many looks since.
+  std::uint64_t least_above = 0;
+  int looks_without_giving = 0;
+
+  // A few times a second.
+  void look(std::uint64_t resident_now);
+  // Whether it has stopped giving back what it has too much of, as a body's own heap would.
+  bool hoards() const;
 };
 
 // One for each worker. They add up to what the node itself leaves of `total`, which is taken to be
 // at least half. Workers that have room to spare give some up, and the others get equal shares.
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers);
+
+// The shares, less what other workers have yet to give back. No hoarder is waited for.
+std::vector<std::uint64_t> memory_allowances(std::uint64_t total, std::uint64_t node_bytes,
+                                             const std::vector<MemoryUse>& workers);
 
 inline bool is_worth_telling(std::uint64_t allowance, std::uint64_t share) {
   return share < allowance - allowance / 64 || share > allowance + allowance / 16;

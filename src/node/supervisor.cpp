@@ -333,7 +333,7 @@ void Supervisor::tick() {
   for (const WorkerHandle& worker : all()) {
     if (worker->pid == 0) continue;
     ping(worker);
-    if (options_.memory_bytes != 0) worker->memory.resident = os::private_memory(worker->pid);
+    if (options_.memory_bytes != 0) worker->memory.look(os::private_memory(worker->pid));
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
     } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
@@ -401,7 +401,7 @@ void Supervisor::share_memory() {
   uses.reserve(workers.size());
   for (const WorkerHandle& worker : workers) uses.push_back(worker->memory);
   own_memory_ = std::max(os::private_memory(::getpid()), own_memory_ - own_memory_ / 64);
-  const std::vector<std::uint64_t> shares = memory_shares(options_.memory_bytes, own_memory_, uses);
+  const std::vector<std::uint64_t> shares = memory_allowances(options_.memory_bytes, own_memory_, uses);
   for (std::size_t k = 0; k < workers.size(); ++k) {
     Worker& worker = *workers[k];
     if (!is_worth_telling(worker.memory.allowance, shares[k])) continue;

@@ -22,5 +22,22 @@ TEST(MemoryShares, GoFromAWorkerThatUsesLittleToOneThatIsShort) {
               ElementsAre(52 * kMiB, 848 * kMiB));
 }
 
+TEST(MemoryShares, AreGivenOnlyAsOthersFreeThem) {
+  MemoryUse full{.allowance = 450 * kMiB};
+  for (std::uint64_t mib = 800; mib >= 450; mib -= 10) {
+    full.look(mib * kMiB);
+    const auto allowances = memory_allowances(1000 * kMiB, 100 * kMiB, {full, {}});
+    EXPECT_EQ(allowances[0], 450 * kMiB);
+    EXPECT_NEAR(static_cast<double>(allowances[1]) / kMiB, 900 - mib, 0.01);
+  }
+}
+
+TEST(MemoryShares, AreNotHeldBackByAHoarder) {
+  MemoryUse hoarder{.allowance = 450 * kMiB};
+  for (std::uint64_t look = 0; look < 12; ++look) hoarder.look((900 + look % 2 * 50) * kMiB);
+  EXPECT_THAT(memory_allowances(1000 * kMiB, 100 * kMiB, {hoarder, {}}),
+              ElementsAre(450 * kMiB, 450 * kMiB));
+}
+
 }  // namespace
 }  // namespace tarn::node

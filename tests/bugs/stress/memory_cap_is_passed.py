@@ -1,14 +1,14 @@
-"""A node and its workers pass --memory for a moment, if one of them grows while another has its whole allowance.
+"""A node and its workers keep within --memory when programs start beside one that has filled it, but not in a save of very many tiny blocks.
 
 Promise: docs/operate/commands.md, --memory is "the memory that each node and its programs share".
-Cause: node/memory_shares.cpp gives a share before the worker that loses it has moved its blocks out. The node's own
-growth, as when it queues blocks for a lost machine, is likewise made up for only afterwards.
+Cause: what the worker and the node keep for each block that is being saved can't leave memory, and is not counted.
 """
 
 # Open bug: expected to fail.
 
 import time
 from pathlib import Path
+from subprocess import Popen
 
 from rig import Cluster, children, program, undecided, verdict
 
@@ -38,16 +38,37 @@ def mebibytes(pid: int) -> float:
         return 0
 
 
+def peak_while(cluster: Cluster, programs: list[Popen[str]]) -> float:
+    nodes, peak = [cluster.pid(node) for node in range(3)], 0.0
+    while any(child.poll() is None for child in programs):
+        peak = max(peak, *(sum(map(mebibytes, [pid, *children(pid)])) for pid in nodes))
+        time.sleep(0.01)
+    if any(child.returncode for child in programs):
+        undecided("".join(child.stderr.read() for child in programs))
+    return peak
+
+
 first = cluster.start(fill, "first", 3 * MEMORY_MIB)
 if first.stdout.readline() != "filled\n":
     undecided(first.stderr.read())
 later = [cluster.start(fill, f"later-{k}", MEMORY_MIB * 3 // 4) for k in range(3)]
 for child in later:
     child.stdin.close()
-nodes, peak = [cluster.pid(node) for node in range(3)], 0.0
-while any(child.poll() is None for child in later):
-    peak = max(peak, *(sum(map(mebibytes, [pid, *children(pid)])) for pid in nodes))
-    time.sleep(0.01)
-if any(child.returncode for child in later):
-    undecided("".join(child.stderr.read() for child in later))
-verdict(peak <= MEMORY_MIB, f"a node of {MEMORY_MIB} MiB took {peak:.0f}")
+if (peak := peak_while(cluster, later)) > MEMORY_MIB:
+    verdict(False, f"a node of {MEMORY_MIB} MiB took {peak:.0f} as programs started")
+cluster.down()
+
+tiles = program(
+    r"""
+#include <tarn/tarn.hpp>
+int main() {
+  const auto map = tarn::Domain{4096, 4096}.distributed(tarn::Distribution::block, {16, 16});
+  const auto mask = tarn::create<float>("mask", map);
+  tarn::forall(map, [=](tarn::Index y, tarn::Index x) { mask(y, x) = y > x; });
+}
+""",
+    name="tiles",
+)
+small = Cluster(3, "--threads", 1, "--memory", "64M")
+saving = peak_while(small, [small.start(tiles)])
+verdict(saving <= 64, f"a node of {MEMORY_MIB} MiB took {peak:.0f}, and one of 64 took {saving:.0f} in a save")
