@@ -401,7 +401,8 @@ void Supervisor::share_memory() {
   uses.reserve(workers.size());
   for (const WorkerHandle& worker : workers) uses.push_back(worker->memory);
   own_memory_ = std::max(os::private_memory(::getpid()), own_memory_ - own_memory_ / 64);
-  const std::vector<std::uint64_t> shares = memory_allowances(options_.memory_bytes, own_memory_, uses);
+  const std::vector<std::uint64_t> shares =
+      memory_allowances(options_.memory_bytes, own_memory_, uses);
   for (std::size_t k = 0; k < workers.size(); ++k) {
     Worker& worker = *workers[k];
     if (!is_worth_telling(worker.memory.allowance, shares[k])) continue;

@@ -16,7 +16,8 @@
 
 namespace tarn::loops {
 
-// The next value of Program::longest_iteration. Without a limit, many threads' alarms would overflow it.
+// The next value of Program::longest_iteration. Without a limit, many threads' alarms would
+// overflow it.
 inline Duration more_patient(Duration patience) {
   constexpr int kGrowth = 4;
   return std::min<Duration>(kGrowth * patience, std::chrono::years(1));

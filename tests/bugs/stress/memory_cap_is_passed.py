@@ -71,4 +71,7 @@ int main() {
 )
 small = Cluster(3, "--threads", 1, "--memory", "64M")
 saving = peak_while(small, [small.start(tiles)])
-verdict(saving <= 64, f"a node of {MEMORY_MIB} MiB took {peak:.0f}, and one of 64 took {saving:.0f} in a save")
+verdict(
+    saving <= 64,
+    f"a node of {MEMORY_MIB} MiB took {peak:.0f}, and one of 64 took {saving:.0f} in a save",
+)
