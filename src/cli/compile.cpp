@@ -48,6 +48,10 @@ constexpr std::array<Unsafe, 5> kUnsafe{{
      "links the program statically, but its workers must load each node's own libtarn.so"},
 }};
 constexpr std::array kCompileOnlyFlags = {"-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"};
+// With these, g++'s linker would inline Fortran into bodies, where it rounds otherwise. -fno-lto
+// would also keep it from linking objects that were made with them. clang can't inline gfortran's
+// code.
+constexpr const char* kLinkTimeFlags = "-flto -flto=* -fwhole-program";
 constexpr const char* kFortranFiles = "[!-]*.[fF] [!-]*.[fF][09][0-9] [!-]*.for [!-]*.FOR";
 constexpr const char* kCxxFiles = "*.cpp *.cc *.cxx *.c++ *.C *.c";
 
@@ -85,6 +89,7 @@ Arguments command_for(const Arguments& given) {
   const char* compiler = std::getenv("TARN_CXX");
   Arguments command = words(compiler != nullptr ? compiler : "");
   if (command.empty()) command = {"g++"};
+  const bool is_clang = find(command, "*clang++*") != nullptr;
   const bool has_fortran = find(given, kFortranFiles) != nullptr;
   append(command, {"-O3", "-I", prefix / "include", "-I", prefix / "include/tarn/detail/system"});
   append(command, words(TARN_COMPILE_OPTIONS));
@@ -96,6 +101,9 @@ Arguments command_for(const Arguments& given) {
   // Otherwise a large local array is static, and so is shared by a worker's threads.
   if (has_fortran) command.emplace_back("-frecursive");
   append(command, given);
+  if (!is_clang)
+    std::erase_if(command,
+                  [](const std::string& flag) { return find({flag}, kLinkTimeFlags) != nullptr; });
   if (std::ranges::none_of(kCompileOnlyFlags, [&](const char* flag) { return has(given, flag); })) {
     if (has_fortran) command.emplace_back("-lgfortran");
     append(command, words(absl::StrReplaceAll(TARN_LINK_OPTIONS, {{"LINKER:", "-Wl,"}})));

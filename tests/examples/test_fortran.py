@@ -48,6 +48,16 @@ def test_stop_gives_its_text_and_iteration(vapour: Path) -> None:
     assert "at index (50, 0), the body reached STOP 'temperature outside the table'" in done.stderr
 
 
+def test_cmake_inlines_nothing_at_link_time(tmp_path: Path) -> None:
+    (tmp_path / "CMakeLists.txt").write_text(PROJECT)
+    options = [f"-DCMAKE_PREFIX_PATH={BUILD}", "-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON"]
+    run("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path, *options)
+    assert "-flto" in run("cmake", "--build", tmp_path, "--verbose")
+    objects = list((tmp_path / "CMakeFiles/vapour.dir").rglob("*.o"))
+    assert len(objects) == 2 and not any(b".gnu.lto_" in path.read_bytes() for path in objects)
+    assert run(tmp_path / "vapour") == expected(1300)
+
+
 def test_the_cmake_package(tmp_path: Path) -> None:
     (tmp_path / "CMakeLists.txt").write_text(PROJECT)
     run("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={BUILD}")
