@@ -39,6 +39,10 @@ class Arena {
   void pin(Address block, bool pinned = true);
   bool is_pinned(Address block) const;
 
+  // Such a block of main's travels only in the room that the others leave.
+  void put_last(Address block) { slot_at(block).last = true; }
+  bool comes_last(Address block) const { return live_slot(block)->last; }
+
   // Makes sure that there is memory at the slot.
   bool map(Address slot);
   bool map(const Range& pages) { return map(pages.begin) && map(pages.end - 1); }
@@ -62,6 +66,7 @@ class Arena {
     bool live = false;
     bool pinned = false;
     bool dirty = false;
+    bool last = false;
   };
   struct Region {
     std::vector<Slot> slots;

@@ -61,6 +61,10 @@ class Capture {
     add_unseen_blocks();
     std::ranges::copy(roots, std::back_inserter(unscanned_));
     scan();
+    for (std::size_t next = 0; next < last_.size();) {  // It grows meanwhile.
+      copy_mains(last_[next++]);
+      scan();
+    }
     std::ranges::sort(changes_.blocks);
     changes_.pages = ranges_in(pages_);
     for (const Range& pages : changes_.pages) changes_.runs.add(pages.area());
@@ -140,7 +144,8 @@ class Capture {
     if (!block || find_range(origin_.blocks, block->begin) != nullptr ||
         !seen_.insert(block->begin).second)
       return;
-    lock_.arena().zone_of(pointer) == Zone::kMain ? copy_mains(*block) : copy(*block);
+    if (lock_.arena().zone_of(pointer) != Zone::kMain) return copy(*block);
+    lock_.arena().comes_last(block->begin) ? last_.push_back(*block) : copy_mains(*block);
   }
 
   // Whole pages travel, so that whatever a worker can read of main's blocks is right.
@@ -171,6 +176,7 @@ class Capture {
                    .has_open_files = netcdf::has_mains_state()};
   std::vector<Range> unscanned_;
   std::size_t scanned_ = 0;
+  std::vector<Range> last_;  // Main's blocks that wait for the others.
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
   RangeSet needed_pages_;  // Have a block that a word plainly points to, so can't be withheld.

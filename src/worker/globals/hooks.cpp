@@ -123,7 +123,38 @@ std::size_t usable_size(void* block) {
   return is_tracked(block) ? heap::size_of(block) : malloc_usable_size(block);
 }
 
+// One function of libgfortran's, which has no public name, calls malloc for all results, and for
+// nothing else that outlasts a statement.
+const void* fortran_result_maker = nullptr;
+const void* executable_start = nullptr;
+
+void* allocate_for_fortran(std::size_t size) {
+  const void* caller = __builtin_return_address(0);
+  if (fortran_result_maker == nullptr) fortran_result_maker = caller;
+  if (caller != fortran_result_maker || !is_tracking()) return std::malloc(size);
+  void* block = allocate(size, 1, executable_start);
+  if (is_tracked(block)) heap::Lock().arena().put_last(tarn::globals::address_of(block));
+  return block;
+}
+
 }  // namespace
+
+void tarn::globals::track_fortran_results() {
+  using Trim = void (*)(std::size_t * length, char** result, std::size_t size, const char* text);
+  for (const Object& library : program_objects()) {
+    // The library frees some results itself.
+    if (!library.file_name().starts_with("libgfortran.") || !has_free()) continue;
+    const auto trim = reinterpret_cast<Trim>(dlsym(RTLD_DEFAULT, "_gfortran_string_trim"));
+    if (trim == nullptr) return;
+    executable_start = executable().area().data();
+    redirect(library, "malloc", reinterpret_cast<Address>(allocate_for_fortran));
+    // The first call shows which function that is.
+    std::size_t length = 0;
+    char* result = nullptr;
+    trim(&length, &result, 1, "x");
+    heap::release(result);
+  }
+}
 
 void tarn::globals::redirect_malloc() {
   redirect("aligned_alloc", __wrap_aligned_alloc);

@@ -126,9 +126,25 @@ std::vector<Copy> copies_from(const std::vector<Move>& moves, const Object& exec
   return copies;
 }
 
-auto& redirects() {
-  static auto& by_name = *new std::map<std::string, Address, std::less<>>;
+using Redirects = std::map<std::string, Address, std::less<>>;
+
+Redirects& redirects() {
+  static auto& by_name = *new Redirects;
   return by_name;
+}
+
+void apply_to(const Object& object, const Redirects& functions) {
+  const std::span symbols = object.symbols();
+  protect_tables(object, 0, PROT_READ | PROT_WRITE);
+  for (const auto& list : {object.relocations(), object.call_relocations()}) {
+    for (const Elf64_Rela& entry : list) {
+      const unsigned type = ELF64_R_TYPE(entry.r_info);
+      if (type != kCallRelocation && type != kTableRelocation) continue;
+      const auto found = functions.find(object.name_of(symbols[ELF64_R_SYM(entry.r_info)]));
+      if (found != functions.end()) write_unaligned(object.base() + entry.r_offset, found->second);
+    }
+  }
+  protect_tables(object, 0, PROT_READ);
 }
 
 }  // namespace
@@ -169,19 +185,10 @@ void redirect(std::string_view name, Address function) {
   for (const Object& object : own_objects()) apply_redirects(object);
 }
 
-void apply_redirects(const Object& object) {
-  const std::span symbols = object.symbols();
-  protect_tables(object, 0, PROT_READ | PROT_WRITE);
-  for (const auto& list : {object.relocations(), object.call_relocations()}) {
-    for (const Elf64_Rela& entry : list) {
-      const unsigned type = ELF64_R_TYPE(entry.r_info);
-      if (type != kCallRelocation && type != kTableRelocation) continue;
-      const auto found = redirects().find(object.name_of(symbols[ELF64_R_SYM(entry.r_info)]));
-      if (found != redirects().end())
-        write_unaligned(object.base() + entry.r_offset, found->second);
-    }
-  }
-  protect_tables(object, 0, PROT_READ);
+void apply_redirects(const Object& object) { apply_to(object, redirects()); }
+
+void redirect(const Object& object, std::string_view name, Address function) {
+  apply_to(object, {{std::string(name), function}});
 }
 
 void redirect_pointers(const std::map<Address, Address>& functions) {

@@ -26,6 +26,8 @@ void redirect(std::string_view name, Function* function) {
   redirect(name, reinterpret_cast<Address>(function));
 }
 void apply_redirects(const Object& object);
+// For the calls from one object alone.
+void redirect(const Object& object, std::string_view name, Address function);
 
 // In a worker, after mark_start(): where the data of the program or a system library was loaded
 // with a pointer to a function that is a key here, it has its value from now on.

@@ -104,6 +104,7 @@ void mark_load() {
   for (const Range& module : state->own_modules) state->build += module.id;
   std::ranges::sort(state->own_modules);
   heap::begin_tracking(state->own_modules, state->system_modules);
+  track_fortran_results();
 }
 
 void mark_start() {
