@@ -1,14 +1,15 @@
-// How libgfortran lays out unformatted files, which a Fortran main program sets from its flags,
-// such as -fconvert, as it starts. A worker never runs that program.
+// libgfortran's options, which a Fortran main program sets from its flags, such as -fconvert and
+// -fno-sign-zero, as it starts. A worker never runs that program.
 #pragma once
 
 #include <map>
 #include <string>
+#include <vector>
 
 namespace tarn::ambient {
 
-// The latest argument of each of libgfortran's functions that sets one.
-using FortranOptions = std::map<std::string, int>;
+// The latest values given to each of libgfortran's functions that set some.
+using FortranOptions = std::map<std::string, std::vector<int>>;
 
 // In a caller, before main.
 void watch_fortran_options();
