@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "caller/library/interposed.hpp"
+#include "worker/ambient/fortran_units.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -124,6 +125,11 @@ int opened(const void* code, const char* path, int descriptor) {
   return descriptor;
 }
 
+int opened(const void* code, const char* path, int flags, int descriptor) {
+  return descriptor < 0 && will_open_for_reading(flags) ? descriptor
+                                                        : opened(code, path, descriptor);
+}
+
 // Null if it starts from a folder that has been checked already.
 const char* from_working_folder(int folder, const char* path) {
   return folder == AT_FDCWD || (path != nullptr && path[0] == '/') ? path : nullptr;
@@ -222,7 +228,7 @@ int matched(const void* code, const char* pattern, int result) {
 #define TARN_OPEN(name)                                                                         \
   TARN_INTERPOSE(int, name, (const char* path, int flags, ...), std::va_list rest;              \
                  va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
-                 return opened(caller, path, real(path, flags, mode)))
+                 return opened(caller, path, flags, real(path, flags, mode)))
 
 #define TARN_OPEN_AT(name)                                                           \
   TARN_INTERPOSE(                                                                    \
@@ -235,9 +241,9 @@ TARN_OPEN_AT(openat64)
 TARN_OPEN(open)
 TARN_OPEN(open64)
 TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
-               return opened(caller, path, real(path, flags)))
+               return opened(caller, path, flags, real(path, flags)))
 TARN_INTERPOSE(int, __open64_2, (const char* path, int flags),
-               return opened(caller, path, real(path, flags)))
+               return opened(caller, path, flags, real(path, flags)))
 TARN_PATH(std::FILE*, fopen, (const char* path, const char* mode), (path, mode))
 TARN_PATH(std::FILE*, fopen64, (const char* path, const char* mode), (path, mode))
 TARN_PATH(int, access, (const char* path, int mode), (path, mode))
