@@ -68,6 +68,10 @@ struct Failure {
 // An iteration that has kept its thread for long. It may be waiting for a lower one to set a
 // global, and that for the thread.
 struct Overrun {
+  static constexpr Index kOfTile = std::numeric_limits<Index>::max();  // Whose index is not known.
+  // How often a stencil or a single call is asked about one.
+  static constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
+
   Index iteration = 0;
   std::int64_t ns = 0;
   TARN_FIELDS(iteration, ns)
@@ -83,7 +87,7 @@ struct Job {
   Rehearse rehearsal = Rehearse::kNot;
   // Of a try that was cut short. A parallel launch then runs only the iterations before it.
   std::optional<Failure> known_failure;
-  // If set, a parallel loop is cut short for an Overrun of a higher iteration than this.
+  // If set, a parallel launch is cut short for an Overrun of a higher iteration than this.
   std::optional<Index> watched_after;
   TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal, known_failure,
               watched_after)

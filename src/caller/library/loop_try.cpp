@@ -131,7 +131,8 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
   const std::vector<globals::Range> roots = team.places();
   job.ambient.thread.team = team;
   const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
-  if (loop != nullptr && !loop->stencil) job.watched_after = 0;
+  // A single call has nothing to wait for, unless it is another thread of the program.
+  if (loop != nullptr || job.ambient.has_threads) job.watched_after = 0;
   for (Buffer captured = capture_globals(roots);;) {
     job.globals = statics_->over(captured);
     ambient::ThreadState& thread = job.ambient.thread;
@@ -149,6 +150,8 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
       if (!with.ok()) return with.status();
       more = std::move(*with);
+    } else if (result.ok() && result->failure && result->failure->is_overrun && loop != nullptr && loop->stencil) {
+      has_stalled_tile_ = true;
     } else if (result.ok() && result->failure && result->failure->is_overrun) {
       // The iterations before it have written no static. It is just long, or else it waits for what
       // another thread of the program has set by now.

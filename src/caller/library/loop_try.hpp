@@ -35,6 +35,8 @@ class LoopTry {
   Status run(Task task);
   // How often a body has reached an initialiser and been rehearsed.
   int rehearsals() const { return rehearsals_; }
+  // Whether a stencil has failed only because a tile overran.
+  bool has_stalled_tile() const { return has_stalled_tile_; }
 
   // Waits until no other thread's loop may change statics, and keeps it so while this lives.
   void take_turn();
@@ -68,6 +70,7 @@ class LoopTry {
   std::optional<LocalUndo> undo_;  // If bodies run in this process.
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
   bool is_outdated_ = false;
+  bool has_stalled_tile_ = false;
   bool has_changed_statics_ = false;
   bool has_run_in_parallel_ = false;
   int rehearsals_ = 0;

@@ -56,8 +56,8 @@ struct Sweeps {
     return program.serial_kernels.has(worker::address_of(by_elements));
   }
   // A tile writes whole blocks of every swept array, at their home.
-  bool has_tiles() const {
-    return !must_be_serial() &&
+  bool has_tiles(const library::LoopTry& loop) const {
+    return !must_be_serial() && !loop.has_stalled_tile() &&
            std::ranges::all_of(std::span(stencil.arrays).first(stencil.swept), [this](Slot slot) {
              return library::array_in(program, slot)->spec.layout == swept.spec.layout;
            });
@@ -82,14 +82,15 @@ struct Sweeps {
     return operation;
   }
 
-  bool has_become_serial(const Status& status) const {
-    return status.code == Code::kBodyFailed && must_be_serial();
+  // A tile that stalls may need a global that an earlier index sets, as only a loop can find out.
+  bool has_lost_tiles(const library::LoopTry& loop, const Status& status) const {
+    return status.code == Code::kBodyFailed && (must_be_serial() || loop.has_stalled_tile());
   }
 
   Status sweep_once(library::LoopTry& loop) const {
-    if (has_tiles()) {
+    if (has_tiles(loop)) {
       Status status = loop.run({by_tiles_for(1), {}, [this] { return one_by_elements(); }});
-      if (!has_become_serial(status)) return status;
+      if (!has_lost_tiles(loop, status)) return status;
     }
     return loop.run({one_by_elements()});
   }
@@ -99,9 +100,9 @@ struct Sweeps {
   Status sweep_all(library::LoopTry& loop) const {
     bool may_go_deep = true;
     for (Index left = stencil.sweeps; left > 0; --left) {
-      if (may_go_deep && has_tiles()) {
+      if (may_go_deep && has_tiles(loop)) {
         Status status = loop.run({by_tiles_for(left)});
-        if (status.code != Code::kInitialises && !has_become_serial(status)) return status;
+        if (status.code != Code::kInitialises && !has_lost_tiles(loop, status)) return status;
       }
       const int rehearsals = loop.rehearsals();
       if (Status status = sweep_once(loop); !status.ok()) return status;

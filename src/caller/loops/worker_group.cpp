@@ -88,6 +88,23 @@ std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
 
 void add_up(std::size_t, Outcome reply, Outcome& all) { all.add(std::move(reply)); }
 
+// For a stencil or a single call, whose work can't be moved.
+placement::Plan look_again() { return {.budget_ns = worker::Overrun::kBetweenLooks.count()}; }
+
+bool is_busy(const Outcome& outcome) {
+  return outcome.status.ok() &&
+         std::ranges::any_of(outcome.census.workers, &placement::WorkerLoad::is_busy);
+}
+
+// For its overrun. No part of a stencil can be run without the rest.
+Outcome cut_short(Outcome outcome) {
+  const Index iteration = outcome.overrun->iteration;
+  outcome.failure = {.iteration = iteration == worker::Overrun::kOfTile ? 0 : iteration,
+                     .is_overrun = true};
+  outcome.is_cut_short = outcome.needs_new_workers = true;
+  return outcome;
+}
+
 bool is_on_this_machine(const catalog::Member& member) {
   static const std::string kName = [] {
     std::array<char, 256> name{};
@@ -335,12 +352,19 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
 
 // Only its runner needs the arguments.
 Outcome WorkerGroup::call_once(worker::StartLaunch message, NodeId runner) {
+  const Time began = program_.connection->loop().now();
   const ProgramId program = incarnations().program;
   std::vector<net::Request> requests{net::request({runner, program}, message)};
   message.job.packed = {};
   std::ranges::move(requests_for(without(message.nodes, runner), program, message),
                     std::back_inserter(requests));
-  return call_each<Outcome>(std::move(requests), add_up);
+  Outcome outcome = call_each<Outcome>(std::move(requests), add_up);
+  while (is_busy(outcome)) {
+    if (is_suspicious(outcome.overrun, message.job, began)) return cut_short(std::move(outcome));
+    outcome = call_each<Outcome>(worker::launch_requests(program, message, look_again()), add_up,
+                                 {message.nodes});
+  }
+  return outcome;
 }
 
 // When a node that can be spared is lost, the launch is sent again with a stand-in. The others go
@@ -352,6 +376,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
       if (spec.id == array) placement::forget(holders_, spec.slot);
   placement::Planner planner({message.policy, message.nodes}, holders_,
                              began.time_since_epoch().count());
+  const auto* loop = std::get_if<worker::Loop>(&message.kind);
   std::optional<placement::Plan> plan;
   std::optional<Time> cut_short_at;
   while (true) {
@@ -367,6 +392,11 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
     Outcome outcome =
         call_each<Outcome>(worker::launch_requests(incarnations().program, message, plan), add_up,
                            {message.nodes, grace_for});
+    if (loop != nullptr && loop->stencil && is_busy(outcome)) {
+      if (is_suspicious(outcome.overrun, message.job, began)) return cut_short(std::move(outcome));
+      plan = look_again();
+      continue;
+    }
     plan = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                : std::nullopt;
     if (plan && outcome.failure) {
@@ -377,12 +407,8 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
       outcome.is_cut_short = outcome.needs_new_workers = now > *cut_short_at;
       if (outcome.is_cut_short) return outcome;
     }
-    if (plan && !outcome.failure && is_suspicious(outcome.overrun, message.job, began)) {
-      outcome.failure =
-          worker::Failure{.iteration = outcome.overrun->iteration, .is_overrun = true};
-      outcome.is_cut_short = outcome.needs_new_workers = true;
-      return outcome;
-    }
+    if (plan && !outcome.failure && is_suspicious(outcome.overrun, message.job, began))
+      return cut_short(std::move(outcome));
     if (plan) continue;
     outcome.traffic.decisions = planner.decisions();
     if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||

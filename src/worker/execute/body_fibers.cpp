@@ -90,11 +90,13 @@ void BodyFibers::set_context() {
   context.error_number = launch_.is_serial() ? &detail::kNoError : &errno;
   globals::SealedHeap::in_use = &launch_.state_heap();
   thread_.writes().open_log();
-  const bool is_for_others = state_.kind == Kind::kCall || state_.kind == Kind::kLanes;
-  thread_.executor().whereabouts().enter(launch_, state_.kind <= Kind::kIteration
-                                                      ? Whereabouts::kAtOwnIndex
-                                                  : is_for_others ? iteration()
-                                                                  : Whereabouts::kNoIteration);
+  thread_.executor().whereabouts().enter(launch_, watched_iteration());
+}
+
+Index BodyFibers::watched_iteration() const {
+  if (state_.kind <= Kind::kIteration) return Whereabouts::kAtOwnIndex;
+  if (state_.kind == Kind::kCall || state_.kind == Kind::kLanes) return iteration();
+  return state_.kind == Kind::kTile ? Overrun::kOfTile : Whereabouts::kNoIteration;
 }
 
 Index BodyFibers::iteration() const {

@@ -22,6 +22,7 @@
 #include "worker/execute/guard_page.hpp"
 #include "worker/execute/stack_switch.hpp"
 #include "worker/globals/globals.hpp"
+#include "worker/globals/objects.hpp"
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.
@@ -47,6 +48,16 @@ std::size_t mapping_bytes() {
         std::clamp<rlim_t>(addresses.rlim_cur / 1024, 64 << 20, rlim_t{16} << 30));
   }();
   return kSignalStackBytes + kGuardBytes + kBodyStackBytes;
+}
+
+// gfortran puts code there to pass an internal procedure, and marks the module so.
+bool has_code_on_stack() {
+  const auto asks_for_it = [](const Elf64_Phdr& segment) {
+    return segment.p_type == PT_GNU_STACK && (segment.p_flags & PF_X) != 0;
+  };
+  return std::ranges::any_of(globals::loaded_objects(), [&](const globals::Object& object) {
+    return std::ranges::any_of(object.segments(), asks_for_it);
+  });
 }
 
 constexpr std::size_t kChunkBytes = std::size_t{16} << 10;
@@ -187,10 +198,10 @@ struct Fibers::Switch {
 Fibers::Fibers()
     : mapping_(static_cast<std::byte*>(mmap(nullptr, mapping_bytes(), PROT_NONE,
                                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
-      top_(mapping_ + mapping_bytes()) {
+      top_(mapping_ + mapping_bytes()), has_code_(has_code_on_stack()) {
   TARN_CHECK(mapping_ != MAP_FAILED);
   TARN_CHECK(mprotect(mapping_, kSignalStackBytes, PROT_READ | PROT_WRITE) == 0);
-  TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes, PROT_READ | PROT_WRITE) == 0);
+  TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes, PROT_READ | PROT_WRITE | (has_code_ ? PROT_EXEC : 0)) == 0);
   const stack_t signal_stack{.ss_sp = mapping_, .ss_flags = 0, .ss_size = kSignalStackBytes};
   TARN_CHECK(sigaltstack(&signal_stack, nullptr) == 0);
   Switch::current = this;
@@ -237,6 +248,7 @@ Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
   std::size_t size = 0;
   std::memcpy(&size, record, sizeof size);
   std::memcpy(top_ - size, record + kHeaderBytes, size);
+  if (has_code_) __builtin___clear_cache(top_ - size, top_);
   chunk.begin += kHeaderBytes + size;
   if (chunk.begin < chunk.end) {
     prefetch(chunk.data() + chunk.begin, size);

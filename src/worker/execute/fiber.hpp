@@ -77,6 +77,7 @@ class Fibers {
 
   std::byte* mapping_;
   std::byte* top_;
+  const bool has_code_;  // The stack may hold some.
   // Where each stack was left. The first is null while no fiber runs.
   void* scheduler_ = nullptr;
   void* fiber_ = nullptr;

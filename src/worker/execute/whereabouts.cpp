@@ -32,7 +32,9 @@ std::optional<Overrun> Whereabouts::find_overrun(const Launch& launch, Time now)
   }
   if (!cpu_ns_then_) cpu_ns_then_ = cpu_ns();
   const Duration lasted = now - seen_since_;
-  if (cpu_ns() - *cpu_ns_then_ < kLeastCpuNs && lasted < kLongestWithoutCpu) return std::nullopt;
+  // A tile waits for its blocks in place, and a false alarm would slow the rest of its stencil.
+  const bool may_be_waiting = lasted < kLongestWithoutCpu || place->iteration == Overrun::kOfTile;
+  if (cpu_ns() - *cpu_ns_then_ < kLeastCpuNs && may_be_waiting) return std::nullopt;
   if (place->iteration != kAtOwnIndex) return Overrun{place->iteration, lasted.count()};
   return Overrun{launch.pieces()->layout().position_of(place->index), lasted.count()};
 }

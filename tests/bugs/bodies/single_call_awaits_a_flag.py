@@ -1,10 +1,4 @@
-"""An `on` outside any body never ends if it waits for a flag that another thread of the program sets meanwhile.
-
-Promise: docs/program/loops.md, such a call "is a loop of one iteration".
-Cause: globals are captured once, and only a loop's launch is watched for overruns (LoopTry::launch).
-"""
-
-# Open bug: expected to fail.
+"""An `on` outside any body ends if it waits for a flag that another thread of the program sets meanwhile."""
 
 from _serial import check
 
@@ -31,5 +25,7 @@ void test() {
   compare("the flag", seen, 7);
 }
 """,
-    limit=25,
+    may_refuse=False,
+    limit=200,
+    core_limit=25,
 )

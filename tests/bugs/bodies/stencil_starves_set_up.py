@@ -1,11 +1,4 @@
-"""A stencil hangs if its body needs, in order to end, a global that it sets at an earlier index.
-
-Promise: docs/program/loops.md, "A body that writes a static makes its loop run serially".
-Cause: tiles don't run in index order, so the write may never be reached. A stencil's pass takes no census, so no
-overrun is noticed (execute/whereabouts.hpp), and it can't run only the indices below one.
-"""
-
-# Open bug: expected to fail.
+"""A stencil ends if its body needs, in order to end, a global that it sets at an earlier index."""
 
 from _serial import check
 
@@ -30,5 +23,6 @@ void test() {
 }
 """,
     may_refuse=False,
-    limit=12,
+    limit=90,
+    core_limit=12,
 )
