@@ -30,6 +30,8 @@ Result checked_fill(const void* code, void* out, bool has_failed, Result result)
     auto* first = static_cast<volatile char*>(out);
     *first = *first;
   }
+  if (has_failed && errno == EIO && descriptors_of(code) != nullptr && is_bodys(code))
+    descriptors_of(code)->note_disk_fault(EIO);
   return result;
 }
 
@@ -98,6 +100,8 @@ Result checked_path(const void* code, const char* path, Result result) {
   } else {
     has_failed = result < 0;
   }
+  if (has_failed && is_disk_fault(errno) && is_own_file(code, path))
+    descriptors_of(code)->note_disk_fault(errno);
   if (has_failed) check_denial(code, path);
   check_path(code, path, has_failed);
   return result;

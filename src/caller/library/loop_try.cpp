@@ -150,7 +150,8 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
       if (!with.ok()) return with.status();
       more = std::move(*with);
-    } else if (result.ok() && result->failure && result->failure->is_overrun && loop != nullptr && loop->stencil) {
+    } else if (result.ok() && result->failure && result->failure->is_overrun && loop != nullptr &&
+               loop->stencil) {
       has_stalled_tile_ = true;
     } else if (result.ok() && result->failure && result->failure->is_overrun) {
       // The iterations before it have written no static. It is just long, or else it waits for what

@@ -177,6 +177,7 @@ class Ambient {
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
   bool may_share_files() const { return own_files_->may_share(); }
+  int disk_fault() const { return own_files_->disk_fault(); }
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);

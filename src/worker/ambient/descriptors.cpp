@@ -209,6 +209,13 @@ Word checked(const Watched& function, const Arguments& arguments, const void* ca
     descriptors->note_closed(fileno(reinterpret_cast<std::FILE*>(arguments[0])));
   }
   const Word result = pass_on(function.real, arguments, caller);
+  // Most of them return an int, and posix_fallocate its error.
+  const int error = function.name.starts_with("posix_") ? static_cast<int>(result)
+                    : static_cast<int>(result) == -1    ? errno
+                                                        : 0;
+  if (is_disk_fault(error) && calls.arguments.starts_with('d') &&
+      static_cast<int>(arguments[0]) > STDERR_FILENO)
+    descriptors->note_disk_fault(error);
   note_effect(*descriptors, calls, arguments, result);
   return result;
 }

@@ -32,6 +32,7 @@ class Descriptors {
   void use(std::shared_ptr<Opened> opened, std::shared_ptr<FileLog> files,
            std::shared_ptr<OwnFileUses> own_files);
   std::shared_ptr<OwnFileUses> own_files();
+  void note_disk_fault(int error) { own_files()->note_disk_fault(error); }
   void note_path(const char* path);
   void note_opened(int descriptor, bool is_streams = false);
   void note_number_given(int descriptor);  // The body has asked for a stream's.

@@ -89,6 +89,18 @@ bool remove_own_files() {
   return !failure;
 }
 
+bool is_disk_fault(int error) {
+  return error == ENOSPC || error == EDQUOT || error == EFBIG || error == EIO || error == EROFS;
+}
+
+Status failed_disk(int error) {
+  return fault(
+      Code::kCannotSpill,
+      "a node's disk failed its body's file: {}. It has written nothing. Keep that data in "
+      "memory, or give the nodes more disk",
+      std::generic_category().message(error));
+}
+
 void OwnFileUses::note_unique(const char* path) {
   const std::lock_guard lock(mutex_);
   unique_.emplace(path);

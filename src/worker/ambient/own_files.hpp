@@ -4,6 +4,7 @@
 // the caller, as statics do, and each serial launch starts from the caller's copy.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <set>
@@ -33,6 +34,11 @@ Result<OwnFiles> read_own_files();
 Status write_own_files(const OwnFiles& files);
 [[nodiscard]] bool remove_own_files();
 
+// Whether a call that fails with this errno might have worked on another node.
+bool is_disk_fault(int error);
+// For a launch whose body has met one. Whatever that went on to compute counts for nothing.
+Status failed_disk(int error);
+
 // What the bodies of one thread and launch, and their threads, have done there.
 class OwnFileUses {
  public:
@@ -44,10 +50,14 @@ class OwnFileUses {
   // Whether either kind could be there for another iteration.
   bool may_share() const;
 
+  void note_disk_fault(int error) { disk_fault_ = error; }
+  int disk_fault() const { return disk_fault_; }  // Or 0.
+
  private:
   mutable std::mutex mutex_;
   std::set<std::string> unique_;
   bool has_shared_ = false;
+  std::atomic<int> disk_fault_ = 0;
 };
 inline constexpr const char* kSharesFile =
     "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "

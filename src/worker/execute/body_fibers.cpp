@@ -293,6 +293,8 @@ void BodyFibers::stopped(Fibers::Ending ending) {
       launch_.pieces() != nullptr && state_.kind != Kind::kFold && state_.kind != Kind::kTile;
   if (!is_iterations && ending != Fibers::Ending::kSuspended) note_math_error();
   thread_.outcome().raised_flags |= thread_.ambient().flags_to_report();
+  if (const int error = thread_.ambient().disk_fault(); error != 0) [[unlikely]]
+    launch_.give_up(ambient::failed_disk(error));
   statics::check_for_writes(launch_);
   thread_.ambient().note_stop();
   if (thread_.ambient().has_objection()) [[unlikely]]
@@ -341,6 +343,9 @@ void BodyFibers::end_fiber() {
 }
 
 void BodyFibers::fail(std::string cause, bool crashed) {
+  // It may have been told of one by a stream that it has not closed.
+  if (ambient::is_disk_fault(errno) && errno != launch_.message().job.ambient.thread.error_number)
+    launch_.give_up(ambient::failed_disk(errno));
   if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
   // The next fiber would warm up again, and wait for any lock that this one held.
   if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});

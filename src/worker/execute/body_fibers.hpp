@@ -124,7 +124,7 @@ class BodyFibers {
   static void enter(void* self);
   void set_context();
   Index watched_iteration() const;  // For Whereabouts.
-  std::size_t bytes_held() const;  // By the running fiber, beside its stack.
+  std::size_t bytes_held() const;   // By the running fiber, beside its stack.
   void warm_up();
   void run_rows();
   void run_records();

@@ -198,10 +198,12 @@ struct Fibers::Switch {
 Fibers::Fibers()
     : mapping_(static_cast<std::byte*>(mmap(nullptr, mapping_bytes(), PROT_NONE,
                                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
-      top_(mapping_ + mapping_bytes()), has_code_(has_code_on_stack()) {
+      top_(mapping_ + mapping_bytes()),
+      has_code_(has_code_on_stack()) {
   TARN_CHECK(mapping_ != MAP_FAILED);
   TARN_CHECK(mprotect(mapping_, kSignalStackBytes, PROT_READ | PROT_WRITE) == 0);
-  TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes, PROT_READ | PROT_WRITE | (has_code_ ? PROT_EXEC : 0)) == 0);
+  TARN_CHECK(mprotect(top_ - kBodyStackBytes, kBodyStackBytes,
+                      PROT_READ | PROT_WRITE | (has_code_ ? PROT_EXEC : 0)) == 0);
   const stack_t signal_stack{.ss_sp = mapping_, .ss_flags = 0, .ss_size = kSignalStackBytes};
   TARN_CHECK(sigaltstack(&signal_stack, nullptr) == 0);
   Switch::current = this;

@@ -1,0 +1,17 @@
+# One full disk changed the answer of a body that used a file
+
+**Showed** as a sum of 400 for 600, saved with no error. The body wrote to a `tmpfile` and read it back, and `rewind` swallowed the failed write. A body that did notice
+failed its loop, though other nodes had room. **Found by** a tester (model) of the core.
+
+**Cause.** A body's files lie on its node's disk. Only the faults of the worker's own files had the node passed over.
+
+**Fix.** A body's count too, whatever it goes on to do. They are seen where a file is made, in `write` and its kin, short writes included, and in any watched call on a descriptor. A stream's
+writes can't be interposed, so its error flag is read wherever that would be lost, and `errno` if the body fails.
+
+**Test.** `bodies/disk_fails_a_bodys_file`, with five routes. The tester's script, on real full file systems and with Fortran too, passes.
+
+**Cost.** A body can no longer handle a full disk itself. Closing or rewinding a stream that it may write takes an `fstat` and a look at the stack.
+
+**Tried.** On paper, looking at the free space afterwards, which a closed file has given back. And keeping `tmpfile` in memory, which would pass `--memory` and leave the other files.
+
+**Not seen:** a stream whose errors the body ignores and which it never closes or rewinds. A mapped file's fault is a crash, and fails the loop.

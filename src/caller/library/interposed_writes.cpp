@@ -1,0 +1,62 @@
+// The interposed functions that show whether a node's disk has failed a body's file.
+#include <stdio_ext.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "caller/library/interposed.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+// Linux writes less than it is asked to from about 2 GiB on.
+constexpr std::size_t kMostWrittenAtOnce = std::size_t{1} << 30;
+
+// What a body prints goes to a pipe.
+bool is_bodys_file(const void* code, int descriptor) {
+  if (descriptors_of(code) == nullptr) return false;
+  const Kept kept;
+  struct stat file {};
+  return fstat(descriptor, &file) == 0 && S_ISREG(file.st_mode) && is_bodys(code);
+}
+
+ssize_t checked_write(const void* code, int descriptor, std::size_t size, ssize_t written) {
+  if (std::cmp_greater_equal(written, std::min(size, kMostWrittenAtOnce))) return written;
+  const int error = written < 0 ? errno : ENOSPC;
+  if (is_disk_fault(error) && is_bodys_file(code, descriptor))
+    descriptors_of(code)->note_disk_fault(error);
+  return written;
+}
+
+// The C library doesn't call those by name, but a stream remembers a failure until one of the calls
+// below. By then errno may have another.
+void check_stream(const void* code, std::FILE* file, bool will_flush) {
+  if (descriptors_of(code) == nullptr || __fwritable(file) == 0) return;
+  const Kept kept;
+  if (!is_bodys_file(code, fileno(file))) return;
+  if (will_flush && __fpending(file) > 0) std::fflush(file);
+  if (std::ferror(file) != 0)
+    descriptors_of(code)->note_disk_fault(is_disk_fault(errno) ? errno : EIO);
+}
+
+}  // namespace
+
+#define TARN_WRITE(name, parameters, arguments, size) \
+  TARN_INTERPOSE(ssize_t, name, parameters,           \
+                 return checked_write(caller, file, size, real arguments))
+
+TARN_WRITE(write, (int file, const void* in, std::size_t size), (file, in, size), size)
+TARN_WRITE(pwrite, (int file, const void* in, std::size_t size, off_t at), (file, in, size, at),
+           size)
+TARN_WRITE(pwrite64, (int file, const void* in, std::size_t size, off_t at), (file, in, size, at),
+           size)
+TARN_WRITE(writev, (int file, const void* parts, int count), (file, parts, count), 0)
+
+TARN_INTERPOSE(void, rewind, (std::FILE * file), check_stream(caller, file, true); real(file))
+TARN_INTERPOSE(int, fclose, (std::FILE * file), check_stream(caller, file, true); return real(file))
+TARN_INTERPOSE(void, clearerr, (std::FILE * file), check_stream(caller, file, false); real(file))
+TARN_INTERPOSE(void, clearerr_unlocked, (std::FILE * file), check_stream(caller, file, false);
+               real(file))
+
+}  // namespace tarn::ambient
