@@ -250,7 +250,8 @@ Fibers::Ending Fibers::resume(Parked& parked, const void* value) {
   std::size_t size = 0;
   std::memcpy(&size, record, sizeof size);
   std::memcpy(top_ - size, record + kHeaderBytes, size);
-  if (has_code_) __builtin___clear_cache(top_ - size, top_);
+  if (has_code_)
+    __builtin___clear_cache(reinterpret_cast<char*>(top_ - size), reinterpret_cast<char*>(top_));
   chunk.begin += kHeaderBytes + size;
   if (chunk.begin < chunk.end) {
     prefetch(chunk.data() + chunk.begin, size);

@@ -60,7 +60,8 @@ faults = []
 for arguments, wanted in {
     (2000, 8, NEVER): "kept whole whole",
     (20000, 8, NEVER): "kept refused whole",
-    (40000, 24, 10): "kept whole whole",  # They lie among the list's nodes.
+    (40000, 24, 10): "kept whole whole",  # The list's words raise the limit.
+    (20000, 24, 2000): "kept refused whole",  # Some share a page with the list's nodes.
     (20, 1 << 20, NEVER): "kept refused",
     (50000, 500, NEVER): "kept refused",
 }.items():

@@ -60,15 +60,33 @@ Index lent_by(const std::function<void()>& work) {
   return at == std::string::npos ? 0 : std::stol(trace.substr(at + kKey.size()));
 }
 
+struct Counts {
+  Index dense = 0;
+  Index lent = 0;
+};
+
+// Lending may excuse a try, but not all of them.
+void expect_mostly_dense(Index iterations, const std::function<Counts()>& attempt) {
+  constexpr int kMostTries = 50;
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const auto [dense, lent] = attempt();
+    ASSERT_GT(dense, iterations / 2 - lent);
+    if (dense > iterations / 2) return;
+  }
+  FAIL() << "every try lent too much to be mostly dense";
+}
+
 // The dense version rules itself out silently.
 TEST(DenseVersions, AreUsedForAPlainBody) {
-  const Twin<double, 2> twin("a", grid());
-  const Index lent = lent_by([&] {
-    forall(grid(), [a = twin.array](Index y, Index x) {
-      if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
+  expect_mostly_dense(kRows * kColumns, [] {
+    const Twin<double, 2> twin("a", grid());
+    const Index lent = lent_by([&] {
+      forall(grid(), [a = twin.array](Index y, Index x) {
+        if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
+      });
     });
+    return Counts{std::ranges::count(twin.array.get(), 1e300), lent};
   });
-  EXPECT_GT(std::ranges::count(twin.array.get(), 1e300), kRows * kColumns / 2 - lent);
 }
 
 // Each row begins and ends with a read that wraps, and the first and last miss throughout.
@@ -89,8 +107,10 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
         b(y, x) = std::isnan(value) ? 1e300 : value;
       });
   };
-  const Index lent = lent_by([&] { step(rounds); });
-  EXPECT_GT(std::ranges::count(out.array.get(), 1e300), kSide * kSide / 2 - lent);
+  expect_mostly_dense(kSide * kSide, [&] {
+    const Index lent = lent_by([&] { step(rounds); });
+    return Counts{std::ranges::count(out.array.get(), 1e300), lent};
+  });
 }
 #endif
 
