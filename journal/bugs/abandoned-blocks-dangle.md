@@ -16,3 +16,6 @@ never sends them on. If there are more, they fault in `main` too, and a handler 
 **Still open** for more than that among kept blocks (`bodies/hidden_chain_among_kept_blocks`), since only a whole page can be made to fault. We landed a form that
 brought 16 MiB of them back and refused the loop beyond. A tester (model) of the fix found that it refused a body which only leaks as it fills a map
 (`bodies/leak_among_kept_blocks`), and made smaller leaks five times slower, so it was undone.
+
+Two more were weighed on paper. Giving each call of `new` or `malloc` pages of its own would pass the case, but not a program whose blocks all come from one helper. Running the loop again, with the
+blocks that ended as strays placed apart, would be sound only if each run allocates in the same order, and would double the time of every body that leaks so.

@@ -7,6 +7,7 @@
 
 #include "caller/library/interposed.hpp"
 #include "worker/ambient/hidden_state.hpp"
+#include "worker/globals/start.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -92,6 +93,13 @@ void check_zone_is_read(const void* code, const char* name) {
         name);
 }
 
+// Libraries under the runtime make such calls too, and a plain program would not.
+void note_programs_use(const void* code) {
+  if (globals::has_started() &&
+      find_range(globals::start().own_modules, globals::address_of(code)) != nullptr)
+    note_zone_used();
+}
+
 void refuse_listing(const void* code, const char* name) {
   if (is_bodys(code))
     refuse("the body called {}, whose place in its list stays with main. Call it there", name);
@@ -135,6 +143,11 @@ TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
 TARN_INTERPOSE(char*, ctime_r, (const std::time_t* time, char* out),
                check_zone_is_read(caller, "ctime_r");
                return real(time, out))
+TARN_INTERPOSE(std::tm*, gmtime_r, (const std::time_t* time, std::tm* parts),
+               note_programs_use(caller);
+               return real(time, parts))
+TARN_INTERPOSE(std::time_t, timegm, (std::tm * parts), note_programs_use(caller);
+               return real(parts))
 TARN_INTERPOSE(std::time_t, mktime, (std::tm * parts), return make_time(caller, parts, real))
 TARN_INTERPOSE(std::time_t, timelocal, (std::tm * parts), return make_time(caller, parts, real))
 
