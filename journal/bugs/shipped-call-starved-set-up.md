@@ -17,6 +17,8 @@ of `lanes` alone, so that a lower one which doesn't end is named exactly.
 **Tried.** On paper, blaming a batch on its lowest iteration. The one that sets the global may lie between that and the one that needs it.
 
 **Stencils** still hung (`bodies/stencil_starves_set_up`). A tile may rightly take long, and the only form that can leave out later indices goes element by element,
-many times slower. But a tile shows which planes it is at. A body that computes for 4 s on one step of the wave is so slow that the other form costs it little, so the stencil then
-goes on in that form. Time without the processor raises no alarm, as a tile waits for its blocks in place. Busy workers answer four times a second for this
-(`bodies/long_stencil_is_watched`). The case's 12 s are now seconds of a core.
+many times slower. But a tile shows which planes it is at. If it computes for 4 s on one step of the wave, the stencil starts again, and one sweep takes that form. Time without
+the processor raises no alarm, as a tile waits for its blocks in place. Busy workers answer four times a second for this (`bodies/long_stencil_is_watched`). The case's 12 s are now seconds of a core.
+
+At first all remaining sweeps went by elements. A tester (model) of the fix found that one slow element then made 5,000 cheap sweeps take minutes. Now tiles resume, with
+four times the patience. So a body that first needs its global only in a late sweep still waits very long: each alarm gains one sweep.

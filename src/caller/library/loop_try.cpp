@@ -76,6 +76,7 @@ LoopTry::~LoopTry() {
 
 Status LoopTry::run(Task task) {
   Operation& operation = task.operation;
+  has_stalled_tile_ = false;
   while (true) {
     Result<Outcome> result = launch(operation);
     if (result.ok()) return keep(operation, std::move(*result), task.sequel);
@@ -150,15 +151,13 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
       if (!with.ok()) return with.status();
       more = std::move(*with);
-    } else if (result.ok() && result->failure && result->failure->is_overrun && loop != nullptr &&
-               loop->stencil) {
-      has_stalled_tile_ = true;
     } else if (result.ok() && result->failure && result->failure->is_overrun) {
       // The iterations before it have written no static. It is just long, or else it waits for what
       // another thread of the program has set by now.
       job.watched_after = result->failure->iteration;
       program_.longest_iteration = loops::more_patient(program_.longest_iteration);
-      more = job.ambient.has_threads ? capture_globals(roots) : captured;
+      has_stalled_tile_ = loop != nullptr && loop->stencil;
+      if (!has_stalled_tile_) more = job.ambient.has_threads ? capture_globals(roots) : captured;
     } else if (result.ok() && result->failure) {
       more = globals::capture_more_after(result->failure->cause, captured, roots);
     }

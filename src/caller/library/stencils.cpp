@@ -105,8 +105,9 @@ struct Sweeps {
         if (status.code != Code::kInitialises && !has_lost_tiles(loop, status)) return status;
       }
       const int rehearsals = loop.rehearsals();
+      const bool has_stalled = loop.has_stalled_tile();
       if (Status status = sweep_once(loop); !status.ok()) return status;
-      may_go_deep = loop.rehearsals() > rehearsals;
+      may_go_deep = has_stalled || loop.rehearsals() > rehearsals;
     }
     return {};
   }
