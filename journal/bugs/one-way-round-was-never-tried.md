@@ -6,4 +6,6 @@
 - **Fix:** a node tries those first that it has tried least for that peer, six at a time in the ten searches after the first, and favours another peer's detour.
 - **Test:** `net.Reachability.FindsTheOneWayRound...`, in simulated time.
 - **Cost:** about 40 more pings from each node that misses a peer, and connections to neighbours that it had not needed. A client still keeps to the nodes that it knows,
-  as 200 programs would otherwise connect to every node whenever one died. In a grid only neighbours and known peers are tried.
+  as 200 programs would otherwise connect to every node whenever one died.
+- **Tried:** the same in a grid. `network/grid_has_no_way_round_a_cut` then failed twice, on a machine at a load of 150 to 300. Whether the extra pings or the load did that is not known, so a grid
+  searches as before. By reading, it can still miss a lone way round.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "net/grid.hpp"
+
 namespace tarn::net {
 namespace {
 
@@ -151,8 +153,7 @@ void Reachability::search(NodeId node) {
   if (peer.detour) return check_detour(node, *peer.detour);
   const std::uint64_t answers = peer.answers;
   const std::vector<NodeId> thirds = third_nodes(node);
-  // A client has no grid to bound its connections, and so keeps to the nodes that it knows.
-  if (std::ranges::binary_search(owner_.members(), self_, {}, &config::Node::id)) {
+  if (may_sweep()) {
     ++peer.searches;
     for (const NodeId through : thirds) ++peer.tries[through];
   }
@@ -201,7 +202,7 @@ std::vector<NodeId> Reachability::third_nodes(NodeId node) {
   absl::flat_hash_map<NodeId, int> tries = peer.tries;
   std::set<NodeId> detours;
   for (const auto& [other, state] : peers_)
-    if (state.detour && detours.insert(*state.detour).second) --tries[*state.detour];
+    if (state.detour && may_sweep() && detours.insert(*state.detour).second) --tries[*state.detour];
   const bool is_wide = loop_.random() % kSearchesPerWideOne == 0;
   for (const config::Node& member : owner_.members()) {
     const auto known = peers_.find(member.id);
@@ -222,6 +223,13 @@ std::vector<NodeId> Reachability::third_nodes(NodeId node) {
   std::vector<NodeId> nodes;
   for (auto next = ranked.begin(); next != end; ++next) nodes.push_back(next->second);
   return nodes;
+}
+
+// It connects to strangers, which clients and the nodes of a grid are too many to do at each death.
+bool Reachability::may_sweep() const {
+  const std::vector<config::Node>& members = owner_.members();
+  return members.size() <= kMaxNodesWithoutGrid &&
+         std::ranges::binary_search(members, self_, {}, &config::Node::id);
 }
 
 // On one machine, each node stands for a machine.

@@ -75,6 +75,7 @@ class Reachability {
   };
 
   Peer& need(NodeId node);
+  bool may_sweep() const;
   void tick();
   void ping(NodeId node);
   void note_answer(NodeId node);
