@@ -20,5 +20,6 @@ or be silent, unknown to them and newer than one of them. A tombstone keeps its 
 **Tried.** Counting only those that have caught up left the groups stopped after a power cut. Counting every intact majority would let two stray disks erase a true log before its own voters had answered.
 The first fix let any majority prevail that had caught up, or that didn't know the silent voters. Nodes that were left in place at a restore then erased a whole, true log, as a
 tester (model) of it found (`store.OldOrEmptyDisk/Heirs.ThatWereCutOff...`, `store.Founding.NodesThatHaveForgotten...`). A later backup whose voters are older than the real ones, and gone, looks just like
-that true log. It is kept, and the node needs an empty folder.
+that true log. It is kept, and the node needs an empty folder. That is still open, as `store/later_backup_with_silent_voters`.
+So is a second node with such a backup, while the first still remembers the lost voter.
 Those that merely lack a commit don't count, as two former members may rightly do so.
