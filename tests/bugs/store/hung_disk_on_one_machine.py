@@ -23,7 +23,7 @@ settle(c)
 prepare(c, "tarn.create('a', (64, 64), 'int64', block=(1, 64))")
 time.sleep(5)
 (SCRATCH / "bad").touch()
-done = c.run(job, limit=120)
+done = c.run(job, limit=25)
 states = [n["state"] for n in status(c)["nodes"]]
 (SCRATCH / "bad").unlink()
 verdict(
