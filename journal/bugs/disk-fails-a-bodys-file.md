@@ -6,12 +6,14 @@ failed its loop, though other nodes had room. **Found by** a tester (model) of t
 **Cause.** A body's files lie on its node's disk. Only the faults of the worker's own files had the node passed over.
 
 **Fix.** A body's count too, whatever it goes on to do. They are seen where a file is made, in `write` and its kin, short writes included, and in any watched call on a descriptor. A stream's
-writes can't be interposed, so its error flag is read wherever that would be lost, and `errno` if the body fails.
+writes can't be interposed, so its error flag is read wherever that would be lost and wherever the stream may turn to reading, and `errno` if the body fails with a file open.
 
-**Test.** `bodies/disk_fails_a_bodys_file`, with five routes. The tester's script, on real full file systems and with Fortran too, passes.
+**Test.** `bodies/disk_fails_a_bodys_file`, with five routes, and `bodies/disk_fails_an_abandoned_stream`. The tester's script, on real full file systems and with Fortran too, passes.
 
-**Cost.** A body can no longer handle a full disk itself. Closing or rewinding a stream that it may write takes an `fstat` and a look at the stack.
+**Cost.** A body can no longer handle a full disk itself. Closing, flushing or positioning a stream that it may write takes an `fstat` and a look at the stack.
 
 **Tried.** On paper, looking at the free space afterwards, which a closed file has given back. And keeping `tmpfile` in memory, which would pass `--memory` and leave the other files.
 
-**Not seen:** a stream whose errors the body ignores and which it never closes or rewinds. A mapped file's fault is a crash, and fails the loop.
+The first fix read `errno` after any failure. A tester (model) of it found that this hid the exception of a body whose stream in memory was full (`bodies/full_memory_stream_is_no_disk`).
+
+**Not seen,** by reading: a stream whose errors the body ignores, and whose file it reads by another handle with no flush or only `fflush(NULL)`. A mapped file's fault is a crash, and fails the loop.

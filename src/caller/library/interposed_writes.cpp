@@ -29,8 +29,8 @@ ssize_t checked_write(const void* code, int descriptor, std::size_t size, ssize_
   return written;
 }
 
-// The C library doesn't call those by name, but a stream remembers a failure until one of the calls
-// below. By then errno may have another.
+// The C library doesn't call those by name, but a stream remembers a failure until it is rewound,
+// closed or cleared. By then errno may have another.
 void check_stream(const void* code, std::FILE* file, bool will_flush) {
   if (descriptors_of(code) == nullptr || __fwritable(file) == 0) return;
   const Kept kept;
@@ -38,6 +38,11 @@ void check_stream(const void* code, std::FILE* file, bool will_flush) {
   if (will_flush && __fpending(file) > 0) std::fflush(file);
   if (std::ferror(file) != 0)
     descriptors_of(code)->note_disk_fault(is_disk_fault(errno) ? errno : EIO);
+}
+
+int checked_turn(const void* code, std::FILE* file, int result) {
+  if (file != nullptr) check_stream(code, file, false);
+  return result;
 }
 
 }  // namespace
@@ -52,6 +57,18 @@ TARN_WRITE(pwrite, (int file, const void* in, std::size_t size, off_t at), (file
 TARN_WRITE(pwrite64, (int file, const void* in, std::size_t size, off_t at), (file, in, size, at),
            size)
 TARN_WRITE(writev, (int file, const void* parts, int count), (file, parts, count), 0)
+
+// C requires one of these, or rewind, between a stream's writes and its reads.
+#define TARN_TURN(name, parameters, arguments) \
+  TARN_INTERPOSE(int, name, parameters, return checked_turn(caller, file, real arguments))
+
+TARN_TURN(fflush, (std::FILE * file), (file))
+TARN_TURN(fflush_unlocked, (std::FILE * file), (file))
+TARN_TURN(fseek, (std::FILE * file, long offset, int from), (file, offset, from))
+TARN_TURN(fseeko, (std::FILE * file, off_t offset, int from), (file, offset, from))
+TARN_TURN(fseeko64, (std::FILE * file, off_t offset, int from), (file, offset, from))
+TARN_TURN(fsetpos, (std::FILE * file, const void* place), (file, place))
+TARN_TURN(fsetpos64, (std::FILE * file, const void* place), (file, place))
 
 TARN_INTERPOSE(void, rewind, (std::FILE * file), check_stream(caller, file, true); real(file))
 TARN_INTERPOSE(int, fclose, (std::FILE * file), check_stream(caller, file, true); return real(file))

@@ -376,6 +376,11 @@ bool Descriptors::has_open_file() {
          });
 }
 
+bool Descriptors::has_any_open() {
+  const std::lock_guard lock(mutex_);
+  return opened_ && !opened_->empty();
+}
+
 void Descriptors::note_closed(int descriptor) {
   const std::lock_guard lock(mutex_);
   opened_->erase(descriptor);

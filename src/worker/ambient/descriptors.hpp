@@ -41,6 +41,7 @@ class Descriptors {
   bool check(int descriptor);
   // Whether a body has a file open by its number, which a static could carry out of the worker.
   bool has_open_file();
+  bool has_any_open();  // Those of streams too.
 
  private:
   std::mutex mutex_;

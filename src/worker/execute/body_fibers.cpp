@@ -344,8 +344,10 @@ void BodyFibers::end_fiber() {
 
 void BodyFibers::fail(std::string cause, bool crashed) {
   // It may have been told of one by a stream that it has not closed.
-  if (ambient::is_disk_fault(errno) && errno != launch_.message().job.ambient.thread.error_number)
-    launch_.give_up(ambient::failed_disk(errno));
+  if (const int error = errno; ambient::is_disk_fault(error) &&
+                               error != launch_.message().job.ambient.thread.error_number &&
+                               ambient::Descriptors::of_this_thread().has_any_open())
+    launch_.give_up(ambient::failed_disk(error));
   if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
   // The next fiber would warm up again, and wait for any lock that this one held.
   if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});
