@@ -15,6 +15,6 @@
 would change what `main` itself computes.
 
 **Later.** A tester (model) of the fix found that `gmtime_r` and `timegm` read the first zone too (`bodies/zone_read_by_utc_calls`). The same tester found a needless refusal, which remains: the new `TZ` may
-be another spelling of the old zone, such as `UTC0`, or `strftime("%s")` may have read it. The message's cure works there too.
+be another spelling of the old zone, such as `UTC0`, or `strftime("%s")` may have read it. The message's cure works there too (`bodies/same_zone_is_refused`).
 
-**Not done.** A body's `tzset` does not make `main` read the new zone, and `program_invocation_name` is the worker's.
+**Not done.** A body's `tzset` does not make `main` read the new zone, and `program_invocation_name` is the worker's (`bodies/programs_name_is_the_workers`).

@@ -21,4 +21,4 @@ many times slower. But a tile shows which planes it is at. If it computes for 4 
 the processor raises no alarm, as a tile waits for its blocks in place. Busy workers answer four times a second for this (`bodies/long_stencil_is_watched`). The case's 12 s are now seconds of a core.
 
 At first all remaining sweeps went by elements. A tester (model) of the fix found that one slow element then made 5,000 cheap sweeps take minutes. Now tiles resume, with
-four times the patience. So a body that first needs its global only in a late sweep still waits very long: each alarm gains one sweep.
+four times the patience. So a body that first needs its global only in a late sweep still waits very long: each alarm gains one sweep (`bodies/late_sweep_starves_set_up`).
