@@ -123,9 +123,28 @@ Status confirm(const std::vector<NodeId>& nodes) {
   return fault(Code::kDenied, "nothing changed. If no such disk was restored, add --yes");
 }
 
-// The word is repeated, as a node on an empty folder may have had no replica to give it to.
-Status force_until_serving(Connection& connection, const std::vector<NodeId>& nodes,
-                           server::ForceRecovery request) {
+std::optional<std::uint64_t> last_term(const Survey& survey, NodeId node, GroupId group) {
+  if (!survey.answers(node)) return std::nullopt;
+  const auto& held = survey.nodes.at(node)->store.replicas;
+  const auto found = std::ranges::find(held, group, &replication::ReplicaStatus::group);
+  return found != held.end() ? std::optional(found->last_term) : std::nullopt;
+}
+
+// New voters begin an epoch, so a log that has taken them ends in another term.
+std::vector<GroupId> revived_groups(const Survey& first, const Survey& now,
+                                    const server::ForceRecovery& request) {
+  std::vector<GroupId> groups;
+  for (const auto& [group, voters] : request.stranded_groups) {
+    if (last_term(now, voters.front(), group) != last_term(first, voters.front(), group))
+      groups.push_back(group);
+  }
+  return groups;
+}
+
+// The word is repeated, as a node on an empty folder may have had no replica to give it to, and a
+// replica takes no new voters while it still expects its leader.
+Status force_until_serving(Connection& connection, const Survey& first,
+                           const std::vector<NodeId>& nodes, server::ForceRecovery request) {
   const Scheduler& clock = connection.transport().scheduler();
   const Time deadline = clock.now() + 15s;
   while (true) {
@@ -133,10 +152,10 @@ Status force_until_serving(Connection& connection, const std::vector<NodeId>& no
       if (!reply.ok())
         return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
     }
-    request.is_repeated = true;
     connection.sleep(200ms);
     const auto state = survey(connection);
     if (!state.ok()) return state.status();
+    request.revived_groups = revived_groups(first, *state, request);
     std::string outage = describe_outage(*state);
     if (outage.empty()) return {};
     if (clock.now() > deadline) return {Code::kNoMajority, std::move(outage)};
@@ -165,7 +184,7 @@ Status recover(const RecoverOptions& options) {
   }
   if (Status agreed = options.confirmed ? Status{} : confirm(nodes); !agreed.ok()) return agreed;
 
-  Status serving = force_until_serving(**connection, nodes, request);
+  Status serving = force_until_serving(**connection, *state, nodes, request);
   for (const auto& [group, voters] : request.lost_groups) {
     fmt::print(
         "No replica of {} was left, so it begins again with nothing in it: {}.\n",

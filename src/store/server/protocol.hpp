@@ -54,8 +54,9 @@ struct ForceRecovery {
   std::map<GroupId, std::vector<NodeId>> stranded_groups;
   // In place of all that, it only has the node recall its last map: see catalog::Service.
   bool only_recall_map = false;
-  bool is_repeated = false;  // The stranded groups have their new voters, and may have moved on.
-  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, is_repeated)
+  // The stranded groups that have taken their new voters, and may have moved on.
+  std::vector<GroupId> revived_groups;
+  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups)
 };
 
 }  // namespace tarn::server

@@ -100,7 +100,8 @@ struct Server::Parts {
         host->begin_again(group, voters);
     }
     for (const auto& [group, voters] : request.stranded_groups) {
-      if (request.accept_loss && !request.is_repeated && !voters.empty() && voters.front() == self)
+      if (request.accept_loss && !voters.empty() && voters.front() == self &&
+          std::ranges::count(request.revived_groups, group) == 0)
         host->replace_voters(group, voters);
     }
     host->expect_voters(request.stranded_groups);

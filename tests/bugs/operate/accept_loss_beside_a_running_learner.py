@@ -1,41 +1,5 @@
 """Groups that `tarn recover --accept-loss` resumes from a new replica have its writes, also if its node never restarted."""
 
-import re
-import shutil
-import time
+from _learner import check
 
-from _lab import Lab, said, until
-from rig import TARN, undecided, verdict
-
-lab = Lab(3)
-lab.python(
-    "import tarn, numpy as np\n"
-    "tarn.create('a', (48, 1 << 16), 'int64', block=(1, 1 << 16))[...] = np.random.randint(1 << 60, size=(48, 1 << 16))\n"
-    "tarn.create('e', (48, 16), 'int64', block=(1, 16))"
-)
-# So that node 0 has all of that.
-lab.stop_node(0)
-lab.start_node(0)
-if not until(lab.serves, 60):
-    undecided("the cluster did not settle")
-lab.stop_node(0)
-lab.python("import tarn\nfor k in range(48): tarn.open('e').fetch_add((k, 0), 1)")
-lab.must(TARN, "add", "--host", lab.host(3), "--port", lab.port, "--replace", 0)
-lab.start_node(3, "--disk", "1M")  # It stays a learner, as it does while it copies much data.
-if not until(lambda: lab.status()["nodes"][3].get("replicas", 0) >= 3, 60):
-    undecided("no replica moved")
-time.sleep(2)
-for node in 1, 2:
-    lab.stop_node(node)
-    shutil.rmtree(lab.data / f"node-{node}")
-for node in range(3):
-    lab.start_node(node)
-if not until(lambda: all(node.get("replicas") for node in lab.status()["nodes"]), 60):
-    undecided("the nodes did not start")
-done = lab.tarn("recover", "--yes", "--accept-loss", limit=90)
-moved = len(re.findall(r"group \d+ resumes from a replica that was being moved", done.stdout))
-read = said(lab.python("import tarn; print(tarn.open('e')[:, 0].sum())", limit=45))
-verdict(
-    moved > 0 and read == str(8 * moved),
-    f"node 3 had 8 writes in each of {moved} groups. Recovery exited with {done.returncode}, and left {read}",
-)
+check(is_paused=False)
