@@ -166,7 +166,8 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   if (!ran.chain) return library::skipped_save();
   const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
   if (!library::has_thread_ended) library::this_thread.chain = may_grow ? ran.chain : nullptr;
-  return library::start_save([&program, ran = std::move(ran)] { return library::save(program, ran); });
+  return library::start_save(
+      [&program, ran = std::move(ran)] { return library::save(program, ran); });
 }
 
 }  // namespace tarn
