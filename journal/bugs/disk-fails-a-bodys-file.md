@@ -16,4 +16,7 @@ writes can't be interposed, so its error flag is read wherever that would be los
 
 The first fix read `errno` after any failure. A tester (model) of it found that this hid the exception of a body whose stream in memory was full (`bodies/full_memory_stream_is_no_disk`).
 
-**Not seen,** by reading: a stream whose errors the body ignores, and whose file it reads by another handle with no flush or only `fflush(NULL)`. A mapped file's fault is a crash, and fails the loop.
+Another tester found that `fflush(NULL)` was not watched, which is fixed, and a needless refusal, which remains. Any error of a writable stream passes for the disk's, as `errno` may
+have changed since (`bodies/stream_error_passes_for_a_disks`). So does a full stream in memory, if the body then throws with a file open.
+
+**Not seen,** by reading: a stream whose errors the body ignores, and whose file it reads by another handle with no flush. A mapped file's fault is a crash, and fails the loop.

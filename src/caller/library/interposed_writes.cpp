@@ -41,7 +41,13 @@ void check_stream(const void* code, std::FILE* file, bool will_flush) {
 }
 
 int checked_turn(const void* code, std::FILE* file, int result) {
-  if (file != nullptr) check_stream(code, file, false);
+  if (file != nullptr) {
+    check_stream(code, file, false);
+  } else if (const int error = errno;  // Of flushing all streams.
+             result != 0 && is_disk_fault(error) && descriptors_of(code) != nullptr &&
+             is_bodys(code)) {
+    descriptors_of(code)->note_disk_fault(error);
+  }
   return result;
 }
 
