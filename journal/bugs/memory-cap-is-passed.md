@@ -1,6 +1,6 @@
 # A node passes `--memory`
 
-**Found by** the benchmarks, and the review of 0.2.0. `stress/memory_cap_is_passed` has both forms, and is expected to fail for the second.
+**Found by** the benchmarks, and the review of 0.2.0. `stress/memory_cap_is_passed` checks the first form. `stress/tiny_blocks_pass_memory_cap` shows the second, and is expected to fail.
 
 ## When programs start beside one that has filled it: fixed
 

@@ -1,9 +1,11 @@
 """A cluster that treats a program as `tarn node` does: it comes with a user's key, so its worker is killed at 256 MiB above --memory."""
 
+import time
 from pathlib import Path
+from subprocess import Popen
 from typing import NoReturn
 
-from rig import SCRATCH, TARN, Cluster, must, program, undecided, verdict
+from rig import SCRATCH, TARN, Cluster, children, must, program, undecided, verdict
 
 PRELUDE = r"""
 #include <cstdio>
@@ -56,3 +58,20 @@ def must_fit(source: str, memory: str, threads: int = 2, limit: float = 70, **en
         said == "the right answer" and kills == 0,
         f"{kills} workers were killed for their memory; {said}",
     )
+
+
+def mebibytes(pid: int) -> float:
+    try:
+        return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) / 1024
+    except (OSError, IndexError):
+        return 0
+
+
+def peak_while(cluster: Cluster, programs: list[Popen[str]]) -> float:
+    nodes, peak = [cluster.pid(node) for node in range(3)], 0.0
+    while any(child.poll() is None for child in programs):
+        peak = max(peak, *(sum(map(mebibytes, [pid, *children(pid)])) for pid in nodes))
+        time.sleep(0.01)
+    if any(child.returncode for child in programs):
+        undecided("".join(child.stderr.read() for child in programs))
+    return peak
