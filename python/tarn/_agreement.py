@@ -7,6 +7,7 @@ import numpy as np
 from tarn._coordinates import Coordinate, are_same
 from tarn._errors import Error
 from tarn._mentions import month_in
+from tarn._numbering import counts, have_same_numbers
 from tarn._spans import are_same_times
 
 # A new time is often computed from the date that its values have, and so rounded.
@@ -15,6 +16,23 @@ ROUNDING = np.timedelta64(1, "ms")
 
 def agree(given: Coordinate, wanted: Coordinate) -> bool:
     """True also where nothing says how the one's elements are written in the other's."""
+    return _agree(given, wanted) is not False
+
+
+def stand_for(given: Coordinate, wanted: Coordinate) -> bool:
+    """Whether a table's labels are known to stand for the elements, or only number its rows."""
+    if _are_intervals(given) and wanted.sort == "numbers" and not counts(wanted):
+        return _hold(given, wanted)
+    if given.sort == wanted.sort == "text":
+        first, second = (
+            np.char.lower(np.char.strip(x.values.astype(str))) for x in (given, wanted)
+        )
+        if np.array_equal(first, second):
+            return True
+    return counts(given) or bool(_agree(given, wanted)) or have_same_numbers(given, wanted)
+
+
+def _agree(given: Coordinate, wanted: Coordinate) -> bool | None:
     is_same = _are_same(given, wanted) if _are_comparable(given, wanted) else None
     if is_same:
         return True
@@ -29,7 +47,7 @@ def agree(given: Coordinate, wanted: Coordinate) -> bool:
     ):
         months = [month_in(str(text)) for text in given.values.flat]
         is_same = months == wanted.values.ravel().tolist() if all(months) else None
-    return is_same is not False or (given.is_of_table and _are_bands(given, wanted))
+    return True if given.is_of_table and _are_bands(given, wanted) else is_same
 
 
 def is_nearly_same(given: Coordinate, wanted: Coordinate) -> bool:
@@ -83,9 +101,9 @@ def _hold(intervals: Coordinate, points: Coordinate) -> bool:
 
 
 def _are_bands(given: Coordinate, wanted: Coordinate) -> bool:
-    """Whether they are `x // width`, or that times the width, of an axis of cells of that width.
+    """Whether they are `x // width * width` of an axis of cells of that width.
 
-    Beside 10, 20, 30, which need not be cells at all, 1, 2, 3 may as well be other places.
+    `x // width` alone could as well be other places.
     """
     whole = wanted.whole
     if whole is None or whole.ndim != 1 or whole.size < 2 or wanted.meaning:
@@ -100,7 +118,4 @@ def _are_bands(given: Coordinate, wanted: Coordinate) -> bool:
     if not width > 0 or not np.allclose(steps, width, rtol=1e-3, atol=0):
         return False
     bands, labels = np.floor(wanted.values.ravel() / width + 1e-3), given.values.ravel()
-    is_within_cells = not np.allclose(wanted.values.ravel() / width, bands, rtol=0, atol=1e-3)
-    return (is_within_cells and np.array_equal(labels, bands)) or np.allclose(
-        labels / width, bands, rtol=0, atol=1e-3
-    )
+    return np.allclose(labels / width, bands, rtol=0, atol=1e-3)

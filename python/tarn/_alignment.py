@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from tarn._agreement import agree, is_nearly_same, is_only_ordered, is_reordered
+from tarn._agreement import agree, is_nearly_same, is_only_ordered, is_reordered, stand_for
 from tarn._coordinates import Coordinate, are_same
 from tarn._sources import Source, are_default, source_of
 from tarn._written_dates import YEAR
@@ -101,6 +101,7 @@ def aligned(value: Any, values: NDArray[Any], target: Target, loosely: bool = Fa
     lined = lined_up(values, [axes[dim] for dim in source.dims], target.dims)
     _check_coordinates(source, target, axes, renamed)
     _check_order(source, target, placed)
+    _check_labels(source, target, axes)
     return lined
 
 
@@ -233,13 +234,34 @@ def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> N
                 _refuse(name, given, wanted)
 
 
+def _check_labels(source: Source, target: Target, axes: Mapping[Any, Any]) -> None:
+    """Where an axis has a coordinate, a table's labels must name its elements, in any of the ways
+    that the array does. Labels that merely don't contradict them may be of other places or times.
+    """
+    for dim, place in axes.items():
+        given = source.coordinate(dim)
+        if given is None or not given.is_of_table or not given.values.size:
+            continue
+        own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
+        if place not in own or own[place].values.size != given.values.size:
+            continue
+        if not any(stand_for(given, wanted) for wanted in own.values()):
+            _refuse(place, given, own[place])
+
+
 def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:
     are_written = "text" in (given.sort, wanted.sort) and "date" in (
         given.quantity,
         wanted.quantity,
     )
     form = ", and write dates in a form that can be read, such as 2000-01-31" * are_written
+    theirs, ours = (
+        np.array2string(one.values.ravel(), 999, threshold=4, edgeitems=2)
+        for one in (given, wanted)
+    )
+    units = f" {wanted.meaning['units']}" if wanted.meaning else ""
     raise ValueError(
-        f"the values or the mask have another coordinate {name!r} than the array's elements. "
+        f"the values or the mask have another coordinate {name!r} than the array's elements: "
+        f"{theirs} is not known to mean {ours}{units}. "
         f"Select or reorder them to match{form}. {BY_POSITION}"
     )

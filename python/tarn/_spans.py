@@ -168,6 +168,15 @@ def _dates_of(times: Spans, calendar: str) -> list[Date]:
     return dates
 
 
+def times_in(one: Coordinate) -> list[tuple[NDArray[Any], list[Date]]]:
+    """Its seconds and dates, by each way to read them."""
+    calendar = _calendar_of(one) or "standard"
+    try:
+        return [(times.starts, _dates_of(times, calendar)) for times in _readings(one, calendar)]
+    except Error:
+        return []
+
+
 def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
     """None if either says nothing of dates."""
     if not given.values.size or given.values.size != wanted.values.size:

@@ -233,15 +233,74 @@ def test_dates_fit_the_stamps_of_their_days_and_months(growing: Maker, calendar:
 def test_bands_that_pandas_has_grouped_by() -> None:
     table = pd.DataFrame({"lat": [-3.0, 4, 18], "lon": [1.0, 12, 23], "v": [1.0, 2, 3]})
     rising, falling = saved(lat=[-5.0, 5, 15]), saved(lat=[15.0, 5, -5])
-    for bands in table.lat // 10, table.lat // 10 * 10, pd.cut(table.lat, [-10, 0, 10, 20]):
+    for bands in table.lat // 10 * 10, pd.cut(table.lat, [-10, 0, 10, 20]):
         means = table.groupby(bands, observed=True).v.mean()
         assert takes(rising, means) and takes(falling, means[::-1])
         assert not takes(falling, means)
-    assert not takes(saved(lat=[5.0, 15, 25]), table.groupby(table.lat // 10).v.mean())
+    assert not takes(saved(lat=[5.0, 15, 25]), table.groupby(table.lat // 10 * 10).v.mean())
+    assert not takes(rising, table.groupby(table.lat // 10).v.mean())
     assert not takes(saved(lat=[10.0, 20, 30]), series([1.0, 2, 3], "lat"))
     assert not takes(saved(station=[10, 20, 30]), series([1, 2, 3], "station"))
-    grid = table.groupby([table.lat // 10, table.lon // 10]).v.mean().unstack(fill_value=0)
+    grid = (
+        table.groupby([table.lat // 10 * 10, table.lon // 10 * 10]).v.mean().unstack(fill_value=0)
+    )
     assert takes(saved(lat=[-5, 5, 15], lon=[5, 15, 25]), grid)
+
+
+THREE_DAYS = pd.date_range("2001-03-05", periods=3)
+THREE_MONTHS = pd.date_range("2001-04-01", periods=3, freq="MS")
+THREE_HOURS = pd.date_range("2001-03-05 06:00", periods=3, freq="90min")
+
+
+@pytest.mark.parametrize(
+    "dim, axis, right, wrong",
+    [
+        ("time", THREE_DAYS, ["day 5", "day 6", "day 7"], ["day 7", "day 6", "day 5"]),
+        ("time", THREE_DAYS, [64.0, 65, 66], ["c", "b", "a"]),
+        ("time", THREE_MONTHS, [4.0, 5, 6], [1.0, 2, 3]),
+        ("time", THREE_HOURS, ["06:00", "07:30", "09:00"], ["09:00", "10:30", "12:00"]),
+        ("year", [2001], THREE_DAYS[:1], pd.to_datetime(["2002-01-01"])),
+        ("month", [4, 5, 6], ["Apr", "May", "Jun"], ["Apr", "Jun", "May"]),
+        ("level", [1000, 850], ["1000 hPa", "850 hPa"], ["850 hPa", "1000 hPa"]),
+        ("lat", [-15.0, 15], ["-15", "15.0"], ["north", "south"]),
+        ("lat", [15.0, 25, 35], [15.0, 25, 35], [1.0, 2, 3]),
+        ("lat", [15.0, 25], pd.interval_range(10, 30, 2), pd.interval_range(40, 60, 2)),
+        ("station", ["Oslo", "Bergen"], ["Oslo", "Bergen"], ["Paris", "Rome"]),
+        ("member", [0, 1], ["run 0", "run 1"], ["run 1", "run 0"]),
+    ],
+)
+def test_a_tables_labels_must_name_the_elements(
+    dim: str, axis: Any, right: Any, wrong: Any
+) -> None:
+    array = saved(**{dim: axis})
+    for name in dim, "other", None:
+        assert takes(array, series(right, name)), name
+        assert not takes(array, series(wrong, name)), name
+    assert takes(array, series(wrong).reset_index(drop=True))
+    assert takes(array, np.asarray(series(wrong)))
+
+
+def test_labels_that_nothing_contradicts_or_that_another_coordinate_has() -> None:
+    assert takes(saved(time=THREE_DAYS), series(pd.RangeIndex(3)))
+    leads = pd.to_timedelta([1, 2, 3], "D")
+    assert takes(saved(time=THREE_DAYS), series(leads, "lead"))
+    assert not takes(saved(time=THREE_DAYS), series(leads[::-1], "lead"))
+    assert takes(saved(time=[0, 1, 2]), series(THREE_DAYS))
+    assert takes(saved(x=[0, 1]), series(["low", "high"], None))
+    assert takes(tarn.create(new_name(), 2, dims=["time"]), series(["day 2", "day 1"]))
+    name, coords = new_name(), {"station": [7, 9], "town": ("station", ["Oslo", "Bergen"])}
+    tarn.save(xr.DataArray(np.zeros(2), coords, ["station"]), name)
+    for index in "station", "town", None:
+        assert takes(tarn.open(name), series(["Oslo", "Bergen"], index))
+        assert not takes(tarn.open(name), series(["Oslo", "Rome"], index))
+
+
+def test_an_appended_table_must_name_its_step(growing: Maker) -> None:
+    array = growing([3.0])
+    for wrong in series(["tomorrow"]), series([9]):
+        assert not appends(array, wrong, 4)
+    for day, right in enumerate([series([4]), series([0], None), series(["day 7"])], 4):
+        assert appends(tarn.open(array.name), right, day)
 
 
 def test_years_keep_their_order_and_hours_their_axis() -> None:

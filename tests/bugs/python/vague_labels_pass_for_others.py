@@ -1,10 +1,8 @@
 """A table is not stored under coordinates that its labels don't name.
 
-Cause: each of these has a reading under which it is right, as the numbers of bands or as text that is no date.
+Each of these has a reading under which it is right, as the numbers of bands or as text that is no date.
 See journal/bugs/latitudes-passed-for-bands.md and unreadable-dates-went-by-position.md.
 """
-
-# Open bug: expected to fail.
 
 from _script import check
 
