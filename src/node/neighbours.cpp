@@ -157,17 +157,21 @@ std::vector<os::Path> Neighbours::find_new() {
       if (!known_.contains(entry) && find_mark(entry)) paths.push_back(entry);
   }
   std::set<os::Path> nodes;
+  std::set<os::Path> cluster_files;  // Hundreds of nodes may share one, which is then long.
   for (const os::Path& process : entries_of("/proc")) {
     if (examined_.contains(process)) {
       nodes.insert(process);
     } else if (const std::optional<Running> node = as_node(process)) {
       nodes.insert(process);
       paths.push_back(node->folder);
-      if (const auto cluster = config::read_cluster(node->cluster_file); cluster.ok())
-        paths.insert(paths.end(), {cluster->node_key, cluster->client_key});
+      cluster_files.insert(node->cluster_file);
     }
   }
   examined_ = std::move(nodes);
+  for (const os::Path& file : cluster_files) {
+    if (const auto cluster = config::read_cluster(file); cluster.ok())
+      paths.insert(paths.end(), {cluster->node_key, cluster->client_key});
+  }
 
   std::vector<os::Path> found;
   for (const os::Path& path : paths) {

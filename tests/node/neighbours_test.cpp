@@ -1,4 +1,8 @@
+#include "node/neighbours.hpp"
+
 #include <gmock/gmock.h>
+
+#include <fstream>
 
 #include "node/confinement.hpp"
 #include "node/program.hpp"
@@ -48,6 +52,26 @@ TEST(NeighboursTest, AWorkerReadsNoOtherNodesFolder) {
   node_0.reset();
   node_0 = start(0, own);
   EXPECT_TRUE(testing::eventually(hides_both)) << last;
+}
+
+std::size_t bytes_read_by_this_thread() {
+  std::string name;
+  std::size_t bytes = 0;
+  std::ifstream("/proc/thread-self/io") >> name >> bytes;
+  return bytes;
+}
+
+TEST(NeighboursTest, AClusterFileThatNodesShareIsReadOnce) {
+  constexpr std::size_t kFileBytes = 1 << 20;
+  const testing::Scratch folder;
+  const testing::LocalCluster cluster(8);
+  std::ofstream(cluster.config(), std::ios::app) << '#' << std::string(kFileBytes, '-') << '\n';
+  Neighbours neighbours(folder.path(), {.readable = {cluster.folder()}});
+  const std::size_t before = bytes_read_by_this_thread();
+  EXPECT_THAT(neighbours.find_new(), ::testing::Contains(fs::canonical(cluster.node_folder(7))));
+  const std::size_t bytes = bytes_read_by_this_thread() - before;
+  EXPECT_GE(bytes, kFileBytes);
+  EXPECT_LT(bytes, 4 * kFileBytes);  // Other clusters may run on this machine.
 }
 
 // Nodes 0 and 1 of a shared cluster run, and node 2's folder is elsewhere in what workers may read.
