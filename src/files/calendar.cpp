@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include <cmath>
+#include <limits>
 #include <regex>
 
 #include "files/units.hpp"
@@ -56,6 +57,16 @@ Date months_after(const Date& date, int months) {
   return {(total - month) / 12, month + 1, date.day};
 }
 
+// A double can't hold 1/24 of a day. Its rounding is dropped, as it would show in finer units, or
+// beside a nearer origin.
+Number unrounded_nanoseconds(Number time, Number nanoseconds_per_unit) {
+  const Number given = time * nanoseconds_per_unit;
+  if (time == std::round(time)) return given;
+  const Number whole = std::round(given / kNanosecondsPerSecond) * kNanosecondsPerSecond;
+  const Number rounding = std::abs(given) * std::numeric_limits<double>::epsilon();
+  return std::abs(given - whole) <= rounding ? whole : given;
+}
+
 // UDUNITS also reads "20000102T0630" and a zone without its sign.
 std::string in_usual_form(std::string units) {
   static const std::array<std::pair<std::regex, const char*>, 4> kRewritings = {{
@@ -105,7 +116,7 @@ std::pair<std::string, std::string> units_and_calendar(const Field& field,
 }
 
 Number TimeUnits::nanoseconds_in(Number time) const {
-  if (months_per_unit_ == 0) return time * nanoseconds_per_unit_;
+  if (months_per_unit_ == 0) return unrounded_nanoseconds(time, nanoseconds_per_unit_);
   const Number months = time * months_per_unit_;
   const bool is_whole = std::abs(months) < kMostMonths && months == std::round(months);
   const Date date = months_after(origin_, is_whole ? static_cast<int>(months) : 0);

@@ -32,8 +32,9 @@ class TimeUnits {
   TimeUnits(const std::string& text, std::string calendar);
 
   // The same instant in other units, whose calendar agrees with this one. Whole numbers are exact,
-  // up to 2^64 nanoseconds. Throws if it would take a fraction of a month that has no fixed length,
-  // or if the calendars give that instant different dates.
+  // up to 2^64 nanoseconds, and a fraction that is a whole second but for its rounding is taken for
+  // that. Throws if it would take a fraction of a month that has no fixed length, or if the
+  // calendars give that instant different dates.
   Number convert(Number time, const TimeUnits& other) const;
 
  private:

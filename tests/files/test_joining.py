@@ -149,6 +149,15 @@ def test_whole_times_stay_exact(tmp_path: Path) -> None:
     assert through(*files)[0].time.values.tolist() == [1, 1704067200500000001]
 
 
+@pytest.mark.parametrize("unit, per_day", [("hours", 24), ("days", 1)])
+def test_the_rounding_of_float_days_is_not_kept(tmp_path: Path, unit: str, per_day: int) -> None:
+    hours = np.arange(48, 96)
+    later = part([*(36500 + hours / 24), 36505 + 1e-10], "days since 1900-01-01")
+    times = joined(save(tmp_path, part([0], f"{unit} since 2000-01-01"), later)).time.values
+    assert times[1:-1].tolist() == (hours * per_day / 24).tolist()
+    assert times[-1] > 5 * per_day
+
+
 def mapping(meridian: Any, **more: str) -> Given:
     return "", 0, {"grid_mapping_name": "mercator", "longitude_of_origin": meridian, **more}
 
