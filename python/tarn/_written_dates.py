@@ -26,6 +26,8 @@ HOUR_FIRST = re.compile(r"(\d\d)(?::(\d\d))?Z(\d\d?[a-z]{3}\d{4})", re.IGNORECAS
 SHORT_YEAR = re.compile(r"\d\d?([-/. ])(\d\d?|[a-z]{3})\1\d\d\b", re.IGNORECASE)
 TWO_YEARS = re.compile(rf"{YEAR}[-/](\d\d)")
 LONE_YEAR = re.compile(rf"(?<!\d){YEAR}(?!\d)")
+ISO_WEEK = re.compile(rf"{YEAR}-?W\d\d")
+DAYS_BETWEEN = re.compile(r"(\d{4}-\d\d-\d\d)/(\d{4}-\d\d-\d\d)")  # A weekly period of pandas.
 # What a label may have beside its year.
 WEEK = re.compile(r"w(?:eek|k)? ?(\d\d?)", re.IGNORECASE)
 QUARTER = re.compile("q([1-4])", re.IGNORECASE)
@@ -40,6 +42,8 @@ def fields_in(text: str, first: str = "month", near: int | None = None) -> Field
     for form in YEAR_FIRST:
         if match := form.fullmatch(text):
             return tuple(int(field) for field in match.groups() if field)
+    if match := DAYS_BETWEEN.fullmatch(text):
+        return _days_between(*match.groups())
     if match := DAY_OF_YEAR.fullmatch(text):
         return int(match[1]), NO_MONTH, int(match[2])
     if match := HOUR_FIRST.fullmatch(text):
@@ -52,6 +56,14 @@ def fields_in(text: str, first: str = "month", near: int | None = None) -> Field
     return _parsed(text, dayfirst=first == "day" and not re.match(r"\d{4}", text))
 
 
+def _days_between(*ends: str) -> Fields:
+    try:
+        first, last = map(datetime.date.fromisoformat, ends)
+    except ValueError:
+        return ()
+    return first.year, SOME_DAYS, first.timetuple().tm_yday, (last - first).days + 1
+
+
 def _parsed(text: str, **order: Any) -> Fields:
     try:
         from dateutil import parser
@@ -59,22 +71,27 @@ def _parsed(text: str, **order: Any) -> Fields:
         # The fields that the text lacks are those that follow the default.
         defaults = datetime.datetime(2000, 1, 1), datetime.datetime(2004, 3, 3, 3, 3, 3)
         first, second = (parser.parse(text, default=one, **order) for one in defaults)
+        pairs = list(zip(first.utctimetuple()[:6], second.utctimetuple()[:6]))
     except (ImportError, OverflowError, ValueError):
         return ()
-    pairs = list(zip(first.utctimetuple()[:6], second.utctimetuple()[:6]))
     known = next((k for k, (one, other) in enumerate(pairs) if one != other), 6)
     return tuple(one for one, _ in pairs[:known]) if known > 1 else ()
 
 
 def _periods_in(text: str) -> list[Fields]:
-    """A week, a quarter or a season such as DJF, by each of three ways to count them."""
+    """A week, a quarter or a season such as DJF, by each of three ways to date a season.
+
+    A week that is not written as in ISO 8601 has only the days on which all ways to count agree.
+    """
     if not (match := LONE_YEAR.search(text)):
         return []
     year, rest = int(match[1]), LONE_YEAR.sub("", text, 1).strip(" -_/.,").lower()
     if week := WEEK.fullmatch(rest):
         weekday = datetime.date(year, 1, 1).weekday()
         firsts = (3 - weekday) % 7 - 2, -weekday % 7 + 1, (6 - weekday) % 7 + 1  # %V, %W and %U.
-        return [(year, SOME_DAYS, first + 7 * (int(week[1]) - 1), 7) for first in firsts]
+        ways = firsts[:1] if ISO_WEEK.fullmatch(text.strip()) else firsts
+        days = min(ways) + 7 - max(ways)
+        return [(year, SOME_DAYS, max(ways) + 7 * (int(week[1]) - 1), days)] * 3 if days > 0 else []
     if quarter := QUARTER.fullmatch(rest):
         return [(year, SOME_MONTHS, 3 * int(quarter[1]) - 2, 3)] * 3
     if len(rest) < 3 or not (first := (2 * INITIALS).find(rest) + 1):

@@ -148,8 +148,6 @@ def test_short_years_and_nullable_integers(growing: Maker) -> None:
         ("D", "%d %b"),
         ("D", "%B %d"),
         ("W", "%G-W%V"),
-        ("W", "%Y week %U"),
-        ("W-WED", "W%W %Y"),
         ("MS", "%Y年%m月"),
         ("MS", "%b"),
         ("D", "tas_%Y%m%d_v2.nc"),
@@ -163,13 +161,30 @@ def test_short_years_and_nullable_integers(growing: Maker) -> None:
 @pytest.mark.parametrize("name", ["time", None])
 def test_dates_in_rarer_forms(step: str, form: str, name: str | None) -> None:
     times = pd.date_range("1959-12-30", periods=5, freq=step)
-    later = slice(2, 5) if "W" in step else slice(1, 4)  # Ways to count weeks differ by one.
+    later = slice(1, 4)
     array, labels = saved(time=times[:3]), times.strftime(form)
     assert takes(array, series(labels[:3], name))
     assert not takes(array, series(labels[later], name))
     assert not takes(array, series(labels[2::-1], name))
     assert takes(saved(time=list(labels[:3])), series(times[:3]))
     assert not takes(saved(time=list(labels[:3])), series(times[later]))
+
+
+@pytest.mark.parametrize("year", [2000, 2002, 2006])
+@pytest.mark.parametrize("step", ["W-THU", "W-SUN"])
+def test_a_week_is_not_taken_for_its_neighbour(year: int, step: str) -> None:
+    times = pd.date_range(f"{year}-03-01", periods=4, freq=step)
+    array, periods = saved(time=times[1:3]), times.to_period("W")
+    is_certain = year != 2002 and step == "W-THU"  # Else the ways to count weeks differ.
+    for labels, is_taken in [
+        (times.strftime("%G-W%V"), True),
+        (periods, True),
+        (periods.astype(str), True),
+        (times.strftime("%Y week %U"), is_certain),
+        (times.strftime("W%W %Y"), is_certain),
+    ]:
+        assert takes(array, series(labels[1:3])) == is_taken, labels
+        assert not takes(array, series(labels[:2])) and not takes(array, series(labels[2:])), labels
 
 
 def test_seasons_and_quarters(growing: Maker) -> None:

@@ -309,8 +309,21 @@ def test_roots_and_bounds_that_are_not_finite() -> None:
     values = np.array([-np.inf, -1, 4, np.inf])
     both = on_cluster(values), xr.DataArray(values)
     check(*(a**0.5 for a in both))
+    check(*(a ** np.array(0.5) for a in both))
     check(*(a.clip(0, a.mean()) for a in both))
     check(*(a.clip(np.nan, 3) for a in both))
+
+
+@pytest.mark.parametrize(
+    "operation", [np.bitwise_and, np.bitwise_or, np.logical_or, np.less, np.add, np.fmax]
+)
+@pytest.mark.parametrize("dtype", [bool, "i4"])
+def test_masked_cells_of_an_operand_stay_missing(operation: Any, dtype: Any) -> None:
+    values = np.array([0, 1, 0, 1, 0, 1])
+    masked: Any = np.ma.masked_array([0, 0, 1, 1, 1, 0], [1, 1, 1, 0, 0, 0], dtype)
+    both = on_cluster(values), xr.DataArray(values)
+    check(*(operation(a.astype(dtype), masked).astype(float) for a in both))
+    check(*(a.where(operation(masked, a.astype(dtype))) for a in both))
 
 
 def test_a_median_is_the_mean_of_two() -> None:

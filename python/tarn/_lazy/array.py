@@ -131,7 +131,8 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
 
     def __pow__(self, exponent: Any) -> Any:
         """NumPy takes a square root for `** 0.5`, and that of minus infinity is NaN."""
-        is_root = self.dtype.kind == "f" and np.isscalar(exponent) and exponent == 0.5
+        is_single = np.isscalar(exponent) or isinstance(exponent, np.ndarray) and not exponent.ndim
+        is_root = self.dtype.kind == "f" and is_single and exponent == 0.5
         return np.sqrt(self) if is_root else super().__pow__(exponent)
 
     def __bool__(self) -> bool:
@@ -173,6 +174,8 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(
                 f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
             )
+        if any(map(np.ma.is_masked, inputs)):
+            return _with_gaps(ufunc, inputs)
         if ufunc.__name__ in BITWISE and any(map(_is_of_objects, inputs)):
             # The objects are Python's, so ~True is -2. NaN or a fraction fails.
             integers = [_whole(one) if _is_of_objects(one) else one for one in inputs]
@@ -316,6 +319,16 @@ def still_fitting(dtype: np.dtype[Any], value: Any) -> Any:
         return value
     fits = apply("equal", bool, value, value.astype(dtype))
     return apply("where", float, fits, value, np.nan).astype(dtype)
+
+
+def _with_gaps(ufunc: Any, inputs: Sequence[Any]) -> LazyArray:
+    """As in xarray, the result is NaN wherever an operand is masked, whatever its type would be."""
+    result = ufunc(*(one.filled(1) if np.ma.is_masked(one) else one for one in inputs))
+    dtype = result.dtype if result.dtype.kind == "f" else np.dtype(float)
+    of_objects = result.dtype == bool or result.of_objects
+    for one in filter(np.ma.is_masked, inputs):
+        result = apply("where", dtype, one.mask, np.nan, result)
+    return LazyArray(result.expression, dtype, of_objects)
 
 
 def _is_of_objects(value: Any) -> bool:
