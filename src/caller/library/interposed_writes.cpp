@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cwchar>
 
 #include "caller/library/interposed.hpp"
 
@@ -29,14 +30,23 @@ ssize_t checked_write(const void* code, int descriptor, std::size_t size, ssize_
   return written;
 }
 
+// A stream's error flag is also set by bytes that are no character, and by a read that its mode
+// forbids. A stream that is not writing had its writes checked as it turned.
+bool is_bodys_own_error(std::FILE* file, int error) {
+  if (is_disk_fault(error)) return false;
+  if (error == EBADF && __freadable(file) == 0) return true;
+  return std::fwide(file, 0) > 0 && (error == EILSEQ || __fwriting(file) == 0);
+}
+
 // The C library doesn't call those by name, but a stream remembers a failure until it is rewound,
 // closed or cleared. By then errno may have another.
 void check_stream(const void* code, std::FILE* file, bool will_flush) {
-  if (descriptors_of(code) == nullptr || __fwritable(file) == 0) return;
+  if (descriptors_of(code) == nullptr || file == nullptr || __fwritable(file) == 0) return;
+  if (!will_flush && std::ferror(file) == 0) return;
   const Kept kept;
   if (!is_bodys_file(code, fileno(file))) return;
   if (will_flush && __fpending(file) > 0) std::fflush(file);
-  if (std::ferror(file) != 0)
+  if (std::ferror(file) != 0 && !is_bodys_own_error(file, errno))
     descriptors_of(code)->note_disk_fault(is_disk_fault(errno) ? errno : EIO);
 }
 
@@ -65,8 +75,9 @@ TARN_WRITE(pwrite64, (int file, const void* in, std::size_t size, off_t at), (fi
 TARN_WRITE(writev, (int file, const void* parts, int count), (file, parts, count), 0)
 
 // C requires one of these, or rewind, between a stream's writes and its reads.
-#define TARN_TURN(name, parameters, arguments) \
-  TARN_INTERPOSE(int, name, parameters, return checked_turn(caller, file, real arguments))
+#define TARN_TURN(name, parameters, arguments)                             \
+  TARN_INTERPOSE(int, name, parameters, check_stream(caller, file, false); \
+                 return checked_turn(caller, file, real arguments))
 
 TARN_TURN(fflush, (std::FILE * file), (file))
 TARN_TURN(fflush_unlocked, (std::FILE * file), (file))

@@ -8,6 +8,7 @@ subject = program(
     r"""
 #include <unistd.h>
 #include <cstdio>
+#include <cwchar>
 #include <filesystem>
 #include <fstream>
 #include <tarn/tarn.hpp>
@@ -35,6 +36,10 @@ double by_route(int route) {
   } else if (route == 4) {
     const double one = 1;
     if (write(fileno(file), &one, sizeof one) < 0 || pread(fileno(file), &value, sizeof value, 0) < 0) value = 0;
+  } else if (route == 6) {
+    std::fputws(L"        1", file);
+    std::fseek(file, 0, SEEK_SET);
+    if (std::fwscanf(file, L"%lf", &value) != 1) value = 0;
   } else {
     value = ftruncate(fileno(file), 100) == 0;
   }
@@ -74,7 +79,7 @@ def with_failing(nodes: list[int], route: int) -> str:
 
 
 faults = []
-for route in range(1, 6):
+for route in range(1, 7):
     if (said := with_failing([1], route)) != "60":
         faults.append(f"route {route} gave {said}")
     said = with_failing([0, 1, 2], route)

@@ -1,7 +1,5 @@
 """A stream's error that is no disk's, such as a byte that is no character, doesn't fail a body's loop."""
 
-# Open bug: expected to fail.
-
 import rig
 
 job = rig.program(
@@ -19,8 +17,13 @@ int main(int, char** words) try {
     const bool is_written = pwrite(fileno(file), text, sizeof text, 0) == sizeof text;
     int count = 0;
     while (std::fgetwc(file) != WEOF) ++count;
+    std::strtod("1e999", nullptr);  // Which changes errno.
+    std::fseek(file, 0, SEEK_SET);
+    std::FILE* only_written = fdopen(dup(fileno(file)), "w");
     std::fclose(file);
-    return is_written && count >= 3 ? 1 : 0;
+    const bool is_denied = last == 'e' || std::fgetc(only_written) == EOF;
+    std::fclose(only_written);
+    return is_written && is_denied && count >= 3 ? 1 : 0;
   });
 } catch (const std::exception& error) { std::cout << error.what(); }
 """
