@@ -14,7 +14,8 @@
 **Tried.** On paper, sending the old zone. `strftime` and others can read `TZ` unseen, and each one that we missed would be a new wrong answer. And calling `tzset` at each `setenv`, which
 would change what `main` itself computes.
 
-**Later.** A tester (model) of the fix found that `gmtime_r` and `timegm` read the first zone too (`bodies/zone_read_by_utc_calls`). The same tester found a needless refusal, which remains: the new `TZ` may
-be another spelling of the old zone, such as `UTC0`, or `strftime("%s")` may have read it. The message's cure works there too (`bodies/same_zone_is_refused`).
+**Later.** A tester (model) of the fix found that `gmtime_r` and `timegm` read the first zone too (`bodies/zone_read_by_utc_calls`). The same tester found a needless refusal: the new `TZ` may
+be another spelling of the old zone, such as `UTC0`, or `strftime("%s")` may have read it (`bodies/same_zone_is_refused`). That `strftime` now counts as a read. If both zones have one fixed offset,
+the call goes ahead, with the abbreviation that `main` would get. Two unlike zones that agree only at the times asked for are still refused, and the message's cure works there.
 
 **Not done.** A body's `tzset` does not make `main` read the new zone, and `program_invocation_name` is the worker's (`bodies/programs_name_is_the_workers`).

@@ -87,10 +87,25 @@ std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std:
 
 void check_zone_is_read(const void* code, const char* name) {
   if (!is_zone_unread()) return note_zone_used();
-  if (is_bodys(code))
+  if (name_of_like_zone() == nullptr && is_bodys(code))
     refuse(
         "the body called {}, but main has changed TZ without calling tzset. Call it after setenv",
         name);
+}
+
+std::tm* with_mains_zone_name(std::tm* parts) {
+  if (const char* name = name_of_like_zone(); name != nullptr && parts != nullptr)
+    parts->tm_zone = name;
+  return parts;
+}
+
+// For %s the C library calls its own mktime, which reads TZ.
+std::size_t noted_format(const char* format, std::size_t written) {
+  if (written == 0) return 0;
+  for (const char* at = std::strchr(format, '%'); at != nullptr && at[1] != '\0';
+       at = std::strchr(at + 2, '%'))
+    if (at[1] == 's') note_zone_read();
+  return written;
 }
 
 // Libraries under the runtime make such calls too, and a plain program would not.
@@ -139,7 +154,11 @@ TARN_INTERPOSE(char*, strtok, (char* text, const char* separators), static_cast<
 TARN_INTERPOSE(void, tzset, (), static_cast<void>(caller); note_zone_read(); real())
 TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
                check_zone_is_read(caller, "localtime_r");
-               return real(time, parts))
+               return with_mains_zone_name(real(time, parts)))
+TARN_INTERPOSE(std::size_t, strftime,
+               (char* out, std::size_t size, const char* format, const std::tm* parts),
+               static_cast<void>(caller);
+               return noted_format(format, real(out, size, format, parts)))
 TARN_INTERPOSE(char*, ctime_r, (const std::time_t* time, char* out),
                check_zone_is_read(caller, "ctime_r");
                return real(time, out))

@@ -12,10 +12,12 @@
 #include <clocale>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <locale>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <sstream>
@@ -35,6 +37,13 @@ constinit std::mutex read_zone_mutex;
 constinit std::array<char, PATH_MAX> read_zone_name{};
 constinit std::atomic<bool> has_read_zone = false;
 constinit std::atomic<bool> callers_zone_is_unread = false;
+constinit std::atomic<const char*> like_zone_name = nullptr;
+
+// For text that bodies may keep pointers to. Only while adopting.
+char* lasting(const std::string& text) {
+  static auto& texts = *new std::map<std::string, std::string>;
+  return texts.try_emplace(text, text).first->second.data();
+}
 
 // Nothing returns them, but a step from 0 gives the one, and a step from 1 their sum.
 std::pair<std::uint64_t, std::uint64_t> rand48_constants() {
@@ -92,13 +101,37 @@ std::string current_zone() {
   return zones.named(zone_name());
 }
 
-// Whether the one that the C library read last is another.
-bool differs_from_read_zone(const std::string& zone) {
+// The one that the C library read last, if that is another.
+std::optional<std::string> other_read_zone(const std::string& zone) {
   static Zones& zones = *new Zones;
   std::unique_lock lock(read_zone_mutex);
   const std::string name = read_zone_name.data();
   lock.unlock();
-  return has_read_zone && name != zone_name() && zones.named(name) != zone;
+  if (!has_read_zone || name == zone_name()) return std::nullopt;
+  const std::string read = zones.named(name);
+  return read != zone ? std::optional(read) : std::nullopt;
+}
+
+bool is_fixed(std::string_view zone) {
+  if (zone.starts_with(kZoneFileMagic)) {
+    // The last header counts no leap seconds, no transitions and one kind of time. See tzfile(5).
+    constexpr std::size_t kCountsAt = 28;
+    constexpr std::string_view kCounts("\0\0\0\0\0\0\0\0\0\0\0\1", 12);
+    const std::string_view header = zone.substr(zone.rfind(kZoneFileMagic));
+    return header.size() > kCountsAt && header.substr(kCountsAt).starts_with(kCounts);
+  }
+  // A rule with a name and an offset, and no summer time after those.
+  const std::size_t offset_at =
+      zone.starts_with('<') ? zone.find('>') + 1 : zone.find_first_of("+-0123456789");
+  return zone.find_first_not_of("+-0123456789:", offset_at) == std::string_view::npos;
+}
+
+// Asks the C library, which doesn't read TZ again for this.
+FixedZone fixed_zone_in_force() {
+  const std::time_t time = 0;
+  std::tm parts{};
+  localtime_r(&time, &parts);
+  return {parts.tm_gmtoff, parts.tm_zone != nullptr ? parts.tm_zone : ""};
 }
 
 Status adopt_zone(const std::string& zone) {
@@ -145,7 +178,10 @@ Status adopt_locale(const ProcessState& state) {
 
 ProcessState capture_process_state() {
   ProcessState state{.zone = current_zone()};
-  state.is_zone_unread = differs_from_read_zone(state.zone);
+  if (const std::optional<std::string> read = other_read_zone(state.zone)) {
+    state.is_zone_unread = true;
+    if (is_fixed(*read) && is_fixed(state.zone)) state.earlier_zone = fixed_zone_in_force();
+  }
   for (int category = LC_CTYPE; category <= LC_IDENTIFICATION; ++category) {
     // Unlike setlocale, this heeds uselocale.
     const std::string_view name = category == LC_ALL ? "C" : nl_langinfo(_NL_LOCALE_NAME(category));
@@ -182,6 +218,10 @@ Status adopt(const ProcessState& state) {
   const std::optional<ProcessState> before = std::exchange(adopted, std::nullopt);
   Status status;
   if (!before || before->zone != state.zone) status = adopt_zone(state.zone);
+  const std::optional<FixedZone>& earlier = state.earlier_zone;
+  like_zone_name = earlier && earlier->offset_s == fixed_zone_in_force().offset_s
+                       ? lasting(earlier->abbreviation)
+                       : nullptr;
   callers_zone_is_unread = state.is_zone_unread;
   if (status.ok() &&
       (!before || before->locales != state.locales || before->cpp_locale != state.cpp_locale))
@@ -207,6 +247,8 @@ bool caller_has_fortran_unit(int unit) {
 }
 
 bool is_zone_unread() { return callers_zone_is_unread; }
+
+const char* name_of_like_zone() { return callers_zone_is_unread ? like_zone_name.load() : nullptr; }
 
 bool have_formats_changed() {
   const std::lock_guard lock(adopting);

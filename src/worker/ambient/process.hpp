@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -15,10 +16,20 @@
 
 namespace tarn::ambient {
 
+// A zone whose offset from UTC never changes.
+struct FixedZone {
+  std::int64_t offset_s = 0;
+  std::string abbreviation;
+  TARN_FIELDS(offset_s, abbreviation)
+
+  bool operator==(const FixedZone&) const = default;
+};
+
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
   std::string zone;
   bool is_zone_unread = false;                       // The C library still goes by an earlier TZ.
+  std::optional<FixedZone> earlier_zone;             // That one, if both are fixed.
   std::vector<std::pair<int, std::string>> locales;  // By category, unless "C".
   std::string cpp_locale;                            // Likewise.
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
@@ -28,8 +39,8 @@ struct ProcessState {
   FortranOptions fortran;
   std::set<int> fortran_units;                     // That are open.
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
-  TARN_FIELDS(zone, is_zone_unread, locales, cpp_locale, variables, streams, formats, fortran,
-              fortran_units, rand48)
+  TARN_FIELDS(zone, is_zone_unread, earlier_zone, locales, cpp_locale, variables, streams, formats,
+              fortran, fortran_units, rand48)
 
   bool operator==(const ProcessState&) const = default;
 };
@@ -47,6 +58,8 @@ Status adopt(const ProcessState& state);
 bool caller_has_variable(std::string_view name);
 bool caller_has_fortran_unit(int unit);
 bool is_zone_unread();  // Until a body has read it.
+// While it is unread: the abbreviation of main's zone, if nothing else differs. Or else null.
+const char* name_of_like_zone();
 bool have_formats_changed();
 void restore_formats();
 // Whether anything has read stdin or std::cin since forget_input_reads(). Quick.
