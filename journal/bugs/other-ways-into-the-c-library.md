@@ -18,4 +18,7 @@ would change what `main` itself computes.
 be another spelling of the old zone, such as `UTC0`, or `strftime("%s")` may have read it (`bodies/same_zone_is_refused`). That `strftime` now counts as a read. If both zones have one fixed offset,
 the call goes ahead, with the abbreviation that `main` would get. Two unlike zones that agree only at the times asked for are still refused, and the message's cure works there.
 
-**Not done.** A body's `tzset` does not make `main` read the new zone, and `program_invocation_name` is the worker's (`bodies/programs_name_is_the_workers`).
+`program_invocation_name`, its short form and `error_print_progname` were the worker's, so `error` and `warn` printed another name. They now travel with each launch
+(`bodies/programs_name_is_the_workers`).
+
+**Not done.** A body's `tzset` does not make `main` read the new zone, and a name that a body gives the program does not reach `main`.

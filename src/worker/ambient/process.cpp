@@ -1,5 +1,6 @@
 #include "worker/ambient/process.hpp"
 
+#include <error.h>
 #include <glob.h>
 #include <langinfo.h>
 #include <unistd.h>
@@ -8,6 +9,8 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
+#include <cerrno>
 #include <climits>
 #include <clocale>
 #include <cstdio>
@@ -60,6 +63,18 @@ void adopt_rand48(std::uint64_t factor, std::uint64_t term) {
   for (std::size_t k = 0; k < 3; ++k) words[3 + k] = static_cast<unsigned short>(factor >> 16 * k);
   words[6] = static_cast<unsigned short>(term);
   lcong48(words.data());
+}
+
+ProgramName program_name() {
+  const auto text_of = [](const char* name) { return name != nullptr ? name : ""; };
+  return {text_of(program_invocation_name), text_of(program_invocation_short_name),
+          std::bit_cast<std::uint64_t>(error_print_progname)};
+}
+
+void adopt_name(const ProgramName& name) {
+  program_invocation_name = lasting(name.full);
+  program_invocation_short_name = lasting(name.brief);
+  error_print_progname = std::bit_cast<void (*)()>(name.printer);
 }
 
 std::uint32_t hash_of(std::string_view text) {
@@ -197,6 +212,7 @@ ProcessState capture_process_state() {
   state.fortran = fortran_options();
   state.fortran_units = open_fortran_units();
   state.rand48 = rand48_constants();
+  state.program = program_name();
   return state;
 }
 
@@ -232,6 +248,7 @@ Status adopt(const ProcessState& state) {
   reserve_fortran_units(state.fortran_units);
   if (!before || before->rand48 != state.rand48)
     adopt_rand48(state.rand48.first, state.rand48.second);
+  if (!before || before->program != state.program) adopt_name(state.program);
   if (status.ok()) adopted = state;
   return status;
 }

@@ -25,6 +25,16 @@ struct FixedZone {
   bool operator==(const FixedZone&) const = default;
 };
 
+// What error(3) and warn(3) print first.
+struct ProgramName {
+  std::string full;
+  std::string brief;
+  std::uint64_t printer = 0;  // error_print_progname.
+  TARN_FIELDS(full, brief, printer)
+
+  bool operator==(const ProgramName&) const = default;
+};
+
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
   std::string zone;
@@ -39,8 +49,9 @@ struct ProcessState {
   FortranOptions fortran;
   std::set<int> fortran_units;                     // That are open.
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
+  ProgramName program;
   TARN_FIELDS(zone, is_zone_unread, earlier_zone, locales, cpp_locale, variables, streams, formats,
-              fortran, fortran_units, rand48)
+              fortran, fortran_units, rand48, program)
 
   bool operator==(const ProcessState&) const = default;
 };
