@@ -28,3 +28,6 @@ program that works:
 | a sanitizer | it owns the heap, so blocks can't be listed or kept. To restore the variables alone would leave a container half restored |
 | a block of over 64 MiB, though the rest is taken back | to copy it for each loop could double the program's memory. A worker is not sent it either |
 | a changed word points to untracked memory, or a system library's variables have changed | a file's buffer or the library's lists would no longer agree with what was restored |
+
+**Tried.** Beside a thread that runs, we took back every changed word but those that changed again in the next 50 ms. The open case passed. But what a thread had written only once was undone too,
+and `bodies/debugged_failure_beside_a_thread` lost that thread's work, so it was dropped. The other ways in the table were weighed on paper only.

@@ -15,4 +15,4 @@ name, so a call of `trim` at the start finds it. Tracking all its blocks would p
 
 **Still open.** A table that another thread of `main`'s OpenMP team allocates fails the loop that uses it (`bodies/openmp_team_allocates`). We tracked those threads, and the case
 passed. But a team's 96 MB that no body used then crowded out a table of 3 MB, and three million `new` and `delete` on three threads took 0.79 to 0.90 s for 0.14 to 0.18 s.
-That harmed programs which are right, so we took it back.
+That harmed programs which are right, so we took it back. 0.2.0 did not track those threads either.
