@@ -1,11 +1,14 @@
 #include "node/executable_cache.hpp"
 
 #include <fcntl.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <optional>
+#include <tuple>
 
 #include "node/folder.hpp"
 
@@ -30,6 +33,7 @@ Status write_verified(const os::Path& file, const Digest& digest, const Buffer& 
                  "noexec. Give the node another --dir, or have that one mounted with exec",
                  file.parent_path().string());
   }
+  std::ignore = os::make_folder(file.parent_path());  // If it has gone, and stays so, `open` fails.
   const auto opened = os::open(file, O_WRONLY | O_CREAT | O_EXCL, 0500);
   Status written = opened.status();
   for (std::size_t at = 0; written.ok() && at < contents.size(); at += kPieceBytes) {
@@ -38,7 +42,24 @@ Status write_verified(const os::Path& file, const Digest& digest, const Buffer& 
   }
   if (written.ok()) return {};
   ::unlink(file.c_str());
-  return fault(written.code, "a node could not keep the program's executable: {}", written.message);
+  // With any other code, the program would not pass this node over.
+  return fault(written.code == Code::kNoSpace ? Code::kNoSpace : Code::kIo,
+               "a node could not keep the program's executable: {}", written.message);
+}
+
+bool is_intact(const os::Path& file, const Digest& digest, storage::Stopwatch& watch) {
+  std::optional<storage::Stopwatch::Lap> lap(std::in_place, watch);
+  const auto opened = os::open(file, O_RDONLY);
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(),
+                                                                     EVP_MD_CTX_free);
+  if (!opened.ok() || !hash || EVP_DigestInit(hash.get(), EVP_sha256()) != 1) return false;
+  std::vector<char> piece(kPieceBytes);
+  while (const ssize_t size = ::read(opened->get(), piece.data(), piece.size())) {
+    if (size < 0 || EVP_DigestUpdate(hash.get(), piece.data(), size) != 1) return false;
+    lap.emplace(watch);
+  }
+  Digest found{};
+  return EVP_DigestFinal(hash.get(), found.data(), nullptr) == 1 && found == digest;
 }
 
 }  // namespace
@@ -55,7 +76,7 @@ void ExecutableCache::get(const std::string& user, const Digest& digest, Buffer 
   if (const auto found = entries_.find(key); found != entries_.end()) {
     Entry& entry = found->second;
     entry.last_use = ++uses_;
-    if (entry.waiting.empty()) return done(entry.file);
+    if (entry.waiting.empty()) return hand_out(key, std::move(contents), std::move(done));
     return entry.waiting.push_back(std::move(done));
   }
   if (contents.empty()) return done(fault(Code::kNotFound, "the executable is not cached here"));
@@ -71,6 +92,24 @@ void ExecutableCache::get(const std::string& user, const Digest& digest, Buffer 
         *written = write_verified(path, digest, contents, *watch);
       },
       [this, key, written] { finish(key, *written); });
+}
+
+void ExecutableCache::hand_out(const Key& key, Buffer contents, Done<Executable> done) {
+  const Executable file = entries_.at(key).file;
+  const auto intact = std::make_shared<bool>();
+  scheduler_.offload(
+      [intact, path = *file, digest = key.second, watch = watch_] {
+        *intact = is_intact(path, digest, *watch);
+      },
+      [this, key, file, intact, contents = std::move(contents), done = std::move(done)] {
+        if (*intact) return done(file);
+        if (const auto found = entries_.find(key);
+            found != entries_.end() && found->second.file == file) {
+          spdlog::warn("{} is damaged or gone, so its program will send it again", file->string());
+          forget(key);
+        }
+        get(key.first, key.second, contents, done);
+      });
 }
 
 void ExecutableCache::finish(const Key& key, const Status& written) {
@@ -91,10 +130,14 @@ void ExecutableCache::evict() {
   }
   for (const auto& [last_use, key] : idle_by_last_use) {
     if (total <= limit_bytes_) break;
-    const Entry entry = std::move(entries_.extract(key).mapped());
-    total -= entry.size;
-    scheduler_.offload([file = *entry.file] { ::unlink(file.c_str()); }, [] {});
+    total -= entries_.at(key).size;
+    forget(key);
   }
+}
+
+void ExecutableCache::forget(const Key& key) {
+  scheduler_.offload([file = *entries_.at(key).file] { ::unlink(file.c_str()); }, [] {});
+  entries_.erase(key);
 }
 
 }  // namespace tarn::node

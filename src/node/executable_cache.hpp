@@ -16,7 +16,7 @@ namespace tarn::node {
 // Used on the scheduler's loop, and must outlive its last task.
 class ExecutableCache {
  public:
-  // The file stays for as long as a copy of this is held.
+  // The file stays for as long as a copy of this is held, unless it is found to be damaged.
   using Executable = std::shared_ptr<const os::Path>;
 
   // Its files in `folder` get numbers above `used`. Beyond `limit_bytes`, the executables that
@@ -29,6 +29,7 @@ class ExecutableCache {
   void time_with(std::shared_ptr<storage::Stopwatch> watch) { watch_ = std::move(watch); }
 
   // Users don't share entries, so that knowing a digest doesn't let one run another's program.
+  // A cached file is read and checked each time, and counts as not cached if it has changed.
   //   kNotFound: it is not cached, and `contents` is empty.
   //   kInvalid:  `contents` don't have that digest.
   void get(const std::string& user, const Digest& digest, Buffer contents, Done<Executable> done);
@@ -42,8 +43,10 @@ class ExecutableCache {
     std::vector<Done<Executable>> waiting;  // Not empty until the file is written.
   };
 
+  void hand_out(const Key& key, Buffer contents, Done<Executable> done);
   void finish(const Key& key, const Status& written);
   void evict();
+  void forget(const Key& key);
 
   Scheduler& scheduler_;
   os::Path folder_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "net/event_loop.hpp"
 #include "support/scratch.hpp"
 
@@ -47,6 +49,43 @@ TEST_F(ExecutableCacheTest, KeepsWhatIsInUseBeyondTheLimit) {
   ASSERT_TRUE(put("another").ok());
   EXPECT_TRUE(has("larger than the whole cache"));
   EXPECT_TRUE(has("another"));
+}
+
+TEST_F(ExecutableCacheTest, NeverHandsOutADamagedCopy) {
+  const auto damage = [](const os::Path& file) {
+    std::filesystem::remove(file);
+    std::ofstream(file) << "aaab";
+  };
+  const auto running = put("aaaa");
+  damage(**running);
+  EXPECT_EQ(get("aaaa", false).code(), Code::kNotFound);
+  damage(**put("aaaa"));
+  EXPECT_EQ(testing::read_text(**put("aaaa")), "aaaa");
+  EXPECT_TRUE(has("aaaa"));
+}
+
+TEST_F(ExecutableCacheTest, ChecksAllOfALargeCopy) {
+  const std::string large((3 << 20) + 1, 'a');
+  const auto running = put(large);
+  EXPECT_TRUE(has(large));
+  std::filesystem::permissions(**running, std::filesystem::perms::owner_all);
+  std::filesystem::resize_file(**running, large.size() - 1);
+  EXPECT_FALSE(has(large));
+}
+
+TEST_F(ExecutableCacheTest, MakesItsFolderAgain) {
+  ASSERT_TRUE(put("aaaa").ok());
+  std::filesystem::remove_all(scratch_.path());
+  EXPECT_FALSE(has("aaaa"));
+  const auto again = put("aaaa");
+  ASSERT_TRUE(again.ok());
+  EXPECT_EQ(testing::read_text(**again), "aaaa");
+}
+
+TEST_F(ExecutableCacheTest, AFolderThatCannotBeMadeIsADisksFault) {
+  std::filesystem::remove_all(scratch_.path());
+  std::filesystem::create_symlink("nowhere/at/all", scratch_.path());
+  EXPECT_EQ(put("aaaa").code(), Code::kIo);
 }
 
 }  // namespace
