@@ -40,16 +40,22 @@ void Connection::find_seeds(Done<std::vector<NodeId>> done) {
         if (cluster.ok() && cluster->id == id) *nodes = cluster->nodes;
       },
       [this, nodes, done = std::move(done)] {
+        file_.nodes = *nodes;
+        if (const auto known = map()) list_members(*known);
         transport_->set_seeds(*nodes);
         done(config::ids_of(*nodes));
       });
 }
 
-void Connection::learn(const catalog::ClusterMap& map) {
+void Connection::list_members(const catalog::ClusterMap& map) {
   std::vector<config::Node> nodes;
   for (const catalog::Member& member : map.members)
     nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
   transport_->set_nodes(config::with_listed_addresses(file_, std::move(nodes)));
+}
+
+void Connection::learn(const catalog::ClusterMap& map) {
+  list_members(map);
   const std::lock_guard lock(mutex_);
   map_ = std::make_shared<catalog::ClusterMap>(map);
 }

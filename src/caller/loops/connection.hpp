@@ -37,11 +37,12 @@ class Connection {
  private:
   Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
              const config::ClientKey& key);
+  void list_members(const catalog::ClusterMap& map);
   void learn(const catalog::ClusterMap& map);
   void find_seeds(Done<std::vector<NodeId>> done);
 
   const std::filesystem::path path_;
-  const config::Cluster file_;
+  config::Cluster file_;  // As it was last read. Used on the loop.
   const std::size_t worker_memory_bytes_;
   const std::string user_;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
