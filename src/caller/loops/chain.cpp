@@ -23,6 +23,11 @@ bool is_full(const Status& status) {
   return status.code == Code::kLimit || status.code == Code::kCannotSpill;
 }
 
+// One that must be serial is run again as a forall, which reports its reads.
+bool is_refusal_of_body(const Status& status) {
+  return status.code == Code::kBodyFailed && !status.message.starts_with(kMustBeSerial);
+}
+
 Status conflict() {
   return fault(Code::kConflict,
                "another program changed data that the step had read. Nothing was written. Run the "
@@ -156,7 +161,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
     return ran;
   });
   // The closure may go on from such an error, which says something of data that nobody reported.
-  if (outcome.status().message.starts_with(kWorkersKeepEnding) || is_full(outcome.status()))
+  if (is_refusal_of_body(outcome.status()) || is_full(outcome.status()))
     record(step, {.read = all_blocks(basis_->arrays)});
   if (!outcome.ok()) return outcome;
   if (outcome->failure) {

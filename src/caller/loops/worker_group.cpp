@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/exact/own_arithmetic.hpp"
+#include "caller/loops/setbacks.hpp"
 #include "caller/loops/sums.hpp"
 #include "node/worker_ends.hpp"
 #include "placement/homes.hpp"
@@ -205,10 +206,8 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   // Their state has been changed by iterations that will run again.
   program_.workers.stop();
   if (!operation.can_be_serial())
-    outcome.status =
-        fault(Code::kBodyFailed,
-              "its body would have to run serially, which it can do only in a forall: {}",
-              outcome.status.message);
+    outcome.status = fault(Code::kBodyFailed, "{}, which it can do only in a forall: {}",
+                           kMustBeSerial, outcome.status.message);
   return outcome;
 }
 
