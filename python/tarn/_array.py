@@ -69,6 +69,22 @@ def _unpickled(name: str, identity: int, length: int) -> "Array":
     )
 
 
+NO_COMPARISON = "an array has no operators. For a == b, write a[...] == b"
+
+
+class _Sameness:
+    """What `a == b` gives for two handles. It serves `a in handles`, but is no array's mask."""
+
+    def __init__(self, holds: bool) -> None:
+        self._holds = holds
+
+    def __bool__(self) -> bool:
+        return self._holds
+
+    def __array__(self, *arguments: object, **options: object) -> NoReturn:
+        raise TypeError(NO_COMPARISON)
+
+
 class Array(Shaped):
     """A handle on a named array, which `create` and `open` give.
 
@@ -126,6 +142,18 @@ class Array(Shaped):
 
     __isub__ = __imul__ = __imatmul__ = __itruediv__ = __ifloordiv__ = __imod__ = __iadd__
     __ipow__ = __ilshift__ = __irshift__ = __iand__ = __ior__ = __ixor__ = __iadd__
+
+    def __eq__(self, other: object) -> Any:
+        """Python would otherwise give a single False. NumPy's operands compare the elements."""
+        if isinstance(other, int | float | list) and not isinstance(other, np.generic):
+            raise TypeError(NO_COMPARISON)
+        return _Sameness(self is other) if isinstance(other, Array) else NotImplemented
+
+    def __ne__(self, other: object) -> Any:
+        same = self.__eq__(other)
+        return same if same is NotImplemented else _Sameness(not same)
+
+    __hash__ = object.__hash__
 
     def __dask_tokenize__(self) -> str:
         """Its values may change at any time, so Dask must take no two uses of it for one."""

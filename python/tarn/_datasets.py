@@ -11,6 +11,7 @@ from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
+from tarn._lost_writes import wrap_values
 from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
@@ -20,6 +21,7 @@ NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 
 wrap_xarray()
 wrap_indexing()
+wrap_values()
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:
@@ -75,7 +77,11 @@ def _save(arrays: "list[_native.NewArray]", wanted: Callable[[xr.Dataset], Label
     """Opens them before they are published, so that nothing can fail afterwards."""
     made = _native.save(arrays)
     try:
-        opened = wanted(_dataset_of([tarn.Array(handle) for handle in made.handles]))
+        members = [tarn.Array(handle) for handle in made.handles]
+        try:
+            opened = wanted(_dataset_of(members))
+        except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
+            opened = wanted(_dataset_of(members, decode_times=False))
         made.publish()
     finally:
         made.discard()

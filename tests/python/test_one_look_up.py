@@ -106,8 +106,12 @@ def test_a_dataset_is_saved_whole_or_not_at_all(monkeypatch: pytest.MonkeyPatch)
     assert tarn.names(folder) == [f"{folder}/b"]
 
 
-def test_what_cannot_be_opened_is_not_saved() -> None:
+def test_what_cannot_be_opened_is_not_saved(monkeypatch: pytest.MonkeyPatch) -> None:
+    def fail(*arguments: object, **options: object) -> None:
+        raise ValueError("it can't be decoded")
+
     name = new_name()
-    with pytest.raises(ValueError):
-        tarn.save(xr.DataArray([1], [("time", [0], {"units": "days since never"})]), name)
+    monkeypatch.setattr(xr, "decode_cf", fail)
+    with pytest.raises(ValueError, match="can't be decoded"):
+        tarn.save(xr.DataArray([1], [("time", [0])]), name)
     assert tarn.names(name) == []
