@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <chrono>
+#include <exception>
 #include <mutex>
 #include <random>
 #include <set>
 #include <thread>
 
 #include "caller/library/private_results.hpp"
+#include "caller/library/records.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "tarn/error.hpp"
 #include "tarn/step.hpp"
@@ -130,9 +132,16 @@ void tidy_up(const std::function<void()>& removal) {
   constexpr auto kLongWait = std::chrono::seconds(10);  // A refusal comes sooner.
   constexpr auto kRest = std::chrono::seconds(2);
   static std::atomic<Clock::time_point> resting_until{Clock::time_point::min()};
+  static std::atomic<Clock::time_point> answering_until{Clock::time_point::min()};
   const Clock::time_point began = Clock::now();
   if (began < resting_until.load()) return;
   try {
+    // The error that is on its way out may come of a long wait already.
+    if (std::uncaught_exceptions() > 0 && began >= answering_until.load()) {
+      const bool answers = library::does_catalog_answer();
+      (answers ? answering_until : resting_until) = Clock::now() + kRest;
+      if (!answers) return;
+    }
     removal();
   } catch (const Error&) {
     if (Clock::now() - began > kLongWait) resting_until = Clock::now() + kRest;

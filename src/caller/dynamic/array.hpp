@@ -68,7 +68,8 @@ void in_one_snapshot(const std::function<void()>& work);
 std::string unique_token();
 
 // Runs `removal`, of something that the cluster would remove in time, and ignores its errors. It is
-// skipped if one has just waited for the cluster in vain, as each would wait again.
+// skipped if one has just waited for the cluster in vain, as each would wait again, or if an error
+// is being thrown and the catalog does not answer.
 void tidy_up(const std::function<void()>& removal);
 
 // Owns a name that listings hide. An array that still has this name is removed on destruction, or

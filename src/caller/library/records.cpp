@@ -7,6 +7,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::library {
 namespace {
@@ -52,6 +53,13 @@ std::optional<Record> find_record(const std::string& name) {
   for (const Code code : {Code::kNotFound, Code::kDenied, Code::kInvalid, Code::kLimit})
     if (record.code() == code) return std::nullopt;
   return checked(opening(name), std::move(record));
+}
+
+bool does_catalog_answer() {
+  loops::Program& running = program("reaching the catalog");
+  const auto map = running.connection->map();
+  const std::vector<NodeId>& nodes = catalog::replicas_of(*map, kCatalogGroup);
+  return 2 * running.calls.silent_among(nodes).size() < nodes.size();
 }
 
 std::optional<std::string> name_now(ArrayId array) {

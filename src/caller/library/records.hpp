@@ -24,6 +24,8 @@ Record record_of(const std::string& name);
 std::optional<Record> find_record(const std::string& name);
 // Empty if the array is gone, or this user may not read it.
 std::optional<std::string> name_now(ArrayId array);
+// Whether most of the catalog's nodes answer a ping, which takes a few seconds at most.
+bool does_catalog_answer();
 Description description_of(const Record& record);
 // Throws unless the array has this type and rank.
 void check_kind(std::string_view what, const Record& record, ElementType type, int rank);

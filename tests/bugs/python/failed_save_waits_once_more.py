@@ -1,9 +1,4 @@
-"""Without a majority, `tarn.save` of a computation fails within 90 s, as a loop does.
-
-Cause: after the loop has failed, the removal of the first hidden array waits its own 30 s.
-"""
-
-# Open bug: expected to fail.
+"""Without a majority, `tarn.save` of a computation fails within 90 s, as a loop does."""
 
 import signal
 import time
