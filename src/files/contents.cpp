@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "files/calendar.hpp"
 #include "files/encoding.hpp"
 #include "files/meaning.hpp"
 #include "files/time_axis.hpp"
@@ -34,8 +35,26 @@ void add_dimensions(const Variable& variable, Lengths& lengths) {
   }
 }
 
+using UnitsAndCalendar = std::pair<std::string, std::string>;
+
+// Whether these numbers are the same times in both, however those are spelt.
+bool are_same_times(const Values& times, const UnitsAndCalendar& a, const UnitsAndCalendar& b) {
+  if (!has_origin(a.first) || !has_origin(b.first) || !calendars_agree(a.second, b.second))
+    return false;
+  try {
+    const TimeUnits from(a.first, a.second);
+    const TimeUnits to(b.first, b.second);
+    // This throws for a time before the calendars agree.
+    if (a.second != b.second)
+      for (const Number time : times.numbers()) from.convert(time, to);
+    return from.convert(0, to) == 0 && from.convert(1, to) == 1;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 // Other programs see only the first one's attributes, so they must mean the same.
-bool can_share(const Label& a, const Label& b, bool is_mapping) {
+bool can_share(const Label& a, const Label& b, bool is_mapping, bool have_same_times) {
   const auto says_same = [&](const char* key) {
     return labels::text_of(a.variable.attributes, key) ==
            labels::text_of(b.variable.attributes, key);
@@ -49,7 +68,8 @@ bool can_share(const Label& a, const Label& b, bool is_mapping) {
     return false;
   }
   return a.variable.dimensions == b.variable.dimensions && a.text == b.text &&
-         are_equal(a.values, b.values) && says_same("units") && says_same("calendar") &&
+         are_equal(a.values, b.values) &&
+         (have_same_times || (says_same("units") && says_same("calendar"))) &&
          says_same("positive") && (!have_formulas || says_same("formula_terms"));
 }
 
@@ -59,6 +79,7 @@ Contents contents_of(std::vector<Field> fields) {
   Contents contents;
   Lengths lengths;
   std::set<std::string> disputed;
+  std::map<std::string, UnitsAndCalendar> units;  // Of each label that is kept.
   for (Field& field : fields) {
     for (auto& [name, label] : field.labels)
       if (label.text) convert_to_utf8(*label.text, "");
@@ -68,7 +89,10 @@ Contents contents_of(std::vector<Field> fields) {
     for (const auto& [name, label] : field.labels) {
       add_dimensions(label.variable, lengths);
       const auto [known, is_new] = contents.labels.try_emplace(name, label);
-      if (!is_new && !can_share(known->second, label, is_mapping(field, name))) {
+      const UnitsAndCalendar own = units_and_calendar(field, label.variable);
+      const UnitsAndCalendar& kept = units.try_emplace(name, own).first->second;
+      if (!is_new && !can_share(known->second, label, is_mapping(field, name),
+                                are_same_times(label.values, kept, own))) {
         fail(R"("{}" has another coordinate "{}" than an array before it. Export it by itself)",
              field.variable.name, name);
       }

@@ -158,6 +158,25 @@ def test_the_rounding_of_float_days_is_not_kept(tmp_path: Path, unit: str, per_d
     assert times[-1] > 5 * per_day
 
 
+def test_an_export_shares_only_the_same_times(tmp_path: Path) -> None:
+    def exported(*times: tuple[str, str]) -> list[Any]:
+        files = save(tmp_path, *(part([0, 1], *one) for one in times))
+        names = [f"{new_name()}{k}" for k in range(len(files))]
+        for name, file in zip(names, files):
+            run(TARN, "import", file, "--var", "v", "--as", name)
+        return ["export", *names, tmp_path / "out.nc", "--overwrite"]
+
+    early, real = "days since 1500-01-01", "proleptic_gregorian"
+    run(TARN, *exported((UNITS, "standard"), ("days since 2000-1-1 00:00", real)))
+    for pair in [
+        ((UNITS, "standard"), (UNITS, "noleap")),
+        ((UNITS, "standard"), ("days since 2000-01-02", "standard")),
+        ((UNITS, "standard"), ("hours since 2000-01-01", "standard")),
+        ((early, "standard"), (early, real)),
+    ]:
+        assert "another coordinate" in refusal(*exported(*pair))
+
+
 def mapping(meridian: Any, **more: str) -> Given:
     return "", 0, {"grid_mapping_name": "mercator", "longitude_of_origin": meridian, **more}
 
