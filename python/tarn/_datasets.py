@@ -43,6 +43,7 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
             continue
         values = lazy(member)
         variable.data = values.astype(bool) if variable.dtype == bool else values
+        variable.encoding.pop("dtype", None)  # After `a /= 30`, xarray would still write integers.
         for key in {"units", "calendar"} & set(variable.encoding):  # Times stay numbers.
             variable.attrs[key] = variable.encoding.pop(key)
     return dataset
@@ -143,6 +144,8 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     _check(main, name)
     values = lazy(main.data)
     attributes = _attributes_of(main.variable)
+    if main.encoding.get("grid_mapping") in main.coords:  # decode_coords="all" moves it there.
+        attributes.setdefault("grid_mapping", main.encoding["grid_mapping"])
     others = [str(one) for one in main.coords if one not in main.dims]
     if others := [one for one in others if not UNLISTED.search(one)]:
         attributes["coordinates"] = " ".join(others)

@@ -37,6 +37,35 @@ def test_computed_indexers() -> None:
     assert marked.equals(plain.where(plain != plain.max("time"), 9))
 
 
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+def test_argmax_along_axes_too_large_to_merge(monkeypatch: pytest.MonkeyPatch, dtype: str) -> None:
+    monkeypatch.setattr("tarn._lazy.views.MOST_MERGED", 5)
+    values = np.random.default_rng(1).integers(0, 7, (5, 3, 4)).astype(dtype)  # With ties.
+    plain = xr.DataArray(values, dims=["time", "lat", "lon"])
+    if dtype == "f4":
+        plain[1, 1, 1] = np.nan
+    stored = tarn.save(plain, new_name())
+    axes: list[Any] = [..., ["lat", "lon"], ["lon", "time"], ["lon", "lat", "time"]]
+    for dims in axes:
+        for method, skipna in ("argmax", True), ("argmin", False):
+            found, wanted = (getattr(a, method)(dims, skipna=skipna) for a in (stored, plain))
+            xr.testing.assert_equal(tarn.load(xr.Dataset(found)), xr.Dataset(wanted))
+
+
+def test_argmax_of_many_maps() -> None:
+    array = tarn.create(new_name(), (17, 721, 1440), "int8", dims=("time", "lat", "lon"))
+    array[16, 300, 700] = array[16, 301, 0] = 1
+    places: Any = tarn.open_dataarray(array.name).argmax(...)
+    assert [int(one) for one in places.values()] == [16, 300, 700]
+
+
+def test_a_grid_mapping_is_saved_from_the_encoding() -> None:
+    plain = xr.DataArray([1.0], {"crs": 0}, ["x"], attrs={"grid_mapping": "crs"})
+    tarn.save(plain, name := new_name())
+    opened = tarn.open_dataarray(name, decode_coords="all")
+    assert tarn.save(opened, new_name()).attrs["grid_mapping"] == "crs"
+
+
 def test_a_large_result_goes_to_zarr(tmp_path: Path) -> None:
     rows = tarn.create(new_name(), 33, "float32", dims=["time"])
     rows[...] = np.arange(33)

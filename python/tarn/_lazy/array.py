@@ -93,6 +93,9 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def __repr__(self) -> str:
         return f"<tarn.LazyArray: {self.dtype} {self.shape}, on the cluster>"
 
+    def __format__(self, spec: str) -> str:
+        return format(self.item(), spec) if spec else repr(self)
+
     def _repr_inline_(self, max_width: int) -> str:
         return "on the cluster"
 

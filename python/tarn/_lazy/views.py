@@ -12,6 +12,7 @@ from tarn._selection import BY_ARRAYS, Selection
 
 Shape: TypeAlias = tuple[int, ...]
 View: TypeAlias = tuple[Shape, list["_native.AxisMap"]]
+MOST_MERGED = 1 << 24  # Each axis that is merged has a table of this many indices.
 
 
 def along(rank: int, *axes: int, step: int = 1, first: int = 0) -> "_native.AxisMap":
@@ -107,8 +108,11 @@ def reshaped(shape: Shape, wanted: Any) -> View:
         if len(merged) == 1:
             maps[merged[0]] = 0, strides, None
             continue
-        if size > 1 << 24:
-            raise ValueError(f"the cluster can't merge axes that have {size} elements between them")
+        if size > MOST_MERGED:
+            raise ValueError(
+                f"the cluster can't merge axes that have {size} elements between them. In place of "
+                f"stack(), give a reduction the list of axes"
+            )
         for axis, table in zip(merged, np.indices([shape[a] for a in merged], np.int64)):
             maps[axis] = 0, strides, table
     return result, maps
