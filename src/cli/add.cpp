@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/membership.hpp"
 #include "cli/startup.hpp"
+#include "node/number_option.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -71,11 +72,12 @@ Action define_add(CLI::App& command) {
   add_cluster_options(command, options->cluster_file);
   catalog::Member& member = options->member;
   auto* host = command.add_option("--host", member.host, "Leave it out for a local cluster");
-  command.add_option("--port", member.port)->capture_default_str()->needs(host);
+  node::add_number_option(command, "--port", member.port)->capture_default_str()->needs(host);
   command.add_option("--machine", member.machine, "If not the host, or that of a node on it")
       ->needs(host);
   command.add_option("--rack", member.rack)->needs(host);
-  command.add_option("--replace", options->replaced, "A node to drain, which may be dead")
+  node::add_number_option(command, "--replace", options->replaced,
+                          "A node to drain, which may be dead")
       ->type_name("K");
   return [options] { return add(*options); };
 }

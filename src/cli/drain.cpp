@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/membership.hpp"
+#include "node/number_option.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -27,7 +28,9 @@ Status drain(const DrainOptions& options) {
 Action define_drain(CLI::App& command) {
   const auto options = std::make_shared<DrainOptions>();
   add_cluster_options(command, options->cluster_file);
-  command.add_option("node", options->node, "The node's id")->type_name("K")->required();
+  node::add_number_option(command, "node", options->node, "The node's id")
+      ->type_name("K")
+      ->required();
   return [options] { return drain(*options); };
 }
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
+#include "node/number_option.hpp"
 #include "node/size_option.hpp"
 
 namespace tarn::cli {
@@ -57,9 +58,12 @@ Action define_init(CLI::App& command) {
   command.add_option("--dir", options->folder, "The folder for cluster.toml and the keys")
       ->type_name("DIR")
       ->required();
-  command.add_option("--nodes-per-host", options->nodes_per_host)->capture_default_str();
-  command.add_option("--port", options->port, "Of each host's first node")->capture_default_str();
-  command.add_option("--threads", cluster.threads, "Each node's threads for bodies")->required();
+  node::add_number_option(command, "--nodes-per-host", options->nodes_per_host)
+      ->capture_default_str();
+  node::add_number_option(command, "--port", options->port, "Of each host's first node")
+      ->capture_default_str();
+  node::add_number_option(command, "--threads", cluster.threads, "Each node's threads for bodies")
+      ->required();
   node::add_size_option(command, "--memory", cluster.memory_bytes, "For each node and its programs")
       ->required();
   node::add_size_option(command, "--disk", cluster.disk_bytes, "The most that each node stores");

@@ -9,6 +9,7 @@
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
 #include "cli/troubles.hpp"
+#include "node/number_option.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -203,7 +204,8 @@ Action define_top(CLI::App& command) {
   command.add_option("--interval", options->interval_s, "Seconds between pictures")
       ->check(CLI::Range(0.1, 3600.0).description(""))
       ->capture_default_str();
-  command.add_option("--rows", options->rows, "The most rows in each table")->capture_default_str();
+  node::add_number_option(command, "--rows", options->rows, "The most rows in each table")
+      ->capture_default_str();
   command.add_flag("--once", options->once, "Print one picture, as when not on a terminal");
   return [options] { return top(*options); };
 }

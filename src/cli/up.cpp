@@ -13,6 +13,7 @@
 #include "cli/ports.hpp"
 #include "cli/startup.hpp"
 #include "cli/survey.hpp"
+#include "node/number_option.hpp"
 #include "node/size_option.hpp"
 
 namespace tarn::cli {
@@ -201,15 +202,17 @@ Action define_up(CLI::App& command) {
   command.add_option("--dir", options->folder, "The folder for the cluster's data and keys")
       ->type_name("DIR")
       ->required();
-  command.add_option("--nodes", options->nodes, "How many nodes a new cluster has: 3 or more")
+  node::add_number_option(command, "--nodes", options->nodes,
+                          "How many nodes a new cluster has: 3 or more")
       ->check(CLI::Range(0U, kMaxNodes).description(""));
-  command.add_option("--threads", options->threads, "Each node's threads for bodies")
+  node::add_number_option(command, "--threads", options->threads, "Each node's threads for bodies")
       ->check(CLI::Range(1, 4096).description(""));
   node::add_size_option(command, "--memory", options->memory_bytes,
                         "Memory for each node and its programs, as 4G");
   node::add_size_option(command, "--disk", options->disk_bytes,
                         "The most block data that each node stores");
-  command.add_option("--only", options->only, "Start just these nodes, and don't wait for groups")
+  node::add_number_option(command, "--only", options->only,
+                          "Start just these nodes, and don't wait for groups")
       ->type_name("K");
   // It leaves no idle nodes behind, each of which takes 12.5 MiB and 0.29% of a core. It is off
   // because a cluster that somebody starts should be there for their next program. A program turns

@@ -23,6 +23,18 @@ TEST(CommandsTest, AllHaveHelp) {
   EXPECT_THAT(tarn({"frobnicate"}), fails_saying("frobnicate"));
 }
 
+TEST(CommandsTest, ReadANodesIdInDecimalAndRefuseAnEmptyOne) {
+  const LocalCluster cluster(4);
+  EXPECT_THAT(cluster.tarn({"drain", "010"}), fails_saying("node 10"));
+  EXPECT_THAT(cluster.tarn({"add", "--replace", "010"}), fails_saying("node 10"));
+  for (const std::vector<std::string>& words : {std::vector<std::string>{"drain", ""},
+                                                {"add", "--replace", ""},
+                                                {"up", "--dir", cluster.folder(), "--only", ""},
+                                                {"node", "--dir", cluster.folder(), "--id", ""}})
+    EXPECT_THAT(cluster.tarn(words), fails_saying("not a whole number"));
+  EXPECT_EQ(states_of(cluster.folder()), "up up up up");
+}
+
 TEST(StatusTest, NamesAWrongKey) {
   const LocalCluster cluster;
   const LocalCluster other;

@@ -8,6 +8,7 @@
 
 #include "base/version/version.hpp"
 #include "node/node.hpp"
+#include "node/number_option.hpp"
 #include "node/size_option.hpp"
 
 namespace tarn::node {
@@ -21,11 +22,13 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
       ->envname("TARN_CLUSTER")
       ->type_name("FILE")
       ->required();
-  app.add_option("--id", options.id, "This node's id in that file")->type_name("K")->required();
+  add_number_option(app, "--id", options.id, "This node's id in that file")
+      ->type_name("K")
+      ->required();
   app.add_option("--dir", options.folder, "The folder for this node's data")
       ->type_name("DIR")
       ->required();
-  app.add_option("--threads", options.threads, "Threads for bodies, instead of the file's")
+  add_number_option(app, "--threads", options.threads, "Threads for bodies, instead of the file's")
       ->check(CLI::Range(1, 4096).description(""));
   add_size_option(app, "--memory", options.memory_bytes,
                   "Memory for the node and its workers, instead of the file's");
