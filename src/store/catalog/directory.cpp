@@ -2,6 +2,7 @@
 
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/storage/checksum.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -153,17 +154,22 @@ ArrayInfo Directory::with_shares(ArrayInfo array) const {
 List::Reply Directory::list(const List& request, const std::string& user) const {
   List::Reply reply;
   std::size_t bytes = 0;
-  for (auto at = entries_.lower_bound(std::max(request.prefix, request.from));
-       at != entries_.end() && at->first.starts_with(request.prefix); ++at) {
-    if (is_pending(at->first)) continue;
-    if (grants_.at(at->second.array.id).right_of(user) == Right::none) continue;
-    bytes += weight_of(at->second.array);
+  std::uint64_t whole = 0;
+  for (const NamedArray* entry : starting_with(request.prefix)) {
+    const ArrayInfo& array = entry->array;
+    if (is_pending(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
+    const std::array<std::uint64_t, 3> words{
+        whole, number(array.id), storage::checksum_of(std::as_bytes(std::span(array.name)))};
+    whole = storage::checksum_of(std::as_bytes(std::span(words)));
+    if (array.name < request.from || !reply.next.empty()) continue;
+    bytes += weight_of(array);
     if (bytes > kMaxListBytes) {
-      reply.next = at->first;
-      break;
+      reply.next = array.name;
+    } else {
+      reply.arrays.push_back(with_shares(array));
     }
-    reply.arrays.push_back(with_shares(at->second.array));
   }
+  if (!request.from.empty() || !reply.next.empty()) reply.whole = whole;
   return reply;
 }
 

@@ -58,7 +58,9 @@ struct List {
   struct Reply {
     std::vector<ArrayInfo> arrays;
     std::string next;  // If there are more, the `from` that gives them.
-    TARN_FIELDS(arrays, next)
+    // If this is only a part: a checksum of all the parts' names and IDs, as they are now.
+    std::uint64_t whole = 0;
+    TARN_FIELDS(arrays, next, whole)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::string prefix;

@@ -121,10 +121,12 @@ struct Service::Parts {
     serve_confirmed<List>([this](const std::string& user, const List& list,
                                  const Done<List::Reply>& done) {
       List::Reply part = replica.state().directory().list(list, user);
-      arbiter.bring_all_up_to_date(
-          std::move(part.arrays), [done, next = part.next](Result<std::vector<ArrayInfo>> arrays) {
-            arrays.ok() ? done(List::Reply{std::move(*arrays), next}) : done(arrays.status());
-          });
+      arbiter.bring_all_up_to_date(std::move(part.arrays), [done, next = part.next,
+                                                            whole = part.whole](
+                                                               Result<std::vector<ArrayInfo>>
+                                                                   arrays) {
+        arrays.ok() ? done(List::Reply{std::move(*arrays), next, whole}) : done(arrays.status());
+      });
     });
   }
 

@@ -14,16 +14,36 @@ using catalog::Outcome;
 
 namespace {
 
-void list_rest(Cluster& cluster, const catalog::List& request,
-               const std::shared_ptr<std::vector<ArrayInfo>>& all,
-               Done<std::vector<ArrayInfo>> done) {
-  cluster.call(request, [&cluster, prefix = request.prefix, all,
-                         done = std::move(done)](Result<catalog::List::Reply> part) {
-    if (!part.ok()) return done(part.status());
-    std::ranges::move(part->arrays, std::back_inserter(*all));
-    part->next.empty() ? done(std::move(*all))
-                       : list_rest(cluster, {prefix, part->next}, all, done);
-  });
+constexpr int kListingTries = 30;
+
+struct Listing {
+  std::string prefix;
+  Done<std::vector<ArrayInfo>> done;
+  catalog::List::Reply so_far;
+  int tries = 1;
+};
+
+// Parts that agree on the whole are cut from the same listing, whenever each was read.
+void list_rest(Cluster& cluster, const std::shared_ptr<Listing>& listing) {
+  const auto add = [&cluster, listing](Result<catalog::List::Reply> part) {
+    if (!part.ok()) return listing->done(part.status());
+    catalog::List::Reply& all = listing->so_far;
+    if (all.next.empty() || all.whole == part->whole) {
+      std::ranges::move(part->arrays, std::back_inserter(all.arrays));
+      all.next = part->next;
+      all.whole = part->whole;
+      if (all.next.empty()) return listing->done(std::move(all.arrays));
+    } else if (listing->tries++ < kListingTries) {
+      all = {};
+    } else {
+      return listing->done(fault(Code::kLimit,
+                                 "the listing has over {} MiB of names and attributes, and arrays "
+                                 "kept coming and going while it was read. Give a longer prefix",
+                                 catalog::kMaxListBytes >> 20));
+    }
+    list_rest(cluster, listing);
+  };
+  cluster.call(catalog::List{listing->prefix, listing->so_far.next}, add);
 }
 
 }  // namespace
@@ -110,8 +130,8 @@ void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
   if (prefix.size() > catalog::kMaxNameBytes) {
     return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});
   }
-  list_rest(parts_->cluster, {std::move(prefix)}, std::make_shared<std::vector<ArrayInfo>>(),
-            std::move(done));
+  list_rest(parts_->cluster,
+            std::make_shared<Listing>(Listing{std::move(prefix), std::move(done)}));
 }
 
 void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done) {
