@@ -113,8 +113,11 @@ Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
   const auto arrays =
       store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
   if (!arrays.ok()) return arrays.status();
-  std::map<std::string, catalog::Usage> used;
-  for (const catalog::ArrayInfo& array : *arrays) used[array.owner].add(array);
+  std::vector<const catalog::ArrayInfo*> all;
+  for (const catalog::ArrayInfo& array : *arrays) all.push_back(&array);
+  std::map<std::string_view, catalog::Usage> used;
+  for (const auto& [payer, paid] : catalog::by_payer(all))
+    for (const catalog::ArrayInfo* array : paid) used[payer].add(*array);
   const std::string& asker = store.connection().user();
   fmt::print("{:<32} {:<8} {:>12} {:>12}\n", "USER", "KEY", "ARRAYS", "QUOTA");
   for (const auto& [name, user] : store.map().users) {

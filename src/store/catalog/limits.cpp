@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
 
 namespace tarn::catalog {
@@ -152,6 +153,22 @@ std::uint64_t bytes_of(const ArrayInfo& array) {
   std::uint64_t bytes = size_of(array.type);
   for (const Index extent : array.layout.extents) bytes *= extent;
   return bytes;
+}
+
+std::map<std::string_view, std::vector<const ArrayInfo*>> by_payer(
+    const std::vector<const ArrayInfo*>& arrays) {
+  std::map<std::string_view, std::set<std::string_view>> holders;
+  for (const ArrayInfo* array : arrays) {
+    const std::string_view reference = reference_in(array->attributes);
+    if (is_coordinates(reference)) holders[reference].insert(array->owner);
+  }
+  std::map<std::string_view, std::vector<const ArrayInfo*>> paid;
+  for (const ArrayInfo* array : arrays) {
+    const auto users = holders.find(array->name);
+    const bool is_owners = users == holders.end() || users->second.contains(array->owner);
+    paid[is_owners ? std::string_view(array->owner) : *users->second.begin()].push_back(array);
+  }
+  return paid;
 }
 
 void Usage::add(const ArrayInfo& array) {

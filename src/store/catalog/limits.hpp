@@ -28,7 +28,12 @@ std::size_t weight_of(const ArrayInfo& array);
 // One copy of every element, uncompressed.
 std::uint64_t bytes_of(const ArrayInfo& array);
 
-// What some arrays count toward their owner's quota.
+// The arrays that count toward each user's quota. That is their owner's, but coordinates that only
+// other users' arrays name go to one of those, as their owner can't remove them.
+std::map<std::string_view, std::vector<const ArrayInfo*>> by_payer(
+    const std::vector<const ArrayInfo*>& arrays);
+
+// What some arrays count toward a quota.
 class Usage {
  public:
   void add(const ArrayInfo& array);

@@ -39,9 +39,12 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
   Usage others;
   std::uint64_t own_weight = weight_of(wanted);
   const ArrayInfo* held = nullptr;
-  for (const auto& [name, entry] : entries_) {
-    const ArrayInfo& array = entry.array;
-    if (array.owner != wanted.owner) continue;
+  std::vector<const ArrayInfo*> all;
+  all.reserve(entries_.size());
+  for (const auto& [name, entry] : entries_) all.push_back(&entry.array);
+  auto paid = by_payer(all);
+  for (const ArrayInfo* own : paid[wanted.owner]) {
+    const ArrayInfo& array = *own;
     if (array.id == wanted.id) {
       held = &array;
       continue;
