@@ -92,7 +92,9 @@ def _are_same(given: Coordinate, wanted: Coordinate) -> bool | None:
 
 
 def _are_intervals(given: Coordinate) -> bool:
-    return given.values.size > 0 and hasattr(given.values.flat[0], "closed_left")
+    """Of numbers, and not of dates."""
+    first = given.values.flat[0] if given.values.size else None
+    return hasattr(first, "closed_left") and np.isscalar(getattr(first, "left"))
 
 
 def _hold(intervals: Coordinate, points: Coordinate) -> bool:

@@ -62,7 +62,7 @@ def _of_xarray(value: Any) -> Source:
 
 
 def _labels_in(index: Any) -> NDArray[Any]:
-    if str(index.dtype).startswith(("Int", "UInt")) and not index.hasnans:  # Else objects.
+    if str(index.dtype).startswith(("Int", "UInt", "Float")) and not index.hasnans:  # Else objects.
         return np.asarray(index, str(index.dtype).lower())
     return np.asarray(index.tz_convert(None) if getattr(index, "tz", None) else index)
 

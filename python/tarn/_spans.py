@@ -169,10 +169,11 @@ def _dates_of(times: Spans, calendar: str) -> list[Date]:
 
 
 def times_in(one: Coordinate) -> list[tuple[NDArray[Any], list[Date]]]:
-    """Its seconds and dates, by each way to read them."""
+    """Its seconds and dates, by each way to read them that leaves none missing."""
     calendar = _calendar_of(one) or "standard"
     try:
-        return [(times.starts, _dates_of(times, calendar)) for times in _readings(one, calendar)]
+        known = [times for times in _readings(one, calendar) if np.all(abs(times.starts) < 1e300)]
+        return [(times.starts, _dates_of(times, calendar)) for times in known]
     except Error:
         return []
 
