@@ -23,13 +23,18 @@ void signal_workers(const std::vector<pid_t>& workers, int signal) {
   for (const pid_t worker : workers) ::kill(worker, signal);
 }
 
+std::function<bool()> metrics_have(int node, const std::string& start_of_line) {
+  return [=] { return Rig::metrics(node).find('\n' + start_of_line) != std::string::npos; };
+}
+
 Inflicted cut_from_peers(Rig& rig, int turn) {
   const int node = victim_in(rig, turn);
   rig.proxy().set_cut([victim = Party::node(node)](Party from, Party to) {
     return from.is_node() && to.is_node() && (from == victim || to == victim);
   });
   return {[&rig] { rig.proxy().set_cut(nullptr); },
-          [node](const Json& status) { return node_in(status, node).at("state") == "cut off"; }};
+          [node](const Json& status) { return node_in(status, node).at("state") == "cut off"; },
+          metrics_have(node, "tarn_cut_off 1\n")};
 }
 
 Inflicted cut_link(Rig& rig, int turn, bool both_ways) {
@@ -42,7 +47,8 @@ Inflicted cut_link(Rig& rig, int turn, bool both_ways) {
           [one, other](const Json& status) {
             return std::ranges::any_of(node_in(status, one).value("unreachable", Json::array()),
                                        [&](const Json& peer) { return peer.at("node") == other; });
-          }};
+          },
+          metrics_have(one, fmt::format(R"(tarn_peer_unreachable{{peer="{}",through=")", other))};
 }
 
 Inflicted pause_workers(Rig& rig, int turn) {

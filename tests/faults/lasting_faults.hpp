@@ -12,6 +12,8 @@ struct Inflicted {
   std::function<void()> lift;
   // Whether `tarn status --json` says what is wrong.
   std::function<bool(const nlohmann::json&)> is_shown;
+  // Whether the victim's metrics do, if there is one for this fault. It needs RigOptions::metrics.
+  std::function<bool()> is_in_metrics = nullptr;
 };
 
 struct LastingFault {

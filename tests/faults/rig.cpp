@@ -11,6 +11,7 @@
 #include "base/os/process.hpp"
 #include "faults/record/require.hpp"
 #include "net/config/keys.hpp"
+#include "support/scrape.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::faults {
@@ -52,6 +53,15 @@ void require_success(const std::string& name, Process& process) {
   throw std::runtime_error(
       fmt::format("{} ended with code {}:\n{}", name, outcome.exit_code, outcome.err));
 }
+
+// A loopback address of this process's own, with ports below those that the kernel hands out, so
+// that no other test can take one first.
+std::string metrics_host() {
+  const pid_t pid = ::getpid();
+  return fmt::format("127.{}.{}.{}", 128 + (pid >> 16), (pid >> 8) & 255, pid & 255);
+}
+
+std::string metrics_port(int node) { return std::to_string(9400 + node); }
 
 }  // namespace
 
@@ -104,10 +114,15 @@ void Rig::start_node(int node) {
       proxy_.back_port(node);
   const std::filesystem::path file = options_.folder / fmt::format("setup/node-{}.toml", node);
   require(config::write_cluster(file, own));
-  nodes_[node] = std::make_unique<Process>(testing::Command{
-      {"setsid", built("tarn-node"), "--one-user", "--cluster", file, "--id", std::to_string(node),
-       "--dir", node_folder(node), "--log", node_folder(node) += ".log"}});
+  testing::Command start{{"setsid", built("tarn-node"), "--one-user", "--cluster", file, "--id",
+                          std::to_string(node), "--dir", node_folder(node), "--log",
+                          node_folder(node) += ".log"}};
+  if (options_.metrics)
+    start.arguments.push_back(fmt::format("--metrics={}:{}", metrics_host(), metrics_port(node)));
+  nodes_[node] = std::make_unique<Process>(start);
 }
+
+std::string Rig::metrics(int node) { return testing::scrape(metrics_port(node), metrics_host()); }
 
 void Rig::kill_node(int node) {
   check_processes();

@@ -18,8 +18,9 @@ struct RigOptions {
   int nodes = 5;
   std::uint32_t threads = 1;
   std::uint64_t memory_bytes = std::uint64_t{2} << 30;
-  int scale = 1;     // Of the callers' models.
-  int machines = 1;  // The founders are said to be on so many, in runs of neighbours.
+  int scale = 1;         // Of the callers' models.
+  int machines = 1;      // The founders are said to be on so many, in runs of neighbours.
+  bool metrics = false;  // Whether nodes serve them.
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should
@@ -71,6 +72,8 @@ class Rig {
   testing::Command command(std::vector<std::string> arguments, int caller = kOperator) const;
   // What `tarn status --json` says, once any node answers.
   nlohmann::json status() const;
+  // What the node serves to Prometheus. It needs RigOptions::metrics.
+  static std::string metrics(int node);
   // Waits until every replica has caught up and has all its blobs, and gives that status.
   nlohmann::json await_health() const;
   // `goal` is for the error, and completes "the cluster does not".

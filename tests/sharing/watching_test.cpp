@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "sharing/two_users.hpp"
+#include "support/scrape.hpp"
 
 namespace tarn::testing {
 namespace {
@@ -24,12 +25,6 @@ std::string free_port() {
   asio::io_context context;
   const tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   return std::to_string(acceptor.local_endpoint().port());
-}
-
-std::string scrape(const std::string& port, const std::string& host = "127.0.0.1") {
-  tcp::iostream stream(host, port);
-  stream << "GET /metrics HTTP/1.0\r\n\r\n" << std::flush;
-  return {std::istreambuf_iterator<char>(stream), {}};
 }
 
 TEST_F(TwoUsers, TopShowsLoadHotBlocksAndSharesButNoPrivateNames) {

@@ -59,14 +59,23 @@ class Lasting : public ::testing::TestWithParam<LastingFault> {};
 TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
   const LastingFault& fault = GetParam();
   const testing::Scratch scratch;
-  Rig rig({.folder = scratch.path() / "rig", .nodes = fault.nodes, .machines = fault.machines});
+  Rig rig({.folder = scratch.path() / "rig",
+           .nodes = fault.nodes,
+           .machines = fault.machines,
+           .metrics = true});
   start_mixed_load(rig);
   ASSERT_TRUE(callers_get_on(rig));
   const Inflicted inflicted = fault.inflict(rig, 0);
   EXPECT_TRUE(callers_get_on(rig));
   EXPECT_TRUE(testing::eventually([&] { return inflicted.is_shown(rig.status()); }));
+  if (inflicted.is_in_metrics) {
+    EXPECT_TRUE(testing::eventually(inflicted.is_in_metrics));
+  }
   inflicted.lift();
   EXPECT_TRUE(testing::eventually([&] { return !inflicted.is_shown(rig.status()); }));
+  if (inflicted.is_in_metrics) {
+    EXPECT_TRUE(testing::eventually(std::not_fn(inflicted.is_in_metrics)));
+  }
   const testing::Outcome verdict = rig.finish();
   EXPECT_EQ(verdict.exit_code, 0) << verdict;
 }
@@ -115,7 +124,7 @@ TEST(SlowNode, GivesUpTheLeadThoughNoReplyTellsItItsVerdict) {
 
 TEST(SlowNode, IsReplacedIfItStaysSlow) {
   const testing::Scratch scratch;
-  Rig rig({.folder = scratch.path() / "rig", .nodes = 4, .machines = 4});
+  Rig rig({.folder = scratch.path() / "rig", .nodes = 4, .machines = 4, .metrics = true});
   rig.start_caller("probe");
   rig.proxy().set_rate(Party::node(3), 8e6);
   const auto status = rig.await_status("replace a slow node", [](const nlohmann::json& state) {
@@ -126,6 +135,10 @@ TEST(SlowNode, IsReplacedIfItStaysSlow) {
     EXPECT_THAT(testing::run(rig.command({testing::built("tarn"), command})).out,
                 ::testing::HasSubstr("Node 3 on m3 is slow: its link is at"));
   }
+  const auto is_below_one = ::testing::ContainsRegex(
+      "\ntarn_slow_speed_ratio\\{resource=\"link\"\\} (0\\.[0-9]+|[0-9.]+e-[0-9]+)\n");
+  EXPECT_TRUE(testing::eventually([&] { return ::testing::Value(Rig::metrics(3), is_below_one); }))
+      << Rig::metrics(3);
   const testing::Outcome verdict = rig.finish();
   EXPECT_EQ(verdict.exit_code, 0) << verdict;
 }
