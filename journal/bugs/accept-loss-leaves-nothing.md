@@ -14,7 +14,8 @@ names the arrays. A block with no earlier version stays unreadable, and is named
 
 **Cost.** A lagging replica holds an old blob for each that it lacks. Saved states carry those versions in the existing list, with
 an end of 0, which no earlier build wrote. A block that goes back keeps its stamp, so a program that ran throughout may go on seeing the
-newer contents in its cache.
+newer contents in its cache. Element writes that lay on the lost blob stay, on the earlier one, so the block may be a mixture that never existed,
+as a tester (model) showed. They are kept since they are saved writes, and some may have been made after the group resumed. The command says so.
 
 **What failed.** The kept versions were first pruned with `absl::erase_if`, whose test searched the same B-tree. AddressSanitizer
 caught a read of a slot that had been given up.

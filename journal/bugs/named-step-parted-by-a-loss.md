@@ -16,5 +16,10 @@ back spoils the later receipts of its array in that group. A step that is wholly
 **Cost.** A receipt takes 17 bytes in a checkpoint and about 80 in memory, until its array is removed. Skipping a step takes a round to the groups that it wrote, which must serve. Group
 entries and state 4 gain fields. A block that goes back far also spoils steps that wrote only its neighbours. Steps that earlier releases saved have no receipts, and `settle` goes by the record alone.
 
+**Still open,** as a tester (model) showed. Both cases are expected to fail.
+
+- `store/lost_step_reruns_after_its_successor`: a wholly lost step runs again after a later one that had read its write and survives. Nothing records what a step read, and to do so changes a stored format.
+- `store/settle_after_accepted_loss`: `settle(name)` errs both ways. To check receipts after a "yes" would make every `settle` need the groups that the step wrote, just when some are down. After a "no" it would need all groups.
+
 **Tried.** Refusing every name from before a loss lost: it stops jobs that lost nothing, and misses a step whose record is gone. Sessions' records can't stand in for receipts, as
 they are dropped once acknowledged.

@@ -1,11 +1,14 @@
 #include "cli/missing_blocks.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
 #include "store/blocks/router.hpp"
 #include "store/blocks/salvage.hpp"
+#include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/protocol.hpp"
 
@@ -89,6 +92,26 @@ Status salvage_group(Connection& connection, blocks::Router& router, GroupId gro
   }
 }
 
+// A catalog that has gone back may name coordinates that were replaced and dropped since.
+Status check_coordinates(StoreConnection& store) {
+  const auto arrays =
+      store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
+  if (!arrays.ok()) return arrays.status();
+  std::set<std::string_view> names;
+  for (const catalog::ArrayInfo& array : *arrays) names.insert(array.name);
+  Status outcome;
+  for (const catalog::ArrayInfo& array : *arrays) {
+    const std::string_view reference = catalog::reference_in(array.attributes);
+    if (!catalog::is_coordinates(reference) || names.contains(reference)) continue;
+    fmt::print("{}: its coordinates are lost.\n", array.name);
+    outcome = fault(Code::kCorrupt,
+                    "some arrays have lost their coordinates. Import them again, or run "
+                    "`tarn set NAME --unset {}` to go on without",
+                    catalog::kCoordinatesKey);
+  }
+  return outcome;
+}
+
 }  // namespace
 
 Status await_blocks(const os::Path& cluster_file) {
@@ -168,7 +191,11 @@ Status salvage_blocks(const os::Path& cluster_file) {
       outcome =
           fault(Code::kCorrupt, "some blocks can't be read. Overwrite or remove their arrays");
   }
-  return outcome;
+  if (std::ranges::any_of(losses, [](const auto& item) { return item.second.went_back > 0; }))
+    fmt::print("Elements that were written or added to after a block's lost write are kept.\n");
+  if (!stocked.ok()) return outcome;
+  const Status coordinates = check_coordinates(**store);
+  return outcome.ok() ? coordinates : outcome;
 }
 
 }  // namespace tarn::cli

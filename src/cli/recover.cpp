@@ -201,6 +201,11 @@ Status recover(const RecoverOptions& options) {
         "The last steps and loops may be lost, or left in part. A named step that is left in part "
         "fails when its job is run again, unless 0.2.0 or an earlier release saved it.\n");
   }
+  if (options.accept_loss && !state->groups.front().leader) {
+    fmt::print(
+        "The catalog may have forgotten its last changes. Repeat any recent `tarn share --stop` "
+        "and `tarn user revoke`, and check the nodes in `tarn status`.\n");
+  }
   return serving;
 }
 

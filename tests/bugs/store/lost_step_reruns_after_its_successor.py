@@ -1,0 +1,63 @@
+"""After `tarn recover --accept-loss`, a job of named steps that is run again gives its right answer, or throws.
+
+Promises: "a job that is run again resumes where it stopped" (program/steps), and after an accepted loss "A step that had
+read a lost write fails" and a named step that is left in part "throws when its job is run again" (operate/commands).
+
+Cause: receipts catch only a step that is parted. One whose record and writes were all in groups that went back is taken
+for new, though a later step that had read its write survives elsewhere. It runs again after its successor, which is skipped.
+
+LAG=0 leaves the trigger out: the surviving node has missed nothing.
+"""
+
+# Open bug: expected to fail.
+
+import os
+import time
+
+from _nodes import kill, lose_disk, settle, start, status, until
+from rig import Cluster, must, program, undecided, verdict
+
+jobs = program(
+    r"""
+#include <cstdio>
+#include <string>
+#include <tarn/tarn.hpp>
+constexpr int kJobs = 200;
+int main(int count, char**) {
+  const auto rows = tarn::Domain{12, kJobs}.distributed(tarn::Distribution::block, tarn::Point<2>{1, kJobs});
+  if (count > 1) return tarn::create<long>("a", rows), 0;
+  const auto a = tarn::open<long, 2>("a");
+  for (int job = 0; job < kJobs; ++job) {
+    const int x = job % 12, y = (x + 5) % 12;
+    const std::string name = "job-" + std::to_string(job);
+    try {
+      const bool first = tarn::step(tarn::named(name + "/1"), [&] { a(y, job) = a(x, job) + 1; });
+      const bool second = tarn::step(tarn::named(name + "/2"), [&] { a(x, job) = a(y, job) * 10; });
+      if (a(x, job) == 10 && a(y, job) == 1) std::puts("right");
+      else std::printf("%s ran steps %d%d and gave x=%ld y=%ld\n", name.c_str(), first, second, +a(x, job), +a(y, job));
+    } catch (const tarn::Error&) { std::puts("threw"); }
+  }
+}
+""",
+    "-O0",
+)
+cluster = Cluster(6)
+must(jobs, "create", env=cluster.env)
+settle(cluster)
+if os.environ.get("LAG") != "0":
+    kill(cluster, 5)
+if set(must(jobs, env=cluster.env).split()) != {"right"}:
+    undecided("the first run went wrong")
+time.sleep(2)
+lose_disk(cluster, 3, 4)
+start(cluster, 3, 4, 5)
+if not until(
+    lambda: cluster.tarn("recover", "--yes", "--accept-loss") and status(cluster)["serving"], 50, 1
+):
+    undecided("the cluster did not resume")
+lines = must(jobs, env=cluster.env).splitlines()
+wrong = [line for line in lines if line not in ("right", "threw")]
+verdict(
+    not wrong,
+    f"{lines.count('right')} jobs gave x=10 y=1, {lines.count('threw')} threw, and {len(wrong)} went wrong with no error {wrong[:1]}",
+)
