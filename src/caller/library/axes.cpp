@@ -151,6 +151,8 @@ std::exception_ptr attempt(absl::FunctionRef<void()> way) {
     throw;
   } catch (const Conflict&) {
     throw;
+  } catch (const library::NoMajority&) {
+    throw;
   } catch (const Error&) {
     return std::current_exception();
   }

@@ -217,6 +217,7 @@ void raise(std::string_view what, const Status& status) {
   if (status.code == Code::kOutcomeUnknown) throw OutcomeUnknown(message, store::call_in(status));
   if (status.code == Code::kConflict) throw Conflict(message);
   if (status.code == Code::kRuledOut) throw RuledOut(message);
+  if (status.code == Code::kNoMajority) throw NoMajority(message);
   throw Error(message);
 }
 

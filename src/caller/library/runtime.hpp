@@ -30,6 +30,12 @@ class RuledOut : public Error {
   using Error::Error;
 };
 
+// And kNoMajority, which comes only after a long wait.
+class NoMajority : public Error {
+ public:
+  using Error::Error;
+};
+
 // Throws the Error, Conflict or OutcomeUnknown that suits the fault, as "`what` failed: ...".
 [[noreturn]] void raise(std::string_view what, const Status& status);
 
