@@ -258,9 +258,9 @@ class Node {
                         [this](const std::string& user) { return key_of(user); });
     supervisor_->time_writes_with(disk_->stopwatch());
     if (!neighbours_) return {};
-    hide(neighbours_->find_new());
-    supervisor_->before_launch([this] { hide(neighbours_->find_new()); });
-    look_for_neighbours_later();
+    supervisor_->before_launch([this] { look_for_neighbours(); });
+    // Nothing is hidden from the operator's workers there, and other users may never come.
+    if (!options_.one_user) look_for_neighbours();
     return {};
   }
 
@@ -274,6 +274,11 @@ class Node {
   void hide(const std::vector<os::Path>& paths) {
     supervisor_->hide(paths);
     neighbours_->note_hidden(paths);
+  }
+
+  void look_for_neighbours() {
+    hide(neighbours_->find_new());
+    if (!std::exchange(watches_neighbours_, true)) look_for_neighbours_later();
   }
 
   void look_for_neighbours_later() {
@@ -339,6 +344,7 @@ class Node {
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
   std::optional<Neighbours> neighbours_;
+  bool watches_neighbours_ = false;
   std::optional<health::Service> health_;
   bool serving_ = false;
   Status failure_;

@@ -54,24 +54,53 @@ TEST(NeighboursTest, AWorkerReadsNoOtherNodesFolder) {
   EXPECT_TRUE(testing::eventually(hides_both)) << last;
 }
 
-std::size_t bytes_read_by_this_thread() {
-  std::string name;
-  std::size_t bytes = 0;
-  std::ifstream("/proc/thread-self/io") >> name >> bytes;
-  return bytes;
-}
+// A cluster whose cluster.toml is so long that each reading of it shows.
+class ManyNeighbours : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kFileBytes = 1 << 20;
 
-TEST(NeighboursTest, AClusterFileThatNodesShareIsReadOnce) {
-  constexpr std::size_t kFileBytes = 1 << 20;
+  ManyNeighbours() {
+    std::ofstream(cluster.config(), std::ios::app) << '#' << std::string(kFileBytes, '-') << '\n';
+  }
+
+  static std::size_t bytes_read_by(const std::string& process) {
+    std::string name;
+    std::size_t bytes = 0;
+    std::ifstream("/proc/" + process + "/io") >> name >> bytes;
+    return bytes;
+  }
+
+  const testing::LocalCluster cluster{8};
+};
+
+TEST_F(ManyNeighbours, HaveTheirClusterFileReadOnce) {
   const testing::Scratch folder;
-  const testing::LocalCluster cluster(8);
-  std::ofstream(cluster.config(), std::ios::app) << '#' << std::string(kFileBytes, '-') << '\n';
   Neighbours neighbours(folder.path(), {.readable = {cluster.folder()}});
-  const std::size_t before = bytes_read_by_this_thread();
+  const std::size_t before = bytes_read_by("thread-self");
   EXPECT_THAT(neighbours.find_new(), ::testing::Contains(fs::canonical(cluster.node_folder(7))));
-  const std::size_t bytes = bytes_read_by_this_thread() - before;
+  const std::size_t bytes = bytes_read_by("thread-self") - before;
   EXPECT_GE(bytes, kFileBytes);
   EXPECT_LT(bytes, 4 * kFileBytes);  // Other clusters may run on this machine.
+}
+
+TEST_F(ManyNeighbours, AreLookedForByOneUsersNodeOnlyWhenAnotherUserComes) {
+  if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
+  const testing::LocalCluster own;
+  own.kill(0);
+  const testing::Process node(
+      own.command({testing::built("tarn"), "node", "--id", "0", "--dir", own.node_folder(0),
+                   "--one-user", "--allow-read", cluster.folder()}));
+  ASSERT_TRUE(testing::eventually([&] { return Program(own).start().ok(); }));
+  const auto has_looked = [&] {
+    return std::ranges::any_of(fs::directory_iterator(own.node_folder(0)), [](const auto& entry) {
+      return entry.path().filename().native().starts_with("neighbour-");
+    });
+  };
+  EXPECT_FALSE(has_looked());
+  Program guest(own, "ann");
+  ASSERT_TRUE(guest.start().ok());
+  EXPECT_EQ(guest.probe("read", cluster.node_folder(7) / "store/blobs.data"), "refused");
+  EXPECT_TRUE(has_looked());
 }
 
 // Nodes 0 and 1 of a shared cluster run, and node 2's folder is elsewhere in what workers may read.

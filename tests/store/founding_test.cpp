@@ -1,7 +1,10 @@
 // Nodes that start on empty folders, on another's, or on ones that were given up for lost.
+#include <numeric>
+
 #include "store/catalog/placement.hpp"
 #include "store/fixture.hpp"
 #include "store/replication/entries.hpp"
+#include "store/server/founding.hpp"
 
 namespace tarn::store {
 namespace {
@@ -62,6 +65,31 @@ TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
     }
     ASSERT_THAT(get(connect(""), array, kGroup), Gives(7));
   } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(Founding, ALargeClusterWaitsQuietlyForItsLastNode) {
+  std::vector<int> machines(70);
+  std::iota(machines.begin(), machines.end(), 0);
+  found(machines);
+  const NodeId last{69};
+  for (const catalog::Member& member : first.members) {
+    crash(member.id);
+    disk(member.id).restore({});
+  }
+  for (const catalog::Member& member : first.members)
+    if (member.id != last) start_node(member.id);
+  world.run_for(2s);
+  std::size_t greetings = 0;
+  world.on_request = [&](sim::Process&, const net::Request& request) {
+    greetings += request.method == server::Greet::kMethod ? 1 : 0;
+  };
+  world.run_for(4s);
+  world.on_request = nullptr;
+  EXPECT_LT(greetings, machines.size() * 5 * 4);  // Five a second from each node.
+  start_node(last);
+  world.run_for(3s);
+  const Caller caller = connect("");
+  EXPECT_THAT(add(caller, create(caller, "a"), kGroup, 7), IsOk());
 }
 
 TEST_F(Founding, FoundersOnEmptyFoldersDoNotServeBesideANodeThatWasAdded) {

@@ -13,6 +13,9 @@ constexpr std::size_t kMostWitnesses = 5;
 constexpr Duration kTick = std::chrono::milliseconds(200);
 // A node that serves greets those that it has not reached only this seldom.
 constexpr int kTicksBetweenReminders = 10;
+// So does one that waits in a larger cluster than this, where each greeting of an absent node
+// sets many others looking for it.
+constexpr std::size_t kMostNodesGreetedEachTick = 64;
 constexpr int kTicksBetweenDoubts = 2;
 constexpr int kTicksToForgetStranger = 3 * kTicksBetweenReminders;
 constexpr net::CallOptions kGreetOptions{.timeout = std::chrono::seconds(3)};
@@ -111,7 +114,8 @@ void Founding::tick() {
   });
   if (!own_.is_bound() && contents_ == Contents::kLog) kinship_.ask(listed_, [this] { review(); });
   review();
-  if (!door_.is_open() || ticks_ == 0) greet(nodes_to_greet());
+  const bool is_eager = !door_.is_open() && others_.size() < kMostNodesGreetedEachTick;
+  if (is_eager || ticks_ == 0) greet(nodes_to_greet());
   if (door_.is_open() && ticks_ % kTicksBetweenDoubts == 0) greet(missed_witnesses());
   ticks_ = (ticks_ + 1) % kTicksBetweenReminders;
   transport_.scheduler().after(kTick, [this] { tick(); });
