@@ -14,6 +14,6 @@ such builds name the option, and `extent` throws `tarn::Error`.
 **Tests.** `bodies/static_path`, `bodies/netcdf4_prints_nothing`, `manual/static_runtime_is_not_named`,
 `manual/profiled_program_is_not_named` and `manual/extent_throws_another_error`.
 
-**Cost.** In a serial loop of a program that uses `std::filesystem`, each allocation within the C++ library walks the stack.
+**Cost.** In a serial loop, each allocation within the C++ library walks the stack, as it does [in `main`](strings-read-by-main.md).
 
 **Tried.** `tarn c++` does not refuse the two options, since some programs work with them, and all profiled ones do under `TARN_DEBUG`.

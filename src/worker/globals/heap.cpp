@@ -7,8 +7,8 @@
 #include <atomic>
 #include <mutex>
 
-#include "worker/globals/filesystem_blocks.hpp"
 #include "worker/globals/sealed_heap.hpp"
+#include "worker/globals/string_blocks.hpp"
 
 namespace tarn::globals::heap {
 
@@ -24,6 +24,7 @@ struct Tracker {
   std::span<const Range> own_modules;
   std::span<const Range> system_modules;
   Range library;  // The module that holds this code.
+  const StringCode* string_code = nullptr;
   std::mutex mutex;
   Arena* arena = nullptr;
   std::vector<Address>* freed = nullptr;
@@ -36,6 +37,11 @@ struct Thread {
   int locks = 0;
 };
 constinit thread_local Thread this_thread;
+
+bool is_programs(Address code) {
+  return find_range(tracker.own_modules, code) != nullptr ||
+         find_range(tracker.system_modules, code) != nullptr;
+}
 
 std::optional<Zone> zone_for(Address caller) {
   const Phase now = phase();
@@ -51,7 +57,8 @@ std::optional<Zone> zone_for(Address caller) {
   if (now == Phase::kBeforeMain)
     return tracker.library.holds(caller) ? std::nullopt : std::optional(Zone::kSystemInitialisers);
   if (find_range(tracker.system_modules, caller) == nullptr &&
-      (!is_in_bodys_code || caller == 0 || !is_allocating_for_filesystem()))
+      ((now == Phase::kInBodies && !is_in_bodys_code) ||
+       !is_programs(tracker.string_code->find_client(caller))))
     return std::nullopt;
   return now == Phase::kInMain ? Zone::kMain : Zone::kBodies;
 }
@@ -62,6 +69,7 @@ void begin_tracking(std::span<const Range> own_modules, std::span<const Range> s
   tracker.system_modules = system_modules;
   tracker.own_modules = own_modules;
   tracker.library = *find_range(std::vector<Range>(modules()), address_of(&tracker));
+  tracker.string_code = new StringCode;
   tracker.arena = new Arena(executable().begin);
   tracker.freed = new std::vector<Address>;
   tracker.held = new std::set<Address>;
@@ -128,6 +136,9 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
     const Lock lock;
     if (const auto block = lock.arena().allocate(*zone, size, alignment)) {
       if (is_in_bodys_code) tracker.held->insert(block->begin);
+      // Text that main has read must not crowd out the tables that bodies use.
+      if (*zone == Zone::kMain && !is_programs(address_of(caller)))
+        lock.arena().put_last(block->begin);
       return block->area().data();
     }
   }

@@ -2,7 +2,8 @@
 //
 // They are what the main thread allocates before main, but for Tarn's own blocks; what the
 // program's modules and system libraries allocate on that thread afterwards; and what they allocate
-// in a body whose changes go back to the caller.
+// in a body whose changes go back to the caller. That includes their strings and paths: see
+// string_blocks.hpp.
 #pragma once
 
 #include <optional>
