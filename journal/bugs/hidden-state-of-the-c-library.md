@@ -16,3 +16,7 @@ back, as another thread may be using the rest. A position in memory that the oth
 uses any of these runs serially once. Each `mktime` also calls `timegm`.
 
 **Tried.** On paper, the position as one of the program's globals. A body that splits a local string would then have failed its loop.
+
+**Still open** (`bodies/gmtime_result_stays_mains`, found by a tester (model) of the manual). A body's `gmtime` does not overwrite the result of
+`main`'s, as the buffer is the C library's and stays in the worker. Each of a dozen such buffers would have to travel both ways, and a `tm` points to
+its zone's name, which only its own process has. No fix was tried. The [other limits](../../docs/internals/ambient.md#limits) are open too.

@@ -16,3 +16,7 @@ a shipped call with its arguments.
 within the noise of a busy machine, but for a five-point sum that went from 19–25 ms to 9–10.
 
 **Tried.** To compare a row's copy at its end would miss rows that are abandoned, and work space that is put back as it was.
+
+**Still open** (`bodies/stencil_cast_with_clang`, found by a tester (model) of the manual). With clang, the copy of a stencil or a shipped call is
+not compared. `expect_unchanged` needs `__builtin_clear_padding`, which clang lacks. To compare the padding too could refuse a body that is right.
+No fix was tried. The case needs `clang++`.
