@@ -177,6 +177,7 @@ Status recover(const RecoverOptions& options) {
   if (options.accept_loss) {
     if (Status safe = check_no_better_log(*state); !safe.ok()) return safe;
     add_lost_groups(*state, request);
+    if (!state->groups.front().leader) request.newest_map = state->known_map;
   }
   const std::vector<NodeId> nodes = nodes_to_trust(*state, request);
   if (nodes.empty()) {
@@ -199,12 +200,16 @@ Status recover(const RecoverOptions& options) {
   if (options.accept_loss) {
     fmt::print(
         "The last steps and loops may be lost, or left in part. A named step that is left in part "
-        "fails when its job is run again, unless 0.2.0 or an earlier release saved it.\n");
+        "fails when its job is run again, unless 0.2.0 or an earlier release saved it. One that "
+        "is lost whole runs again, even after later steps of its job, so check their arrays "
+        "first.\n");
   }
   if (options.accept_loss && !state->groups.front().leader) {
     fmt::print(
-        "The catalog may have forgotten its last changes. Repeat any recent `tarn share --stop` "
-        "and `tarn user revoke`, and check the nodes in `tarn status`.\n");
+        "The catalog may have forgotten its last changes. If it is known to have lost the lowering "
+        "of a right, every share has ended, and owners must share their arrays again. Repeat any "
+        "recent `tarn share --stop` and `tarn user revoke`, and check the nodes in `tarn "
+        "status`.\n");
   }
   return serving;
 }

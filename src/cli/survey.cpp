@@ -226,7 +226,7 @@ Result<Survey> survey(Connection& connection) {
   Survey survey{.nodes = connection.ask_each(connection.node_ids(), node::GetStatus{})};
   auto map = newest_map(connection, survey.nodes);
   if (!map.ok()) return map.status();
-  survey.map = std::move(*map);
+  survey.map = survey.known_map = std::move(*map);
   follow_members(connection, survey);
   survey.groups.push_back(survey_group(survey, kCatalogGroup));
   for (std::uint32_t group = 0; group < survey.map.groups.size(); ++group) {

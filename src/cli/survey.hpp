@@ -45,6 +45,7 @@ struct Survey {
   std::set<NodeId> outsiders;  // The file lists them and they answer, but they are not members.
   // Forgotten nodes that still serve replicas by a map of a higher version, which programs prefer.
   std::vector<NodeId> rivals;
+  catalog::ClusterMap known_map;  // As a node gave it. `map` also has what the file says.
 
   bool answers(NodeId node) const;
   // It answers, and its store is not another founding's.

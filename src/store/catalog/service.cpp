@@ -294,6 +294,8 @@ void Service::recall_map() {
   if (parts_->remembered) parts_->cache.learn(*parts_->remembered);
 }
 
+void Service::recall_map(const ClusterMap& map) { parts_->cache.learn(map); }
+
 void Service::read_map(Done<ClusterMap> done) { parts_->router.call(ReadMap{}, std::move(done)); }
 
 bool Service::has_had_arrays() const {

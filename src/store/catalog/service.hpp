@@ -63,6 +63,8 @@ class Service {
   // Makes that the map(). This is for a catalog that has been lost: otherwise it could be one of a
   // history that the cluster has left behind.
   void recall_map();
+  // The same for one that another node remembers, if it is newer.
+  void recall_map(const ClusterMap& map);
   // Asks the catalog's leader. What the nodes have cached may be of another history.
   void read_map(Done<ClusterMap> done);
   Rights& rights();

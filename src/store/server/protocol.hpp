@@ -2,12 +2,14 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "net/transport.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/hot_blocks.hpp"
+#include "store/catalog/records.hpp"
 #include "store/replication/host.hpp"
 
 namespace tarn::server {
@@ -56,7 +58,11 @@ struct ForceRecovery {
   bool only_recall_map = false;
   // The stranded groups that have taken their new voters, and may have moved on.
   std::vector<GroupId> revived_groups;
-  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups)
+  // If the catalog is to go back: the newest map that any node has. Its next leader may not know of
+  // that node.
+  std::optional<catalog::ClusterMap> newest_map;
+  TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups,
+              newest_map)
 };
 
 }  // namespace tarn::server

@@ -95,6 +95,7 @@ struct Server::Parts {
     founding.vouch();
     newcomers.trust_all();
     if (!door.is_open()) return {};
+    if (request.accept_loss && request.newest_map) catalog.recall_map(*request.newest_map);
     for (const auto& [group, voters] : request.lost_groups) {
       if (request.accept_loss && std::ranges::count(voters, self) > 0)
         host->begin_again(group, voters);

@@ -1,15 +1,7 @@
-"""`tarn recover --accept-loss` keeps an added node, and a revocation, that a running node with its disk knows of.
+"""`tarn recover --accept-loss` keeps an added node, and a revocation, that only that node knows of.
 
-Promises: "members, moves and keys survive if any node that knew of them has kept its disk" (internals/catalog.md),
-"A revoked key stays revoked" (CHANGELOG.md), and "Older copies of [cluster.toml] work" (operate/commands.md).
-
-Cause: Replica::gather_maps (catalog/replica.cpp) asks only the nodes of the new leader's own file and old map. The
-command has seen the newer map, but hands it to nobody.
-
-CURRENT=1 leaves the trigger out: the surviving node is given the cluster.toml that lists the added one.
+The catalog's last replica was down meanwhile, and its cluster.toml does not list the added node.
 """
-
-# Open bug: expected to fail.
 
 import os
 import shutil
@@ -21,7 +13,7 @@ from rig import TARN, undecided, verdict
 lab = Lab(3)
 bob = lab.user("bob")
 bob.must("/usr/bin/python3", "-c", "import tarn; tarn.create('a', (4,))[...] = 9")
-current, old = lab.setup, shutil.copytree(lab.setup, lab.dir / "old")
+old = shutil.copytree(lab.setup, lab.dir / "old")
 if lab.account:
     for path in (old, old / "node.key"):
         os.chown(path, lab.account, lab.account)
@@ -29,7 +21,7 @@ time.sleep(1)
 lab.stop_node(2)
 lab.must(TARN, "add", "--host", lab.host(3), "--port", lab.port)
 lab.start_node(3)
-if not until(lambda: lab.status()["nodes"][-1]["state"] == "up", 20):
+if not until(lambda: lab.status()["nodes"][-1]["state"] == "up", 60):
     undecided("the new node did not join")
 lab.must(TARN, "user", "revoke", "bob")
 time.sleep(1)
@@ -38,11 +30,17 @@ for node in (0, 1):
 for node in (0, 1):
     shutil.rmtree(lab.data / f"node-{node}")
     lab.start_node(node)
-lab.setup = current if os.environ.get("CURRENT") else old
+lab.setup = old
 lab.start_node(2)
-time.sleep(3)
-lab.must(TARN, "recover", "--yes", "--accept-loss")
-time.sleep(6)
+
+
+# Until the nodes have read their disks, and the leader is given up, the command may fail.
+def has_resumed() -> bool:
+    return lab.tarn("recover", "--yes", "--accept-loss").returncode == 0
+
+
+if not until(has_resumed, 90):
+    undecided("the cluster did not resume")
 members = [node["id"] for node in lab.status()["nodes"]]
 got = said(bob.python("import tarn; print(tarn.open('a')[0])"))
 verdict(
