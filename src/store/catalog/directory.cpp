@@ -136,6 +136,10 @@ Result<Right> Directory::share(const Share& share, const Origin& origin) {
   return before;
 }
 
+void Directory::end_all_shares() {
+  for (auto& [array, grant] : grants_) grant.shares.clear();
+}
+
 Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
   const auto found = entries_.find(name);
   if (found == entries_.end()) return missing(name);

@@ -53,6 +53,7 @@ class Directory {
   Outcome publish(const Publish& publish, const Origin& origin);
   // Gives the right that the user had before.
   Result<Right> share(const Share& share, const Origin& origin);
+  void end_all_shares();
 
   // The amendment must have passed check().
   void amend(const Amend& amend, const Origin& origin);

@@ -48,7 +48,11 @@ Outcome State::on(const entry::Found& found) {
 Outcome State::on(const entry::Begin& begin) {
   directory_.renumber(begin.salt);
   roster_.renumber(begin.salt);
-  if (begin.newest) roster_.resume(begin.epoch, *begin.newest);
+  if (!begin.newest) return {};
+  // The map tells that a right was taken away in the entries that are lost, but not which.
+  if (begin.epoch > epoch() && begin.newest->unshared_at > map().unshared_at)
+    directory_.end_all_shares();
+  roster_.resume(begin.epoch, *begin.newest);
   return {};
 }
 
