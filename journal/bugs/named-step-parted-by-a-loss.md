@@ -14,12 +14,13 @@ back spoils the later receipts of its array in that group. A step that is wholly
 **Tests.** That case, `store.StoreTest.ANamedCommitThatALossHasParted...` and `blocks.Calls.AReceiptLasts...`.
 
 **Cost.** A receipt takes 17 bytes in a checkpoint and about 80 in memory, until its array is removed. Skipping a step takes a round to the groups that it wrote, which must serve. Group
-entries and state 4 gain fields. A block that goes back far also spoils steps that wrote only its neighbours. Steps that earlier releases saved have no receipts, and `settle` goes by the record alone.
-
-**Still open,** as a tester (model) showed. Both cases are expected to fail.
-
-- `store/lost_step_reruns_after_its_successor`: a wholly lost step runs again after a later one that had read its write and survives. Nothing records what a step read, and to do so changes a stored format.
-- `store/settle_after_accepted_loss`: `settle(name)` errs both ways. To check receipts after a "yes" would make every `settle` need the groups that the step wrote, just when some are down. After a "no" it would need all groups.
+entries and state 4 gain fields. A block that goes back far also spoils steps that wrote only its neighbours. Steps that earlier releases saved have no receipts.
 
 **Tried.** Refusing every name from before a loss lost: it stops jobs that lost nothing, and misses a step whose record is gone. Sessions' records can't stand in for receipts, as
 they are dropped once acknowledged.
+
+**Later.** A tester (model) found that `settle` of a name still went by the record alone: of 96 steps it called 15 saved whose write was gone, and 16 not saved whose write was there. It now
+throws for both, and the same store test checks that. A "yes" is checked against the receipts that the record lists. No group knows whether another has gone back, so that is done in every
+cluster, and a group with no leader is passed over after 2 s: it must not stop an answer where nothing was lost. So a "yes" still goes by the record for such a group, and for a step some of
+whose arrays have been removed. A "no" is checked against every group, which must serve, but only if the recording group has ever gone back.
+[A step that is wholly lost](lost-step-runs-after-its-successor.md) can still run out of order.

@@ -57,6 +57,43 @@ TEST_F(GoingBack, NoIdOfAnArrayUserOrKeyIsUsedAgain) {
   EXPECT_FALSE(servers.at(NodeId{5})->check_key("ann", ann.generation).ok());
 }
 
+class SharesGoingBack : public GoingBack {
+ protected:
+  // Node 2 hears that Bob may read "a", and that he may no longer read "b".
+  SharesGoingBack() {
+    start_node(NodeId{2});
+    change(ChangeUser::Kind::kIssueKey, "bob");
+    array = create(connect(""), "a");
+    create(connect(""), "b");
+    share("a", Right::read);
+    share("b", Right::read);
+    share("b", Right::none);
+    world.run_for(2s);
+    crash(NodeId{2});
+  }
+
+  void share(const std::string& name, Right right) {
+    EXPECT_THAT(run(connect(""), &Client::share, name, "bob", right), IsOk());
+  }
+
+  ArrayId array{};
+};
+
+TEST_F(SharesGoingBack, ARightThatWasTakenAwayDoesNotComeBack) {
+  share("a", Right::none);
+  lose_the_others(false);
+  EXPECT_EQ(run(connect("bob"), &Client::open, "a").code(), Code::kDenied);
+  EXPECT_EQ(get(connect("bob"), array, kElsewhere).code(), Code::kDenied);
+  share("a", Right::read);
+  EXPECT_THAT(get(connect("bob"), array, kElsewhere), Gives(0));
+}
+
+TEST_F(SharesGoingBack, SharesStayIfNoLoweringWasLost) {
+  change(ChangeUser::Kind::kIssueKey, "ann");
+  lose_the_others(false);
+  EXPECT_THAT(get(connect("bob"), array, kElsewhere), Gives(0));
+}
+
 TEST_F(GoingBack, AForgottenRemovalIsMadeAgain) {
   start_node(NodeId{2});
   const Caller caller = connect("");
@@ -239,8 +276,17 @@ TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
   EXPECT_FALSE(has_lost_writes(early));
   EXPECT_FALSE(has_lost_writes(apart));
   EXPECT_TRUE(has_lost_writes(unwritten));
+  EXPECT_THAT(run(caller, &Client::settle, early), Gives(true));
+  EXPECT_THAT(run(caller, &Client::settle, apart), Gives(true));
+  EXPECT_EQ(run(caller, &Client::settle, unwritten).code(), Code::kInvalid);
+  EXPECT_EQ(run(caller, &Client::settle, unrecorded).code(), Code::kInvalid);
+  EXPECT_THAT(run(caller, &Client::settle, name_in(lost, "never tried")), Gives(false));
   EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kInvalid);
   EXPECT_EQ(save(undone, {lost}), Code::kOk);
+
+  // A written group that doesn't serve is not in the way of an answer.
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) crash(node);
+  EXPECT_THAT(run(caller, &Client::settle, early), Gives(true));
 }
 
 using Images = std::map<NodeId, sim::Disk::Image>;

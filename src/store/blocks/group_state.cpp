@@ -178,6 +178,7 @@ bool GroupState::has_receipt(const std::string& name, const BlockSets& blocks) c
 Result<bool> GroupState::has_writes(const HasWrites& request) const {
   const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
   if (!key) return false;
+  if (request.arrays.empty() && receipts_.contains(*key)) return true;
   std::optional<bool> are_whole;
   for (const ArrayId array : request.arrays) {
     if (is_dropped(array)) return true;

@@ -330,7 +330,8 @@ struct WasApplied {
 };
 
 // Gives whether the group still has all that the transaction of this name wrote there, or has
-// dropped one of its `arrays`. kBusy: it has yet to resolve it.
+// dropped one of its `arrays`. With no `arrays`, whether it has a receipt of that name for any.
+// kBusy: it has yet to resolve it.
 struct HasWrites {
   static constexpr net::Method kMethod = 321;
   static constexpr net::Lane kLane = net::Lane::kControl;

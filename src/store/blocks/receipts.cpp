@@ -1,5 +1,6 @@
 #include "store/blocks/receipts.hpp"
 
+#include <algorithm>
 #include <span>
 
 #include "store/storage/checksum.hpp"
@@ -24,6 +25,11 @@ std::optional<bool> Receipts::find(ArrayId array, Key name) const {
   if (receipts == arrays_.end()) return std::nullopt;
   const auto found = receipts->second.find(name);
   return found == receipts->second.end() ? std::nullopt : std::optional(found->second.is_whole);
+}
+
+bool Receipts::contains(Key name) const {
+  return std::ranges::any_of(arrays_,
+                             [name](const auto& item) { return item.second.contains(name); });
 }
 
 }  // namespace tarn::blocks

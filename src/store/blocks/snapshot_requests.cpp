@@ -208,7 +208,11 @@ void answer(Replica& replica, Validate request, Done<> done) {
 void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
   replica.read(
       {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
-        status.ok() ? done(replica.state().record_of(name)) : done(status);
+        if (!status.ok()) return done(status);
+        NameRecord record = replica.state().record_of(name);
+        const auto tenure = replica.node().host.tenure(replica.group());
+        record.has_gone_back = tenure && replication::epoch_of(tenure->term) > 0;
+        done(std::move(record));
       });
 }
 

@@ -1,5 +1,6 @@
 #include "store/client/calls.hpp"
 
+#include "store/catalog/gather.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/committer.hpp"
@@ -7,13 +8,41 @@
 namespace tarn::store {
 namespace {
 
+constexpr Duration kPatienceForReceipts = std::chrono::seconds(2);
+
 // Whether every copy of the request, past and future, gets this answer too.
 bool is_final(Code code) {
   return code == Code::kOk || code == Code::kNotFound || code == Code::kConflict ||
          code == Code::kInvalid || code == Code::kLimit;
 }
 
+Status parted() {
+  return fault(Code::kInvalid,
+               "it was saved, and part of that may have gone back when a loss was accepted. So "
+               "neither answer would be true. Check its arrays");
+}
+
+std::vector<blocks::HasWrites> questions_about(const std::string& name,
+                                               const blocks::NameRecord& record,
+                                               const catalog::ClusterMap& map) {
+  std::vector<ArrayId> arrays;
+  for (const auto& [array, then] : record.wrote) arrays.push_back(array);
+  std::vector<blocks::HasWrites> requests;
+  for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
+    if (record.receipts_in.contains(group)) requests.push_back({GroupId{group}, name, arrays});
+  }
+  return requests;
+}
+
 }  // namespace
+
+Calls::Calls(Cluster& cluster)
+    : cluster_(cluster),
+      sessions_(cluster),
+      impatient_(
+          cluster.transport(),
+          [&cluster](GroupId group) { return catalog::holders_of(cluster.map(), group); },
+          kPatienceForReceipts) {}
 
 // After a fault such as a full disk, an earlier copy may have been applied all the same. So the
 // fault is passed on only once the call has been settled as not applied.
@@ -93,8 +122,50 @@ void Calls::settle(const std::string& call, Done<bool> done) {
   if (const Status status = check_call_name(call); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
-  cluster_.call(blocks::Settle{.group = home_of(cluster_.map(), call), .name = call},
-                std::move(done));
+  const blocks::WasApplied question{home_of(cluster_.map(), call), call};
+  cluster_.call(blocks::Settle{.group = question.group, .name = call},
+                [this, question, done = std::move(done)](const Result<bool>& applied) {
+                  if (!applied.ok()) return done(applied);
+                  cluster_.call(question, [=, this](const Result<blocks::NameRecord>& record) {
+                    if (!record.ok()) return done(record.status());
+                    if (*applied) return confirm_saved(question.name, *record, done);
+                    record->has_gone_back ? confirm_unsaved(question.name, done) : done(false);
+                  });
+                });
+}
+
+// An accepted loss may have taken some of the writes. Nothing here tells whether there has been
+// one, so a group that doesn't serve must not stand in the way of the answer.
+void Calls::confirm_saved(const std::string& name, const blocks::NameRecord& record,
+                          Done<bool> done) {
+  const std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster_.map());
+  if (record.use != blocks::NameUse::kApplied || requests.empty()) return done(true);
+  const auto one_done = catalog::gather(
+      requests.size(),
+      [done = std::move(done)](const Status& whole) { whole.ok() ? done(true) : done(whole); });
+  for (const blocks::HasWrites& request : requests) {
+    impatient_.call(request, [one_done](const Result<bool>& found) {
+      one_done(found.ok() && !*found ? parted() : Status{});
+    });
+  }
+}
+
+// An accepted loss may have taken the name's record, and left some of the writes.
+void Calls::confirm_unsaved(const std::string& name, Done<bool> done) {
+  std::vector<blocks::HasWrites> requests(cluster_.map().groups.size(), {.name = name});
+  for (std::uint32_t group = 0; group < requests.size(); ++group)
+    requests[group].group = GroupId{group};
+  cluster_.call_all(
+      requests, [this, name, done = std::move(done)](const Result<std::vector<bool>>& found) {
+        if (!found.ok()) return done(found.status());
+        if (std::ranges::count(*found, true) == 0) return done(false);
+        // They may be of a try that has begun since the answer.
+        cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name},
+                      [done](const Result<blocks::NameRecord>& record) {
+                        if (!record.ok()) return done(record.status());
+                        record->use == blocks::NameUse::kFree ? done(parted()) : done(false);
+                      });
+      });
 }
 
 void Calls::use_of_name(const std::string& name, Done<blocks::NameRecord> done) {
@@ -110,12 +181,7 @@ void Calls::use_of_name(const std::string& name, Done<blocks::NameRecord> done) 
 
 void Calls::find_writes(const std::string& name, blocks::NameRecord record,
                         Done<blocks::NameRecord> done) {
-  std::vector<ArrayId> arrays;
-  for (const auto& [array, then] : record.wrote) arrays.push_back(array);
-  std::vector<blocks::HasWrites> requests;
-  for (std::uint32_t group = 0; group < cluster_.map().groups.size(); ++group) {
-    if (record.receipts_in.contains(group)) requests.push_back({GroupId{group}, name, arrays});
-  }
+  const std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster_.map());
   if (requests.empty()) return done(std::move(record));
   cluster_.call_all(requests, [record = std::move(record), done = std::move(done)](
                                   const Result<std::vector<bool>>& found) mutable {

@@ -12,7 +12,7 @@ namespace tarn::store {
 
 class Calls {
  public:
-  explicit Calls(Cluster& cluster) : cluster_(cluster), sessions_(cluster) {}
+  explicit Calls(Cluster& cluster);
 
   // See Client.
   void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);
@@ -26,6 +26,8 @@ class Calls {
  private:
   void find_writes(const std::string& name, blocks::NameRecord record,
                    Done<blocks::NameRecord> done);
+  void confirm_saved(const std::string& name, const blocks::NameRecord& record, Done<bool> done);
+  void confirm_unsaved(const std::string& name, Done<bool> done);
   template <class Message>
   void send_once(Message message, Done<typename Message::Reply> done);
   void settle(const CallId& call, Done<bool> done);
@@ -33,6 +35,7 @@ class Calls {
 
   Cluster& cluster_;
   Sessions sessions_;
+  blocks::Router impatient_;  // Soon gives up on a group that has no leader.
 };
 
 }  // namespace tarn::store

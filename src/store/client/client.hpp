@@ -146,7 +146,8 @@ class Client {
   void element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done);
 
   // Gives whether the call was applied. If it was not, no try that has begun will be. `call` is the
-  // text of a runtime call ID, or a caller's own name.
+  // text of a runtime call ID, or a caller's own name. kInvalid if a loss has left the transaction
+  // of that name in part.
   void settle(std::string call, Done<bool> done);
   // Gives whether a transaction of this name was applied, and changes nothing.
   void use_of_name(std::string name, Done<blocks::NameRecord> done);
