@@ -42,6 +42,9 @@ class Arena {
   // Such a block of main's travels only in the room that the others leave.
   void put_last(Address block) { slot_at(block).last = true; }
   bool comes_last(Address block) const { return live_slot(block)->last; }
+  // Strings and paths that the C++ library has filled come after even those.
+  void mark_as_text(Address block) { slot_at(block).text = true; }
+  bool is_text(Address block) const { return live_slot(block)->text; }
 
   // Makes sure that there is memory at the slot.
   bool map(Address slot);
@@ -66,7 +69,8 @@ class Arena {
     bool live = false;
     bool pinned = false;
     bool dirty = false;
-    bool last = false;
+    bool last : 1 = false;
+    bool text : 1 = false;
   };
   struct Region {
     std::vector<Slot> slots;

@@ -26,6 +26,8 @@ struct Room {
 constexpr Room kUsualRoom{std::size_t{1} << 20, std::size_t{2} << 20};
 constexpr Room kLargeRoom{std::size_t{64} << 20, std::size_t{64} << 20};
 std::atomic<bool> has_large_room = false;  // Once a body has missed a block.
+constexpr std::size_t kUsualTextBytes = std::size_t{64} << 10;
+std::atomic<bool> has_room_for_text = false;  // Once the large room has not helped.
 
 std::atomic<Tables> shared_tables = Tables::kLarge;
 
@@ -63,6 +65,11 @@ class Capture {
     scan();
     for (std::size_t next = 0; next < last_.size();) {  // It grows meanwhile.
       copy_mains(last_[next++]);
+      scan();
+    }
+    if (!has_room_for_text) room_for_mains_.all = std::min(room_for_mains_.all, kUsualTextBytes);
+    for (std::size_t next = 0; next < text_.size();) {
+      copy_mains(text_[next++]);
       scan();
     }
     std::ranges::sort(changes_.blocks);
@@ -145,6 +152,7 @@ class Capture {
         !seen_.insert(block->begin).second)
       return;
     if (lock_.arena().zone_of(pointer) != Zone::kMain) return copy(*block);
+    if (lock_.arena().is_text(block->begin)) return text_.push_back(*block);
     lock_.arena().comes_last(block->begin) ? last_.push_back(*block) : copy_mains(*block);
   }
 
@@ -177,6 +185,7 @@ class Capture {
   std::vector<Range> unscanned_;
   std::size_t scanned_ = 0;
   std::vector<Range> last_;  // Main's blocks that wait for the others.
+  std::vector<Range> text_;  // And those that wait for these.
   absl::flat_hash_set<Address> seen_;
   RangeSet pages_;
   RangeSet needed_pages_;  // Have a block that a word plainly points to, so can't be withheld.
@@ -202,10 +211,11 @@ std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const R
 std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
                                          std::span<const Range> roots) {
   if (!cause.starts_with(kUsedCallersMemory)) return std::nullopt;
-  has_large_room = true;
-  Buffer more = capture(roots);
-  if (more.size() <= sent.size()) return std::nullopt;
-  return more;
+  for (std::atomic<bool>* has_room : {&has_large_room, &has_room_for_text}) {
+    *has_room = true;
+    if (Buffer more = capture(roots); more.size() > sent.size()) return more;
+  }
+  return std::nullopt;
 }
 
 Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent,

@@ -138,7 +138,7 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
       if (is_in_bodys_code) tracker.held->insert(block->begin);
       // Text that main has read must not crowd out the tables that bodies use.
       if (*zone == Zone::kMain && !is_programs(address_of(caller)))
-        lock.arena().put_last(block->begin);
+        lock.arena().mark_as_text(block->begin);
       return block->area().data();
     }
   }
