@@ -110,6 +110,55 @@ TEST_F(GoingBack, AForgottenRemovalIsMadeAgain) {
   EXPECT_THAT(get(caller, arrays->front().id, kElsewhere), Gives(7));
 }
 
+class ReplacedCoordinates : public GoingBack {
+ protected:
+  // Node 2 hears of the first coordinates, and misses two edits.
+  ReplacedCoordinates() {
+    start_node(NodeId{2});
+    const Caller caller = connect("");
+    const ArrayId array = create(caller, "a");
+    const auto give = [&](char digit) {
+      const ArrayId coordinates = create(caller, name(digit));
+      EXPECT_THAT(fill(caller, coordinates, kElsewhere, digit), IsOk());
+      const Index length = run(caller, &Client::open, "a")->layout.length();
+      const catalog::Amend amend{array, length, length, {{catalog::kCoordinatesKey, name(digit)}}};
+      EXPECT_THAT(run(caller, &Client::amend, amend), IsOk());
+      world.run_for(3s);
+      return coordinates;
+    };
+    sets.push_back(give('a'));
+    crash(NodeId{2});
+    sets.push_back(give('b'));
+    sets.push_back(give('c'));
+  }
+
+  static std::string name(char digit) { return ".coordinates/" + std::string(24, digit); }
+  auto blobs_held() { return servers.at(NodeId{5})->status().blobs.blobs_held; }
+
+  std::vector<ArrayId> sets;
+};
+
+TEST_F(ReplacedCoordinates, AreThereIfTheCatalogGoesBackToThem) {
+  lose_the_others(true);
+  world.run_for(10s);
+  const Caller caller = connect("");
+  EXPECT_THAT(run(caller, &Client::open, name('a')), IsOk());
+  EXPECT_THAT(get(caller, sets.front(), kElsewhere), Gives('a'));
+}
+
+TEST_F(ReplacedCoordinates, OneSetIsKeptUntilTheReplicaHasCaughtUp) {
+  EXPECT_EQ(blobs_held(), 2);
+  start_node(NodeId{2});
+  world.run_for(15s);
+  EXPECT_EQ(blobs_held(), 1);
+}
+
+TEST_F(ReplacedCoordinates, GoWithTheirArray) {
+  ASSERT_THAT(run(connect(""), &Client::remove, "a"), Gives(true));
+  world.run_for(6s);
+  EXPECT_EQ(blobs_held(), 1);
+}
+
 TEST_F(GoingBack, TheMapThatRunningNodesRememberIsKeptAndLaterOnesReachThem) {
   const catalog::User ann = change(ChangeUser::Kind::kIssueKey, "ann");
   for (int key = 0; key < 10; ++key) change(ChangeUser::Kind::kIssueKey, "bob");

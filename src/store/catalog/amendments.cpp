@@ -116,7 +116,7 @@ void Directory::carry_out(const Amend& amend) {
   ArrayInfo& held = entries_.at(find(amend.array)->name).array;
   const std::string earlier(reference_in(held.attributes));
   replace(held, amended(held, amend));
-  if (earlier != reference_in(held.attributes)) release(earlier);
+  if (earlier != reference_in(held.attributes)) release(earlier, held.id);
 }
 
 const Claim* Directory::claim_on(ArrayId array) const {

@@ -70,6 +70,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   dropping_.insert(id);
   later_.former_names.forget(id);
   later_.claims.erase(id);
+  std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
   return {.array = id};
 }
 

@@ -35,6 +35,13 @@ struct Claim {
   TARN_FIELDS(amend, user)
 };
 
+// Coordinates that are being dropped because an amendment gave their array others.
+struct Replaced {
+  ArrayId array{};
+  ArrayId coordinates{};
+  TARN_FIELDS(array, coordinates)
+};
+
 ArrayInfo amended(ArrayInfo array, const Amend& amend);
 
 // The value of kCoordinatesKey, or nothing.
@@ -102,7 +109,10 @@ class Directory {
 
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
+  // Those among them that an array which is still there used to have, the earliest first.
+  const std::vector<Replaced>& replaced() const { return later_.replaced; }
   void mark_dropped(ArrayId array) {
+    std::erase_if(later_.replaced, [&](const Replaced& old) { return old.coordinates == array; });
     dropping_.erase(array);
     grants_.erase(array);
   }
@@ -133,7 +143,8 @@ class Directory {
     FormerNames former_names;
     std::uint64_t stock_epoch = 0;
     std::set<std::string> left_coordinates;  // Those that some removed array had.
-    TARN_FIELDS(claims, now_s, former_names, stock_epoch, left_coordinates)
+    std::vector<Replaced> replaced;
+    TARN_FIELDS(claims, now_s, former_names, stock_epoch, left_coordinates, replaced)
   };
 
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
@@ -145,7 +156,7 @@ class Directory {
   // The arrays of coordinates that some array has or has claimed, and those arrays.
   std::multimap<std::string_view, ArrayId> references() const;
   void note_use(const ArrayInfo& array, const Origin& origin);
-  void release(const std::string& reference);
+  void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
   void replace(ArrayInfo& held, ArrayInfo changed);
   ArrayInfo with_shares(ArrayInfo array) const;

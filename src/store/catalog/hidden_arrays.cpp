@@ -97,10 +97,10 @@ void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
   if (found != entries_.end() && found->second.array.owner == array.owner) renew(found->second);
 }
 
-void Directory::release(const std::string& reference) {
+void Directory::release(const std::string& reference, ArrayId array) {
   if (is_coordinates(reference) && entries_.contains(reference) &&
       !references().contains(reference))
-    remove(reference, {});
+    later_.replaced.push_back({array, remove(reference, {}).array});
 }
 
 void Directory::remove_left_coordinates(const ArrayInfo& wanted) {

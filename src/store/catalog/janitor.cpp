@@ -55,10 +55,27 @@ void Janitor::take_stock(Done<> done) {
   });
 }
 
+// An accepted loss can take the catalog back to what its slowest replica has saved. So of each
+// array, the coordinates that this replica still names stay on the disks: never more than one set.
+std::set<ArrayId> Janitor::coordinates_to_spare() {
+  const std::map<ArrayId, LogIndex> before = std::exchange(replaced_by_, {});
+  const LogIndex saved = replica_.saved_by_all();
+  std::set<ArrayId> arrays;
+  std::set<ArrayId> spared;
+  for (const auto& [array, coordinates] : replica_.state().directory().replaced()) {
+    const auto seen = before.find(coordinates);
+    const LogIndex index = seen != before.end() ? seen->second : replica_.applied_index();
+    replaced_by_[coordinates] = index;
+    if (index > saved && arrays.insert(array).second) spared.insert(coordinates);
+  }
+  return spared;
+}
+
 void Janitor::take_up() {
+  const std::set<ArrayId> spared = coordinates_to_spare();
   for (const ArrayId array : replica_.state().directory().dropping()) {
     if (waiting_.size() >= kUnaskedDropsAtOnce) break;
-    drop_everywhere(array);
+    if (!spared.contains(array)) drop_everywhere(array);
   }
   arbiter_.watch_all();
 }

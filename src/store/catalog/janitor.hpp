@@ -37,6 +37,7 @@ class Janitor {
     Time since{};
   };
 
+  std::set<ArrayId> coordinates_to_spare();
   void drop_everywhere(ArrayId array);
   void report(ArrayId array, const Status& status);
 
@@ -46,6 +47,7 @@ class Janitor {
   blocks::Router router_;
   bool taking_stock_ = false;  // Unasked.
   std::set<std::string> ageing_when_idle_;
+  std::map<ArrayId, LogIndex> replaced_by_;  // How far the log was when each was first seen.
   Stopwatch tick_;
   Stopwatch hour_;
   std::map<ArrayId, std::vector<Done<>>> waiting_;  // For each array that is being dropped.

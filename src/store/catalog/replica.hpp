@@ -27,6 +27,8 @@ class Replica {
   // The token of the log's last era. It changes if the catalog may have gone back.
   std::uint64_t era() const;
   bool leading() const { return leading_; }
+  LogIndex applied_index() const { return host_.applied_index(kCatalogGroup); }
+  LogIndex saved_by_all() const { return host_.saved_by_all(kCatalogGroup); }
 
   // Gives what the entry's application did. After kNotLeader it may yet be applied.
   void propose(const Entry& entry, Done<Outcome> done);

@@ -157,6 +157,12 @@ class NodeHost final : public Host {
     return replica != nullptr ? replica->applied() : 0;
   }
 
+  LogIndex saved_by_all(GroupId group) const override {
+    const Replica* replica = find(group);
+    const Leader* leader = replica != nullptr ? replica->raft().leader() : nullptr;
+    return leader != nullptr ? leader->saved_by_all() : 0;
+  }
+
   Membership members(GroupId group) const override {
     const Replica* replica = find(group);
     return replica != nullptr ? replica->raft().entries().members() : Membership{};

@@ -203,6 +203,8 @@ class Host {
   // Empty unless caught_up().
   virtual std::optional<Tenure> tenure(GroupId group) const = 0;
   virtual LogIndex applied_index(GroupId group) const = 0;
+  // The highest index that every member is known to have saved. It is 0 unless this node leads.
+  virtual LogIndex saved_by_all(GroupId group) const = 0;
   // The newest that this replica knows, which may not be committed yet.
   virtual Membership members(GroupId group) const = 0;
   virtual std::vector<ReplicaStatus> status() const = 0;

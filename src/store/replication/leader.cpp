@@ -153,6 +153,12 @@ std::optional<Resignation> Leader::resignation() const {
   return ready ? std::optional(Resignation{successor_}) : std::nullopt;
 }
 
+LogIndex Leader::saved_by_all() const {
+  LogIndex index = local_.saved;
+  for (const auto& [node, follower] : followers_) index = std::min(index, follower.saved);
+  return index;
+}
+
 std::vector<NodeId> Leader::lagging() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, follower] : followers_) {

@@ -37,6 +37,8 @@ class Leader {
   Round confirmed_round() const;
   // The highest index that is now known to be committed.
   LogIndex commit() const;
+  // The highest index that every member is known to have saved, whether or not it answers.
+  LogIndex saved_by_all() const;
   bool established() const { return local_.commit >= first_index_; }
   bool majority_can_write() const;
 

@@ -3,11 +3,10 @@
 Promise (docs/operate/commands.md, tarn recover): the group "may lack the last saved writes", "One whose extension was
 lost has its earlier length", and the command "names each array that went back".
 
-Cause: an append replaces coordinates of over 32 KiB and drops the old ones from every group at once (amendments.cpp,
-carry_out). A catalog that goes back names the old ones again. Its stock-taking then removes those, as some group has
-dropped them (finish_removals), and drops the new ones, which it doesn't know (take_stock). None are left.
+Cause: an append replaces coordinates of over 32 KiB. If a data group goes back, the new ones are zeros, and the catalog
+has forgotten the old ones.
 
-NODES="3 4 5" takes a data group back instead of the catalog: the new coordinates are then zeros, and the old dropped.
+NODES="0 1 2" takes the catalog back instead, for which the old coordinates are kept.
 STATIONS=100 leaves the trigger out: the coordinates then fit in the catalog. So does LAG=0.
 """
 
@@ -31,7 +30,7 @@ def write(day):
         tas = file.createVariable('tas', 'f4', ('time', 'station'))
         tas.coordinates, tas[0] = 'lat', day + 1
 """
-*LOST, LAGGING = map(int, os.environ.get("NODES", "0 1 2").split())
+*LOST, LAGGING = map(int, os.environ.get("NODES", "3 4 5").split())
 cluster = Cluster(6)
 
 
