@@ -158,14 +158,6 @@ Number TimeUnits::convert(Number time, const TimeUnits& other) const {
   return other.time_after(since(other.origin_, other.calendar_, other.origin_nanoseconds_));
 }
 
-double TimeUnits::rounded(Number time) const {
-  const auto nearest = static_cast<double>(time);
-  const auto nanoseconds = static_cast<double>(std::round(time * nanoseconds_per_unit_));
-  const bool is_early = months_per_unit_ == 0 && nearest < time &&
-                        nearest * static_cast<double>(nanoseconds_per_unit_) < nanoseconds;
-  return is_early ? std::nextafter(nearest, HUGE_VAL) : nearest;
-}
-
 TimeUnits::TimeUnits(const std::string& text, std::string calendar)
     : text_(text), calendar_(std::move(calendar)) {
   static const std::regex kForm(

@@ -37,10 +37,6 @@ class TimeUnits {
   // calendars give that instant different dates.
   Number convert(Number time, const TimeUnits& other) const;
 
-  // The nearest double, or the next if that would be read as an earlier nanosecond. xarray
-  // truncates, and would put 00:13 in the minute before.
-  double rounded(Number time) const;
-
  private:
   // Both count from the origin.
   Number nanoseconds_in(Number time) const;

@@ -53,9 +53,7 @@ Values in_units_of(const Field& model, const Field& field, const std::string& na
   const bool stay_integers = !is_float(label.values.type) &&
                              !is_float(model.labels.at(name).values.type) &&
                              std::ranges::all_of(times, can_hold<std::int64_t>);
-  if (stay_integers) return Values::of(ElementType::int64, times);
-  for (Number& time : times) time = to.rounded(time);
-  return Values::of(ElementType::float64, times);
+  return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
 }
 
 void require_increasing(const std::vector<Number>& times, const Variable& coordinate) {

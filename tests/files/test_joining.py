@@ -158,6 +158,17 @@ def test_the_rounding_of_float_days_is_not_kept(tmp_path: Path, unit: str, per_d
     assert times[-1] > 5 * per_day
 
 
+def test_a_converted_time_is_the_number_that_a_file_has_for_it(tmp_path: Path) -> None:
+    steps = np.arange(144)
+    days, minutes = ((18250 * 144 + steps) / 144).tolist(), (steps * 10).tolist()
+    old, new = "days since 1970-01-01", "minutes since 2020-01-01"
+    files = save(tmp_path, part(days[:20], old), part(minutes[20:], new))
+    assert joined(files).time.values.tolist() == days
+    for k in range(1, 8):
+        files = save(tmp_path, part(days[: k + 1], old), part(minutes[k:], new))
+        assert "overlap in time" in refusal("import", *files, "--var", "v", "--as", new_name())
+
+
 def test_an_export_shares_only_the_same_times(tmp_path: Path) -> None:
     def exported(*times: tuple[str, str]) -> list[Any]:
         files = save(tmp_path, *(part([0, 1], *one) for one in times))
