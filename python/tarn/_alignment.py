@@ -245,8 +245,9 @@ def _check_labels(source: Source, target: Target, axes: Mapping[Any, Any]) -> No
         own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
         if place not in own or own[place].values.size != given.values.size:
             continue
-        if not any(stand_for(given, wanted) for wanted in own.values()):
-            _refuse(place, given, own[place])
+        main = own.pop(place)  # First, since comparing dates with the others is slow.
+        if not any(stand_for(given, wanted) for wanted in (main, *own.values())):
+            _refuse(place, given, main)
 
 
 def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:

@@ -12,7 +12,8 @@ from tarn._coordinates import Coordinate
 from tarn._mentions import Date, month_in
 from tarn._spans import DAY, times_in
 
-NUMBER = re.compile(r"(?:(?<!\w)-)?\d+(?:\.\d+)?")
+NUMBER = re.compile(r"(?:(?<![^\W_])-)?\d+(?:\.\d+)?(?:e[-+]\d+)?")
+SOUTH_OR_WEST = re.compile(r"\d[ °]*[SW]\b")
 CLOCK = re.compile(r"(\d\d?):(\d\d)(?::00)?|(\d\d)([0-5]\d)")
 
 
@@ -49,11 +50,16 @@ def _numbers_in(one: Coordinate) -> list[NDArray[Any]]:
     ways: list[Any] = [one.values] if one.sort == "numbers" else []
     if one.quantity == "date":
         ways += [way for _, dates in times_in(one) for way in _in_dates(dates)]
-    elif one.sort == "text":
+    elif one.sort == "text" or isinstance(next(one.values.flat, None), datetime.time):
         ways = _in_text([str(item) for item in one.values.flat])
     elif one.values.dtype.kind == "m":
         ways = [one.values / np.timedelta64(seconds, "s") for seconds in (DAY, 3600, 60, 1)]
     return [np.asarray(way, float).ravel() for way in ways]
+
+
+def _is_north_or_east(one: Coordinate) -> bool:
+    is_named = "units" not in one.attributes and re.match("lat|lon", str(one.dims[0]).lower())
+    return bool(is_named) or one.quantity in ("n", "e")
 
 
 def have_same_numbers(given: Coordinate, wanted: Coordinate) -> bool:
@@ -64,9 +70,12 @@ def have_same_numbers(given: Coordinate, wanted: Coordinate) -> bool:
         seconds = given.values.ravel() / np.timedelta64(1, "s")
         if any(np.ptp(times - seconds) < 1 for times, _ in times_in(wanted)):
             return True
-    theirs = _numbers_in(given)
-    if counts(wanted) and (not theirs or given.quantity == "date"):
+    if counts(wanted) and (given.quantity == "date" or not _numbers_in(given)):
         return True  # The axis names nothing that they could contradict.
+    theirs = _numbers_in(given)
+    if given.sort == "text" and _is_north_or_east(wanted):
+        are_negative = [bool(SOUTH_OR_WEST.search(str(text))) for text in given.values.flat]
+        theirs = [np.where(are_negative, -abs(one), one) for one in theirs]
     for ours in _numbers_in(wanted):
         steps = np.diff(np.unique(ours[np.isfinite(ours)]))
         rounding = steps.min(initial=1) / 100

@@ -64,6 +64,9 @@ def _of_xarray(value: Any) -> Source:
 def _labels_in(index: Any) -> NDArray[Any]:
     if str(index.dtype).startswith(("Int", "UInt", "Float")) and not index.hasnans:  # Else objects.
         return np.asarray(index, str(index.dtype).lower())
+    are_objects = index.dtype == object  # As numbers stay once a word among them is dropped.
+    if are_objects and index.inferred_type in ("integer", "floating", "mixed-integer-float"):
+        return np.array(index.tolist())
     return np.asarray(index.tz_convert(None) if getattr(index, "tz", None) else index)
 
 

@@ -277,6 +277,13 @@ THREE_HOURS = pd.date_range("2001-03-05 06:00", periods=3, freq="90min")
         ("year", [2001], THREE_DAYS[:1], pd.to_datetime(["2002-01-01"])),
         ("month", [4, 5, 6], ["Apr", "May", "Jun"], ["Apr", "Jun", "May"]),
         ("level", [1000, 850], ["1000 hPa", "850 hPa"], ["850 hPa", "1000 hPa"]),
+        ("hour", [6, 7.5, 9], THREE_HOURS.time, THREE_HOURS.time[::-1]),
+        ("time", THREE_HOURS, THREE_HOURS.time, THREE_HOURS.time[::-1]),
+        ("rate", [1e-5, 1e-4], ["1e-05", "0.0001"], ["1e-06", "0.0001"]),
+        ("lat", [-10.0, 10], ["lat_-10", "lat_10"], ["lat_10", "lat_-10"]),
+        ("lat", [10.0, 20], ["10N", "20N"], ["10S", "20S"]),
+        ("lon", [-10.0, 10], ["10°W", "10°E"], ["10°E", "10°W"]),
+        ("power", [10, 20], ["10 W", "20 W"], ["20 W", "10 W"]),
         ("lat", [-15.0, 15], ["-15", "15.0"], ["north", "south"]),
         ("lat", [15.0, 25, 35], [15.0, 25, 35], [1.0, 2, 3]),
         ("lat", [15.0, 25], pd.interval_range(10, 30, 2), pd.interval_range(40, 60, 2)),
@@ -311,6 +318,23 @@ def test_labels_that_nothing_contradicts_or_that_another_coordinate_has() -> Non
     for index in "station", "town", None:
         assert takes(tarn.open(name), series(["Oslo", "Bergen"], index))
         assert not takes(tarn.open(name), series(["Oslo", "Rome"], index))
+
+
+@pytest.mark.parametrize("levels", [[850, 500], [8.5, 0.5], [850, 0.5]])
+def test_numbers_that_pandas_holds_as_objects(levels: list[float]) -> None:
+    table = series([*levels, "All"], "level").drop("All")
+    assert table.index.dtype == object
+    assert takes(saved(level=levels), table)
+    assert not takes(saved(level=levels), table.iloc[::-1])
+
+
+def test_dates_are_not_taken_apart_without_need(monkeypatch: pytest.MonkeyPatch) -> None:
+    """That takes most of a minute for 100,000 of them."""
+    name, coords = new_name(), {"time": THREE_DAYS, "expver": ("time", [1, 1, 5])}
+    tarn.save(xr.DataArray(np.zeros(3), coords, ["time"]), name)
+    monkeypatch.setattr("tarn._numbering.times_in", lambda _: pytest.fail("taken apart"))
+    for array in tarn.open(name), saved(time=[0, 1, 2]):
+        assert takes(array, series(THREE_DAYS))
 
 
 def test_an_appended_table_must_name_its_step(growing: Maker) -> None:
