@@ -80,10 +80,11 @@ std::optional<Running> as_node(const os::Path& process) {
   if (error || !find_mark(folder)) return std::nullopt;
   std::string file = value_of("--cluster", words);
   if (file.empty()) file = value_of("TARN_CLUSTER", words_in(process / "environ"));
-  return Running{
-      folder,
-      place / file,
-      {.prefix = program.parent_path().parent_path(), .readable = allowed_by(words, place)}};
+  return Running{folder,
+                 place / file,
+                 {.one_user = std::ranges::count(words, "--one-user") > 0,
+                  .prefix = program.parent_path().parent_path(),
+                  .readable = allowed_by(words, place)}};
 }
 
 // It goes by names alone, as anybody may have written the file, and could name what workers need.
@@ -108,12 +109,17 @@ bool exposes(const Running& node, const os::Path& folder) {
     return entry.filename().native().starts_with(kScratchPrefix);
   };
   std::error_code error;
-  return !fs::equivalent(node.folder, folder, error) && is_in_workers_reach(node.reach, folder) &&
+  return looks_from_the_start(node.reach) && !fs::equivalent(node.folder, folder, error) &&
+         is_in_workers_reach(node.reach, folder) &&
          !fs::is_symlink(node.folder / link_name_of(folder), error) &&
          std::ranges::any_of(entries_of(node.folder / kWorkersFolder), is_scratch);
 }
 
 }  // namespace
+
+bool looks_from_the_start(const WorkerOptions& options) {
+  return !options.one_user || !options.readable.empty();
+}
 
 Neighbours::Neighbours(os::Path folder, WorkerOptions options)
     : folder_(std::move(folder)),

@@ -10,6 +10,9 @@
 
 namespace tarn::node {
 
+// Otherwise the node expects no confined worker, and looks for neighbours only once one comes.
+bool looks_from_the_start(const WorkerOptions& options);
+
 // A neighbour is a node that runs on this machine, or ran while this one did, or whose folder lies
 // where workers may read. Any thread may use it.
 class Neighbours {

@@ -259,8 +259,7 @@ class Node {
     supervisor_->time_writes_with(disk_->stopwatch());
     if (!neighbours_) return {};
     supervisor_->before_launch([this] { look_for_neighbours(); });
-    // Nothing is hidden from the operator's workers there, and other users may never come.
-    if (!options_.one_user) look_for_neighbours();
+    if (looks_from_the_start(options)) look_for_neighbours();
     return {};
   }
 

@@ -83,24 +83,21 @@ TEST_F(ManyNeighbours, HaveTheirClusterFileReadOnce) {
   EXPECT_LT(bytes, 4 * kFileBytes);  // Other clusters may run on this machine.
 }
 
-TEST_F(ManyNeighbours, AreLookedForByOneUsersNodeOnlyWhenAnotherUserComes) {
-  if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
+TEST_F(ManyNeighbours, AreLookedForByOneUsersNodeOnlyIfItHasFoldersForOtherUsers) {
   const testing::LocalCluster own;
-  own.kill(0);
-  const testing::Process node(
-      own.command({testing::built("tarn"), "node", "--id", "0", "--dir", own.node_folder(0),
-                   "--one-user", "--allow-read", cluster.folder()}));
-  ASSERT_TRUE(testing::eventually([&] { return Program(own).start().ok(); }));
-  const auto has_looked = [&] {
-    return std::ranges::any_of(fs::directory_iterator(own.node_folder(0)), [](const auto& entry) {
-      return entry.path().filename().native().starts_with("neighbour-");
-    });
+  const auto start = [&](int node, std::vector<std::string> words) {
+    own.kill(node);
+    words.insert(words.begin(), {testing::built("tarn"), "node", "--id", std::to_string(node),
+                                 "--dir", own.node_folder(node), "--one-user"});
+    return std::make_unique<testing::Process>(own.command(words));
   };
-  EXPECT_FALSE(has_looked());
-  Program guest(own, "ann");
-  ASSERT_TRUE(guest.start().ok());
-  EXPECT_EQ(guest.probe("read", cluster.node_folder(7) / "store/blobs.data"), "refused");
-  EXPECT_TRUE(has_looked());
+  const auto plain = start(1, {});
+  const auto sharing = start(2, {"--allow-read", cluster.folder()});
+  const auto bytes_of = [](const auto& node) { return bytes_read_by(std::to_string(node->pid())); };
+  EXPECT_TRUE(testing::eventually([&] { return bytes_of(sharing) > kFileBytes; }));
+  ASSERT_TRUE(testing::eventually(
+      [&] { return own.tarn({"status"}).out.find("with all their") != std::string::npos; }));
+  EXPECT_LT(bytes_of(plain), kFileBytes);
 }
 
 // Nodes 0 and 1 of a shared cluster run, and node 2's folder is elsewhere in what workers may read.
