@@ -125,6 +125,25 @@ TEST_F(FiveCores, AProcessThatWakesAfterItsSuccessorStartedCompletesNoMajority) 
   EXPECT_TRUE(core(kR).caught_up());
 }
 
+TEST_F(FiveCores, AReplicaIsHeardThoughItsPredecessorsQueryCameLate) {
+  start_empty(kR);
+  const std::vector<Message> late = take(kR, kA);
+  lose_everything_in_flight();
+  start_empty(kR);
+  give(kR, kA, take(kR, kA));
+  give(kR, kA, late);
+  take(kA, kR);
+  for (int tick = 0; tick < 3; ++tick) {
+    for (const Name name : {kA, kR}) core(name).tick();
+    talk(kAll);
+  }
+
+  const auto index = core(kA).propose(Buffer::copy_of("x"));
+  ASSERT_TRUE(index.ok());
+  talk({kA, kB, kR});
+  EXPECT_EQ(core(kA).commit(), *index);
+}
+
 TEST_F(FiveCores, ASuccessorIsElectedByVotersThatHaveNotHeardOfTheHandover) {
   ASSERT_TRUE(core(kA).hand_over(NodeId{kB}).ok());
   ASSERT_EQ(core(kA).leader(), nullptr);

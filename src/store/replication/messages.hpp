@@ -177,7 +177,8 @@ struct Report {
 // The sender hears another incarnation of the receiver's replica than this one.
 struct Unheard {
   Incarnation incarnation = 0;
-  TARN_FIELDS(incarnation)
+  bool is_displaced = false;  // Even its query was refused, so another would be too.
+  TARN_FIELDS(incarnation, is_displaced)
 };
 
 struct Message {

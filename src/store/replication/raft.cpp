@@ -40,7 +40,7 @@ std::optional<Snapshot> Raft::receive(NodeId from, Message message) {
   if (const auto* unheard = std::get_if<Unheard>(&body)) {
     on(from, *unheard);
   } else if (!admit(from, message)) {
-    send(from, Unheard{message.sender});
+    send(from, Unheard{message.sender, std::holds_alternative<Query>(body)});
   } else if (const auto* query = std::get_if<Query>(&body)) {
     on(from, *query);
   } else if (auto* report = std::get_if<Report>(&body)) {

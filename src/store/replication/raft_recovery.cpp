@@ -62,7 +62,7 @@ bool Raft::admit(NodeId from, const Message& message) {
 // A peer that missed its first queries only needs one.
 void Raft::on(NodeId from, const Unheard& unheard) {
   if (unheard.incarnation != incarnation_) return;
-  if (!introduced_to_.contains(from))
+  if (!unheard.is_displaced && !introduced_to_.contains(from))
     return send(from, Query{incarnation_, false, excerpt_of(local_.entries, local_.commit)});
   incarnation_ = incarnation_ * random_() + random_();
   stamp_ = incarnation_;
