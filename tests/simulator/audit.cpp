@@ -158,11 +158,22 @@ Routine<> Audit::compare_replicas(Caller& caller) {
       }
       return std::nullopt;
     };
+    const auto applied_by = [&](NodeId node) -> LogIndex {
+      auto* server = cluster_.server(node);
+      return server != nullptr ? server->host().applied_index(block.group) : 0;
+    };
+    LogIndex latest = 0;
+    for (const NodeId node : cluster_.nodes()) latest = std::max(latest, applied_by(node));
     while (const auto node = unread()) {
+      const bool was_behind = applied_by(*node) < latest;
       const auto reply = co_await until<blocks::Read::Reply>(
           [&](auto done) { net::call(caller.process(), {*node}, read, {}, done); });
-      // That is what a replica says until it has applied the snapshot's index.
+      // That is what a replica says until it has applied the snapshot's index. One that is a whole
+      // era behind can't tell that from a group that went back, and clients then ask another.
       if (reply.code() == Code::kNotLeader) continue;
+      if (was_behind && reply.code() == Code::kSnapshotLost &&
+          reply.status().message.find("has gone back") != std::string::npos)
+        continue;
       if (!reply.ok()) co_return reply.status();
       const auto values = decode(reply->at(0));
       if (!values.ok()) co_return values.status();
