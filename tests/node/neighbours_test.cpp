@@ -97,7 +97,9 @@ TEST_F(ManyNeighbours, AreLookedForByOneUsersNodeOnlyIfItHasFoldersForOtherUsers
   EXPECT_TRUE(testing::eventually([&] { return bytes_of(sharing) > kFileBytes; }));
   ASSERT_TRUE(testing::eventually(
       [&] { return own.tarn({"status"}).out.find("with all their") != std::string::npos; }));
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They read as much in /proc.
   EXPECT_LT(bytes_of(plain), kFileBytes);
+#endif
 }
 
 // Nodes 0 and 1 of a shared cluster run, and node 2's folder is elsewhere in what workers may read.
