@@ -24,7 +24,7 @@ if(TARN_SANITIZE)
   target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
   target_link_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})
   # A sanitizer's operator new comes before a library's, but not before the executable's.
-  set(TARN_PROGRAM_SOURCES ${PROJECT_SOURCE_DIR}/src/worker/globals/operator_new.cpp)
+  set(TARN_PROGRAM_SOURCES ${PROJECT_SOURCE_DIR}/src/process_state/globals/operator_new.cpp)
 endif()
 tarn_runs_on_fibers(tarn_program_options INTERFACE)
 

@@ -1,6 +1,6 @@
 #include "worker/code_address.hpp"
 
-#include "worker/globals/objects.hpp"
+#include "process_state/globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {

@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "worker/globals/objects.hpp"
+#include "process_state/globals/objects.hpp"
 
 namespace tarn::worker {
 namespace {

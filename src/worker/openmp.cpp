@@ -4,9 +4,9 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "process_state/globals/linking.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
-#include "worker/globals/linking.hpp"
 #include "worker/segments.hpp"
 
 // Null unless the program uses OpenMP. The last is clang's.

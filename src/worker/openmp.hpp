@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/status.hpp"
-#include "worker/ambient/settings.hpp"
+#include "process_state/ambient/settings.hpp"
 
 namespace tarn::worker::openmp {
 

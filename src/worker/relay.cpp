@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "worker/globals/globals.hpp"
+#include "process_state/globals/globals.hpp"
 #include "worker/partials.hpp"
 
 namespace tarn::worker {

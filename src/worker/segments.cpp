@@ -3,7 +3,7 @@
 #include <xxhash.h>
 
 #include "base/os/cpu_time.hpp"
-#include "worker/globals/globals.hpp"
+#include "process_state/globals/globals.hpp"
 
 namespace tarn::worker::segments {
 namespace {

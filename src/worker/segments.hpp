@@ -5,7 +5,7 @@
 // before ends, it computes just what one thread would have. The caller checks that at each seam.
 #pragma once
 
-#include "worker/ambient/ambient.hpp"
+#include "process_state/ambient/ambient.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker::segments {

@@ -3,11 +3,11 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
-#include "worker/ambient/fortran_units.hpp"
+#include "process_state/ambient/fortran_units.hpp"
+#include "process_state/globals/globals.hpp"
+#include "process_state/globals/linking.hpp"
+#include "process_state/globals/start.hpp"
 #include "worker/execute/thread_scheduler.hpp"
-#include "worker/globals/globals.hpp"
-#include "worker/globals/linking.hpp"
-#include "worker/globals/start.hpp"
 #include "worker/segments.hpp"
 
 namespace tarn::worker {

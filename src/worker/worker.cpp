@@ -8,8 +8,8 @@
 
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
-#include "worker/ambient/fortran.hpp"
-#include "worker/ambient/redirects.hpp"
+#include "process_state/ambient/fortran.hpp"
+#include "process_state/ambient/redirects.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/mathematics.hpp"

@@ -14,10 +14,10 @@
 
 #include "caller/library/local_loop.hpp"
 #include "caller/library/local_undo.hpp"
-#include "worker/ambient/exception_flags.hpp"
-#include "worker/ambient/fortran_units.hpp"
+#include "process_state/ambient/exception_flags.hpp"
+#include "process_state/ambient/fortran_units.hpp"
+#include "process_state/globals/start.hpp"
 #include "worker/diagnostics/stops.hpp"
-#include "worker/globals/start.hpp"
 
 // The linker gives the bounds of this library's code.
 extern "C" [[gnu::visibility("hidden")]] const char __ehdr_start, __etext;

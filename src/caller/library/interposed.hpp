@@ -8,8 +8,8 @@
 #include <atomic>
 #include <utility>
 
-#include "worker/ambient/ambient.hpp"
-#include "worker/ambient/descriptors.hpp"
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/descriptors.hpp"
 
 // Defines `name`, with `real` for the function that it hides and `caller` for where it returns to.
 #define TARN_INTERPOSE(Result, name, parameters, ...)                              \

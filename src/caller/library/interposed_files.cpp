@@ -15,7 +15,7 @@
 #include <cstring>
 
 #include "caller/library/interposed.hpp"
-#include "worker/ambient/fortran_units.hpp"
+#include "process_state/ambient/fortran_units.hpp"
 
 namespace tarn::ambient {
 namespace {

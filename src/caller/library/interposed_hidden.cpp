@@ -6,8 +6,8 @@
 #include <cwchar>
 
 #include "caller/library/interposed.hpp"
-#include "worker/ambient/hidden_state.hpp"
-#include "worker/globals/start.hpp"
+#include "process_state/ambient/hidden_state.hpp"
+#include "process_state/globals/start.hpp"
 
 namespace tarn::ambient {
 namespace {

@@ -7,8 +7,8 @@
 #include "caller/library/steps.hpp"
 #include "caller/library/unfit_builds.hpp"
 #include "caller/library/unsettled.hpp"
+#include "process_state/ambient/exception_flags.hpp"
 #include "tarn/error.hpp"
-#include "worker/ambient/exception_flags.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
 

@@ -1,9 +1,9 @@
 #include "caller/library/local_loop.hpp"
 
 #include "caller/library/local_undo.hpp"
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/exception_flags.hpp"
 #include "tarn/error.hpp"
-#include "worker/ambient/ambient.hpp"
-#include "worker/ambient/exception_flags.hpp"
 #include "worker/execute/body_fibers.hpp"
 #include "worker/execute/value_space.hpp"
 #include "worker/partials.hpp"

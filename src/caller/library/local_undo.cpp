@@ -8,8 +8,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "worker/ambient/thread_locals.hpp"
-#include "worker/globals/heap.hpp"
+#include "process_state/ambient/thread_locals.hpp"
+#include "process_state/globals/heap.hpp"
 
 namespace tarn::library {
 namespace {

@@ -10,8 +10,8 @@
 #include <mutex>
 #include <optional>
 
-#include "worker/ambient/threads.hpp"
-#include "worker/globals/undo.hpp"
+#include "process_state/ambient/threads.hpp"
+#include "process_state/globals/undo.hpp"
 
 namespace tarn::library {
 

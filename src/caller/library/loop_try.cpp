@@ -5,8 +5,8 @@
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
+#include "process_state/globals/globals.hpp"
 #include "worker/diagnostics/backtrace.hpp"
-#include "worker/globals/globals.hpp"
 
 namespace tarn::library {
 namespace {

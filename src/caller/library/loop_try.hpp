@@ -9,7 +9,7 @@
 
 #include "caller/library/local_undo.hpp"
 #include "caller/loops/open_step.hpp"
-#include "worker/globals/pending.hpp"
+#include "process_state/globals/pending.hpp"
 
 namespace tarn::library {
 

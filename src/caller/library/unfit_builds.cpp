@@ -3,8 +3,8 @@
 #include <absl/strings/match.h>
 
 #include "caller/loops/setbacks.hpp"
-#include "worker/globals/objects.hpp"
-#include "worker/globals/protection.hpp"
+#include "process_state/globals/objects.hpp"
+#include "process_state/globals/protection.hpp"
 
 // Null unless the program counts for a profile.
 extern "C" [[gnu::weak]] char __gcov_master;

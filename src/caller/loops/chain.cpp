@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "worker/globals/changes.hpp"
-#include "worker/globals/more_tables.hpp"
+#include "process_state/globals/changes.hpp"
+#include "process_state/globals/more_tables.hpp"
 #include "worker/stray.hpp"
 
 namespace tarn::loops {

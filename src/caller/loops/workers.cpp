@@ -10,7 +10,7 @@
 #include "net/config/keys.hpp"
 #include "node/program_ids.hpp"
 
-#include "worker/globals/globals.hpp"
+#include "process_state/globals/globals.hpp"
 
 namespace tarn::loops {
 namespace {

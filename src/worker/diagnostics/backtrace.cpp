@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "base/os/process.hpp"
-#include "worker/globals/objects.hpp"
+#include "process_state/globals/objects.hpp"
 
 namespace tarn::diagnostics {
 namespace {

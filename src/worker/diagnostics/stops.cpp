@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "worker/globals/linking.hpp"
+#include "process_state/globals/linking.hpp"
 
 namespace tarn::diagnostics {
 namespace {

@@ -8,11 +8,11 @@
 #include <cstring>
 
 #include "base/os/process.hpp"
+#include "process_state/ambient/environment.hpp"
+#include "process_state/globals/globals.hpp"
 #include "tarn/detail/unchanged.hpp"
 #include "tarn/error.hpp"
-#include "worker/ambient/environment.hpp"
 #include "worker/execute/thread_scheduler.hpp"
-#include "worker/globals/globals.hpp"
 #include "worker/segments.hpp"
 #include "worker/statics.hpp"
 

@@ -1,12 +1,12 @@
 // The life of a fiber that runs the user's code: how it starts, is suspended, ends and fails.
 #pragma once
 
-#include "worker/ambient/ambient.hpp"
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/globals/allocate.hpp"
 #include "worker/execute/cursor.hpp"
 #include "worker/execute/fiber.hpp"
 #include "worker/execute/suspended_memory.hpp"
 #include "worker/execute/team.hpp"
-#include "worker/globals/allocate.hpp"
 #include "worker/workspace/own_writes.hpp"
 
 namespace tarn::worker {

@@ -16,13 +16,13 @@
 #include <new>
 
 #include "base/check.hpp"
-#include "worker/ambient/ambient.hpp"
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/globals/globals.hpp"
+#include "process_state/globals/objects.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/guard_page.hpp"
 #include "worker/execute/stack_switch.hpp"
-#include "worker/globals/globals.hpp"
-#include "worker/globals/objects.hpp"
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer's own sigaction expects a handler to return, and leaves signals blocked if not.

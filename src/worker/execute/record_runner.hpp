@@ -8,10 +8,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/globals/allocate.hpp"
 #include "tarn/detail/records.hpp"
-#include "worker/ambient/ambient.hpp"
 #include "worker/execute/record_outbox.hpp"
-#include "worker/globals/allocate.hpp"
 
 namespace tarn::worker {
 

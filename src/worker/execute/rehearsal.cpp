@@ -1,8 +1,8 @@
 #include "worker/execute/rehearsal.hpp"
 
+#include "process_state/globals/globals.hpp"
+#include "process_state/globals/system_libraries.hpp"
 #include "worker/execute/thread_scheduler.hpp"
-#include "worker/globals/globals.hpp"
-#include "worker/globals/system_libraries.hpp"
 
 namespace tarn::worker {
 namespace {

@@ -10,9 +10,9 @@
 #include <filesystem>
 #include <fstream>
 
-#include "worker/ambient/threads.hpp"
+#include "process_state/ambient/threads.hpp"
+#include "process_state/globals/start.hpp"
 #include "worker/execute/fiber.hpp"
-#include "worker/globals/start.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {

@@ -9,8 +9,8 @@
 #include <memory>
 #include <set>
 
+#include "process_state/globals/allocate.hpp"
 #include "worker/execute/whereabouts.hpp"
-#include "worker/globals/allocate.hpp"
 
 namespace tarn::worker {
 

@@ -2,7 +2,7 @@
 // to that thread, and other threads reach them only through later().
 #pragma once
 
-#include "worker/ambient/ambient.hpp"
+#include "process_state/ambient/ambient.hpp"
 #include "worker/execute/body_fibers.hpp"
 #include "worker/execute/call_meter.hpp"
 #include "worker/execute/calls.hpp"

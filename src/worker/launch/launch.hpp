@@ -8,7 +8,7 @@
 #include <memory>
 #include <mutex>
 
-#include "worker/globals/sealed_heap.hpp"
+#include "process_state/globals/sealed_heap.hpp"
 #include "worker/host.hpp"
 #include "worker/launch/copies.hpp"
 #include "worker/launch/courier.hpp"

@@ -1,6 +1,6 @@
 // What a program's caller and its workers say to each other.
 #include "fuzz/targets/samples.hpp"
-#include "worker/globals/changes.hpp"
+#include "process_state/globals/changes.hpp"
 #include "worker/protocol.hpp"
 #include "worker/read_boxes.hpp"
 #include "worker/relay.hpp"

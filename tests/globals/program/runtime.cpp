@@ -8,7 +8,7 @@
 #include <iostream>
 #include <optional>
 
-#include "worker/globals/globals.hpp"
+#include "process_state/globals/globals.hpp"
 
 namespace runtime {
 namespace {

@@ -1,0 +1,288 @@
+#include "process_state/ambient/fortran_units.hpp"
+
+#include <absl/strings/match.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstring>
+#include <mutex>
+
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/globals/linking.hpp"
+#include "worker/diagnostics/stops.hpp"
+
+// The linker gives the bounds of that section.
+extern "C" [[gnu::visibility("hidden")]] const char __start_tarn_fortran, __stop_tarn_fortran;
+
+namespace tarn::ambient {
+namespace {
+
+// How libgfortran.so.5 is told of a statement. It reads only the fields that `flags` names.
+struct Statement {
+  std::int32_t flags = 0;
+  std::int32_t unit = 0;
+  std::array<void*, 4> others{};
+  std::int32_t* status = nullptr;
+};
+struct Inquiry : Statement {
+  std::int32_t* exists;
+  std::int32_t* is_open;
+};
+struct Opening : Statement {
+  std::array<void*, 3> before{};
+  const char* kind = "scratch";
+  std::size_t kind_length = std::strlen(kind);
+  std::array<void*, 26> between{};
+  std::int32_t* new_unit = nullptr;
+  std::array<void*, 8> after{};
+};
+constexpr std::int32_t kFailed = 3, kHasStatus = 1 << 5;
+constexpr std::int32_t kOpensFile = 1 << 8, kOpensKind = 1 << 9, kOpensNewUnit = 1 << 23;
+constexpr std::int32_t kOpensWithAction = 1 << 14;
+// blank, delim, pad, decimal, round and sign.
+constexpr std::int32_t kOpensWithModes = 1 << 12 | 1 << 15 | 1 << 16 | 1 << 18 | 1 << 20 | 1 << 21;
+constexpr std::int32_t kInquiresIfOpen = 1 << 8, kInquiresOfFile = 1 << 14;
+constexpr std::int32_t kInquiresFurther = ~(2 * kInquiresIfOpen - 1);
+// action, write and readwrite.
+constexpr std::int32_t kInquiresIfWritable = 1 << 19 | 1 << 28 | 1 << 29;
+
+enum class Verb : std::uint8_t {
+  kOpen,
+  kClose,
+  kInquire,
+  kRead,
+  kWrite,
+  kRewind,
+  kBackspace,
+  kEndFile,
+  kFlush
+};
+constexpr std::array kFunctions{
+    "_gfortran_st_open",      "_gfortran_st_close",   "_gfortran_st_inquire",
+    "_gfortran_st_read",      "_gfortran_st_write",   "_gfortran_st_rewind",
+    "_gfortran_st_backspace", "_gfortran_st_endfile", "_gfortran_st_flush"};
+using Function = void (*)(Statement*);
+std::array<Function, kFunctions.size()> reals;
+
+std::mutex mutex;
+std::set<int>& units() {
+  static auto& open = *new std::set<int>;  // Loops may outlive statics.
+  return open;
+}
+
+// Those that bodies have opened with no action, and that only a worker's confinement may have made
+// read-only.
+std::set<int>& unwritable_units() {
+  static auto& open = *new std::set<int>;
+  return open;
+}
+
+std::atomic<bool> has_body_opened = false;
+
+// Where this thread is in a body's `open` that names no action.
+enum class Access : std::uint8_t { kNamed, kTriesToWrite, kOnlyReads };
+[[gnu::tls_model("initial-exec")]] constinit thread_local Access access_of_open = Access::kNamed;
+
+bool is_terminals(int unit) { return unit == 0 || unit == 5 || unit == 6; }
+
+void note(Verb verb, const Statement& done) {
+  const bool is_terminal = is_terminals(done.unit);
+  const bool opens = verb == Verb::kOpen ? !is_terminal || (done.flags & kOpensFile) != 0
+                                         : (verb == Verb::kRead || verb == Verb::kWrite) &&
+                                               done.unit > 0 && !is_terminal;
+  if ((done.flags & kFailed) != 0 || !(opens || verb == Verb::kClose)) return;
+  const std::lock_guard lock(mutex);
+  opens ? void(units().insert(done.unit)) : void(units().erase(done.unit));
+}
+
+// No other iteration can come upon it.
+bool is_private(const Opening& opening) {
+  return (opening.flags & kOpensNewUnit) != 0 && (opening.flags & kOpensKind) != 0 &&
+         absl::StartsWithIgnoreCase({opening.kind, opening.kind_length}, "scratch");
+}
+
+void note_shared_unit() {
+  has_body_opened = true;
+  Ambient* ambient = Ambient::current();
+  if (ambient == nullptr) return;
+  if (!ambient->is_serial()) diagnostics::stop(kOpensUnit);
+  ambient->note_file_use(nullptr, false);
+}
+
+// GNU's extensions can write to a unit without a statement.
+bool may_write_unseen() {
+  const Kept kept;
+  return std::ranges::any_of(globals::program_objects(), [](const globals::Object& object) {
+    return std::ranges::any_of(object.imports(), [](std::string_view name) {
+      return name.starts_with("_gfortran_fputc") || name.starts_with("_gfortran_fnum");
+    });
+  });
+}
+
+bool is_unwritable(int unit) {
+  const std::lock_guard lock(mutex);
+  return unwritable_units().contains(unit);
+}
+
+[[noreturn]] void refuse_unwritable(const char* use) {
+  diagnostics::stop(fmt::format(
+      "the body {} a file that its Fortran opened with no action, and a worker may only "
+      "read that file. Open it with action='read', and write it in main",
+      use));
+}
+
+// libgfortran would give `iostat` an error, or `inquire` an answer, that a plain loop doesn't get.
+void check_writable(Verb verb, const Statement& statement) {
+  if (!has_body_opened) return;
+  if ((verb == Verb::kWrite || verb == Verb::kEndFile) && is_unwritable(statement.unit))
+    refuse_unwritable("wrote to");
+  if (verb == Verb::kOpen &&
+      (statement.flags & (kOpensWithAction | kOpensNewUnit)) == kOpensWithAction &&
+      is_unwritable(statement.unit))
+    refuse_unwritable("gave an action to");
+  if (verb != Verb::kInquire || (statement.flags & kInquiresIfWritable) == 0) return;
+  std::unique_lock lock(mutex);
+  const bool may_be_unwritable = (statement.flags & kInquiresOfFile) != 0
+                                     ? !unwritable_units().empty()
+                                     : unwritable_units().contains(statement.unit);
+  lock.unlock();
+  if (may_be_unwritable) refuse_unwritable("asked whether it can write to");
+}
+
+// After an `open` or a `close`.
+void note_access(Verb verb, const Statement& done, Access access) {
+  if ((done.flags & kFailed) != 0) return;
+  const std::lock_guard lock(mutex);
+  if (access == Access::kOnlyReads) unwritable_units().insert(done.unit);
+  if (verb == Verb::kClose) unwritable_units().erase(done.unit);
+}
+
+[[gnu::section("tarn_fortran"), gnu::noinline]] void pass_on(Function real, Statement* statement) {
+  real(statement);
+  asm volatile("");  // Its frame must stay.
+}
+
+void run_in_body(Verb verb, Statement* statement, Function real) {
+  const bool has_no_unit = (verb == Verb::kOpen && (statement->flags & kOpensNewUnit) != 0) ||
+                           (verb == Verb::kInquire && (statement->flags & kInquiresOfFile) != 0);
+  const bool is_mains = !has_no_unit && caller_has_fortran_unit(statement->unit);
+  // As in the search for a free unit.
+  if (is_mains && verb == Verb::kInquire && (statement->flags & kInquiresFurther) == 0) {
+    real(statement);
+    if ((statement->flags & kInquiresIfOpen) != 0) *static_cast<Inquiry*>(statement)->is_open = 1;
+    return;
+  }
+  if (is_mains)
+    diagnostics::stop(
+        fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
+                    "main, and pass the values",
+                    statement->unit));
+  if (verb == Verb::kOpen && !has_no_unit && is_terminals(statement->unit) &&
+      (statement->flags & kOpensFile) == 0 && (statement->flags & kOpensWithModes) != 0)
+    diagnostics::stop(
+        "the body changed the settings of Fortran's terminal, which main would not see. Put them "
+        "in each statement");
+  if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) note_shared_unit();
+  check_writable(verb, *statement);
+  if (verb == Verb::kOpen && (statement->flags & kOpensWithAction) == 0)
+    access_of_open = Access::kTriesToWrite;
+  const bool changes_units = verb == Verb::kOpen || verb == Verb::kClose;
+  if (changes_units || verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
+  pass_on(real, statement);
+  if (!changes_units) return;
+  --held.locks;
+  const Kept kept;
+  note(verb, *statement);
+  note_access(verb, *statement, std::exchange(access_of_open, Access::kNamed));
+}
+
+void close(int unit) {
+  std::int32_t status = 0;
+  Opening closing{{.flags = kHasStatus, .unit = unit, .status = &status}};
+  reals[static_cast<std::size_t>(Verb::kClose)](&closing);
+}
+
+// A unit is locked from the start of a read or write until one of these.
+constexpr std::array kEnds{"_gfortran_st_read_done", "_gfortran_st_write_done"};
+std::array<Function, kEnds.size()> real_ends;
+
+template <std::size_t kWhich>
+void end_transfer(Statement* statement) {
+  real_ends[kWhich](statement);
+  if (held.locks > 0) --held.locks;
+}
+
+template <std::size_t kWhich>
+void run(Statement* statement) {
+  constexpr auto kVerb = static_cast<Verb>(kWhich);
+  if (Descriptors::current() != nullptr) return run_in_body(kVerb, statement, reals[kWhich]);
+  reals[kWhich](statement);
+  note(kVerb, *statement);
+}
+
+template <std::size_t... kWhich>
+void watch(std::index_sequence<kWhich...> /*all*/) {
+  reals = {reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, kFunctions[kWhich]))...};
+  if (reals.front() != nullptr) (globals::redirect(kFunctions[kWhich], run<kWhich>), ...);
+}
+
+}  // namespace
+
+void watch_fortran_units() {
+  watch(std::make_index_sequence<kFunctions.size()>{});
+  for (std::size_t k = 0; k < kEnds.size(); ++k) {
+    real_ends[k] = reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, kEnds[k]));
+    if (real_ends[k] != nullptr)
+      globals::redirect(kEnds[k], std::array{end_transfer<0>, end_transfer<1>}[k]);
+  }
+}
+
+void reserve_fortran_units(const std::set<int>& callers) {
+  static auto& reserved = *new std::set<int>;
+  std::int32_t status = 0;
+  // A new unit gets the highest number below -9 that is free.
+  for (std::int32_t unit = -1; std::ranges::any_of(
+           callers, [&](int wanted) { return wanted < unit && !reserved.contains(wanted); });) {
+    Opening opening{{.flags = kHasStatus | kOpensKind | kOpensNewUnit, .status = &status}};
+    opening.new_unit = &unit;
+    reals[static_cast<std::size_t>(Verb::kOpen)](&opening);
+    if (status != 0) break;
+    reserved.insert(unit);
+  }
+  std::erase_if(reserved, [&](int unit) {
+    if (callers.contains(unit)) return false;
+    close(unit);
+    return true;
+  });
+}
+
+std::set<int> open_fortran_units() {
+  const std::lock_guard lock(mutex);
+  return units();
+}
+
+bool passes_on_a_statement(const void* code) {
+  return code >= &__start_tarn_fortran && code < &__stop_tarn_fortran;
+}
+
+bool will_open_for_reading(int flags) {
+  if (access_of_open != Access::kTriesToWrite || (errno != EACCES && errno != EROFS) ||
+      (flags & (O_ACCMODE | O_TRUNC | O_EXCL)) != O_RDWR || may_write_unseen())
+    return false;
+  access_of_open = Access::kOnlyReads;
+  return true;
+}
+
+bool have_bodies_opened_units() { return has_body_opened; }
+
+void close_bodies_units() {
+  const std::lock_guard lock(mutex);
+  for (const int unit : std::exchange(units(), {})) close(unit);
+  unwritable_units().clear();
+  has_body_opened = false;
+}
+
+}  // namespace tarn::ambient

@@ -1,0 +1,61 @@
+#include "process_state/ambient/redirects.hpp"
+
+#include <pthread.h>
+#include <threads.h>
+
+#include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/descriptors.hpp"
+#include "process_state/ambient/environment.hpp"
+#include "process_state/ambient/fortran_flags.hpp"
+#include "process_state/ambient/fortran_units.hpp"
+#include "process_state/globals/linking.hpp"
+
+namespace tarn::ambient {
+namespace {
+
+int* errno_location() {
+  if (Ambient* ambient = Ambient::current())
+    ambient->ask_for_serial(
+        "the body uses errno, as std::stod and its kin do, and an earlier iteration may have set "
+        "it. Test results with std::isnan, and parse with std::from_chars");
+  return &errno;
+}
+
+void refuse_thread_specific(const char* name) {
+  if (Ambient::current() != nullptr)
+    refuse_from_body(
+        fmt::format("the body called {}, whose values stay with main's thread. Use "
+                    "thread_local, or call the library that does this only in main",
+                    name));
+}
+
+void* thread_specific(pthread_key_t key) {
+  refuse_thread_specific("pthread_getspecific");
+  return pthread_getspecific(key);
+}
+
+void* thread_specific_in_c(tss_t key) {
+  refuse_thread_specific("tss_get");
+  return tss_get(key);
+}
+
+locale_t use_locale(locale_t locale) {
+  if (Ambient* ambient = Ambient::current(); ambient != nullptr && locale != locale_t{})
+    ambient->hold({.environment = true});
+  return uselocale(locale);
+}
+
+}  // namespace
+
+void redirect_own_modules() {
+  globals::redirect("__errno_location", errno_location);
+  globals::redirect("pthread_getspecific", thread_specific);
+  globals::redirect("tss_get", thread_specific_in_c);
+  globals::redirect("uselocale", use_locale);
+  redirect_descriptor_calls();
+  watch_fortran_units();
+  watch_fortran_flags();
+  hide_environment();
+}
+
+}  // namespace tarn::ambient

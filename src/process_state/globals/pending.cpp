@@ -1,0 +1,178 @@
+#include "process_state/globals/pending.hpp"
+
+#include <cxxabi.h>
+
+#include "process_state/globals/abandoned.hpp"
+#include "process_state/globals/heap.hpp"
+#include "process_state/globals/start.hpp"
+#include "process_state/globals/symbols.hpp"
+#include "process_state/globals/system_libraries.hpp"
+
+namespace tarn::globals {
+namespace {
+
+Range range_at(Address begin, const std::vector<Word>& words) {
+  return {begin, begin + words.size() * sizeof(Word)};
+}
+
+// A worker has whole pages of main's blocks, so a word of the arena may lie outside any block.
+bool is_programs(const Arena& arena, Address word) {
+  if (arena.holds(word)) return arena.find(word).has_value();
+  const auto covers_it = [&](const Snapshot& loaded) {
+    return std::ranges::any_of(loaded.parts(), [&](const Snapshot::Part& part) {
+      return range_of(part.live).covers({word, word + sizeof(Word)});
+    });
+  };
+  return covers_it(start().loaded) ||
+         std::ranges::any_of(system_libraries(), covers_it, &SystemLibrary::loaded);
+}
+
+// A word that nothing has set since it was relocated has the worker's own address of its target.
+bool was_relocated(Word workers, Word callers) {
+  return workers != callers && may_be_pointer(workers) &&
+         find_range(start().linked_modules, callers) != nullptr &&
+         find_range(start().own_modules, callers) == nullptr;
+}
+
+Status no_memory() {
+  return fault(Code::kLimit,
+               "there is no memory for what its body has left in static variables. It has "
+               "written nothing");
+}
+
+// The rest of a word may be another variable, which another thread uses.
+Word bytes_that_differ(Word one, Word other) {
+  Word mask = 0;
+  for (Word byte = 0xff; byte != 0; byte <<= 8) mask |= ((one ^ other) & byte) != 0 ? byte : 0;
+  return mask;
+}
+
+}  // namespace
+
+PendingWrites::~PendingWrites() { withdraw(); }
+
+void PendingWrites::withdraw() {
+  if (claimed_.empty()) return;
+  const heap::Lock lock;
+  for (const Address block : std::exchange(claimed_, {})) lock.arena().release(block);
+}
+
+Status PendingWrites::add(const Buffer& written) {
+  std::optional<Writes> writes = wire::decode<Writes>(written);
+  if (!writes || !writes->runs.is_well_formed() || !writes->allocated.is_well_formed() ||
+      !writes->abandoned_contents.is_well_formed() ||
+      writes->before.size() != writes->runs.words.size())
+    return fault(Code::kInvalid, "the static variables that its body wrote arrived malformed");
+  std::size_t next = 0;
+  for (const Range& place : writes->runs.places) {
+    for (Address at = place.begin; at < place.end; at += sizeof(Word), ++next)
+      change(at, {writes->before[next], writes->runs.words[next]});
+  }
+  for (const Address block : writes->freed) {
+    if (blocks_.erase(block) == 0) freed_.push_back(block);
+  }
+  auto words = writes->allocated.words.begin();
+  for (const Range& block : writes->allocated.places) {
+    const auto first = std::exchange(words, words + std::ssize(block.area()));
+    blocks_[block.begin].assign(first, words);
+  }
+  std::ranges::copy(writes->exit_calls, std::back_inserter(exit_calls_));
+  abandoned_.add(writes->abandoned);
+  abandoned_contents_.push_back(std::move(writes->abandoned_contents));
+  return {};
+}
+
+void PendingWrites::change(Address address, Change more) {
+  if (const auto after = blocks_.upper_bound(address); after != blocks_.begin()) {
+    auto& [begin, words] = *std::prev(after);
+    if (address < range_at(begin, words).end) {
+      words[(address - begin) / sizeof(Word)] = more.after;
+      return;
+    }
+  }
+  words_.try_emplace(words_.end(), address, more)->second.after = more.after;
+}
+
+Buffer PendingWrites::over(const Buffer& captured) const {
+  if (has_no_memory()) return captured;
+  Changes changes = wire::decode<Changes>(captured).value();
+  changes.abandoned.add(abandoned_);
+  Runs& runs = changes.runs;
+  for (Address end = 0; const auto& [address, word] : words_) {
+    // A place must lie within one variable or block, and no two blocks touch.
+    if (address != std::exchange(end, address + sizeof(Word))) runs.places.push_back({address});
+    runs.places.back().end = end;
+    runs.words.push_back(word.after);
+  }
+  for (const auto& [begin, words] : blocks_) {
+    for (std::vector<Range>* list : {&changes.blocks, &changes.taken, &runs.places})
+      list->push_back(range_at(begin, words));
+    runs.words.insert(runs.words.end(), words.begin(), words.end());
+  }
+  return wire::encode_flat(changes);
+}
+
+Status PendingWrites::prepare() {
+  if (has_no_memory()) return {};
+  const heap::Lock lock;
+  for (const auto& [address, word] : words_) {
+    if (is_programs(lock.arena(), address)) {
+      const Word now = read_unaligned(address);
+      if (was_relocated(word.before, now) ||
+          ((now ^ word.before) & bytes_that_differ(word.before, word.after)) == 0)
+        continue;
+    }
+    return fault(Code::kBusy,
+                 "its body writes {}, and another thread changes that while the loop runs. It has "
+                 "written nothing. Give each thread its own, or have the other wait",
+                 describe_variable(address));
+  }
+  for (const auto& [begin, words] : blocks_) {
+    if (!lock.arena().claim(range_at(begin, words))) return no_memory();
+    claimed_.push_back(begin);
+  }
+  for (const Range& pages : ranges_in(abandoned_)) {
+    if (!lock.arena().is_for_bodies(pages) || !lock.arena().map(pages)) return no_memory();
+  }
+  return {};
+}
+
+void PendingWrites::abandon(Arena& arena) const {
+  RangeSet all = arena.abandoned();
+  all.add(abandoned_);
+  arena.set_abandoned(std::move(all));
+  RangeSet filled;
+  for (const Runs& contents : abandoned_contents_) {
+    const auto is_abandoned = [&](const Range& pages) {
+      RangeSet asked;
+      asked.add(pages.begin, pages.end);
+      return asked.without(abandoned_).empty();
+    };
+    if (!contents.write(is_abandoned)) continue;
+    for (const Range& pages : contents.places) filled.add(pages.begin, pages.end);
+  }
+  for (const Range& pages : ranges_in(abandoned_.without(filled))) close_abandoned(pages);
+}
+
+void PendingWrites::make() {
+  if (!has_no_memory() || !freed_.empty()) {
+    const heap::Lock lock;
+    claimed_.clear();
+    for (const auto& [begin, words] : blocks_)
+      copy_words(words, range_at(begin, words).area().data());
+    for (const auto& [address, word] : words_) {
+      if (!is_programs(lock.arena(), address)) continue;
+      write_bytes(address, word.after,
+                  was_relocated(word.before, read_unaligned(address))
+                      ? ~Word{0}
+                      : bytes_that_differ(word.before, word.after));
+    }
+    for (const Address block : freed_) lock.arena().release(block);
+    if (!abandoned_.empty()) abandon(lock.arena());
+  }
+  for (const auto& [function, argument, module] : exit_calls_)
+    abi::__cxa_atexit(reinterpret_cast<void (*)(void*)>(function),
+                      reinterpret_cast<void*>(argument), reinterpret_cast<void*>(module));
+}
+
+}  // namespace tarn::globals

@@ -1,0 +1,51 @@
+// In the caller: what bodies have written to static variables, until their loop is saved.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "base/buffer.hpp"
+#include "base/status.hpp"
+#include "process_state/globals/arena.hpp"
+#include "process_state/globals/changes.hpp"
+
+namespace tarn::globals {
+
+// No other may be made from the first capture that its launches had until this is destroyed.
+class PendingWrites {
+ public:
+  PendingWrites() = default;
+  PendingWrites(const PendingWrites&) = delete;
+  ~PendingWrites();
+
+  // Takes what written() gave after a launch that had over() of a capture.
+  Status add(const Buffer& written);
+  // The capture, as if these writes had been made.
+  Buffer over(const Buffer& captured) const;
+
+  // Makes sure that make() will work. kBusy if the program has itself changed the same variables.
+  Status prepare();
+  void make();
+  void withdraw();  // Undoes prepare().
+
+ private:
+  struct Change {
+    Word before = 0;
+    Word after = 0;
+  };
+
+  void change(Address address, Change more);
+  bool has_no_memory() const { return words_.empty() && blocks_.empty() && abandoned_.empty(); }
+  void abandon(Arena& arena) const;
+
+  absl::btree_map<Address, Change> words_;  // Outside the new blocks.
+  std::map<Address, std::vector<Word>> blocks_;
+  std::vector<Address> freed_;
+  std::vector<ExitCall> exit_calls_;
+  RangeSet abandoned_;
+  std::vector<Runs> abandoned_contents_;
+  std::vector<Address> claimed_;  // By prepare(), and not yet the program's.
+};
+
+}  // namespace tarn::globals

@@ -1,0 +1,218 @@
+#include "process_state/globals/writes.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "process_state/globals/addresses.hpp"
+#include "process_state/globals/changes.hpp"
+#include "process_state/globals/objects.hpp"
+#include "process_state/globals/symbols.hpp"
+
+namespace tarn::globals {
+namespace {
+
+constexpr std::size_t kMostStrays = 16384;
+constexpr std::size_t kFewStrays = 256;  // Of one size, which come back even beyond that.
+constexpr std::size_t kMostBytesBeside = std::size_t{256} << 10;  // Of one size.
+
+std::size_t bytes_in(const Writes& writes) {
+  return (writes.runs.words.size() + writes.allocated.words.size()) * sizeof(Word);
+}
+
+// Follows the words that have changed to the new blocks.
+class Follower {
+ public:
+  Follower(const Arena& arena, const Context& context, Writes& writes)
+      : arena_(arena), context_(context), writes_(writes) {}
+
+  Status follow(std::vector<Range> unscanned) {
+    for (std::size_t next = 0; next < unscanned.size();) {
+      for (const Word& place : unscanned[next++].area()) {
+        const Word word = read_word(place);
+        if (!may_be_pointer(word)) continue;
+        if (Status status = check(address_of(&place), word); !status.ok()) return status;
+        if (const std::optional<Range> block = take(word)) unscanned.push_back(*block);
+      }
+      if (bytes_in(writes_) > kMaxCopiedTableBytes) {
+        return fault(
+            Code::kBodyFailed,
+            "the body wrote more than {} MiB of static data, such as {}, which is too much "
+            "to bring back. Make a constant table a global, and scratch space a std::vector",
+            kMaxCopiedTableBytes >> 20, describe_variable(unscanned.back().begin));
+      }
+    }
+    return {};
+  }
+
+  // A block that nothing points to has been leaked, or else its pointer is offset or disguised. It
+  // would travel with every later launch, so there are limits. A leak makes many blocks of one
+  // size, so the rarest sizes come first. Each word that comes back anyway could hide two pointers.
+  Status take_strays(const std::set<Address>& held) {
+    const std::size_t most = kMostStrays + bytes_in(writes_) / sizeof(std::uint32_t);
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+    std::map<std::size_t, std::vector<Range>> by_size;
+    for (const Range& block : arena_.blocks_in(Zone::kBodies)) {
+      if (arena_.is_pinned(block.begin) || seen_.contains(block.begin)) {
+        count += seen_.contains(block.begin) ? 0 : 1;
+        bytes += block.size();
+      } else if (held.contains(block.begin)) {
+        by_size[block.size()].push_back(block);
+      }
+    }
+    std::vector<std::vector<Range>> groups;
+    groups.reserve(by_size.size());
+    for (auto& [size, blocks] : by_size) groups.push_back(std::move(blocks));
+    std::ranges::stable_sort(groups, {}, &std::vector<Range>::size);
+    for (const std::vector<Range>& group : groups) {
+      const std::size_t more = group.size() * group.front().size();
+      if ((group.size() > kFewStrays && count + group.size() > most) ||
+          bytes + more > kMaxCopiedTableBytes)
+        continue;
+      count += group.size();
+      bytes += more;
+      for (const Range& block : group) take(block.begin);
+    }
+    if (odd_pointer_ != 0 &&
+        !std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) {
+      return fault(Code::kBodyFailed,
+                   "the body made {} point outside the memory that it has allocated, and there is "
+                   "too much of that to bring it all back. Keep a pointer to its start too",
+                   describe_variable(odd_pointer_));
+    }
+    abandon_rest(held);
+    return {};
+  }
+
+ private:
+  // Only a whole page can be made to fault, so strays that share one come back after all, if few.
+  void abandon_rest(const std::set<Address>& held) {
+    const auto is_left = [&](Address block) {
+      return held.contains(block) && !seen_.contains(block);
+    };
+    if (std::ranges::none_of(held, is_left)) return;
+    const std::vector<Range> blocks = arena_.blocks_in(Zone::kBodies);
+    RangeSet in_use;
+    for (const Range& block : blocks) {
+      const Range pages = pages_around(block);
+      if (!is_left(block.begin)) in_use.add(pages.begin, pages.end);
+    }
+    std::map<std::size_t, std::vector<Address>> beside;  // By size.
+    for (const Range& block : blocks) {
+      if (!is_left(block.begin)) continue;
+      if (!in_use.contains(block.begin)) {
+        const Range pages = pages_around(arena_.slot_of(block.begin));
+        writes_.abandoned.add(pages.begin, pages.end);
+      } else {
+        beside[block.size()].push_back(block.begin);
+      }
+    }
+    for (const auto& [size, group] : beside) {
+      if (size * group.size() > kMostBytesBeside) continue;
+      for (const Address block : group) take(block);
+    }
+    const std::vector<Range> abandoned = ranges_in(writes_.abandoned);
+    std::size_t bytes = 0;
+    for (const Range& pages : abandoned) bytes += pages.size();
+    if (bytes > kMaxCopiedTableBytes) return;
+    for (const Range& pages : abandoned) writes_.abandoned_contents.add(pages.area());
+  }
+
+  // Adds the block there, if it is new.
+  std::optional<Range> take(Address pointer) {
+    const std::optional<Range> block = arena_.find(pointer);
+    if (!block || arena_.zone_of(pointer) != Zone::kBodies || arena_.is_pinned(block->begin) ||
+        !seen_.insert(block->begin).second)
+      return std::nullopt;
+    writes_.allocated.add(block->area());
+    return block;
+  }
+
+  bool is_thread_local(Address address) const {
+    const auto holds_it = [=](const Range& in) { return in.holds(address); };
+    return std::ranges::any_of(context_.thread_locals, holds_it) ||
+           std::ranges::any_of(context_.teams_thread_locals, holds_it);
+  }
+
+  Status check(Address place, Word word) {
+    if (is_thread_local(word)) {
+      if (is_thread_local(place)) return {};
+      return fault(Code::kBodyFailed,
+                   "the body left a pointer to a thread_local variable, as a thread_local map, "
+                   "set or list does, and that can't be brought back. Make it static or local");
+    }
+    if (arena_.holds(word) && !arena_.find(word)) odd_pointer_ = place;
+    if (arena_.holds(word) || !points_into_worker(word)) return {};
+    return fault(Code::kBodyFailed,
+                 "the body made {} point to something that only its worker has, such as a file, an "
+                 "argument or a system library's memory. Keep a copy or an index instead, or make "
+                 "it a local variable",
+                 is_thread_local(place) ? "a thread_local variable" : describe_variable(place));
+  }
+
+  // Padding that was copied from the stack holds stale addresses of the stack and of code. Few of
+  // those are aligned as a block or a function is.
+  bool points_into_worker(Word word) {
+    if (is_callers({word, word + 1})) return false;
+    if (mapped_.empty()) mapped_ = mappings();
+    const Range* mapping = find_range(mapped_, word);
+    if (mapping == nullptr) return false;
+    const auto has_its_code = [=](const Object& object) {
+      return find_range(object.code_pages(), word) != nullptr;
+    };
+    return word % alignof(std::max_align_t) == 0 ||
+           !(mapping->holds(context_.stack) || std::ranges::any_of(loaded_objects(), has_its_code));
+  }
+
+  const Arena& arena_;
+  const Context& context_;
+  Writes& writes_;
+  absl::flat_hash_set<Address> seen_;
+  std::vector<Range> mapped_;
+  Address odd_pointer_ = 0;  // Where one lies that leads into the arena, but to no block.
+};
+
+}  // namespace
+
+Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
+                              const Context& context, const std::vector<ExitCall>& exit_calls) {
+  Writes writes{.freed = lock.freed(), .exit_calls = exit_calls};
+  for (const Snapshot::Part& part : before.parts()) {
+    for_each_difference(part.live, part.saved, [&](std::size_t begin, std::size_t end) {
+      writes.runs.add(part.live.subspan(begin, end - begin));
+      std::ranges::copy(part.saved.subspan(begin, end - begin), std::back_inserter(writes.before));
+    });
+  }
+  std::vector<Range> changed = writes.runs.places;
+  for (ExitCall& call : writes.exit_calls) changed.push_back(range_of({&call.argument, 1}));
+  for (const Range& place : context.thread_locals)
+    changed.push_back({round_up(place.begin), std::max(round_up(place.begin), place.end)});
+  Follower follower(lock.arena(), context, writes);
+  if (Status status = follower.follow(std::move(changed)); !status.ok()) return status;
+
+  if (writes.empty() || lock.held().empty()) return writes;
+  if (Status status = follower.take_strays(lock.held()); !status.ok()) return status;
+  return writes;
+}
+
+Address first_change(const Snapshot& before, std::span<const void* const> guards) {
+  RangeSet expected;
+  for (const void* guard : guards) {
+    expected.add(address_of(guard), address_of(guard) + sizeof(Word));
+    if (const auto variable = variable_guarded_by(address_of(guard)))
+      expected.add(variable->begin, variable->end);
+  }
+  for (const auto& [live, saved] : before.parts()) {
+    for (std::size_t at = 0; (at = next_difference(live, saved, at)) < live.size(); ++at) {
+      const Word changed = read_word(live[at]) ^ saved[at];
+      for (std::size_t byte = 0; byte < sizeof(Word); ++byte) {
+        const Address address = address_of(&live[at]) + byte;
+        if ((changed >> (8 * byte) & 0xff) != 0 && !expected.contains(address)) return address;
+      }
+    }
+  }
+  return 0;
+}
+
+}  // namespace tarn::globals
