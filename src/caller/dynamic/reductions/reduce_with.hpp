@@ -1,15 +1,13 @@
+// One reduction along axes, for one type of element and one reducer.
+#pragma once
+
 #include <cstring>
 #include <numeric>
 
-#include "caller/dynamic/loops.hpp"
+#include "caller/dynamic/reductions/reducers.hpp"
 #include "tarn/reduce.hpp"
 
 namespace tarn::dynamic {
-namespace {
-
-template <class T>
-using Widest = std::conditional_t<std::is_floating_point_v<T>, double,
-                                  std::conditional_t<std::is_signed_v<T>, Index, std::uint64_t>>;
 
 template <class T, class Reducer>
 void reduce_with(const Array& array, const Reducer& reducer, const std::vector<int>& axes,
@@ -45,32 +43,6 @@ void reduce_with(const Array& array, const Reducer& reducer, const std::vector<i
   detail::reduce_along<Result, kMaxRank>(source.domain(), reduced, into.slot(), of_results, reducer,
                                          read);
   detail::get(into.slot(), {{}, into.domain().extents()}, results);
-}
-
-}  // namespace
-
-ElementType result_type(Reduction reduction, ElementType type) {
-  if (reduction == Reduction::kMean) return ElementType::float64;
-  if (reduction == Reduction::kCount) return ElementType::int64;
-  return with_element_type(type, []<class T>(T) { return element_type_of<Widest<T>>; });
-}
-
-void reduce_axes(const Array& array, Reduction reduction, const std::vector<int>& axes,
-                 std::span<std::byte> results) {
-  with_element_type(array.type(), [&]<class T>(T) {
-    switch (reduction) {
-      case Reduction::kSum:
-        return reduce_with<T>(array, nansum, axes, results);
-      case Reduction::kMean:
-        return reduce_with<T>(array, nanmean, axes, results);
-      case Reduction::kMin:
-        return reduce_with<T>(array, nanmin, axes, results);
-      case Reduction::kMax:
-        return reduce_with<T>(array, nanmax, axes, results);
-      case Reduction::kCount:
-        return reduce_with<T>(array, nancount, axes, results);
-    }
-  });
 }
 
 }  // namespace tarn::dynamic
